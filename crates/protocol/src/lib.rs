@@ -1,1 +1,27 @@
 //! The words that every role shares.
+//!
+//! Nothing here does I/O or knows SQL. Below the gateway the database is one ordered space of
+//! [`Key`]s, changed by [`Changes`] that are ordered by [`Epoch`].
+
+mod change;
+pub mod codec;
+mod id;
+mod key;
+pub mod message;
+mod node;
+mod range_map;
+pub mod row;
+mod topology;
+
+pub use change::{Change, Changes, ChangesBuilder, Operation};
+pub use id::{AttemptId, Epoch, Generation, JournalId, NodeId, Position, RangeId, TransactionId};
+pub use key::{Key, KeyRange, TableId};
+pub use message::Message;
+pub use node::{Context, Fatal, Node, Report, Time};
+pub use range_map::RangeMap;
+pub use topology::{CheckerSeat, JournalSpec, NodeSpec, RangeSpec, Role, Topology};
+
+/// A hash map that iterates in the same order in every run, so that a simulation replays.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// The set that goes with [`HashMap`].
+pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;

@@ -1,0 +1,192 @@
+//! Changes, packed so that journals and routers can slice and merge them by copying bytes.
+//!
+//! Invariant: a [`Changes`] is well formed and sorted by key, and the changes of one key are in
+//! commit order. The same form holds one transaction's write set and one epoch of a stream.
+
+use crate::codec::{Malformed, put_bytes, put_varint, take_bytes, take_varint};
+use crate::row::Delta;
+use crate::{AttemptId, KeyRange, NodeId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation<'a> {
+    Put(&'a [u8]),
+    Delete,
+    /// Only ever made to a row that exists.
+    Add(Delta<'a>),
+    /// Conflicts like a write, and stores nothing: the row was locked for update.
+    Touch,
+    /// Tells the key's subscribers that the attempt committed, and nothing else.
+    Mark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change<'a> {
+    pub key: &'a [u8],
+    pub attempt: AttemptId,
+    pub operation: Operation<'a>,
+}
+
+impl<'a> Change<'a> {
+    fn write(&self, out: &mut Vec<u8>) {
+        put_bytes(out, self.key);
+        out.extend_from_slice(&self.attempt.gateway.0.to_le_bytes());
+        put_varint(out, self.attempt.number);
+        let (tag, payload) = match self.operation {
+            Operation::Put(row) => (0, Some(row)),
+            Operation::Delete => (1, None),
+            Operation::Add(delta) => (2, Some(delta.0)),
+            Operation::Touch => (3, None),
+            Operation::Mark => (4, None),
+        };
+        out.push(tag);
+        if let Some(payload) = payload {
+            put_bytes(out, payload);
+        }
+    }
+
+    fn take(input: &mut &'a [u8]) -> Result<Change<'a>, Malformed> {
+        let key = take_bytes(input)?;
+        let (gateway, rest) = input.split_first_chunk().ok_or(Malformed)?;
+        *input = rest;
+        let attempt =
+            AttemptId { gateway: NodeId(u64::from_le_bytes(*gateway)), number: take_varint(input)? };
+        let operation = match input.split_off_first() {
+            Some(0) => Operation::Put(take_bytes(input)?),
+            Some(1) => Operation::Delete,
+            Some(2) => Operation::Add(Delta(take_bytes(input)?)),
+            Some(3) => Operation::Touch,
+            Some(4) => Operation::Mark,
+            _ => return Err(Malformed),
+        };
+        Ok(Change { key, attempt, operation })
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Bytes")]
+pub struct Changes(Bytes);
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
+        self.with_offsets().map(|(_, change)| change)
+    }
+
+    /// Each change with the offset at which it starts.
+    pub fn with_offsets(&self) -> impl Iterator<Item = (usize, Change<'_>)> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || Some((self.0.len() - rest.len(), Change::take(&mut rest).ok()?)))
+    }
+
+    /// The key of the change at an offset from [`Self::with_offsets`].
+    pub fn key_at(&self, offset: usize) -> &[u8] {
+        take_bytes(&mut &self.0[offset..]).expect("a change starts at this offset")
+    }
+
+    /// The changes between two offsets from [`Self::with_offsets`], without copying.
+    pub fn between(&self, offsets: std::ops::Range<usize>) -> Changes {
+        Changes(self.0.slice(offsets))
+    }
+
+    /// The changes to `range`, without copying.
+    pub fn slice(&self, range: &KeyRange) -> Changes {
+        let mut keys = self.with_offsets().map(|(offset, change)| (offset, change.key)).peekable();
+        let mut seek = |bound: &[u8]| {
+            while keys.next_if(|(_, key)| *key < bound).is_some() {}
+            keys.peek().map_or(self.0.len(), |(offset, _)| *offset)
+        };
+        self.between(seek(&range.start)..seek(&range.end))
+    }
+}
+
+/// Sorts by key. Changes to one key stay in the order given.
+impl<'a> FromIterator<Change<'a>> for Changes {
+    fn from_iter<I: IntoIterator<Item = Change<'a>>>(changes: I) -> Changes {
+        let mut changes: Vec<_> = changes.into_iter().collect();
+        changes.sort_by_key(|change| change.key);
+        let mut builder = ChangesBuilder::default();
+        changes.into_iter().for_each(|change| builder.push(change));
+        builder.finish()
+    }
+}
+
+impl TryFrom<Bytes> for Changes {
+    type Error = Malformed;
+
+    fn try_from(bytes: Bytes) -> Result<Changes, Malformed> {
+        let (mut rest, mut previous) = (&bytes[..], &[][..]);
+        while !rest.is_empty() {
+            let key = Change::take(&mut rest)?.key;
+            if key < previous {
+                return Err(Malformed);
+            }
+            previous = key;
+        }
+        Ok(Changes(bytes))
+    }
+}
+
+impl fmt::Debug for Changes {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let changes =
+            self.iter().map(|change| (crate::Key::from(change.key), change.attempt, change.operation));
+        formatter.debug_list().entries(changes).finish()
+    }
+}
+
+/// Packs changes that are already in order.
+#[derive(Default)]
+pub struct ChangesBuilder {
+    bytes: Vec<u8>,
+    last_offset: usize,
+}
+
+impl ChangesBuilder {
+    pub fn with_capacity(bytes: usize) -> ChangesBuilder {
+        ChangesBuilder { bytes: Vec::with_capacity(bytes), last_offset: 0 }
+    }
+
+    pub fn push(&mut self, change: Change<'_>) {
+        let last_key = take_bytes(&mut &self.bytes[self.last_offset..]).unwrap_or_default();
+        assert!(last_key <= change.key, "changes out of order: {last_key:?}, then {:?}", change.key);
+        self.last_offset = self.bytes.len();
+        change.write(&mut self.bytes);
+    }
+
+    /// The offset at which the next change will start.
+    pub fn offset(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn finish(self) -> Changes {
+        Changes(self.bytes.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Key;
+
+    #[test]
+    fn a_slice_keeps_commit_order_within_a_key() {
+        let change = |key, operation| Change { key, attempt: AttemptId::default(), operation };
+        let (put, delete) = (change(b"b", Operation::Put(b"1")), change(b"b", Operation::Delete));
+        let changes: Changes = [change(b"c", Operation::Mark), put, change(b"a", Operation::Touch), delete]
+            .into_iter()
+            .collect();
+        let slice = changes.slice(&KeyRange::only(Key::from(&b"b"[..])));
+        assert_eq!(slice.iter().collect::<Vec<_>>(), [put, delete]);
+        assert_eq!(Changes::try_from(changes.as_bytes().slice(..5)), Err(Malformed));
+    }
+}

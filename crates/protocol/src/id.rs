@@ -1,0 +1,106 @@
+//! Identifiers and positions, each with a type of its own.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::time::Duration;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $prefix:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{}{}", $prefix, self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+    };
+}
+
+number! {
+    /// The address of a state machine.
+    ///
+    /// Members of the topology have small ids that are never reused. A *visitor* (a gateway's
+    /// worker, a command-line tool) draws a new id each time it starts, is never dialled, and is
+    /// answered over the connection that it opened.
+    NodeId(u64), "n"
+}
+
+number! {
+    /// The number of a cut, and so of a snapshot.
+    ///
+    /// Epochs rise by about one for each millisecond that the sequencer runs, and skip the numbers
+    /// in between. That lets deadlines and retention be said in time. Safety uses only their order.
+    Epoch(u64), "e"
+}
+
+number! {
+    /// One assignment of keys to checkers, named after the epoch whose cut began it.
+    Generation(u64), "g"
+}
+
+number!(JournalId(u32), "j");
+number!(RangeId(u64), "r");
+
+impl NodeId {
+    const VISITOR: u64 = 1 << 63;
+
+    pub fn visitor(random: u64) -> NodeId {
+        NodeId(random | Self::VISITOR)
+    }
+
+    pub fn is_visitor(self) -> bool {
+        self.0 & Self::VISITOR != 0
+    }
+}
+
+impl Epoch {
+    /// The epoch that is expected about `time` from this one.
+    pub fn after(self, time: Duration) -> Epoch {
+        Epoch(self.0.saturating_add(time.as_millis() as u64))
+    }
+
+    pub fn before(self, time: Duration) -> Epoch {
+        Epoch(self.0.saturating_sub(time.as_millis() as u64))
+    }
+
+    /// About how long after `earlier` this epoch came.
+    pub fn since(self, earlier: Epoch) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Generation {
+    pub fn first_epoch(self) -> Epoch {
+        Epoch(self.0)
+    }
+}
+
+/// A place in a Raft log. Two logs that agree on a position agree on everything before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub index: u64,
+    pub term: u64,
+}
+
+/// One try at committing a transaction. No restart repeats it, since a gateway's id is new each time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub gateway: NodeId,
+    pub number: u64,
+}
+
+/// A transaction, through all its attempts. The smaller of two is the older.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransactionId {
+    pub began: Epoch,
+    pub number: u64,
+    pub gateway: NodeId,
+}

@@ -1,0 +1,230 @@
+//! Keys, and ranges of them.
+//!
+//! A key is `bucket · table · columns`, and everything below SQL orders keys as plain bytes. The
+//! bucket is a hash of the first key column, so every table is spread over the whole key space and
+//! stays ordered within each bucket. Reading a table in order is a merge of 256 scans.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
+use std::borrow::Borrow;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::ops::Deref;
+
+/// A table or an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u32);
+
+impl TableId {
+    /// One key for each gateway. Entries mark it, and nothing is stored.
+    pub const RECEIPTS: TableId = TableId(1);
+    /// One key in each bucket, marked by every change of schema.
+    pub const SCHEMA: TableId = TableId(2);
+    /// Whether a transaction committed, for those whose id a client asked for.
+    pub const OUTCOMES: TableId = TableId(3);
+    /// SQL may use the ids from here up to, but not including, `u32::MAX`.
+    pub const FIRST_FOR_SQL: TableId = TableId(16);
+}
+
+/// Most keys are short enough to need no allocation.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(SmallVec<[u8; 24]>);
+
+impl Key {
+    /// The length of a key's bucket and table.
+    pub const PREFIX_LENGTH: usize = 5;
+
+    pub fn new(bucket: u8, table: TableId, columns: &[u8]) -> Key {
+        let mut bytes = SmallVec::with_capacity(Self::PREFIX_LENGTH + columns.len());
+        bytes.push(bucket);
+        bytes.extend_from_slice(&table.0.to_be_bytes());
+        bytes.extend_from_slice(columns);
+        Key(bytes)
+    }
+
+    /// The bucket of the rows of `table` whose first key column is encoded as `first_column`.
+    /// Stored data depends on this function: FNV-1a, then a multiplication to mix it.
+    pub fn bucket_for(table: TableId, first_column: &[u8]) -> u8 {
+        let step = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
+        let hash = table.0.to_be_bytes().iter().chain(first_column).fold(0xcbf2_9ce4_8422_2325, step);
+        ((hash ^ (hash >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+    }
+
+    /// Before every key.
+    pub fn start() -> Key {
+        Key::default()
+    }
+
+    /// After every key that can be written.
+    pub fn end() -> Key {
+        Key::new(u8::MAX, TableId(u32::MAX), &[])
+    }
+
+    pub fn bucket(&self) -> u8 {
+        self.first().copied().unwrap_or(0)
+    }
+
+    /// `None` for a boundary that is too short to name a table.
+    pub fn table(&self) -> Option<TableId> {
+        Some(TableId(u32::from_be_bytes(self.get(1..Self::PREFIX_LENGTH)?.try_into().ok()?)))
+    }
+
+    /// The part that orders a table's rows across buckets.
+    pub fn columns(&self) -> &[u8] {
+        self.get(Self::PREFIX_LENGTH..).unwrap_or_default()
+    }
+
+    pub fn extend(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    /// The very next key.
+    pub fn successor(&self) -> Key {
+        let mut next = self.clone();
+        next.0.push(0);
+        next
+    }
+
+    /// The first key after all that begin with this one.
+    pub fn prefix_end(&self) -> Key {
+        let Some(last) = self.iter().rposition(|&byte| byte != u8::MAX) else { return Key::end() };
+        let mut end = Key::from(&self[..=last]);
+        end.0[last] += 1;
+        end
+    }
+}
+
+impl Clone for Key {
+    fn clone(&self) -> Key {
+        Key::from(&self[..])
+    }
+}
+
+impl From<&[u8]> for Key {
+    fn from(bytes: &[u8]) -> Key {
+        Key(SmallVec::from_slice(bytes))
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Borrow<[u8]> for Key {
+    fn borrow(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self[..].hash(hasher);
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.table() {
+            Some(table) => {
+                write!(formatter, "{}/{}/{}", self.bucket(), table.0, self.columns().escape_ascii())
+            }
+            None => write!(formatter, "{:?}", &self[..]),
+        }
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Key, D::Error> {
+        struct Visitor;
+
+        impl de::Visitor<'_> for Visitor {
+            type Value = Key;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str("a key")
+            }
+
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Key, E> {
+                Ok(Key::from(bytes))
+            }
+        }
+
+        deserializer.deserialize_bytes(Visitor)
+    }
+}
+
+/// The keys from `start` up to, but not including, `end`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyRange {
+    pub start: Key,
+    pub end: Key,
+}
+
+impl KeyRange {
+    pub fn all() -> KeyRange {
+        KeyRange { start: Key::start(), end: Key::end() }
+    }
+
+    pub fn only(key: Key) -> KeyRange {
+        KeyRange { end: key.successor(), start: key }
+    }
+
+    pub fn with_prefix(prefix: Key) -> KeyRange {
+        KeyRange { end: prefix.prefix_end(), start: prefix }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        &self.start[..] <= key && key < &self.end[..]
+    }
+
+    pub fn covers(&self, other: &KeyRange) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
+    pub fn intersection(&self, other: &KeyRange) -> Option<KeyRange> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        (start < end).then(|| KeyRange { start: start.clone(), end: end.clone() })
+    }
+}
+
+impl fmt::Debug for KeyRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}..{:?}", self.start, self.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rising_ids_fill_the_buckets_evenly() {
+        let mut counts = [0u32; 256];
+        for id in 0..256_000u64 {
+            counts[usize::from(Key::bucket_for(TableId(20), &id.to_be_bytes()))] += 1;
+        }
+        assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn a_prefix_covers_its_extensions_and_nothing_else() {
+        let range = KeyRange::with_prefix(Key::new(7, TableId(20), &[1, 255]));
+        assert!(range.contains(&Key::new(7, TableId(20), &[1, 255, 255])));
+        assert!(!range.contains(&Key::new(7, TableId(20), &[1, 254])));
+        assert!(!range.contains(&Key::new(7, TableId(20), &[2])));
+    }
+}

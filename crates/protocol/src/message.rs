@@ -1,0 +1,36 @@
+//! Everything that one node can say to another, with one module for each conversation.
+
+pub mod admin;
+pub mod append;
+pub mod check;
+pub mod read;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! messages {
+    ($($variant:ident($body:ty),)*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub enum Message {
+            $($variant($body),)*
+        }
+
+        $(impl From<$body> for Message {
+            fn from(body: $body) -> Message {
+                Message::$variant(body)
+            }
+        })*
+    };
+}
+
+messages! {
+    Admin(admin::Admin),
+
+    Append(append::Append),
+    AppendReply(append::AppendReply),
+
+    ToChecker(check::ToChecker),
+    FromChecker(check::FromChecker),
+
+    Read(read::Read),
+    ReadReply(read::ReadReply),
+}

@@ -1,0 +1,9 @@
+//! Between a gateway and a checker.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToChecker {}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromChecker {}

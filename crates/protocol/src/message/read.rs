@@ -1,0 +1,56 @@
+//! Between a gateway and storage.
+
+use crate::row::Filter;
+use crate::{Epoch, Key, KeyRange};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A replica that is a little behind `snapshot` holds the read until it gets there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub id: u64,
+    pub snapshot: Epoch,
+    pub lookup: Lookup,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lookup {
+    Key(Key),
+    Scan(Scan),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scan {
+    pub range: KeyRange,
+    pub reverse: bool,
+    /// The most rows to return, at least 1.
+    pub limit: u32,
+    /// A row that fails any of these may be left out.
+    pub filters: Vec<Filter>,
+}
+
+/// The beginning of a scan. Storage stops at the limit, at the edge of what it keeps, or when it has
+/// done enough work for one turn, so a page may be short or even empty and still have a rest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub rows: Vec<(Key, Bytes)>,
+    /// What is still to be scanned. Always smaller than what was asked for.
+    pub rest: Option<KeyRange>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadReply {
+    pub id: u64,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Row(Option<Bytes>),
+    Page(Page),
+    /// Ask another replica: this one is far behind, overloaded, or does not keep the key (for a
+    /// scan, the first key in its direction).
+    Elsewhere,
+    /// This replica no longer has the versions of that snapshot.
+    TooOld,
+}

@@ -1,0 +1,105 @@
+//! The shape of every role: a state machine that real sockets and the simulator drive alike.
+
+use crate::{Epoch, Message, NodeId, Topology};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+use std::ops::{Add, Sub};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+/// A driver repeats one *turn*: it hands over every message that has arrived, calls
+/// [`Node::tick`] once, and sends the outbox, in one write for each peer. So a node batches by
+/// noting work in `receive` and doing it in `tick`, and batches grow with load.
+///
+/// Messages may be lost, repeated or reordered, and none of that may cost a right answer. Between
+/// faults they arrive once and in order, and only that case has to be fast.
+pub trait Node {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context);
+
+    /// Returns when it wants its next turn if no message comes first.
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal>;
+
+    /// A hint that the connection to `peer` broke or could not be made, so messages were lost.
+    /// A peer that is frozen or cut off gives no such hint.
+    fn disconnected(&mut self, _peer: NodeId, _context: &mut Context) {}
+
+    /// The newest topology that this node knows. The driver finds its peers' addresses there.
+    fn topology(&self) -> Arc<Topology>;
+
+    fn report(&self) -> Report;
+}
+
+/// Everything that a node gets from the world, or gives to it.
+pub struct Context {
+    pub me: NodeId,
+    pub now: Time,
+    pub random: SmallRng,
+    /// Asks for a turn from outside one: a finished sync, say, or a client with work to send.
+    pub waker: Waker,
+    pub outbox: Vec<(NodeId, Message)>,
+}
+
+impl Context {
+    pub fn new(me: NodeId, seed: u64, waker: Waker) -> Context {
+        Context { me, now: Time::ZERO, random: SmallRng::seed_from_u64(seed), waker, outbox: Vec::new() }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.outbox.push((to, message.into()));
+    }
+}
+
+/// A node's own clock. It never runs backwards, but may stall or leap. It only decides when to
+/// give up or try again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time {
+    pub micros: u64,
+}
+
+impl Time {
+    pub const ZERO: Time = Time { micros: 0 };
+    pub const NEVER: Time = Time { micros: u64::MAX };
+}
+
+impl Add<Duration> for Time {
+    type Output = Time;
+
+    fn add(self, duration: Duration) -> Time {
+        Time { micros: self.micros.saturating_add(duration.as_micros().try_into().unwrap_or(u64::MAX)) }
+    }
+}
+
+/// Zero if `earlier` is in fact later.
+impl Sub for Time {
+    type Output = Duration;
+
+    fn sub(self, earlier: Time) -> Duration {
+        Duration::from_micros(self.micros.saturating_sub(earlier.micros))
+    }
+}
+
+/// Why this process must stop: its disk is full, say. The cluster carries on without it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Fatal(pub String);
+
+impl From<std::io::Error> for Fatal {
+    fn from(error: std::io::Error) -> Fatal {
+        Fatal(error.to_string())
+    }
+}
+
+/// What a node says about itself to an operator.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// It has caught up and does its job.
+    pub ready: bool,
+    /// It leads its Raft group.
+    pub leader: bool,
+    /// The newest epoch that it has fully applied, if its role follows epochs.
+    pub epoch: Option<Epoch>,
+    /// Named as Prometheus would have them: counters end in `_total`, the rest are gauges.
+    pub metrics: Vec<(String, u64)>,
+}

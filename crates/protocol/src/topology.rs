@@ -1,0 +1,86 @@
+//! Who does what. The sequencer's log orders every change to it.
+
+use crate::{Epoch, Generation, JournalId, NodeId, RangeId, RangeMap};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// A cluster is born with version 0, which every process is given as a seed from which to find the
+/// current one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// Drawn at random when the cluster is created. Nodes and disks of another cluster are refused.
+    pub cluster: u64,
+    pub version: u64,
+    /// The epoch whose cut brought in this version.
+    pub since: Epoch,
+    /// Changes whenever `checkers` does.
+    pub generation: Generation,
+    pub nodes: BTreeMap<NodeId, NodeSpec>,
+    pub sequencer: Vec<NodeId>,
+    pub journals: BTreeMap<JournalId, JournalSpec>,
+    /// The routers of each shard. Each router serves one shard.
+    pub shards: RangeMap<Vec<NodeId>>,
+    /// Empty seats are filled by the sequencer as checkers offer themselves. A checker may have
+    /// several seats, or none.
+    pub checkers: RangeMap<Option<CheckerSeat>>,
+    /// A storage node may keep any number of ranges.
+    pub ranges: RangeMap<RangeSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub role: Role,
+    /// The `host:port` on which it listens to other nodes.
+    pub address: String,
+    /// Nodes of one machine fail together.
+    pub machine: String,
+    pub zone: Option<String>,
+    /// It is to be given no new work, and relieved of what it has.
+    pub draining: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Gateway,
+    Checker,
+    Journal,
+    Sequencer,
+    Router,
+    Storage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JournalSpec {
+    pub replicas: Vec<NodeId>,
+    /// Gateways append only to open journals. A closed one is kept until it has been trimmed away.
+    pub open: bool,
+}
+
+/// One life of one checker. Its intents die with it, so a restart needs a new generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckerSeat {
+    pub node: NodeId,
+    pub incarnation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeSpec {
+    pub id: RangeId,
+    /// The epoch at which the range got these bounds. Its order digest starts afresh there.
+    pub since: Epoch,
+    pub replicas: Vec<NodeId>,
+}
+
+impl Topology {
+    pub fn nodes_in(&self, role: Role) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(move |(_, spec)| spec.role == role).map(|(id, _)| *id)
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
