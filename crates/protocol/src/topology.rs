@@ -71,6 +71,8 @@ pub struct RangeSpec {
     /// The epoch at which the range got these bounds. Its order digest starts afresh there.
     pub since: Epoch,
     pub replicas: Vec<NodeId>,
+    /// Replicas to be, which are still copying the range. Nobody reads from them or counts on them.
+    pub joining: Vec<NodeId>,
 }
 
 impl Topology {
