@@ -4,6 +4,8 @@ pub mod admin;
 pub mod append;
 pub mod check;
 pub mod read;
+pub mod stream;
+pub mod tail;
 
 use serde::{Deserialize, Serialize};
 
@@ -33,4 +35,10 @@ messages! {
 
     Read(read::Read),
     ReadReply(read::ReadReply),
+
+    ToJournal(tail::ToJournal),
+    FromJournal(tail::FromJournal),
+
+    ToRouter(stream::ToRouter),
+    FromRouter(stream::FromRouter),
 }

@@ -1,0 +1,110 @@
+//! Between a router and a journal.
+//!
+//! A router *tails* each journal's leader for new entries, and *fetches* old ones from any replica
+//! or from a twin. Either way it gets only committed entries, cut down to the keys that it names.
+
+use super::append::Entry;
+use crate::{JournalId, KeyRange, NodeId, Position, Topology};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// All that a stretch of a journal holds for one key range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub journal: JournalId,
+    pub after: u64,
+    pub through: Position,
+    /// By rising index. Entries with no change in the range are left out.
+    pub entries: Vec<(u64, Entry)>,
+}
+
+impl Slice {
+    /// What it costs in credit. Even an empty slice costs some, so that a frozen router is sent few.
+    pub fn cost_bytes(&self) -> u64 {
+        128 + self.entries.iter().map(|(_, entry)| 32 + entry.changes.as_bytes().len() as u64).sum::<u64>()
+    }
+}
+
+/// Opens a tail, or renews it (about once a second, and whenever credit runs low).
+///
+/// A leader keeps one cursor for each router. If `session` is not that cursor's, it starts a new one
+/// at `after`, with `consumed_bytes` counted as sent. It pushes a slice, even an empty one, whenever
+/// its log is committed past the cursor and `sent < consumed_bytes + window_bytes`. It also answers
+/// each `Tail` with a slice, if only an empty one from the cursor, so that a loss shows as a gap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tail {
+    pub session: u64,
+    pub range: KeyRange,
+    pub after: u64,
+    /// The sum of [`Slice::cost_bytes`] that the router has dealt with in this session.
+    pub consumed_bytes: u64,
+    pub window_bytes: u64,
+}
+
+/// Answered by whoever has committed `through.index`, or has `through` in its log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub id: u64,
+    pub journal: JournalId,
+    pub range: KeyRange,
+    pub after: u64,
+    pub through: Position,
+    /// The answer may stop short of `through`, at about this size or when it has taken enough work,
+    /// but always gets past `after`.
+    pub limit_bytes: u64,
+}
+
+/// How much of a journal may go. Both are indexes, and `unwanted <= unneeded`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trim {
+    /// Nobody is expected to ask for the entries up to here.
+    pub unwanted: u64,
+    /// Two replicas of every range have made the entries up to here durable. A journal that is
+    /// short of disk trims this far, and a laggard must then copy a checkpoint.
+    pub unneeded: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToJournal {
+    Tail(Tail),
+    Fetch(Fetch),
+    /// Sent to every replica about once a second. One whose topology is older asks for this one.
+    Notice {
+        topology_version: u64,
+        trim: Trim,
+    },
+    Topology(Arc<Topology>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromJournal {
+    Slice {
+        session: u64,
+        slice: Slice,
+    },
+    /// Whom to tail. The answer to a `Tail` at a replica that does not lead. A new leader also
+    /// sends it to every router, naming itself, so that none has to wait for a timeout.
+    Leader {
+        journal: JournalId,
+        leader: Option<NodeId>,
+        term: u64,
+    },
+    /// The answer to a `Tail` that starts in the part of the log that is gone.
+    Trimmed {
+        journal: JournalId,
+        session: u64,
+    },
+    Fetched {
+        id: u64,
+        slice: Result<Slice, Missing>,
+    },
+    GetTopology,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Missing {
+    /// The entry after `after` is gone from this replica.
+    Trimmed,
+    /// This replica does not have `through` yet, or has used up its quota. Ask another.
+    Unavailable,
+}
