@@ -1,0 +1,199 @@
+//! One connection, from its greeting to its last message.
+//!
+//! Invariant: no message crosses before both ends have agreed on the format, the cluster and who
+//! they are. Until then a stranger can make us hold one [`Hello`], for [`GREETING_TIME`].
+
+use crate::Security;
+use crate::frame::{self, invalid};
+use crate::security::Stream;
+use protocol::codec::FORMAT_VERSION;
+use protocol::{Message, NodeId};
+use socket2::{SockRef, TcpKeepalive};
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+/// Short, because a fresh dial finds a healed network sooner than TCP's own retries would.
+const CONNECT_TIME: Duration = Duration::from_secs(1);
+pub const GREETING_TIME: Duration = Duration::from_secs(3);
+/// A connection whose bytes go unacknowledged for this long is dead. Left alone, TCP would back off
+/// for minutes, and sleep through the end of a partition.
+const SILENCE_TIME: Duration = Duration::from_secs(2);
+/// An idle connection is probed this often, so that those of vanished peers do not pile up.
+const IDLE_TIME: Duration = Duration::from_secs(10);
+
+const MIN_BUFFER_BYTES: usize = 4 << 10;
+/// A buffer that a burst or a large message grew beyond this is given back once it is empty.
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
+
+/// What each end says first. Its layout never changes, so any two versions can refuse each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    version: u16,
+    cluster: u64,
+    pub from: NodeId,
+    to: NodeId,
+}
+
+impl Hello {
+    const MAGIC: [u8; 6] = *b"LEDGER";
+
+    pub fn new(cluster: u64, from: NodeId, to: NodeId) -> Hello {
+        Hello { version: FORMAT_VERSION, cluster, from, to }
+    }
+
+    async fn write(self, stream: &mut Stream) -> io::Result<()> {
+        let mut bytes = [&Self::MAGIC[..], &self.version.to_be_bytes()].concat();
+        bytes.extend([self.cluster, self.from.0, self.to.0].iter().flat_map(|field| field.to_be_bytes()));
+        stream.write_all(&bytes).await?;
+        stream.flush().await
+    }
+
+    async fn read(stream: &mut Stream) -> io::Result<Hello> {
+        let mut bytes = [0; 32];
+        stream.read_exact(&mut bytes).await?;
+        let mut fields = bytes.strip_prefix(&Self::MAGIC).ok_or_else(|| {
+            invalid("the peer does not speak Ledgerline's protocol, or only one of us uses TLS")
+        })?;
+        Ok(Hello {
+            version: fields.read_u16().await?,
+            cluster: fields.read_u64().await?,
+            from: NodeId(fields.read_u64().await?),
+            to: NodeId(fields.read_u64().await?),
+        })
+    }
+
+    /// Checks that `theirs` answers this greeting.
+    fn expect(self, theirs: Hello) -> io::Result<()> {
+        if theirs.version != self.version {
+            Err(invalid(format!("the peer uses format {}, and we use {}", theirs.version, self.version)))
+        } else if theirs.cluster != self.cluster {
+            Err(invalid("the peer belongs to another cluster"))
+        } else if (theirs.from, theirs.to) != (self.to, self.from) {
+            Err(invalid(format!("{} was looking for {}, and found {}", theirs.from, theirs.to, self.from)))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// A caller that has greeted us properly, and awaits our answer.
+pub struct Offer {
+    stream: Stream,
+    answer: Hello,
+}
+
+impl Offer {
+    pub async fn hear(socket: TcpStream, security: &Security, cluster: u64, me: NodeId) -> io::Result<Offer> {
+        tune(&socket)?;
+        let mut stream = security.as_callee(socket).await?;
+        let hello = Hello::read(&mut stream).await?;
+        let answer = Hello::new(cluster, me, hello.from);
+        if let Err(refusal) = answer.expect(hello) {
+            // Our greeting lets the caller tell its operator what is wrong.
+            answer.write(&mut stream).await?;
+            return Err(refusal);
+        }
+        Ok(Offer { stream, answer })
+    }
+
+    pub fn caller(&self) -> NodeId {
+        self.answer.to
+    }
+
+    pub async fn accept(mut self) -> io::Result<Connection> {
+        self.answer.write(&mut self.stream).await?;
+        Ok(Connection::new(self.stream))
+    }
+}
+
+pub struct Connection {
+    stream: Stream,
+    /// Its first `received` bytes are the start of a message.
+    input: Vec<u8>,
+    received: usize,
+    /// Its first `sent` bytes have been written.
+    output: Vec<u8>,
+    sent: usize,
+}
+
+impl Connection {
+    fn new(stream: Stream) -> Connection {
+        Connection { stream, input: vec![0; MIN_BUFFER_BYTES], received: 0, output: Vec::new(), sent: 0 }
+    }
+
+    pub async fn dial(address: &str, security: &Security, hello: Hello) -> io::Result<Connection> {
+        let socket = timeout(CONNECT_TIME, TcpStream::connect(address)).await??;
+        tune(&socket)?;
+        let greet = async {
+            let mut stream = security.as_caller(socket).await?;
+            hello.write(&mut stream).await?;
+            hello.expect(Hello::read(&mut stream).await?)?;
+            Ok(Connection::new(stream))
+        };
+        timeout(GREETING_TIME, greet).await?
+    }
+
+    /// Reads once, and delivers the messages that this completes.
+    pub fn poll_receive(
+        &mut self,
+        context: &mut Context,
+        mut deliver: impl FnMut(Message),
+    ) -> Poll<io::Result<()>> {
+        let mut room = ReadBuf::new(&mut self.input[self.received..]);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut room))?;
+        if room.filled().is_empty() {
+            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+        }
+        let filled = self.received + room.filled().len();
+        let mut rest = &self.input[..filled];
+        while let Some(message) = frame::take(&mut rest)? {
+            deliver(message);
+        }
+        self.received = rest.len();
+        if self.received < filled {
+            self.input.copy_within(filled - self.received..filled, 0);
+        }
+        self.fit_input(filled);
+        Poll::Ready(Ok(()))
+    }
+
+    /// The buffer grows with what arrives, never with what a header claims.
+    fn fit_input(&mut self, filled: usize) {
+        let size = self.input.len();
+        if size > KEPT_BUFFER_BYTES && self.received == 0 {
+            self.input = vec![0; KEPT_BUFFER_BYTES];
+        } else if filled == size && (size < KEPT_BUFFER_BYTES || self.received == size) {
+            self.input.resize(size * 2, 0);
+        }
+    }
+
+    /// Writes the frames in `queue`, which it empties. What the socket has no room for stays there.
+    pub fn poll_send(&mut self, context: &mut Context, queue: &mut Vec<u8>) -> Poll<io::Result<()>> {
+        loop {
+            while self.sent < self.output.len() {
+                self.sent +=
+                    ready!(Pin::new(&mut self.stream).poll_write(context, &self.output[self.sent..]))?;
+            }
+            self.sent = 0;
+            self.output.clear();
+            self.output.shrink_to(KEPT_BUFFER_BYTES);
+            if queue.is_empty() {
+                return Pin::new(&mut self.stream).poll_flush(context);
+            }
+            std::mem::swap(&mut self.output, queue);
+        }
+    }
+}
+
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(SILENCE_TIME))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIME).with_interval(SILENCE_TIME))
+}

@@ -1,0 +1,164 @@
+//! The turn: every event that has gathered, one tick, and the outbox.
+
+use crate::Security;
+use crate::connection::{GREETING_TIME, Offer};
+use crate::link::{Event, Network};
+use protocol::message::admin::Admin;
+use protocol::{Context, Fatal, Message, Node, NodeId, Time};
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{self, Poll};
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, Sleep};
+
+/// Callers that have yet to say who they are. Any more wait in the kernel's backlog.
+const MAX_STRANGERS: usize = 1024;
+/// Stands in for "never", which the timer cannot count up to.
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+/// A node's place on the network.
+pub struct Endpoint {
+    me: NodeId,
+    listener: Option<std::net::TcpListener>,
+    security: Security,
+}
+
+impl Endpoint {
+    /// A member of the topology, which others dial.
+    pub fn member(me: NodeId, listener: std::net::TcpListener, security: Security) -> Endpoint {
+        Endpoint { me, listener: Some(listener), security }
+    }
+
+    /// A visitor with a fresh id.
+    pub fn visitor(security: Security) -> Endpoint {
+        Endpoint { me: NodeId::visitor(rand::random()), listener: None, security }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.me
+    }
+}
+
+/// Drives `node` until it fails. Dropping the future stops it and closes its connections.
+///
+/// Must run inside [`crate::block_on`].
+pub async fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
+    let listener = match endpoint.listener.map(register).transpose() {
+        Ok(listener) => listener,
+        Err(error) => return error.into(),
+    };
+    let network = Network::new(endpoint.me, endpoint.security, node.topology());
+    if let Some(listener) = listener {
+        network.spawn(listen(listener, network.clone()));
+    }
+    let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
+    let context = Context::new(endpoint.me, rand::random(), waker);
+    let mut driver = Driver { node, context, network, events: Vec::new(), started: Instant::now() };
+    let mut alarm = pin!(tokio::time::sleep(LONGEST_SLEEP));
+    poll_fn(|task| driver.poll(task, alarm.as_mut())).await
+}
+
+struct Driver<N> {
+    node: N,
+    context: Context,
+    network: Rc<Network>,
+    /// Swapped with the network's, so that neither is allocated again.
+    events: Vec<Event>,
+    started: Instant,
+}
+
+impl<N: Node> Driver<N> {
+    /// Whatever woke the task, the node gets a turn.
+    fn poll(&mut self, task: &mut task::Context, mut alarm: Pin<&mut Sleep>) -> Poll<Fatal> {
+        self.network.driver.set(Some(task.waker().clone()));
+        let now = Instant::now();
+        self.context.now = Time::ZERO + (now - self.started);
+        let wanted = match self.turn() {
+            Ok(wanted) => now + (wanted - self.context.now).min(LONGEST_SLEEP),
+            Err(fatal) => return Poll::Ready(fatal),
+        };
+        if wanted == now {
+            // Asks to be woken once the sockets have had their chance.
+            let _ = pin!(tokio::task::yield_now()).poll(task);
+            return Poll::Pending;
+        }
+        // An alarm that is too early is left alone: one idle turn costs less than a reset in each.
+        if alarm.is_elapsed() || wanted < alarm.deadline() {
+            alarm.as_mut().reset(wanted);
+            if pin!(tokio::task::unconstrained(alarm)).poll(task).is_ready() {
+                task.waker().wake_by_ref();
+            }
+        }
+        Poll::Pending
+    }
+
+    fn turn(&mut self) -> Result<Time, Fatal> {
+        let Driver { node, context, network, events, .. } = self;
+        std::mem::swap(events, &mut network.events.borrow_mut());
+        for event in events.drain(..) {
+            match event {
+                Event::Received(from, Message::Admin(Admin::Inspect)) => {
+                    let (pid, topology_version) = (std::process::id(), node.topology().version);
+                    context.send(from, Admin::Report { report: node.report(), pid, topology_version });
+                }
+                Event::Received(from, Message::Admin(Admin::GetTopology)) => {
+                    context.send(from, Admin::Topology(node.topology()));
+                }
+                Event::Received(from, message) => node.receive(from, message, context),
+                Event::Disconnected(peer) => node.disconnected(peer, context),
+            }
+        }
+        let wanted = node.tick(context)?;
+        network.topology.replace(node.topology());
+        for (to, message) in context.outbox.drain(..) {
+            network.send(to, message);
+        }
+        Ok(wanted)
+    }
+}
+
+impl<N> Drop for Driver<N> {
+    fn drop(&mut self) {
+        self.network.close();
+    }
+}
+
+fn register(listener: std::net::TcpListener) -> io::Result<TcpListener> {
+    listener.set_nonblocking(true)?;
+    TcpListener::from_std(listener)
+}
+
+async fn listen(listener: TcpListener, network: Rc<Network>) {
+    let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
+    while let Ok(permit) = strangers.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                let greeting = tokio::time::timeout(GREETING_TIME, greet(socket, network.clone()));
+                network.spawn(async move {
+                    match greeting.await {
+                        Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                            tracing::warn!(%address, %error, "refused a caller");
+                        }
+                        _ => {}
+                    }
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
+    let cluster = network.topology.borrow().cluster;
+    network.offer(Offer::hear(socket, &network.security, cluster, network.me).await?);
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! Drives a [`protocol::Node`] with real sockets and a real clock, and knows no role.
+//!
+//! Everything happens on one thread, without locks. Each peer has a task that turns its socket into
+//! events and its queue into writes, and [`drive`] gives the node one turn for all the events that
+//! have gathered. Other tasks, such as a gateway's client sessions, may share the thread.
+
+mod call;
+mod connection;
+mod driver;
+mod frame;
+mod link;
+mod security;
+
+pub use call::Call;
+pub use driver::{Endpoint, drive};
+pub use security::Security;
+
+/// Runs `future` on this thread, with everything that it starts by `tokio::task::spawn_local`.
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build_local(Default::default())
+        .expect("the system has room for an event loop")
+        .block_on(future)
+}
+
+/// Makes a panic on any thread stop the whole process, since its state can no longer be trusted.
+pub fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

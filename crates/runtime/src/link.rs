@@ -1,0 +1,235 @@
+//! The links to a node's peers: at most one connection each, made when there is something to say.
+//!
+//! Invariant: messages to a peer arrive once and in order, or else the node is told
+//! [`Event::Disconnected`] before anything crosses the next connection.
+
+use crate::connection::{Connection, Hello, Offer};
+use crate::{Security, frame};
+use protocol::{HashMap, Message, NodeId, Topology};
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+use tokio::task::JoinSet;
+
+/// What may wait for one peer, besides room for two of its largest messages. Beyond that the peer
+/// is taken for frozen, and its connection is dropped with all that waits.
+const MAX_QUEUE_BYTES: usize = 64 << 20;
+const MIN_BACK_OFF: Duration = Duration::from_millis(5);
+const MAX_BACK_OFF: Duration = Duration::from_millis(100);
+
+pub enum Event {
+    Received(NodeId, Message),
+    Disconnected(NodeId),
+}
+
+/// What the driver shares with the tasks that tend its links.
+pub struct Network {
+    pub me: NodeId,
+    pub security: Security,
+    pub topology: RefCell<Arc<Topology>>,
+    /// Emptied by every turn. A link that has read for a while must let the turn happen.
+    pub events: RefCell<Vec<Event>>,
+    pub driver: Cell<Option<Waker>>,
+    links: RefCell<HashMap<NodeId, Rc<RefCell<Link>>>>,
+    tasks: RefCell<JoinSet<()>>,
+}
+
+#[derive(Default)]
+struct Link {
+    queue: Vec<u8>,
+    largest_frame_bytes: usize,
+    overflowed: bool,
+    offer: Option<Offer>,
+    task: Option<Waker>,
+}
+
+impl Link {
+    fn wake(&mut self) {
+        if let Some(task) = self.task.take() {
+            task.wake();
+        }
+    }
+
+    fn wake_later(&mut self, context: &Context) {
+        self.task.get_or_insert_with(|| context.waker().clone());
+    }
+
+    fn push(&mut self, message: &Message) {
+        let before = self.queue.len();
+        if before == 0 {
+            self.largest_frame_bytes = 0;
+        }
+        if before > MAX_QUEUE_BYTES + 2 * self.largest_frame_bytes {
+            self.overflowed = true;
+        } else if !self.overflowed {
+            frame::put(message, &mut self.queue);
+            self.largest_frame_bytes = self.largest_frame_bytes.max(self.queue.len() - before);
+        }
+        self.wake();
+    }
+}
+
+impl Network {
+    pub fn new(me: NodeId, security: Security, topology: Arc<Topology>) -> Rc<Network> {
+        Rc::new(Network {
+            me,
+            security,
+            topology: RefCell::new(topology),
+            events: RefCell::default(),
+            driver: Cell::default(),
+            links: RefCell::default(),
+            tasks: RefCell::default(),
+        })
+    }
+
+    pub fn send(self: &Rc<Self>, to: NodeId, message: Message) {
+        if let Some(link) = self.links.borrow().get(&to) {
+            return link.borrow_mut().push(&message);
+        }
+        if to == self.me {
+            self.notify(Event::Received(to, message));
+        } else if !to.is_visitor() {
+            self.link(to).borrow_mut().push(&message);
+        }
+    }
+
+    /// A caller's newer connection replaces its older one, which it has given up on.
+    pub fn offer(self: &Rc<Self>, offer: Offer) {
+        let link = self.link(offer.caller());
+        let mut link = link.borrow_mut();
+        link.offer = Some(offer);
+        link.wake();
+    }
+
+    /// Starts a task that ends no later than [`Network::close`].
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        let mut tasks = self.tasks.borrow_mut();
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn_local(task);
+    }
+
+    pub fn close(&self) {
+        self.tasks.borrow_mut().abort_all();
+    }
+
+    fn notify(&self, event: Event) {
+        self.events.borrow_mut().push(event);
+        if let Some(driver) = self.driver.take() {
+            driver.wake();
+        }
+    }
+
+    fn link(self: &Rc<Self>, peer: NodeId) -> Rc<RefCell<Link>> {
+        let mut links = self.links.borrow_mut();
+        let link = links.entry(peer).or_insert_with(|| {
+            let link = Rc::<RefCell<Link>>::default();
+            self.spawn(Tender { network: self.clone(), peer, link: link.clone() }.run());
+            link
+        });
+        link.clone()
+    }
+}
+
+/// Tends one link, for as long as either end has a use for it.
+struct Tender {
+    network: Rc<Network>,
+    peer: NodeId,
+    link: Rc<RefCell<Link>>,
+}
+
+impl Tender {
+    async fn run(self) {
+        let mut back_off = MIN_BACK_OFF;
+        let mut refusal_logged = false;
+        while self.is_wanted() {
+            let error = match self.connect().await {
+                Ok(mut connection) => {
+                    back_off = MIN_BACK_OFF;
+                    poll_fn(|context| self.poll_exchange(context, &mut connection)).await
+                }
+                Err(error) => error,
+            };
+            if error.kind() == io::ErrorKind::InvalidData && !std::mem::replace(&mut refusal_logged, true) {
+                tracing::warn!(peer = %self.peer, %error, "dropped a connection");
+            } else {
+                tracing::debug!(peer = %self.peer, %error, "lost a connection");
+            }
+            self.forget_queue();
+            self.network.notify(Event::Disconnected(self.peer));
+            let _ = tokio::time::timeout(back_off, self.offered()).await;
+            back_off = (back_off * 2).min(MAX_BACK_OFF);
+        }
+        self.network.links.borrow_mut().remove(&self.peer);
+    }
+
+    fn is_wanted(&self) -> bool {
+        let link = self.link.borrow();
+        link.offer.is_some() || !(link.queue.is_empty() || self.peer.is_visitor())
+    }
+
+    fn forget_queue(&self) {
+        let mut link = self.link.borrow_mut();
+        link.queue = Vec::new();
+        link.overflowed = false;
+    }
+
+    async fn offered(&self) {
+        poll_fn(|context| {
+            let mut link = self.link.borrow_mut();
+            link.wake_later(context);
+            if link.offer.is_some() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// When two nodes dial each other at once, the smaller id's connection is the one kept.
+    async fn connect(&self) -> io::Result<Connection> {
+        if self.link.borrow().offer.is_none() {
+            tokio::select! {
+                biased;
+                () = self.offered(), if self.peer < self.network.me => {}
+                dialled = self.dial() => {
+                    let mut link = self.link.borrow_mut();
+                    if dialled.is_ok() || link.offer.is_none() {
+                        link.offer = None;
+                        return dialled;
+                    }
+                }
+            }
+        }
+        let offer = self.link.borrow_mut().offer.take().expect("only this task takes an offer");
+        offer.accept().await
+    }
+
+    async fn dial(&self) -> io::Result<Connection> {
+        let topology = self.network.topology.borrow().clone();
+        let spec = topology.nodes.get(&self.peer).ok_or_else(|| io::Error::other("not in the topology"))?;
+        let hello = Hello::new(topology.cluster, self.network.me, self.peer);
+        Connection::dial(&spec.address, &self.network.security, hello).await
+    }
+
+    /// Moves bytes both ways until the connection is of no more use.
+    fn poll_exchange(&self, context: &mut Context, connection: &mut Connection) -> Poll<io::Error> {
+        let mut link = self.link.borrow_mut();
+        if link.overflowed {
+            return Poll::Ready(io::Error::other("the peer has stopped reading"));
+        }
+        if link.offer.is_some() {
+            return Poll::Ready(io::Error::other("the peer has dialled again"));
+        }
+        link.wake_later(context);
+        if let Poll::Ready(Err(error)) = connection.poll_send(context, &mut link.queue) {
+            return Poll::Ready(error);
+        }
+        let deliver = |message| self.network.notify(Event::Received(self.peer, message));
+        loop {
+            if let Err(error) = std::task::ready!(connection.poll_receive(context, deliver)) {
+                return Poll::Ready(error);
+            }
+        }
+    }
+}

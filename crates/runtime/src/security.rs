@@ -1,0 +1,60 @@
+//! Mutual TLS between nodes. Whoever holds a certificate from the cluster's authority is trusted.
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use std::error::Error;
+use std::io;
+use std::sync::Arc;
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+
+pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// How connections between nodes are protected. By default they are not.
+#[derive(Clone, Default)]
+pub struct Security {
+    tls: Option<(TlsConnector, TlsAcceptor)>,
+}
+
+impl Security {
+    /// The name that a node's certificate must carry, whatever its host is called.
+    pub const NODE_NAME: &str = "node.ledgerline.invalid";
+
+    /// All three are in PEM form.
+    pub fn mutual_tls(
+        authority: &[u8],
+        certificate: &[u8],
+        key: &[u8],
+    ) -> Result<Security, Box<dyn Error + Send + Sync>> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(authority)?)?;
+        let roots = Arc::new(roots);
+        let chain = vec![CertificateDer::from_pem_slice(certificate)?];
+        let key = PrivateKeyDer::from_pem_slice(key)?;
+        #[allow(deprecated, reason = "the other provider needs a C toolchain that takes minutes to build")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let server = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_single_cert(chain, key)?;
+        Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())) })
+    }
+
+    pub(crate) async fn as_caller(&self, socket: TcpStream) -> io::Result<Stream> {
+        let Some((connector, _)) = &self.tls else { return Ok(Either::Left(socket)) };
+        let name = ServerName::try_from(Self::NODE_NAME).expect("a valid host name");
+        Ok(Either::Right(Box::new(connector.connect(name, socket).await?.into())))
+    }
+
+    pub(crate) async fn as_callee(&self, socket: TcpStream) -> io::Result<Stream> {
+        let Some((_, acceptor)) = &self.tls else { return Ok(Either::Left(socket)) };
+        Ok(Either::Right(Box::new(acceptor.accept(socket).await?.into())))
+    }
+}
