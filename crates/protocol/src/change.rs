@@ -98,6 +98,18 @@ impl Changes {
         Changes(self.0.slice(offsets))
     }
 
+    /// Joins parts whose keys rise from each to the next. A lone part is not copied.
+    pub fn concatenate(parts: impl Iterator<Item = Changes>) -> Changes {
+        let mut parts = parts.filter(|part| !part.is_empty()).peekable();
+        let first = parts.next().unwrap_or_default();
+        if parts.peek().is_none() {
+            return first;
+        }
+        let mut bytes = first.0.to_vec();
+        parts.for_each(|part| bytes.extend_from_slice(&part.0));
+        Changes(bytes.into())
+    }
+
     /// The changes to `range`, without copying.
     pub fn slice(&self, range: &KeyRange) -> Changes {
         let mut keys = self.with_offsets().map(|(offset, change)| (offset, change.key)).peekable();

@@ -1,6 +1,6 @@
 //! Between a subscriber and a router. The `subscriber` crate speaks this for every role.
 
-use crate::{Changes, Epoch, KeyRange, NodeId, RangeId, Topology};
+use crate::{Changes, Epoch, KeyRange, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -28,6 +28,8 @@ pub struct Batch {
     pub through: Epoch,
     /// Oldest first, and only those with changes.
     pub epochs: Vec<(Epoch, Changes)>,
+    /// Those that came into force in these epochs, oldest first.
+    pub topologies: Vec<Arc<Topology>>,
     /// At least the version that was in force at `through`.
     pub topology_version: u64,
     /// Storage is falling behind, so new commits should be refused.
@@ -41,22 +43,13 @@ impl Batch {
     }
 }
 
-/// How one storage node is doing with one range.
+/// How far a storage node has got with a range of which it has a whole copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeReport {
-    pub id: RangeId,
     pub keys: KeyRange,
     pub applied: Epoch,
     /// After a crash it would resume from here.
     pub durable: Epoch,
-    /// It has no whole copy yet, and will replay from `durable` once it has. It holds trimming
-    /// back for a while, but does not count as a replica.
-    pub copying: bool,
-    pub size_bytes: u64,
-    pub reads_per_second: u64,
-    pub writes_per_second: u64,
-    /// A key that would halve its load, or else its size.
-    pub middle: Option<crate::Key>,
 }
 
 /// What a subscriber has to tell the sequencer. Routers gather these and pass them on.
@@ -68,24 +61,6 @@ pub enum Progress {
         epoch: Option<Epoch>,
     },
     Storage(Vec<RangeReport>),
-}
-
-/// The latest word from one storage node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorageReport {
-    pub node: NodeId,
-    /// The epoch at which the sequencer heard it.
-    pub heard: Epoch,
-    pub ranges: Vec<RangeReport>,
-}
-
-/// What the sequencer's leader has heard from storage since it took over.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survey {
-    /// The silence of a node that is not listed has lasted at least from here.
-    pub listening_since: Epoch,
-    pub epoch: Epoch,
-    pub reports: Vec<StorageReport>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,22 +78,22 @@ pub enum ToRouter {
     GetTopology {
         known: u64,
     },
-    /// Takes effect only if its version is the one after the current one.
+    /// Takes effect only if its version is the one after the current one. The sequencer fills in
+    /// the generation and every `since`.
     Propose(Arc<Topology>),
-    GetSurvey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromRouter {
     Batch(Batch),
-    /// The history that the session needs is gone.
+    /// The history that follows `after` is gone.
     Trimmed {
         session: u64,
+        after: Epoch,
     },
     Snapshot {
         request: u64,
         epoch: Epoch,
     },
     Topology(Arc<Topology>),
-    Survey(Arc<Survey>),
 }

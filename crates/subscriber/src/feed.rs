@@ -1,0 +1,212 @@
+//! One shard's part of a subscription.
+//!
+//! Invariant: the feed has every change up to `through`. Any router of the shard yields the same
+//! stream, so a batch from anywhere is taken if it starts at or before `through` and ends after it.
+//!
+//! The session at the home router is always open. When the stream falls silent, a backup is opened
+//! beside it, and closed once home has drawn level again. So a false alarm costs three messages,
+//! and the load goes back to where it belongs by itself.
+
+use crate::routers::{Patience, Routers};
+use protocol::message::stream::{Batch, Subscribe, ToRouter};
+use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time, Topology};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+struct Session {
+    router: NodeId,
+    number: u64,
+    received_bytes: u64,
+    /// What the router was last told that we have consumed.
+    acknowledged_bytes: u64,
+    renew_at: Time,
+    /// Something was lost, so its credit cannot be trusted and it must be replaced.
+    broken: bool,
+}
+
+impl Session {
+    fn open(router: NodeId, context: &mut Context) -> Session {
+        let number = Routers::fresh_number(context);
+        Session {
+            router,
+            number,
+            received_bytes: 0,
+            acknowledged_bytes: 0,
+            renew_at: Time::ZERO,
+            broken: false,
+        }
+    }
+}
+
+pub struct Feed {
+    /// In order, never empty, and all in one shard.
+    ranges: Vec<KeyRange>,
+    pub through: Epoch,
+    /// Waiting for the owner. Credit is withheld while these fill the window.
+    epochs: VecDeque<(Epoch, Changes)>,
+    buffered_bytes: u64,
+    pub topologies: VecDeque<Arc<Topology>>,
+    home: Option<Session>,
+    backup: Option<Session>,
+    /// The router that last moved us on.
+    pub serving: Option<NodeId>,
+    advanced_at: Time,
+    /// When to try something else, unless the stream moves first.
+    alarm_at: Time,
+    patience: Patience,
+    /// Alarms since the stream last moved.
+    alarms: usize,
+}
+
+impl Feed {
+    pub fn new(ranges: Vec<KeyRange>, after: Epoch) -> Feed {
+        Feed {
+            ranges,
+            through: after,
+            epochs: VecDeque::new(),
+            buffered_bytes: 0,
+            topologies: VecDeque::new(),
+            home: None,
+            backup: None,
+            serving: None,
+            advanced_at: Time::ZERO,
+            alarm_at: Time::NEVER,
+            patience: Patience::default(),
+            alarms: 0,
+        }
+    }
+
+    pub fn is_flowing(&self) -> bool {
+        self.alarms == 0
+    }
+
+    pub fn has_session(&self, number: u64) -> bool {
+        self.home.iter().chain(&self.backup).any(|session| session.number == number)
+    }
+
+    pub fn receive(&mut self, batch: Batch, routers: &mut Routers, now: Time) {
+        let mut sessions = self.home.iter_mut().chain(&mut self.backup);
+        let Some(session) = sessions.find(|session| session.number == batch.session) else { return };
+        if batch.after > self.through || batch.topology_version > routers.topology.version {
+            routers.gaps += u64::from(!session.broken);
+            session.broken = true;
+            return;
+        }
+        session.received_bytes += batch.cost_bytes();
+        let (router, level) = (session.router, batch.through >= self.through);
+        let from_home = self.home.as_ref().is_some_and(|home| home.number == batch.session);
+        if batch.through > self.through {
+            routers.switches += u64::from(!from_home && self.serving != Some(router));
+            self.serving = Some(router);
+            self.advance(batch, routers, now);
+        }
+        if let Some(backup) = self.backup.take_if(|_| from_home && level) {
+            routers.close(backup.router, backup.number);
+            self.serving = Some(router);
+        }
+    }
+
+    fn advance(&mut self, batch: Batch, routers: &Routers, now: Time) {
+        for (epoch, changes) in batch.epochs.into_iter().filter(|(epoch, _)| *epoch > self.through) {
+            self.buffered_bytes += size_bytes(&changes);
+            self.epochs.push_back((epoch, changes));
+        }
+        self.topologies.extend(batch.topologies.into_iter().filter(|topology| topology.since > self.through));
+        self.through = batch.through;
+        self.patience.observe(now - self.advanced_at, &routers.config);
+        self.advanced_at = now;
+        self.alarm_at = now + self.patience.limit(&routers.config);
+        self.alarms = 0;
+    }
+
+    /// Hands over the changes up to `through`.
+    pub fn take(&mut self, through: Epoch, into: &mut Vec<(Epoch, Changes)>) {
+        while let Some((epoch, changes)) = self.epochs.pop_front_if(|(epoch, _)| *epoch <= through) {
+            self.buffered_bytes -= size_bytes(&changes);
+            into.push((epoch, changes));
+        }
+    }
+
+    pub fn lost(&mut self, router: NodeId) {
+        // Later alarms keep their pace, or a dead router would be dialled in a tight loop.
+        if self.alarms == 0 && self.serving.is_none_or(|serving| serving == router) {
+            self.alarm_at = Time::ZERO;
+        }
+    }
+
+    pub fn close(&mut self, routers: &mut Routers) {
+        for session in self.home.take().into_iter().chain(self.backup.take()) {
+            routers.close(session.router, session.number);
+        }
+    }
+
+    pub fn tick(&mut self, routers: &mut Routers, context: &mut Context) -> Time {
+        let home = routers.home(&self.ranges[0].start, context.me);
+        if self.home.as_ref().map(|session| session.router) != home {
+            replace(&mut self.home, home, routers, context);
+            self.alarm_at = context.now + self.patience.limit(&routers.config);
+        }
+        if self.buffered_bytes >= routers.config.window_bytes / 2 {
+            // The silence is of our own making.
+            self.alarm_at = context.now + routers.config.most_patience;
+        } else if context.now >= self.alarm_at {
+            self.sound_alarm(routers, context);
+        }
+        let mut wake = self.alarm_at;
+        for slot in [&mut self.home, &mut self.backup] {
+            if let Some(router) = slot.as_ref().filter(|session| session.broken).map(|session| session.router)
+            {
+                replace(slot, Some(router), routers, context);
+            }
+            let Some(session) = slot else { continue };
+            let consumed_bytes = session.received_bytes.saturating_sub(self.buffered_bytes);
+            let window_bytes = routers.config.window_bytes;
+            if context.now >= session.renew_at
+                || consumed_bytes > session.acknowledged_bytes + window_bytes / 4
+            {
+                let subscribe = Subscribe {
+                    session: session.number,
+                    ranges: self.ranges.clone(),
+                    after: self.through,
+                    consumed_bytes,
+                    // Or each fresh session would add a window to what the owner has not polled.
+                    window_bytes: window_bytes
+                        .saturating_sub(self.buffered_bytes.saturating_sub(session.received_bytes)),
+                    topology_version: routers.topology.version,
+                };
+                context.send(session.router, ToRouter::Subscribe(subscribe));
+                session.acknowledged_bytes = consumed_bytes;
+                session.renew_at = context.now + routers.config.renew_interval;
+            }
+            wake = wake.min(session.renew_at);
+        }
+        wake
+    }
+
+    /// The first alarm only adds a backup. If that does not help, perhaps both sessions have lost
+    /// messages, so both start afresh.
+    fn sound_alarm(&mut self, routers: &mut Routers, context: &mut Context) {
+        let home = self.home.as_ref().map(|session| session.router);
+        let shard = routers.of_shard(&self.ranges[0].start);
+        let last = self.backup.as_ref().map(|session| session.router).or(home);
+        let start = shard.iter().position(|router| Some(*router) == last).map_or(0, |index| index + 1);
+        let next = shard.iter().cycle().skip(start).take(shard.len()).find(|router| Some(**router) != home);
+        let next = next.copied();
+        if self.alarms > 0 || self.backup.is_some() || next.is_none() {
+            replace(&mut self.home, home, routers, context);
+        }
+        replace(&mut self.backup, next, routers, context);
+        self.alarms += 1;
+        self.alarm_at = context.now + routers.config.most_patience;
+    }
+}
+
+fn replace(slot: &mut Option<Session>, router: Option<NodeId>, routers: &mut Routers, context: &mut Context) {
+    if let Some(old) = std::mem::replace(slot, router.map(|router| Session::open(router, context))) {
+        routers.close(old.router, old.number);
+    }
+}
+
+fn size_bytes(changes: &Changes) -> u64 {
+    32 + changes.as_bytes().len() as u64
+}

@@ -1,0 +1,289 @@
+//! The receiving end of a stream, which storage, checkers, gateways and placement embed.
+//!
+//! Invariant: a subscription yields every committed change to its ranges exactly once, in whole
+//! epochs and in order, whichever routers it came from. Memory is bounded by credit: an owner that
+//! stops polling stops its routers, and is replayed later what it missed.
+//!
+//! ```text
+//! Subscriber ── Subscription ── Feed (one for each shard) ── home session, and at times a backup
+//! ```
+
+mod feed;
+mod routers;
+mod snapshots;
+mod subscription;
+
+use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, ToRouter};
+use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Time, Topology};
+use rand::seq::IteratorRandom;
+use routers::Routers;
+use snapshots::Snapshots;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use subscription::Subscription;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How far each router may run ahead of the owner's polling.
+    pub window_bytes: u64,
+    pub renew_interval: Duration,
+    /// A router counts as silent after a few times its usual delay, but no sooner than this…
+    pub least_patience: Duration,
+    /// …and no later than this, which must be more than the time between an idle cluster's cuts.
+    pub most_patience: Duration,
+    /// While one request for a snapshot is in flight, the next waits this long for company.
+    pub snapshot_spacing: Duration,
+    pub checker_report_interval: Duration,
+    pub storage_report_interval: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            window_bytes: 1 << 20,
+            renew_interval: Duration::from_secs(1),
+            least_patience: Duration::from_millis(10),
+            most_patience: Duration::from_millis(250),
+            snapshot_spacing: Duration::from_micros(500),
+            checker_report_interval: Duration::from_millis(50),
+            storage_report_interval: Duration::from_millis(400),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SubscriptionId(u64);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The newest topology known. It may be ahead of every stream, and versions may be skipped.
+    Topology(Arc<Topology>),
+    /// Starts where the last one ended, and lists only the epochs that have changes. It comes
+    /// after an [`Event::Topology`] at least as new as the one in force at `through`.
+    Batch { subscription: SubscriptionId, after: Epoch, through: Epoch, epochs: Vec<(Epoch, Changes)> },
+    /// A topology in its place in the stream: everything before its `since` has been yielded, and
+    /// nothing else. None is skipped, even in replay.
+    Boundary { subscription: SubscriptionId, topology: Arc<Topology> },
+    /// The history is gone, and the subscription has ended: copy a checkpoint, or start over.
+    Trimmed { subscription: SubscriptionId },
+    /// Answers every ticket up to this one.
+    Snapshot { ticket: u64, epoch: Epoch },
+}
+
+enum Reporting {
+    Nothing,
+    Checker { incarnation: u64 },
+    Storage(Vec<RangeReport>),
+}
+
+pub struct Subscriber {
+    routers: Routers,
+    subscriptions: BTreeMap<SubscriptionId, Subscription>,
+    next_subscription: u64,
+    snapshots: Snapshots,
+    /// At most one of each kind: a newer one takes the place of an older.
+    events: VecDeque<Event>,
+    /// The newest epoch heard of, and whether commits were throttled then.
+    newest: (Epoch, bool),
+    reporting: Reporting,
+    next_report: Time,
+    proposal: Option<Arc<Topology>>,
+    /// When to go looking for a topology, unless a router speaks first.
+    next_search: Time,
+}
+
+impl Subscriber {
+    pub fn new(seed: Arc<Topology>, config: Config) -> Subscriber {
+        Subscriber {
+            snapshots: Snapshots::new(&config),
+            routers: Routers::new(seed, config),
+            subscriptions: BTreeMap::new(),
+            next_subscription: 0,
+            events: VecDeque::new(),
+            newest: (Epoch(0), false),
+            reporting: Reporting::Nothing,
+            next_report: Time::ZERO,
+            proposal: None,
+            next_search: Time::ZERO,
+        }
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.routers.topology
+    }
+
+    /// Whether new commits should be refused, because storage is falling behind.
+    pub fn throttled(&self) -> bool {
+        self.newest.1
+    }
+
+    /// `after` may be any number. `None` means a snapshot taken after this call. With no ranges,
+    /// only epochs and topologies go by.
+    pub fn subscribe(&mut self, ranges: Vec<KeyRange>, after: Option<Epoch>) -> SubscriptionId {
+        let id = SubscriptionId(self.next_subscription);
+        self.next_subscription += 1;
+        let subscription = match after {
+            Some(after) => Subscription::after(ranges, after, self.topology()),
+            None => Subscription::awaiting(ranges, self.snapshots.issue_ticket()),
+        };
+        self.subscriptions.insert(id, subscription);
+        id
+    }
+
+    /// No further event names it.
+    pub fn unsubscribe(&mut self, id: SubscriptionId) {
+        if let Some(mut subscription) = self.subscriptions.remove(&id) {
+            subscription.close(&mut self.routers);
+        }
+    }
+
+    /// Returns a ticket, which is answered only by a request that leaves after this call.
+    pub fn request_snapshot(&mut self) -> u64 {
+        self.snapshots.issue_owners_ticket()
+    }
+
+    /// From now on offers this node for a checker's seat, and tells how far its streams have got.
+    pub fn offer_checker(&mut self, incarnation: u64) {
+        self.reporting = Reporting::Checker { incarnation };
+        self.next_report = Time::ZERO;
+    }
+
+    /// The latest of these is sent now and then. They govern trimming and throttling.
+    pub fn report_ranges(&mut self, ranges: Vec<RangeReport>) {
+        self.reporting = Reporting::Storage(ranges);
+    }
+
+    /// Takes effect only if its version follows the current one. It is sent once and may be lost,
+    /// so watch [`Event::Topology`].
+    pub fn propose(&mut self, topology: Topology) {
+        self.proposal = Some(Arc::new(topology));
+    }
+
+    pub fn metrics(&self) -> Vec<(String, u64)> {
+        vec![
+            ("subscriber_switches_total".into(), self.routers.switches),
+            ("subscriber_gaps_total".into(), self.routers.gaps),
+            ("subscriber_snapshot_hedges_total".into(), self.snapshots.hedges),
+        ]
+    }
+
+    pub fn receive(&mut self, _from: NodeId, message: FromRouter, context: &mut Context) {
+        match message {
+            FromRouter::Batch(batch) => self.receive_batch(batch, context),
+            FromRouter::Trimmed { session, after } => {
+                self.subscriptions.values_mut().for_each(|subscription| subscription.trimmed(session, after));
+            }
+            FromRouter::Snapshot { request, epoch } => self.receive_snapshot(request, epoch, context.now),
+            FromRouter::Topology(topology) => self.learn(topology),
+        }
+    }
+
+    pub fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        self.subscriptions.values_mut().flat_map(Subscription::feeds).for_each(|feed| feed.lost(peer));
+        self.snapshots.lost(peer, context.now);
+    }
+
+    pub fn poll(&mut self) -> Option<Event> {
+        let event = self.events.pop_front().or_else(|| {
+            self.subscriptions.iter_mut().find_map(|(id, subscription)| subscription.poll(*id))
+        })?;
+        if let Event::Trimmed { subscription } = event {
+            self.unsubscribe(subscription);
+        }
+        Some(event)
+    }
+
+    /// Call it last in the owner's own tick.
+    pub fn tick(&mut self, context: &mut Context) -> Time {
+        let feeds = self.subscriptions.values_mut().flat_map(Subscription::feeds);
+        let streams = feeds.map(|feed| feed.tick(&mut self.routers, context)).min().unwrap_or(Time::NEVER);
+        self.routers.send_farewells(context);
+        // A snapshot is of no use before the stream reaches it, so ask whoever serves the stream.
+        let serving = self.subscriptions.values().find_map(Subscription::serving_router);
+        let snapshots = self.snapshots.tick(serving, &self.routers, context);
+        if let Some(topology) = self.proposal.take() {
+            let router = serving.or_else(|| self.routers.all().choose(&mut context.random));
+            router.into_iter().for_each(|to| context.send(to, ToRouter::Propose(topology.clone())));
+        }
+        streams.min(snapshots).min(self.report(serving, context)).min(self.search(context))
+    }
+
+    fn receive_batch(&mut self, batch: Batch, context: &mut Context) {
+        let mut feeds = self.subscriptions.values_mut().flat_map(Subscription::feeds);
+        let Some(feed) = feeds.find(|feed| feed.has_session(batch.session)) else { return };
+        self.newest = self.newest.max((batch.through, batch.throttled));
+        self.next_search = context.now + self.routers.config.renew_interval;
+        feed.receive(batch, &mut self.routers, context.now);
+    }
+
+    fn receive_snapshot(&mut self, request: u64, epoch: Epoch, now: Time) {
+        let Some(answered) = self.snapshots.answer(request, now) else { return };
+        for subscription in self.subscriptions.values_mut() {
+            subscription.start_if_awaiting(answered.ticket, epoch, &self.routers.topology);
+        }
+        if answered.for_owner {
+            self.announce(Event::Snapshot { ticket: answered.ticket, epoch });
+        }
+    }
+
+    fn learn(&mut self, topology: Arc<Topology>) {
+        if topology.version <= self.topology().version {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.routers.topology, topology.clone());
+        let bounds = |topology: &Topology| -> Vec<KeyRange> {
+            topology.shards.pieces().iter().map(|(range, _)| range.clone()).collect()
+        };
+        if bounds(&previous) != bounds(&topology) {
+            self.subscriptions.values_mut().for_each(|subscription| subscription.divide(&mut self.routers));
+        }
+        self.announce(Event::Topology(topology));
+    }
+
+    fn announce(&mut self, event: Event) {
+        self.events.retain(|queued| std::mem::discriminant(queued) != std::mem::discriminant(&event));
+        self.events.push_back(event);
+    }
+
+    fn report(&mut self, serving: Option<NodeId>, context: &mut Context) -> Time {
+        if context.now < self.next_report {
+            return self.next_report;
+        }
+        let config = &self.routers.config;
+        let (progress, interval) = match &self.reporting {
+            Reporting::Nothing => return Time::NEVER,
+            Reporting::Storage(ranges) => (Progress::Storage(ranges.clone()), config.storage_report_interval),
+            &Reporting::Checker { incarnation } => {
+                let epoch = self.subscriptions.values().filter_map(Subscription::position).min();
+                (Progress::Checker { incarnation, epoch }, config.checker_report_interval)
+            }
+        };
+        if let Some(router) = serving.or_else(|| self.routers.all().choose(&mut context.random)) {
+            context.send(router, ToRouter::Progress(progress));
+        }
+        self.next_report = context.now + interval;
+        self.next_report
+    }
+
+    /// Routers push new topologies down every stream. With no stream alive, ours may be so stale
+    /// that its routers are gone, so ask around among all who could know better.
+    fn search(&mut self, context: &mut Context) -> Time {
+        if context.now >= self.next_search {
+            let topology = self.topology();
+            // A sequencer is asked only as a last resort, because its load must not grow with ours.
+            let roles = if self.next_search == Time::ZERO {
+                &[Role::Router][..]
+            } else {
+                &[Role::Router, Role::Sequencer]
+            };
+            for role in roles {
+                if let Some(node) = topology.nodes_in(*role).choose(&mut context.random) {
+                    context.send(node, ToRouter::GetTopology { known: topology.version });
+                }
+            }
+            self.next_search = context.now + self.routers.config.renew_interval;
+        }
+        self.next_search
+    }
+}

@@ -1,0 +1,75 @@
+//! What all of a subscriber's streams share: which routers there are, and the numbering of sessions.
+
+use crate::Config;
+use protocol::message::stream::ToRouter;
+use protocol::{Context, NodeId, Topology};
+use rand::Rng;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct Routers {
+    pub config: Config,
+    pub topology: Arc<Topology>,
+    /// Sessions to be closed at the end of this turn.
+    farewells: Vec<(NodeId, u64)>,
+    pub switches: u64,
+    pub gaps: u64,
+}
+
+impl Routers {
+    pub fn new(topology: Arc<Topology>, config: Config) -> Routers {
+        Routers { config, topology, farewells: Vec::new(), switches: 0, gaps: 0 }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = NodeId> {
+        self.topology.shards.values().flatten().copied()
+    }
+
+    pub fn of_shard(&self, key: &[u8]) -> &[NodeId] {
+        &self.topology.shards.get(key).1
+    }
+
+    /// The router of `key` that `me` uses when all is well. Neighbouring ids, such as the replicas
+    /// of one range, get different ones.
+    pub fn home(&self, key: &[u8], me: NodeId) -> Option<NodeId> {
+        let routers = self.of_shard(key);
+        let stays = |router: &&NodeId| self.topology.nodes.get(router).is_some_and(|spec| !spec.draining);
+        let staying = routers.iter().filter(stays);
+        match staying.clone().count() as u64 {
+            0 => routers.first().copied(),
+            count => staying.clone().nth((me.0 % count) as usize).copied(),
+        }
+    }
+
+    /// Random, so that nothing meant for an earlier life of this node is taken for ours.
+    pub fn fresh_number(context: &mut Context) -> u64 {
+        context.random.random::<u64>() >> 8
+    }
+
+    pub fn close(&mut self, router: NodeId, session: u64) {
+        self.farewells.push((router, session));
+    }
+
+    pub fn send_farewells(&mut self, context: &mut Context) {
+        for (router, session) in self.farewells.drain(..) {
+            context.send(router, ToRouter::Unsubscribe { session });
+        }
+    }
+}
+
+/// How long something usually takes, and so how long to wait for it.
+#[derive(Default)]
+pub struct Patience {
+    usual: Duration,
+}
+
+impl Patience {
+    /// One stall must not blunt us to the next, so a sample counts for no more than twice the limit.
+    pub fn observe(&mut self, delay: Duration, config: &Config) {
+        self.usual = (self.usual * 7 + delay.min(self.limit(config) * 2)) / 8;
+    }
+
+    pub fn limit(&self, config: &Config) -> Duration {
+        (self.usual * 4).clamp(config.least_patience, config.most_patience)
+    }
+}

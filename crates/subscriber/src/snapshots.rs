@@ -1,0 +1,126 @@
+//! Asks routers for snapshots.
+//!
+//! Invariant: a ticket is answered only by a request that left after the ticket was issued. That is
+//! what makes a read see every commit that was acknowledged before it began.
+
+use crate::Config;
+use crate::routers::{Patience, Routers};
+use protocol::message::stream::ToRouter;
+use protocol::{Context, NodeId, Time};
+use rand::seq::IteratorRandom;
+use std::collections::VecDeque;
+
+/// Beyond this many, new tickets wait for an answer or for the next hedge.
+const MOST_IN_FLIGHT: usize = 8;
+/// Beyond this many the oldest request is forgotten, and a later one answers its tickets.
+const MOST_REMEMBERED: usize = 64;
+
+struct Request {
+    number: u64,
+    /// The last ticket issued before it left.
+    ticket: u64,
+    router: NodeId,
+    sent: Time,
+}
+
+pub struct Answered {
+    pub ticket: u64,
+    /// False if only subscriptions that start from now were waiting.
+    pub for_owner: bool,
+}
+
+pub struct Snapshots {
+    config: Config,
+    issued: u64,
+    issued_to_owner: u64,
+    answered: u64,
+    in_flight: VecDeque<Request>,
+    /// When to ask another router, if nothing is answered first.
+    hedge_at: Time,
+    patience: Patience,
+    /// Hedges since the last answer. Each doubles the wait for the next.
+    misses: u32,
+    pub hedges: u64,
+}
+
+impl Snapshots {
+    pub fn new(config: &Config) -> Snapshots {
+        Snapshots {
+            config: config.clone(),
+            issued: 0,
+            issued_to_owner: 0,
+            answered: 0,
+            in_flight: VecDeque::new(),
+            hedge_at: Time::NEVER,
+            patience: Patience::default(),
+            misses: 0,
+            hedges: 0,
+        }
+    }
+
+    pub fn issue_ticket(&mut self) -> u64 {
+        self.issued += 1;
+        self.issued
+    }
+
+    pub fn issue_owners_ticket(&mut self) -> u64 {
+        self.issued_to_owner = self.issue_ticket();
+        self.issued_to_owner
+    }
+
+    pub fn answer(&mut self, number: u64, now: Time) -> Option<Answered> {
+        let &Request { ticket, sent, .. } = self.in_flight.iter().find(|request| request.number == number)?;
+        self.patience.observe(now - sent, &self.config);
+        self.in_flight.retain(|request| request.ticket > ticket);
+        self.misses = 0;
+        self.hedge_at = if self.in_flight.is_empty() { Time::NEVER } else { self.next_hedge(now) };
+        let for_owner = self.issued_to_owner > self.answered;
+        self.answered = ticket;
+        Some(Answered { ticket, for_owner })
+    }
+
+    pub fn lost(&mut self, router: NodeId, now: Time) {
+        if self.misses == 0 && self.in_flight.iter().any(|request| request.router == router) {
+            self.hedge_at = now;
+        }
+    }
+
+    pub fn tick(&mut self, preferred: Option<NodeId>, routers: &Routers, context: &mut Context) -> Time {
+        let now = context.now;
+        if now >= self.hedge_at {
+            let last = self.in_flight.back().map(|request| request.router);
+            let others = routers.all().filter(|router| Some(*router) != last);
+            self.hedges += 1;
+            self.misses += 1;
+            self.hedge_at = self.next_hedge(now);
+            self.send(others.choose(&mut context.random).or(last), context);
+        }
+        let last = self.in_flight.back();
+        if last.map_or(self.answered, |request| request.ticket) == self.issued
+            || self.in_flight.len() >= MOST_IN_FLIGHT
+        {
+            return self.hedge_at;
+        }
+        let due = last.map_or(now, |request| request.sent + self.config.snapshot_spacing);
+        if now < due {
+            return due.min(self.hedge_at);
+        }
+        self.hedge_at = self.hedge_at.min(self.next_hedge(now));
+        self.send(preferred.or_else(|| routers.all().choose(&mut context.random)), context);
+        self.hedge_at
+    }
+
+    fn next_hedge(&self, now: Time) -> Time {
+        now + (self.patience.limit(&self.config) * (1 << self.misses.min(8))).min(self.config.most_patience)
+    }
+
+    fn send(&mut self, router: Option<NodeId>, context: &mut Context) {
+        let Some(router) = router else { return };
+        if self.in_flight.len() == MOST_REMEMBERED {
+            self.in_flight.pop_front();
+        }
+        let number = Routers::fresh_number(context);
+        self.in_flight.push_back(Request { number, ticket: self.issued, router, sent: context.now });
+        context.send(router, ToRouter::GetSnapshot { request: number });
+    }
+}

@@ -1,0 +1,136 @@
+//! Joins the feeds of several shards into one stream.
+//!
+//! Invariant: an epoch is yielded only once every feed has reached it, so it is yielded whole.
+
+use crate::feed::Feed;
+use crate::routers::Routers;
+use crate::{Event, SubscriptionId};
+use protocol::{Changes, Epoch, Key, KeyRange, NodeId, Topology};
+
+enum State {
+    AwaitingSnapshot { ticket: u64 },
+    Streaming { yielded: Epoch },
+    Trimmed,
+}
+
+pub struct Subscription {
+    ranges: Vec<KeyRange>,
+    state: State,
+    /// In key order.
+    feeds: Vec<Feed>,
+    /// Every topology up to the one that came in at this epoch has had its boundary.
+    boundary: Epoch,
+}
+
+impl Subscription {
+    pub fn awaiting(ranges: Vec<KeyRange>, ticket: u64) -> Subscription {
+        let state = State::AwaitingSnapshot { ticket };
+        Subscription { ranges: normalize(ranges), state, feeds: Vec::new(), boundary: Epoch(0) }
+    }
+
+    pub fn after(ranges: Vec<KeyRange>, after: Epoch, topology: &Topology) -> Subscription {
+        let mut subscription = Subscription::awaiting(ranges, 0);
+        subscription.start(after, topology);
+        subscription
+    }
+
+    pub fn start_if_awaiting(&mut self, answered: u64, snapshot: Epoch, topology: &Topology) {
+        if matches!(self.state, State::AwaitingSnapshot { ticket } if ticket <= answered) {
+            self.start(snapshot, topology);
+        }
+    }
+
+    fn start(&mut self, after: Epoch, topology: &Topology) {
+        let feed = |(shard, _): &(KeyRange, _)| {
+            let parts: Vec<_> = self.ranges.iter().filter_map(|range| range.intersection(shard)).collect();
+            (!parts.is_empty()).then(|| Feed::new(parts, after))
+        };
+        self.feeds = topology.shards.pieces().iter().filter_map(feed).collect();
+        if self.feeds.is_empty() {
+            self.feeds.push(Feed::new(vec![KeyRange { start: Key::start(), end: Key::start() }], after));
+        }
+        self.state = State::Streaming { yielded: after };
+    }
+
+    /// Starts again from what has been yielded, because the shards have new bounds.
+    pub fn divide(&mut self, routers: &mut Routers) {
+        if let Some(yielded) = self.position() {
+            self.close(routers);
+            self.start(yielded, &routers.topology);
+        }
+    }
+
+    pub fn close(&mut self, routers: &mut Routers) {
+        self.feeds.drain(..).for_each(|mut feed| feed.close(routers));
+    }
+
+    pub fn feeds(&mut self) -> &mut [Feed] {
+        &mut self.feeds
+    }
+
+    pub fn position(&self) -> Option<Epoch> {
+        match self.state {
+            State::Streaming { yielded } => Some(yielded),
+            _ => None,
+        }
+    }
+
+    pub fn serving_router(&self) -> Option<NodeId> {
+        self.feeds.iter().filter(|feed| feed.is_flowing()).find_map(|feed| feed.serving)
+    }
+
+    pub fn trimmed(&mut self, session: u64, after: Epoch) {
+        // A feed that has since got further, through another router, may still be within reach.
+        if self.feeds.iter().any(|feed| feed.has_session(session) && feed.through <= after) {
+            self.state = State::Trimmed;
+        }
+    }
+
+    pub fn poll(&mut self, subscription: SubscriptionId) -> Option<Event> {
+        let after = match self.state {
+            State::AwaitingSnapshot { .. } => return None,
+            State::Trimmed => return Some(Event::Trimmed { subscription }),
+            State::Streaming { yielded } => yielded,
+        };
+        let mut through =
+            self.feeds.iter().map(|feed| feed.through).min().filter(|through| *through > after)?;
+        for feed in &mut self.feeds {
+            feed.topologies.retain(|topology| topology.since > self.boundary);
+        }
+        if let Some(topology) = self.feeds[0].topologies.front().filter(|topology| topology.since <= through)
+        {
+            through = Epoch(topology.since.0 - 1);
+            if through == after {
+                self.boundary = topology.since;
+                return Some(Event::Boundary { subscription, topology: topology.clone() });
+            }
+        }
+        let mut epochs = Vec::new();
+        self.feeds.iter_mut().for_each(|feed| feed.take(through, &mut epochs));
+        if self.feeds.len() > 1 {
+            epochs.sort_by_key(|(epoch, _)| *epoch);
+            epochs = epochs.chunk_by(|left, right| left.0 == right.0).map(join).collect();
+        }
+        self.state = State::Streaming { yielded: through };
+        Some(Event::Batch { subscription, after, through, epochs })
+    }
+}
+
+/// Puts together the parts of one epoch, which are in key order.
+fn join(parts: &[(Epoch, Changes)]) -> (Epoch, Changes) {
+    (parts[0].0, Changes::concatenate(parts.iter().map(|(_, changes)| changes.clone())))
+}
+
+/// In order, with no overlap and none empty.
+fn normalize(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort();
+    ranges.dedup_by(|next, kept| {
+        let touches = next.start <= kept.end;
+        if touches && next.end > kept.end {
+            kept.end = next.end.clone();
+        }
+        touches
+    });
+    ranges
+}
