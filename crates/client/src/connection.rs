@@ -1,0 +1,150 @@
+//! Statements on one session.
+//!
+//! Invariant: each call reads up to `ReadyForQuery`, so the next one starts in step with the server. A call that
+//! is cancelled, or fails with a disconnection, breaks this: drop the connection.
+
+use bytes::{BufMut, BytesMut};
+use postgres_protocol::message::frontend;
+
+use crate::wire::{Wire, server_error};
+use crate::{Error, Result, Row, Url, handshake};
+
+const SMALLINT: u32 = 21;
+const INTEGER: u32 = 23;
+const BIGINT: u32 = 20;
+
+/// SQL whose parameters are all integers. Each connection prepares it on first use, under its name.
+pub struct Statement {
+    name: &'static str,
+    sql: &'static str,
+}
+
+impl Statement {
+    pub const fn new(name: &'static str, sql: &'static str) -> Statement {
+        Statement { name, sql }
+    }
+
+    pub fn sql(&self) -> &'static str {
+        self.sql
+    }
+}
+
+pub struct Connection {
+    wire: Wire,
+    /// Names, with the types that the server chose for the parameters.
+    prepared: Vec<(&'static str, Vec<u32>)>,
+    in_transaction: bool,
+}
+
+impl Connection {
+    pub async fn open(url: &Url) -> Result<Connection> {
+        Ok(Connection { wire: handshake::open(url).await?, prepared: Vec::new(), in_transaction: false })
+    }
+
+    /// Runs SQL text for its effect. Returns the number of rows that its last statement touched.
+    pub async fn run(&mut self, sql: &str) -> Result<u64> {
+        self.query(sql, |_| {}).await
+    }
+
+    /// Runs SQL text by the simple protocol.
+    pub async fn query(&mut self, sql: &str, mut each: impl FnMut(Row)) -> Result<u64> {
+        frontend::query(sql, &mut self.wire.outgoing)?;
+        self.exchange(b'D', |body| each(Row { body, binary: false })).await
+    }
+
+    /// Runs a prepared statement in one round trip. Returns the number of rows that it touched.
+    pub async fn execute(
+        &mut self,
+        statement: &Statement,
+        parameters: &[i64],
+        mut each: impl FnMut(Row),
+    ) -> Result<u64> {
+        let place = match self.place_of(statement) {
+            Some(place) => place,
+            None => Box::pin(self.prepare(statement)).await?,
+        };
+        let types = &self.prepared[place].1;
+        if types.len() != parameters.len() {
+            return Err(Error::protocol(format!("{} takes {} parameters", statement.name, types.len())));
+        }
+        bind(statement.name, types, parameters, &mut self.wire.outgoing)?;
+        frontend::execute("", 0, &mut self.wire.outgoing)?;
+        frontend::sync(&mut self.wire.outgoing);
+        self.exchange(b'D', |body| each(Row { body, binary: true })).await
+    }
+
+    /// Prepares ahead of time, so that no measured statement pays for it.
+    pub async fn prepare_all(&mut self, statements: &[&Statement]) -> Result<()> {
+        for statement in statements {
+            if self.place_of(statement).is_none() {
+                self.prepare(statement).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the open transaction, if there is one.
+    pub async fn roll_back(&mut self) -> Result<()> {
+        if self.in_transaction {
+            self.run("ROLLBACK").await?;
+        }
+        Ok(())
+    }
+
+    fn place_of(&self, statement: &Statement) -> Option<usize> {
+        self.prepared.iter().position(|(name, _)| *name == statement.name)
+    }
+
+    async fn prepare(&mut self, statement: &Statement) -> Result<usize> {
+        frontend::parse(statement.name, statement.sql, [], &mut self.wire.outgoing)?;
+        frontend::describe(b'S', statement.name, &mut self.wire.outgoing)?;
+        frontend::sync(&mut self.wire.outgoing);
+        let mut types = Vec::new();
+        self.exchange(b't', |body| {
+            let (chunks, _) = body.get(2..).unwrap_or_default().as_chunks();
+            types.extend(chunks.iter().copied().map(u32::from_be_bytes));
+        })
+        .await?;
+        self.prepared.push((statement.name, types));
+        Ok(self.prepared.len() - 1)
+    }
+
+    /// Sends what is buffered, and hands every reply tagged `wanted` to `each`.
+    async fn exchange(&mut self, wanted: u8, mut each: impl FnMut(&[u8])) -> Result<u64> {
+        self.wire.flush().await?;
+        let mut outcome = Ok(0);
+        loop {
+            match self.wire.receive().await? {
+                (tag, body) if tag == wanted => each(body),
+                (b'C', body) => outcome = outcome.map(|_| rows_touched(body)),
+                (b'E', body) => outcome = Err(server_error(body)),
+                (b'Z', status) => {
+                    self.in_transaction = status != b"I";
+                    return outcome;
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// The last word of a command tag such as `INSERT 0 5`.
+fn rows_touched(tag: &[u8]) -> u64 {
+    let word = tag.strip_suffix(b"\0").and_then(|tag| tag.rsplit(|&byte| byte == b' ').next());
+    word.and_then(|word| std::str::from_utf8(word).ok()?.parse().ok()).unwrap_or(0)
+}
+
+fn bind(name: &str, types: &[u32], parameters: &[i64], buffer: &mut BytesMut) -> Result<()> {
+    let formats = types.iter().map(|kind| i16::from(matches!(*kind, SMALLINT | INTEGER | BIGINT)));
+    let encode = |(kind, value): (&u32, &i64), buffer: &mut BytesMut| {
+        match *kind {
+            SMALLINT => buffer.put_i16((*value).try_into()?),
+            INTEGER => buffer.put_i32((*value).try_into()?),
+            BIGINT => buffer.put_i64(*value),
+            _ => buffer.put_slice(value.to_string().as_bytes()),
+        }
+        Ok(postgres_protocol::IsNull::No)
+    };
+    frontend::bind("", name, formats, types.iter().zip(parameters), encode, [1], buffer)
+        .map_err(|_| Error::protocol(format!("a parameter of {name} does not fit its type")))
+}

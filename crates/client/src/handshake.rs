@@ -1,0 +1,145 @@
+//! From a URL to a session: TCP, TLS and authentication.
+
+use std::sync::Arc;
+
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use tokio_rustls::rustls::{self, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+
+use crate::url::{Tls, Url};
+use crate::wire::{Stream, Wire, server_error};
+use crate::{Error, Result};
+
+pub(crate) async fn open(url: &Url) -> Result<Wire> {
+    match start(url, matches!(url.tls, Tls::Required | Tls::Verified)).await {
+        Err(refusal) if refusal.code() == "28000" && url.tls == Tls::IfDemanded => {
+            start(url, true).await.map_err(|error| if error.is_disconnection() { refusal } else { error })
+        }
+        result => result,
+    }
+}
+
+async fn start(url: &Url, encrypted: bool) -> Result<Wire> {
+    let socket = TcpStream::connect((url.host.as_str(), url.port)).await?;
+    socket.set_nodelay(true)?;
+    let mut wire = Wire::new(if encrypted { encrypt(socket, url).await? } else { Box::new(socket) });
+    let parameters = [("user", url.user.as_str()), ("database", &url.database), ("client_encoding", "UTF8")];
+    frontend::startup_message(parameters, &mut wire.outgoing)?;
+    wire.flush().await?;
+    authenticate(&mut wire, url).await?;
+    loop {
+        match wire.receive().await? {
+            (b'Z', _) => return Ok(wire),
+            (b'E', body) => return Err(server_error(body)),
+            _ => {}
+        }
+    }
+}
+
+async fn authenticate(wire: &mut Wire, url: &Url) -> Result<()> {
+    const DONE: u32 = 0;
+    const SASL: u32 = 10;
+    match challenge(wire).await?.0 {
+        DONE => return Ok(()),
+        SASL => {}
+        method => return Err(Error::protocol(format!("authentication method {method} is not SCRAM"))),
+    }
+    let password = url.password.as_ref().ok_or_else(|| Error::Server {
+        code: "28P01".into(),
+        message: "the server wants a password: put it in the URL or in PGPASSWORD".into(),
+    })?;
+    let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut wire.outgoing)?;
+    wire.flush().await?;
+    scram.update(challenge(wire).await?.1)?;
+    frontend::sasl_response(scram.message(), &mut wire.outgoing)?;
+    wire.flush().await?;
+    Ok(scram.finish(challenge(wire).await?.1)?)
+}
+
+async fn challenge(wire: &mut Wire) -> Result<(u32, &[u8])> {
+    let (tag, body) = wire.receive().await?;
+    match (tag, body.split_first_chunk()) {
+        (b'R', Some((kind, data))) => Ok((u32::from_be_bytes(*kind), data)),
+        (b'E', _) => Err(server_error(body)),
+        _ => Err(Error::protocol("expected an authentication message")),
+    }
+}
+
+async fn encrypt(mut socket: TcpStream, url: &Url) -> Result<Box<dyn Stream>> {
+    let mut request = bytes::BytesMut::new();
+    frontend::ssl_request(&mut request);
+    socket.write_all(&request).await?;
+    if socket.read_u8().await? != b'S' {
+        return Err(Error::protocol("the server does not offer TLS"));
+    }
+    let configuration = configure(url).map_err(|problem| Error::protocol(format!("TLS: {problem}")))?;
+    let name = ServerName::try_from(url.host.clone()).map_err(|error| Error::protocol(error.to_string()))?;
+    Ok(Box::new(tokio_rustls::TlsConnector::from(Arc::new(configuration)).connect(name, socket).await?))
+}
+
+fn configure(url: &Url) -> std::result::Result<ClientConfig, Box<dyn std::error::Error>> {
+    #[allow(deprecated, reason = "the same provider as the nodes use, so that only one is built")]
+    let provider = Arc::new(crypto::ring::default_provider());
+    let anyone = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
+    let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    let builder = match &url.root_certificate {
+        Some(path) => {
+            let mut roots = RootCertStore::empty();
+            for certificate in CertificateDer::pem_file_iter(path)? {
+                roots.add(certificate?)?;
+            }
+            builder.with_root_certificates(roots)
+        }
+        None if url.tls == Tls::Verified => return Err("verifying the server takes sslrootcert".into()),
+        None => builder.dangerous().with_custom_certificate_verifier(anyone),
+    };
+    Ok(builder.with_no_client_auth())
+}
+
+/// What `sslmode=require` means in libpq: encrypt, but take the server's word for who it is.
+#[derive(Debug)]
+struct AnyCertificate(WebPkiSupportedAlgorithms);
+
+type Verdict<T> = std::result::Result<T, rustls::Error>;
+
+impl ServerCertVerifier for AnyCertificate {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Verdict<ServerCertVerified> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Verdict<HandshakeSignatureValid> {
+        crypto::verify_tls12_signature(message, certificate, signature, &self.0)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Verdict<HandshakeSignatureValid> {
+        crypto::verify_tls13_signature(message, certificate, signature, &self.0)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_schemes()
+    }
+}

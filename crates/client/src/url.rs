@@ -1,0 +1,110 @@
+//! Connection strings, in libpq's URL form.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+/// `postgresql://user:password@host:port/database?sslmode=verify-full&sslrootcert=FILE`.
+///
+/// It prints as `host:port`, so that no password reaches a report. `PGPASSWORD` supplies one that the URL lacks.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Url {
+    pub host: String,
+    pub port: u16,
+    pub(crate) user: String,
+    pub(crate) password: Option<String>,
+    pub(crate) database: String,
+    pub(crate) tls: Tls,
+    pub(crate) root_certificate: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Tls {
+    /// Unlike libpq's default, which a benchmark must not pay for unawares: only if the server insists.
+    IfDemanded,
+    Never,
+    /// Encrypted. The server is also verified if a root certificate is named.
+    Required,
+    Verified,
+}
+
+impl FromStr for Url {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Url, String> {
+        let rest = text.strip_prefix("postgresql://").or_else(|| text.strip_prefix("postgres://"));
+        let rest = rest.ok_or("expected postgresql://user@host:port/database")?;
+        let (rest, options) = rest.split_once('?').unwrap_or((rest, ""));
+        let (authority, database) = rest.split_once('/').unwrap_or((rest, ""));
+        let (credentials, address) = authority.rsplit_once('@').unwrap_or(("postgres", authority));
+        let (user, password) = match credentials.split_once(':') {
+            Some((user, password)) => (user, Some(decode(password))),
+            None => (credentials, std::env::var("PGPASSWORD").ok()),
+        };
+        let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
+            Some((host, port)) => (host, port.parse().map_err(|_| format!("{port:?} is not a port"))?),
+            None => (address, 5432),
+        };
+        let mut url = Url {
+            host: host.trim_matches(['[', ']']).to_owned(),
+            port,
+            user: decode(user),
+            password,
+            database: decode(if database.is_empty() { user } else { database }),
+            tls: Tls::IfDemanded,
+            root_certificate: None,
+        };
+        options.split('&').filter(|option| !option.is_empty()).try_for_each(|option| url.set(option))?;
+        Ok(url)
+    }
+}
+
+impl Url {
+    fn set(&mut self, option: &str) -> Result<(), String> {
+        match option.split_once('=').unwrap_or((option, "")) {
+            ("sslmode", "disable") => self.tls = Tls::Never,
+            ("sslmode", "allow" | "prefer") => self.tls = Tls::IfDemanded,
+            ("sslmode", "require") => self.tls = Tls::Required,
+            ("sslmode", "verify-ca" | "verify-full") => self.tls = Tls::Verified,
+            ("sslrootcert", path) => self.root_certificate = Some(decode(path).into()),
+            ("password", password) => self.password = Some(decode(password)),
+            (name, _) => return Err(format!("the option {name:?} is unknown, or its value is")),
+        }
+        Ok(())
+    }
+}
+
+fn decode(text: &str) -> String {
+    percent_encoding::percent_decode_str(text).decode_utf8_lossy().into_owned()
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}:{}", self.host, self.port)
+    }
+}
+
+impl fmt::Debug for Url {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn password_is_decoded_and_never_printed() {
+        let url: Url = "postgres://fan:p%40ss@[::1]:6000/shop?sslmode=require".parse().unwrap();
+        assert_eq!((url.user.as_str(), url.password.as_deref()), ("fan", Some("p@ss")));
+        assert_eq!(format!("{url:?}"), "::1:6000");
+    }
+
+    #[test]
+    fn nonsense_is_refused() {
+        for text in ["localhost", "postgres://host:port", "postgres://host?sslmode=perhaps"] {
+            assert!(text.parse::<Url>().is_err(), "{text}");
+        }
+    }
+}
