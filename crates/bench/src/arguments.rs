@@ -1,0 +1,178 @@
+//! The command line.
+
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use clap::{Args, Parser, Subcommand, value_parser};
+use client::Url;
+
+/// Run the on-sale benchmark against Ledgerline or PostgreSQL
+#[derive(Debug, Parser)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub(crate) command: Command,
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Create the tables, and fill them with wallets and unsold seats
+    Load(Load),
+    /// The marketplace at its busiest: a quarter of the traffic on one event, ten reads for each commit
+    Peak(Sale),
+    /// Only the contested quarter of peak, without reads
+    Hot(Sale),
+    /// Peak without the event on sale
+    Cold(Sale),
+    /// One stadium goes on sale
+    Rush(Rush),
+    /// Buyers take the best two seats left in one stadium, with SKIP LOCKED
+    BestAvailable(BestAvailable),
+    /// Check at one snapshot that wallets, orders, seats and inventory agree
+    Audit(Audit),
+    /// Sum up the records of a run that was spread over many machines
+    Merge(Merge),
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Load {
+    #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(i64).range(1..1 << 40))]
+    pub accounts: i64,
+    /// Events of 50,000 seats. A hundred last for about a million checkouts
+    #[arg(long, default_value_t = 100, value_parser = value_parser!(i64).range(0..crate::stock::FIRST_STADIUM))]
+    pub events: i64,
+    /// Further events, kept unsold: one for each rush or best-available that runs in parts
+    #[arg(long, default_value_t = 0)]
+    pub stadiums: u16,
+    /// Drop the benchmark's four tables first
+    #[arg(long)]
+    pub replace: bool,
+    /// Connections to each URL
+    #[arg(long, default_value = "4")]
+    pub connections: NonZeroUsize,
+    #[arg(required = true)]
+    pub urls: Vec<Url>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Sale {
+    /// Commits a second to offer, by all parts together. Without it the loop is closed, which measures only
+    /// throughput
+    #[arg(long)]
+    pub rate: Option<NonZeroU32>,
+    /// Raise the rate in steps up to this, and report the highest with every p99 within 100 ms
+    #[arg(long, requires = "rate")]
+    pub ramp_to: Option<NonZeroU32>,
+    /// Steps of the ramp, each the same multiple of the last
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(2..=1000))]
+    pub steps: u32,
+    /// How long to measure, or how long each step of a ramp lasts
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u32).range(1..1 << 20))]
+    pub seconds: u32,
+    /// Seconds of traffic before measuring starts
+    #[arg(long, default_value_t = 2)]
+    pub warm_up: u16,
+    #[command(flatten)]
+    pub client: Client,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Rush {
+    /// Fans of all parts together. Half of them arrive in the first sixth of the time
+    #[arg(long, default_value = "400000")]
+    pub fans: NonZeroU32,
+    #[arg(long, default_value_t = 120, value_parser = value_parser!(u32).range(2..1 << 20))]
+    pub seconds: u32,
+    #[arg(long, default_value_t = 50_000, value_parser = stadium_size)]
+    pub seats: i64,
+    #[command(flatten)]
+    pub client: Client,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct BestAvailable {
+    /// The run ends sooner if the stadium sells out
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u32).range(1..1 << 20))]
+    pub seconds: u32,
+    #[arg(long, default_value_t = 50_000, value_parser = stadium_size)]
+    pub seats: i64,
+    #[command(flatten)]
+    pub client: Client,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Client {
+    /// Connections of this part, spread evenly over the URLs. In a closed loop, each is a client
+    #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(2..))]
+    pub connections: u32,
+    /// [default: one for every four cores]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+    /// Be part I of N, counted from 0. Give every part the same --start-at, and merge their records
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    pub part: Part,
+    /// Connect now, and start at this Unix time in seconds
+    #[arg(long)]
+    pub start_at: Option<u32>,
+    /// Seconds after which a fan gives up
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u16).range(1..))]
+    pub timeout: u16,
+    /// [default: a fresh one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Skip the closing audit. A run in parts always does: use `audit` afterwards
+    #[arg(long)]
+    pub no_audit: bool,
+    /// Write the histograms to this file, for `merge`
+    #[arg(long, value_name = "FILE")]
+    pub record: Option<PathBuf>,
+    /// Print the summary, with its timeline, as one line of JSON
+    #[arg(long)]
+    pub json: bool,
+    /// Show no progress
+    #[arg(long)]
+    pub quiet: bool,
+    #[arg(required = true)]
+    pub urls: Vec<Url>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Audit {
+    /// Connections in all, which share one snapshot
+    #[arg(long, default_value = "8")]
+    pub connections: NonZeroUsize,
+    #[arg(long)]
+    pub json: bool,
+    #[arg(required = true)]
+    pub urls: Vec<Url>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Merge {
+    #[arg(long)]
+    pub json: bool,
+    #[arg(required = true)]
+    pub records: Vec<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Part {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Part, Self::Err> {
+        let numbers =
+            text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
+        let part = numbers.map(|(index, count)| Part { index, count });
+        part.filter(|part| part.index < part.count).ok_or("expected I/N, with I from 0 to N-1")
+    }
+}
+
+fn stadium_size(text: &str) -> Result<i64, &'static str> {
+    let seats = text.parse().ok().filter(|seats| (10..=60_000).contains(seats) && seats % 10 == 0);
+    seats.ok_or("expected a multiple of 10, up to 60000")
+}

@@ -1,0 +1,315 @@
+//! One thread of the load generator.
+//!
+//! Invariant: every arrival gets exactly one outcome, unless the run is stopped, and then the record says from
+//! when. Reads and writes queue in separate lanes, so that a stall of one is not blamed on the other.
+
+use std::cell::RefCell;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use client::Statement;
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::Run;
+use crate::arrivals::Arrivals;
+use crate::plan::Scenario;
+use crate::record::Outcome;
+use crate::session::Session;
+use crate::shop::{self, Answer, Failure, Request};
+use crate::traffic::Traffic;
+
+/// A ramp ends once fans wait this long for a connection: no higher step could pass.
+const RAMP_BACKLOG_MAX: Duration = Duration::from_secs(3);
+const BACKOFF_MS_MAX: u64 = 64;
+/// A database that is wrong in many ways is reported for the first few.
+const PROBLEMS_MAX: usize = 8;
+
+/// Idle connections line up at the lock, which is fair. The first sleeps until the next arrival is due.
+struct Lane {
+    reads: bool,
+    arrivals: tokio::sync::Mutex<Arrivals>,
+}
+
+struct Worker<'a> {
+    run: &'a Run<'a>,
+    thread: usize,
+    start: Instant,
+    timeout: Duration,
+    traffic: RefCell<Traffic<'a>>,
+    /// For each commit: the order, and whether this was its refund.
+    acknowledged: RefCell<Vec<(i64, bool)>>,
+}
+
+pub(super) fn work(run: &Run, thread: usize) -> Result<()> {
+    let mix = run.plan.scenario.mix();
+    let mut statements: Vec<&Statement> = shop::BUYING.into_iter().chain(shop::BROWSING).collect();
+    statements.extend(shop::REFUNDING.iter().filter(|_| mix.refunds > 0.0));
+    let (threads, connections) = (run.records.len(), run.client.connections as usize);
+    let numbers = connections * thread / threads..connections * (thread + 1) / threads;
+    crate::block_on(async {
+        let opening = numbers.map(|number| Session::open(&run.client.urls, number, &statements));
+        let sessions = try_join_all(opening).await.inspect_err(|_| run.stop());
+        run.gate.wait();
+        run.gate.wait();
+        let (mut sessions, Some(&start)) = (sessions?, run.start.get()) else { return Ok(()) };
+
+        let share = (run.client.part.index as usize * 4096 + thread) as u64;
+        let mut random = SmallRng::seed_from_u64(run.seed ^ share.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let traffic = RefCell::new(Traffic::new(run.catalogue, mix, SmallRng::from_rng(&mut random)));
+        let timeout = Duration::from_secs(run.client.timeout.into());
+        let worker = Worker { run, thread, start, timeout, traffic, acknowledged: RefCell::default() };
+        tokio::time::sleep_until(start.into()).await;
+        if run.plan.is_open_loop() {
+            worker.open_loop(&mut sessions, &mut random).await;
+        } else {
+            all(sessions.iter_mut().map(|session| worker.closed_loop(session))).await;
+        }
+        all(sessions.iter_mut().map(|session| worker.confirm(session))).await;
+        Ok(())
+    })
+}
+
+async fn all(tasks: impl Iterator<Item = impl Future<Output = ()>>) {
+    // Without a budget: one task holds all the connections, and would be made to yield every 128 operations.
+    tokio::task::unconstrained(tasks.collect::<FuturesUnordered<_>>().collect::<()>()).await;
+}
+
+impl Worker<'_> {
+    async fn open_loop(&self, sessions: &mut [Session<'_>], random: &mut SmallRng) {
+        let (mix, threads) = (self.run.plan.scenario.mix(), self.run.records.len());
+        let part = self.run.client.part;
+        let share = (
+            u64::from(part.index) * threads as u64 + self.thread as u64,
+            u64::from(part.count) * threads as u64,
+        );
+        let lanes = [(false, mix.checkouts + mix.refunds), (true, mix.reads)].map(|(reads, weight)| {
+            let arrivals = Arrivals::new(self.run.plan, weight, share, SmallRng::from_rng(random));
+            Lane { reads, arrivals: arrivals.into() }
+        });
+        let writers = if mix.reads > 0.0 { sessions.len() / 2 } else { sessions.len() };
+        let lane_of = |place| &lanes[usize::from(place >= writers)];
+        all(sessions.iter_mut().enumerate().map(|(place, session)| self.serve(lane_of(place), session)))
+            .await;
+        for lane in lanes.into_iter().filter(|_| !self.run.is_stopped()) {
+            lane.arrivals.into_inner().for_each(|arrival| self.turn_away(lane.reads, arrival));
+        }
+    }
+
+    async fn serve(&self, lane: &Lane, session: &mut Session<'_>) {
+        while self.start.elapsed() < self.duration() + self.timeout && !self.run.is_stopped() {
+            if !session.tidy().await {
+                continue;
+            }
+            let Some(arrival) = self.next_arrival(lane).await else { return };
+            match self.run.plan.scenario {
+                Scenario::Rush => self.fan(session, arrival).await,
+                _ if lane.reads => self.read(session, arrival).await,
+                _ => self.write(session, arrival).await,
+            }
+        }
+        if let Some(arrival) = self.next_arrival(lane).await {
+            self.turn_away(lane.reads, arrival);
+        }
+    }
+
+    async fn next_arrival(&self, lane: &Lane) -> Option<Duration> {
+        for arrival in &mut *lane.arrivals.lock().await {
+            let waited = self.start.elapsed().checked_sub(arrival);
+            if self.run.is_stopped() || (self.run.plan.is_ramp && waited > Some(RAMP_BACKLOG_MAX)) {
+                self.stop(arrival);
+                return None;
+            }
+            match waited {
+                Some(waited) if waited > self.timeout => self.turn_away(lane.reads, arrival),
+                Some(_) => return Some(arrival),
+                None => {
+                    tokio::time::sleep_until((self.start + arrival).into()).await;
+                    return Some(arrival);
+                }
+            }
+        }
+        None
+    }
+
+    async fn closed_loop(&self, session: &mut Session<'_>) {
+        while self.start.elapsed() < self.duration() && !self.run.is_stopped() {
+            if !session.tidy().await {
+                continue;
+            }
+            let now = self.start.elapsed();
+            if self.run.plan.scenario == Scenario::BestAvailable {
+                let request = self.traffic.borrow_mut().best_available();
+                let answer = self.ask(session, request).await;
+                self.conclude(session, answer, Outcome::FailedWrite, now);
+                if answer == Some(Answer::Refused) {
+                    return;
+                }
+            } else if self.traffic.borrow_mut().reads_next() {
+                self.read(session, now).await;
+            } else {
+                self.write(session, now).await;
+            }
+        }
+    }
+
+    async fn read(&self, session: &mut Session<'_>, arrival: Duration) {
+        let request = self.traffic.borrow_mut().read();
+        let answer = self.ask(session, request).await;
+        self.conclude(session, answer, Outcome::FailedRead, arrival);
+    }
+
+    async fn write(&self, session: &mut Session<'_>, arrival: Duration) {
+        let Some(request) = self.traffic.borrow_mut().write() else {
+            self.complain("the stock is exhausted: load afresh, with more events".into());
+            return self.stop(arrival);
+        };
+        let answer = self.ask(session, request).await;
+        self.conclude(session, answer, Outcome::FailedWrite, arrival);
+    }
+
+    /// Any wait for a connection is charged both to the fan's first read and to the checkout.
+    async fn fan(&self, session: &mut Session<'_>, arrival: Duration) {
+        let (reads, tries) = self.traffic.borrow_mut().fan();
+        let (queued, mut since) = (self.start.elapsed().saturating_sub(arrival), arrival);
+        for request in reads {
+            let answer = self.ask(session, request).await;
+            since = self.conclude(session, answer, Outcome::FailedRead, since);
+            if answer != Some(Answer::Seen) {
+                return;
+            }
+        }
+        let mut answer = Some(Answer::Refused);
+        for request in tries {
+            if answer == Some(Answer::Refused) {
+                answer = self.ask(session, request).await;
+            }
+        }
+        self.conclude(session, answer, Outcome::FailedWrite, since.saturating_sub(queued));
+    }
+
+    /// `None` if the request timed out, ended in doubt, or failed for good.
+    async fn ask(&self, session: &mut Session<'_>, request: Request) -> Option<Answer> {
+        tokio::time::timeout(self.timeout, self.insist(session, request)).await.unwrap_or_else(|_| {
+            session.hang_up();
+            self.count_error("timeout");
+            None
+        })
+    }
+
+    async fn insist(&self, session: &mut Session<'_>, request: Request) -> Option<Answer> {
+        // The first retry is immediate. Later ones wait a random time, with a limit that doubles.
+        let mut backoff_ms = 0;
+        loop {
+            let (error, in_doubt) = match async { request.send(session.connection().await?).await }.await {
+                Ok(answer) => return Some(answer),
+                Err(Failure::Aborted(error)) => (error, false),
+                Err(Failure::InDoubt(error)) => (error, true),
+                Err(Failure::Wrong(problem)) => {
+                    self.complain(problem);
+                    session.hang_up();
+                    return None;
+                }
+            };
+            self.count_error(error.code());
+            Box::pin(session.recover(&error)).await;
+            if in_doubt {
+                return None;
+            }
+            if !error.is_retryable() && !error.is_disconnection() {
+                self.complain(format!("unexpected error {error}"));
+                return None;
+            }
+            self.run.record(self.thread).second(self.start.elapsed()).retries += 1;
+            if backoff_ms > 0 {
+                let pause = self.traffic.borrow_mut().random.random_range(0..=backoff_ms);
+                tokio::time::sleep(Duration::from_millis(pause)).await;
+            }
+            backoff_ms = (2 * backoff_ms).clamp(1, BACKOFF_MS_MAX);
+        }
+    }
+
+    /// Records the answer, and returns the time at which it came.
+    fn conclude(
+        &self,
+        session: &Session,
+        answer: Option<Answer>,
+        failure: Outcome,
+        since: Duration,
+    ) -> Duration {
+        let now = self.start.elapsed();
+        let mut latency = now.saturating_sub(since);
+        let acknowledge = |order, outcome| {
+            self.acknowledged.borrow_mut().push((order, outcome == Outcome::Refund));
+            outcome
+        };
+        let outcome = match answer {
+            Some(Answer::Seen | Answer::SoldOut) => Outcome::Read,
+            Some(Answer::Refused) => Outcome::Refusal,
+            Some(Answer::Bought { order }) => acknowledge(order, Outcome::Checkout),
+            Some(Answer::Refunded { order }) => acknowledge(order, Outcome::Refund),
+            None => {
+                latency = latency.max(self.timeout);
+                failure
+            }
+        };
+        self.run.record(self.thread).note(outcome, session.gateway, since..now, latency);
+        now
+    }
+
+    /// For a fan who gave up before any connection was free.
+    fn turn_away(&self, read: bool, arrival: Duration) {
+        let outcome = if read { Outcome::FailedRead } else { Outcome::FailedWrite };
+        self.run.record(self.thread).note(outcome, 0, arrival..arrival + self.timeout, self.timeout);
+        self.count_error("timeout");
+    }
+
+    /// Looks up acknowledged orders until none is left. A refunded one must say so.
+    async fn confirm(&self, session: &mut Session<'_>) {
+        let next = || self.acknowledged.borrow_mut().pop();
+        while let Some((order, refunded)) = next() {
+            let look_up = async |connection: &mut client::Connection| {
+                let mut found = false;
+                let check = |row: client::Row| found = !refunded || row.text(0) == Some("refunded");
+                connection.execute(&shop::ORDER_STATUS, &[order], check).await?;
+                Ok(found)
+            };
+            match session.persist(look_up).await {
+                Ok(true) => self.run.record(self.thread).confirmed += 1,
+                Ok(false) => {
+                    self.run.record(self.thread).lost += 1;
+                    let what = if refunded { "refund of order" } else { "order" };
+                    self.complain(format!("the acknowledged {what} {order} is not in the database"));
+                }
+                Err(error) => {
+                    return self.complain(format!("acknowledged orders could not be checked: {error}"));
+                }
+            }
+        }
+    }
+
+    fn stop(&self, first_unserved: Duration) {
+        self.run.stop();
+        let at = first_unserved.as_millis() as u64;
+        let mut record = self.run.record(self.thread);
+        record.stopped_at_ms = Some(record.stopped_at_ms.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    fn count_error(&self, code: &str) {
+        *self.run.record(self.thread).errors.entry(code.to_owned()).or_default() += 1;
+    }
+
+    fn complain(&self, problem: String) {
+        let mut record = self.run.record(self.thread);
+        if record.problems.len() < PROBLEMS_MAX {
+            record.problems.insert(problem);
+        }
+    }
+
+    fn duration(&self) -> Duration {
+        Duration::from_secs(self.run.plan.seconds().into())
+    }
+}

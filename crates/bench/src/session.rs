@@ -1,0 +1,114 @@
+//! A connection that outlives its gateway: it moves to the next URL, and goes home when it can.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use client::{Connection, Statement, Url, within};
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+const CONNECT_PAUSE: Duration = Duration::from_millis(50);
+const HOMESICK_AFTER: Duration = Duration::from_secs(2);
+/// How long work that is not measured keeps trying: enough for a whole cluster to restart.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Session<'a> {
+    urls: &'a [Url],
+    statements: &'a [&'static Statement],
+    home: usize,
+    /// The URL in use, or the one to try next.
+    pub gateway: usize,
+    connection: Option<Connection>,
+    connected_at: Instant,
+}
+
+impl<'a> Session<'a> {
+    /// Connects at once, so that a wrong URL or password is an error and not a wait.
+    pub async fn open(
+        urls: &'a [Url],
+        number: usize,
+        statements: &'a [&'static Statement],
+    ) -> anyhow::Result<Session<'a>> {
+        let home = number % urls.len();
+        let connected_at = Instant::now();
+        let mut session = Session { urls, statements, home, gateway: home, connection: None, connected_at };
+        loop {
+            match within(PATIENCE, session.dial(home)).await {
+                Err(error) if error.is_retryable() && connected_at.elapsed() < PATIENCE => {
+                    tokio::time::sleep(CONNECT_PAUSE).await;
+                }
+                result => {
+                    session.connection =
+                        Some(result.with_context(|| format!("connecting to {}", urls[home]))?);
+                    return Ok(session);
+                }
+            }
+        }
+    }
+
+    pub async fn connection(&mut self) -> client::Result<&mut Connection> {
+        if self.connection.is_none() {
+            Box::pin(self.reconnect()).await?;
+        }
+        Ok(self.connection.as_mut().expect("just connected"))
+    }
+
+    /// Between two requests: makes one try to be connected, and at home. Returns whether it is connected.
+    pub async fn tidy(&mut self) -> bool {
+        if self.gateway != self.home && self.connected_at.elapsed() > HOMESICK_AFTER {
+            if let Ok(connection) = Box::pin(within(HOMESICK_AFTER / 4, self.dial(self.home))).await {
+                (self.gateway, self.connection) = (self.home, Some(connection));
+            }
+            self.connected_at = Instant::now();
+        }
+        self.connection().await.is_ok()
+    }
+
+    /// After an error: leaves the session outside any transaction, or else without a connection.
+    pub async fn recover(&mut self, error: &client::Error) {
+        if let Some(mut connection) = self.connection.take()
+            && !error.is_disconnection()
+            && connection.roll_back().await.is_ok()
+        {
+            self.connection = Some(connection);
+        }
+    }
+
+    pub fn hang_up(&mut self) {
+        self.connection = None;
+    }
+
+    /// Repeats `work`, which must be safe to repeat, through conflicts and lost connections.
+    pub async fn persist<T>(
+        &mut self,
+        mut work: impl AsyncFnMut(&mut Connection) -> client::Result<T>,
+    ) -> client::Result<T> {
+        let began = Instant::now();
+        loop {
+            let error = match within(PATIENCE, async { work(self.connection().await?).await }).await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            self.recover(&error).await;
+            if !(error.is_retryable() || error.leaves_doubt()) || began.elapsed() > PATIENCE {
+                return Err(error);
+            }
+            tokio::time::sleep(CONNECT_PAUSE * 2).await;
+        }
+    }
+
+    async fn reconnect(&mut self) -> client::Result<()> {
+        self.gateway = (self.gateway + 1) % self.urls.len();
+        let result = within(CONNECT_LIMIT, self.dial(self.gateway)).await;
+        if result.is_err() {
+            tokio::time::sleep(CONNECT_PAUSE).await;
+        }
+        (self.connection, self.connected_at) = (Some(result?), Instant::now());
+        Ok(())
+    }
+
+    async fn dial(&self, gateway: usize) -> client::Result<Connection> {
+        let mut connection = Connection::open(&self.urls[gateway]).await?;
+        connection.prepare_all(self.statements).await?;
+        Ok(connection)
+    }
+}

@@ -1,0 +1,154 @@
+//! What there is to sell, and which pair of seats goes next.
+//!
+//! Invariant: no two uncontested checkouts of a run ask for the same seats. Each event's pairs are sold in one
+//! fixed, scattered order, and part I of N takes every Nth of them. A run starts after as many pairs as the event
+//! has sold. Where an earlier run left holes, a few checkouts are therefore refused, and count as refusals.
+
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use client::{Connection, Url};
+
+use crate::arguments::Client;
+use crate::plan::Plan;
+use crate::session::Session;
+use crate::{load, shop};
+
+pub const SEATS_PER_EVENT: i64 = 50_000;
+const PAIRS_PER_EVENT: i64 = SEATS_PER_EVENT / 2;
+/// Coprime with the number of pairs, and near its golden section, so successive sales lie far apart.
+const PAIR_STRIDE: i64 = 15_451;
+/// Events from here up are stadiums, each sold whole by one rush. Other traffic leaves them alone.
+pub const FIRST_STADIUM: i64 = 1_000_000;
+/// The parameter of pgbench's `random_exponential` in `checkout.pgbench`.
+const SKEW: f64 = 2.0;
+
+pub struct Event {
+    pub id: i64,
+    pub capacity: i64,
+    pub remaining: i64,
+}
+
+/// In the order of their ids.
+pub async fn read_events(connection: &mut Connection) -> client::Result<Vec<Event>> {
+    let mut events = Vec::new();
+    let rows = connection.query("SELECT event_id, capacity, remaining FROM inventory", |row| {
+        let [id, capacity, remaining] = [0, 1, 2].map(|column| row.integer(column).unwrap_or(-1));
+        events.push(Event { id, capacity, remaining });
+    });
+    rows.await?;
+    events.sort_by_key(|event| event.id);
+    Ok(events)
+}
+
+/// Accounts are numbered from 0 without holes, so a few dozen lookups count them.
+pub async fn count_accounts(connection: &mut Connection) -> client::Result<i64> {
+    let mut count = 0;
+    for bit in (0..40).rev() {
+        if connection.execute(&shop::WALLET, &[count + (1 << bit) - 1], |_| {}).await? == 1 {
+            count += 1 << bit;
+        }
+    }
+    Ok(count)
+}
+
+pub struct Catalogue {
+    pub accounts: i64,
+    /// Event 0, or the stadium of a rush.
+    pub event_on_sale: i64,
+    pub seats_on_sale: i64,
+    /// For events 1 and up, this part's next place in the order of sale.
+    next_places: Vec<AtomicI64>,
+    parts: i64,
+}
+
+impl Catalogue {
+    pub async fn discover(client: &Client, plan: &Plan) -> Result<Catalogue> {
+        let mut session = Session::open(&client.urls, 0, &[]).await?;
+        let events = session.persist(read_events).await.context("has `bench load` been run?")?;
+        let accounts = session.persist(count_accounts).await?;
+        ensure!(accounts > 0, "there are no wallets: run `bench load`");
+        let places = events.iter().filter(|event| (1..FIRST_STADIUM).contains(&event.id));
+        let places =
+            places.map(|event| (event.capacity - event.remaining) / 2 + i64::from(client.part.index));
+        let mut catalogue = Catalogue {
+            accounts,
+            event_on_sale: 0,
+            seats_on_sale: plan.seats.unwrap_or(SEATS_PER_EVENT),
+            next_places: places.map(AtomicI64::new).collect(),
+            parts: plan.parts.into(),
+        };
+        match plan.seats {
+            Some(seats) => {
+                catalogue.event_on_sale = unsold_stadium(&mut session, &events, seats, plan).await?
+            }
+            None => catalogue.check_stock(plan)?,
+        }
+        Ok(catalogue)
+    }
+
+    /// Those besides the one on sale. Their ids start at 1.
+    pub fn other_events(&self) -> i64 {
+        self.next_places.len() as i64
+    }
+
+    /// An event, the earlier ones more often, and the first seat of a pair not yet sold. `None` if it has none.
+    pub fn unsold_pair(&self, uniform: f64) -> Option<(i64, i64)> {
+        let cut = (-SKEW).exp();
+        let fraction = -(cut + (1.0 - cut) * (1.0 - uniform)).ln() / SKEW;
+        let index = ((fraction * self.next_places.len() as f64) as usize).min(self.next_places.len() - 1);
+        let place = self.next_places[index].fetch_add(self.parts, Ordering::Relaxed);
+        (place < PAIRS_PER_EVENT).then(|| (index as i64 + 1, 2 * (place * PAIR_STRIDE % PAIRS_PER_EVENT)))
+    }
+
+    pub async fn seats_sold(&self, urls: &[Url]) -> Result<i64> {
+        let events = Session::open(urls, 0, &[]).await?.persist(read_events).await?;
+        let event = events.iter().find(|event| event.id == self.event_on_sale);
+        event.map(|event| event.capacity - event.remaining).context("the stadium has vanished")
+    }
+
+    /// Refuses a run that is bound to sell out the most popular event. A ramp may well stop before it does.
+    fn check_stock(&self, plan: &Plan) -> Result<()> {
+        let first =
+            self.next_places.first().context("the sale takes at least two events: run `bench load`")?;
+        let checkouts = plan.offered() as f64 * (1.0 - plan.scenario.mix().hot_share);
+        let share_of_first = (1.0 - (-SKEW / self.other_events() as f64).exp()) / (1.0 - (-SKEW).exp());
+        let (wanted, left) = (checkouts * share_of_first, PAIRS_PER_EVENT - first.load(Ordering::Relaxed));
+        ensure!(
+            plan.is_ramp || wanted <= left.max(0) as f64,
+            "this run would exhaust its stock: load afresh, with at least {:.0} events",
+            2.0 + 1.05 * checkouts * SKEW / (1.0 - (-SKEW).exp()) / PAIRS_PER_EVENT as f64,
+        );
+        Ok(())
+    }
+}
+
+async fn unsold_stadium(session: &mut Session<'_>, events: &[Event], seats: i64, plan: &Plan) -> Result<i64> {
+    let mut stadiums = events.iter().filter(|event| event.id >= FIRST_STADIUM);
+    if let Some(unsold) = stadiums.find(|event| event.capacity == seats && event.remaining == seats) {
+        return Ok(unsold.id);
+    }
+    ensure!(plan.parts == 1, "no stadium of {seats} seats is unsold: run `bench load --stadiums`");
+    let id = events.last().map_or(0, |event| event.id + 1).max(FIRST_STADIUM);
+    load::insert(session, &load::event(id, seats)).await?;
+    Ok(id)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn three_parts_sell_each_pair_exactly_once() {
+        let sales = (0..3).flat_map(|part| {
+            let next_places = vec![AtomicI64::new(part)];
+            let catalogue =
+                Catalogue { accounts: 1, event_on_sale: 0, seats_on_sale: 0, next_places, parts: 3 };
+            std::iter::from_fn(move || catalogue.unsold_pair(0.5))
+        });
+        let sales: Vec<_> = sales.collect();
+        assert_eq!((sales.len(), BTreeSet::from_iter(&sales).len()), (25_000, 25_000));
+    }
+}

@@ -1,0 +1,277 @@
+//! The figures of a run, worked out from its record, for people and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+
+use serde::Serialize;
+
+use crate::audit::Findings;
+use crate::histogram::Histogram;
+use crate::plan::Scenario;
+use crate::record::{Gateway, Pulse, Record, Second};
+
+const P99_MS_MAX: f64 = 100.0;
+/// With this many fans for each seat, the odds that nobody asks for some pair are below one in a million.
+const FANS_PER_SEAT_TO_SELL_OUT: u64 = 7;
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Latency {
+    p50: f64,
+    p95: f64,
+    p99: f64,
+    p999: f64,
+    max: f64,
+}
+
+impl Latency {
+    fn of(histogram: &Histogram) -> Option<Latency> {
+        let [p50, p95, p99, p999, max] =
+            [0.5, 0.95, 0.99, 0.999, 1.0].map(|rank| histogram.quantile_ms(rank));
+        Some(Latency { p50: p50?, p95: p95?, p99: p99?, p999: p999?, max: max? })
+    }
+}
+
+/// The figures of a stretch of time.
+#[derive(Clone, Serialize)]
+pub struct Figures {
+    from_second: u32,
+    seconds: f64,
+    /// Commits, or fans in a rush. Absent in a closed loop.
+    offered_per_s: Option<f64>,
+    commits_per_s: f64,
+    checkouts_per_s: f64,
+    refusals_per_s: f64,
+    reads_per_s: f64,
+    retries_per_commit: f64,
+    failed: u64,
+    commit_ms: Option<Latency>,
+    refusal_ms: Option<Latency>,
+    read_ms: Option<Latency>,
+    /// Commits and refusals together: a fan's wait for a yes or a no.
+    decision_ms: Option<Latency>,
+    /// Only an open loop that ran to the end of the stretch can pass.
+    p99_within_100_ms: bool,
+}
+
+impl Figures {
+    fn of(record: &Record, window: Range<u32>, seconds: f64) -> Figures {
+        let sum = record.sum(window.clone());
+        let per_second = |count: u64| (count as f64 / seconds * 10.0).round() / 10.0;
+        let offered = window.clone().map(|second| {
+            record.plan.steps.iter().find(|step| step.seconds.contains(&second)).and_then(|step| step.rate())
+        });
+        let offered_per_s = offered.sum::<Option<f64>>().map(|offered| per_second(offered.round() as u64));
+        let latencies = [&sum.commit_latency, &sum.refusal_latency, &sum.read_latency].map(Latency::of);
+        let mut decisions = sum.commit_latency.clone();
+        decisions.absorb(&sum.refusal_latency);
+        Figures {
+            from_second: window.start,
+            seconds,
+            offered_per_s,
+            commits_per_s: per_second(sum.commits()),
+            checkouts_per_s: per_second(sum.checkouts),
+            refusals_per_s: per_second(sum.refusals),
+            reads_per_s: per_second(sum.reads),
+            retries_per_commit: sum.retries as f64 / sum.commits().max(1) as f64,
+            failed: sum.failed_writes + sum.failed_reads,
+            commit_ms: latencies[0],
+            refusal_ms: latencies[1],
+            read_ms: latencies[2],
+            decision_ms: Latency::of(&decisions),
+            p99_within_100_ms: offered_per_s.is_some()
+                && record.stopped_at_ms.is_none_or(|stopped| stopped >= u64::from(window.end) * 1000)
+                && latencies.iter().flatten().all(|latency| latency.p99 <= P99_MS_MAX),
+        }
+    }
+
+    fn over(record: &Record, window: Range<u32>) -> Figures {
+        Figures::of(record, window.clone(), window.len().max(1) as f64)
+    }
+}
+
+/// The longest time without a success.
+#[derive(Clone, Copy, Serialize)]
+pub struct Gap {
+    ms: u64,
+    at_ms: u64,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Gaps {
+    commits: Gap,
+    reads: Option<Gap>,
+}
+
+impl Gaps {
+    fn of(gateway: &Gateway, record: &Record, window_ms: &Range<u64>) -> Gaps {
+        let gap = |pulse: &Pulse, end_ms: u64| {
+            let silence = pulse.longest_gap_ms(window_ms.start..end_ms);
+            Gap { ms: silence.end - silence.start, at_ms: silence.start }
+        };
+        let plan = &record.plan;
+        // Once a stadium is sold out, no commit is due.
+        let commits_end_ms = if plan.seats.is_some() { record.last_commit_at_ms } else { window_ms.end };
+        let has_reads = plan.scenario.mix().reads > 0.0 || plan.scenario == Scenario::Rush;
+        Gaps {
+            commits: gap(&gateway.commits, commits_end_ms),
+            reads: has_reads.then(|| gap(&gateway.reads, window_ms.end)),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    scenario: Scenario,
+    parts: usize,
+    seed: u64,
+    started_at_ms: u64,
+    /// The whole run after its warm-up. Of a ramp, the highest step that passed, or else the first.
+    #[serde(flatten)]
+    figures: Figures,
+    ramp: Vec<Figures>,
+    errors: BTreeMap<String, u64>,
+    longest_gap: Gaps,
+    longest_gap_by_gateway: BTreeMap<String, Gaps>,
+    seats: Option<i64>,
+    seats_sold: Option<i64>,
+    acknowledged_and_found: u64,
+    acknowledged_and_lost: u64,
+    audit: Option<Findings>,
+    pub problems: Vec<String>,
+    timeline: Vec<Figures>,
+}
+
+impl Summary {
+    pub fn of(record: &Record) -> Summary {
+        let plan = &record.plan;
+        let end_ms = record.stopped_at_ms.unwrap_or(u64::MAX).min(u64::from(plan.seconds()) * 1000);
+        let window_ms = u64::from(plan.warm_up_seconds) * 1000..end_ms;
+        let steps = plan.steps.iter().map(|step| step.seconds.clone()).filter(|_| plan.is_ramp);
+        let steps = steps.filter(|step| (window_ms.start..=end_ms).contains(&(u64::from(step.start) * 1000)));
+        let ramp: Vec<_> = steps.map(|step| Figures::over(record, step)).collect();
+        let figures = match ramp.iter().rfind(|step| step.p99_within_100_ms).or(ramp.first()) {
+            Some(step) => step.clone(),
+            None if plan.scenario == Scenario::BestAvailable => Figures::of(
+                record,
+                0..record.timeline.len() as u32,
+                record.last_commit_at_ms.max(1) as f64 / 1e3,
+            ),
+            None => Figures::over(record, plan.warm_up_seconds..plan.seconds()),
+        };
+        let mut everywhere = Gateway::default();
+        for gateway in &record.gateways {
+            everywhere.commits.absorb(&gateway.commits);
+            everywhere.reads.absorb(&gateway.reads);
+        }
+        let gaps = |gateway: &Gateway| Gaps::of(gateway, record, &window_ms);
+        Summary {
+            scenario: plan.scenario,
+            parts: record.parts.len(),
+            seed: record.seed,
+            started_at_ms: record.started_at_ms,
+            figures,
+            ramp,
+            errors: record.errors.clone(),
+            longest_gap: gaps(&everywhere),
+            longest_gap_by_gateway: record.gateways.iter().map(|one| (one.name.clone(), gaps(one))).collect(),
+            seats: plan.seats,
+            seats_sold: plan.seats.map(|_| record.seats_sold),
+            acknowledged_and_found: record.confirmed,
+            acknowledged_and_lost: record.lost,
+            audit: record.audit.clone(),
+            problems: problems(record),
+            timeline: (0..record.timeline.len() as u32).map(|at| Figures::over(record, at..at + 1)).collect(),
+        }
+    }
+}
+
+fn problems(record: &Record) -> Vec<String> {
+    let mut problems: Vec<_> = record.problems.iter().cloned().collect();
+    if record.audit.as_ref().is_some_and(|findings| !findings.is_clean()) {
+        problems.push("the audit failed".into());
+    }
+    if let Some(seats) = record.plan.seats.filter(|_| record.is_whole()) {
+        let Second { checkouts, failed_writes, .. } = record.sum(0..u32::MAX);
+        let sold = record.seats_sold;
+        if sold > seats || !(2 * checkouts..=2 * (checkouts + failed_writes)).contains(&(sold as u64)) {
+            problems.push(format!("{sold} of {seats} seats are sold, after {checkouts} checkouts of two"));
+        }
+        if sold < seats && record.plan.offered() >= FANS_PER_SEAT_TO_SELL_OUT * seats as u64 {
+            problems.push(format!("only {sold} of {seats} seats were sold"));
+        }
+    }
+    problems
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.write_ramp(formatter)?;
+        self.write_figures(formatter)?;
+        let mut line = |label: &str, text: String| write!(formatter, "\n  {label:<14}{text}");
+        let Figures { retries_per_commit, failed, .. } = self.figures;
+        line(
+            "retries",
+            format!("{:.2} for each 100 commits; {failed} requests failed", retries_per_commit * 100.0),
+        )?;
+        let errors: Vec<_> = self.errors.iter().map(|(code, count)| format!("{count} of {code}")).collect();
+        line("errors seen", if errors.is_empty() { "none".into() } else { errors.join(", ") })?;
+        let Gaps { commits, reads } = self.longest_gap;
+        let reads = reads.map_or(String::new(), |reads| format!(", {} ms without a read", reads.ms));
+        line("longest gap", format!("{} ms without a commit{reads}", commits.ms))?;
+        if let Some((sold, seats)) = self.seats_sold.zip(self.seats) {
+            line("seats sold", format!("{sold} of {seats}"))?;
+        }
+        let (found, lost) = (self.acknowledged_and_found, self.acknowledged_and_lost);
+        line("acknowledged", format!("{found} commits found in the database, {lost} lost"))?;
+        line("audit", self.audit.as_ref().map_or("not run".into(), Findings::to_string))
+    }
+}
+
+impl Summary {
+    fn write_ramp(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        if !self.ramp.is_empty() {
+            writeln!(formatter, "\n  offered/s  commits/s    reads/s   p99 ms: commit  refusal     read")?;
+        }
+        for step in &self.ramp {
+            let [commit, refusal, read] = [step.commit_ms, step.refusal_ms, step.read_ms]
+                .map(|latency| latency.map_or(0.0, |ms| ms.p99));
+            let Figures { commits_per_s, reads_per_s, .. } = step;
+            let offered = step.offered_per_s.unwrap_or(0.0);
+            let verdict = if step.p99_within_100_ms { "" } else { "  too slow" };
+            write!(formatter, "{offered:>11.0}{commits_per_s:>11.0}{reads_per_s:>11.0}")?;
+            writeln!(formatter, "{commit:>17.1}{refusal:>9.1}{read:>9.1}{verdict}")?;
+        }
+        Ok(())
+    }
+
+    fn write_figures(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let figures = &self.figures;
+        let verdict = match (figures.offered_per_s, figures.p99_within_100_ms) {
+            (None, _) => "in a closed loop",
+            (Some(_), true) => "with every p99 within 100 ms",
+            (Some(_), false) => "with a p99 ABOVE 100 ms",
+        };
+        let Figures { commits_per_s, checkouts_per_s, seconds, .. } = figures;
+        write!(
+            formatter,
+            "\n{}: {commits_per_s:.0} commits/s ({checkouts_per_s:.0} checkouts)",
+            self.scenario.name()
+        )?;
+        writeln!(formatter, " for {seconds:.0} s, {verdict}\n")?;
+        writeln!(formatter, "                a second    p50 ms    p95 ms    p99 ms  p99.9 ms    max ms")?;
+        let decisions = figures.decision_ms.filter(|_| self.scenario == Scenario::Rush);
+        for (name, rate, latency) in [
+            ("commits", figures.commits_per_s, figures.commit_ms),
+            ("refusals", figures.refusals_per_s, figures.refusal_ms),
+            ("yes or no", figures.commits_per_s + figures.refusals_per_s, decisions),
+            ("reads", figures.reads_per_s, figures.read_ms),
+        ] {
+            if let Some(Latency { p50, p95, p99, p999, max }) = latency {
+                write!(formatter, "  {name:<12}{rate:>10.0}")?;
+                writeln!(formatter, "{p50:>10.1}{p95:>10.1}{p99:>10.1}{p999:>10.1}{max:>10.1}")?;
+            }
+        }
+        Ok(())
+    }
+}
