@@ -1,0 +1,292 @@
+//! Conversions between types, and where each may happen unasked.
+
+use crate::calendar::{self, DAY};
+use crate::text::{float_text, truncate_name};
+use crate::value::unpadded;
+use crate::{
+    Category, Environment, Error, Interval, Json, NO_MODIFIER, Numeric, Result, Type, Value, Volatility,
+    array, code, parse_text, to_text,
+};
+
+/// Each context allows the casts of those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coercion {
+    Implicit,
+    Assignment,
+    Explicit,
+}
+
+#[derive(Clone, Debug)]
+pub struct Cast {
+    pub from: Type,
+    pub to: Type,
+    pub modifier: i32,
+    pub coercion: Coercion,
+    /// None if the representation stays the same.
+    convert: Option<Convert>,
+}
+
+type Convert = fn(Value, &Cast, &dyn Environment) -> Result<Value>;
+
+impl PartialEq for Cast {
+    fn eq(&self, other: &Self) -> bool {
+        (self.from, self.to, self.modifier) == (other.from, other.to, other.modifier)
+    }
+}
+
+impl Cast {
+    pub fn find(from: Type, to: Type, coercion: Coercion) -> Option<Cast> {
+        let (needs, convert) = route(from, to)?;
+        (needs <= coercion).then_some(Cast { from, to, modifier: NO_MODIFIER, coercion, convert })
+    }
+
+    /// An explicit cast, or PostgreSQL's error.
+    pub fn explicit(from: Type, to: Type) -> Result<Cast> {
+        Self::find(from, to, Coercion::Explicit)
+            .ok_or_else(|| Error::new(code::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
+    }
+
+    /// Also makes the result fit a length or precision.
+    #[must_use]
+    pub fn with_modifier(self, modifier: i32) -> Cast {
+        Cast { modifier, ..self }
+    }
+
+    /// Whether every value comes out as it went in.
+    pub fn is_noop(&self) -> bool {
+        self.convert.is_none() && self.modifier < 0
+    }
+
+    pub fn volatility(&self) -> Volatility {
+        let consults_environment = |ty: Type| {
+            let ty = ty.element().unwrap_or(ty);
+            let through_text = [self.from, self.to].iter().any(|ty| ty.category() != Category::DateTime);
+            ty == Type::TIMESTAMPTZ
+                || ty.is_object_name()
+                || through_text && matches!(ty.category(), Category::DateTime | Category::Enumeration)
+        };
+        if self.convert.is_some() && (consults_environment(self.from) || consults_environment(self.to)) {
+            Volatility::Stable
+        } else {
+            Volatility::Immutable
+        }
+    }
+
+    #[inline]
+    pub fn apply(&self, value: Value, environment: &dyn Environment) -> Result<Value> {
+        let value = match self.convert {
+            Some(convert) if !value.is_null() => convert(value, self, environment)?,
+            _ => value,
+        };
+        if self.modifier < 0 { Ok(value) } else { self.fit(value) }
+    }
+
+    fn fit(&self, value: Value) -> Result<Value> {
+        let (Some(limit), scale) = self.to.unpack(self.modifier) else { return Ok(value) };
+        Ok(match value {
+            Value::Array(_) => array::map(&value, &mut |element| self.fit(element.clone()))?,
+            Value::Numeric(number) => number.fit(limit, scale.unwrap_or(0))?.into(),
+            Value::Text(text) if text.len() <= limit as usize => Value::Text(text),
+            Value::Text(text) => self.shorten(&text, limit as usize)?.into(),
+            Value::Char(text) => {
+                let width = limit as usize;
+                let kept = self.shorten(&text, width)?;
+                Value::Char((kept.to_owned() + &" ".repeat(width - kept.chars().count())).into())
+            }
+            Value::Int(micros) => calendar::round_micros(micros, limit).into(),
+            Value::Interval(interval) => {
+                Interval { micros: calendar::round_micros(interval.micros, limit), ..interval }.into()
+            }
+            other => other,
+        })
+    }
+
+    /// Only an explicit cast may drop anything but spaces.
+    fn shorten<'a>(&self, text: &'a str, characters: usize) -> Result<&'a str> {
+        let (kept, dropped) =
+            text.split_at(text.char_indices().nth(characters).map_or(text.len(), |at| at.0));
+        if self.coercion != Coercion::Explicit && !unpadded(dropped).is_empty() {
+            let ty = self.to.element().unwrap_or(self.to).format(self.modifier);
+            return Err(Error::new(
+                code::STRING_DATA_RIGHT_TRUNCATION,
+                format!("value too long for type {ty}"),
+            ));
+        }
+        Ok(kept)
+    }
+}
+
+/// The types that widen implicitly, narrowest first.
+const NUMBERS: [Type; 6] = [Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC, Type::FLOAT4, Type::FLOAT8];
+const MOMENTS: [Type; 3] = [Type::DATE, Type::TIMESTAMP, Type::TIMESTAMPTZ];
+
+fn widening(ladder: &[Type], from: Type, to: Type) -> Option<Coercion> {
+    let rung = |ty| ladder.iter().position(|&rung| rung == ty);
+    Some(if rung(from)? < rung(to)? { Coercion::Implicit } else { Coercion::Assignment })
+}
+
+fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
+    use Coercion::{Assignment, Explicit, Implicit};
+    let by = |needs, convert: Convert| Some((needs, Some(convert)));
+    let is_oid = |ty: Type| ty == Type::OID || ty.is_object_name();
+    let is_string = |ty: Type| ty.category() == Category::String;
+    match (from, to) {
+        _ if from == to => Some((Implicit, None)),
+        (Type::INT2, Type::INT4 | Type::INT8) | (Type::INT4, Type::INT8) => Some((Implicit, None)),
+        (Type::FLOAT4, Type::FLOAT8) => Some((Implicit, None)),
+        (Type::UNKNOWN | Type::VARCHAR | Type::NAME | Type::CHAR, Type::TEXT) => Some((Implicit, None)),
+        (Type::UNKNOWN | Type::TEXT, Type::VARCHAR) => Some((Implicit, None)),
+        (Type::UNKNOWN, _) => by(Implicit, through_text),
+        _ if let Some(needs) = widening(&NUMBERS, from, to) => by(needs, convert_number),
+        _ if let Some(needs) = widening(&MOMENTS, from, to) => by(needs, convert_moment),
+        (Type::TIMESTAMP | Type::TIMESTAMPTZ, Type::TIME) => by(Assignment, convert_moment),
+        (Type::TIME, Type::INTERVAL) => by(Implicit, |time, _, _| Ok(Interval::of_micros(time.int()).into())),
+        (Type::INTERVAL, Type::TIME) => {
+            by(Assignment, |span, _, _| Ok(span.interval().micros.rem_euclid(DAY).into()))
+        }
+        (Type::INT4, Type::BOOL) => by(Explicit, |number, _, _| Ok((number.int() != 0).into())),
+        (Type::BOOL, Type::INT4) => by(Explicit, |truth, _, _| Ok(i64::from(truth.bool()).into())),
+        (Type::BOOL, Type::TEXT | Type::VARCHAR | Type::BPCHAR) => {
+            by(Assignment, |truth, cast, environment| {
+                parse_text(cast.to, &truth.bool().to_string(), environment)
+            })
+        }
+        (Type::BPCHAR, _) if is_string(to) => by(Implicit, |text, cast, _| {
+            let text = unpadded(text.text());
+            Ok(if cast.to == Type::NAME { truncate_name(text) } else { text }.into())
+        }),
+        (Type::TEXT | Type::VARCHAR, Type::BPCHAR | Type::NAME | Type::REGCLASS) => {
+            by(Implicit, through_text)
+        }
+        (Type::TEXT | Type::VARCHAR | Type::BPCHAR, Type::CHAR) => by(Assignment, through_text),
+        _ if is_oid(from) && is_oid(to) && [from, to].contains(&Type::OID) => Some((Implicit, None)),
+        _ if from.is_integer() && is_oid(to) => by(Implicit, integer_to_oid),
+        (_, Type::INT8) if is_oid(from) => Some((Assignment, None)),
+        (_, Type::INT4) if is_oid(from) => by(Assignment, |oid, _, _| Ok((oid.int() as i32).into())),
+        (Type::JSON, Type::JSONB) | (Type::JSONB, Type::JSON) => by(Assignment, through_text),
+        (Type::JSONB, _) if to == Type::BOOL || NUMBERS.contains(&to) => by(Explicit, from_json),
+        _ if let (Some(from), Some(to)) = (from.element(), to.element()) => {
+            by(route(from, to)?.0, convert_elements)
+        }
+        _ if is_string(to) => by(Assignment, through_text),
+        _ if is_string(from) && to.category() != Category::Pseudo => by(Explicit, through_text),
+        _ => None,
+    }
+}
+
+fn through_text(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
+    parse_text(cast.to, &to_text(&value, cast.from, environment)?, environment)
+}
+
+fn convert_elements(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
+    let [from, to] = [cast.from, cast.to].map(|ty| ty.element().expect("both are arrays"));
+    let cast = Cast::explicit(from, to)?;
+    array::map(&value, &mut |element| cast.apply(element.clone(), environment))
+}
+
+fn integer_to_oid(value: Value, cast: &Cast, _: &dyn Environment) -> Result<Value> {
+    match cast.from {
+        Type::INT8 => u32::try_from(value.int()).map(Value::from).map_err(|_| Error::out_of_range("OID")),
+        _ => Ok((value.int() as u32).into()),
+    }
+}
+
+fn from_json(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
+    match (value.json(), cast.to) {
+        (Json::Bool(truth), Type::BOOL) => Ok((*truth).into()),
+        (Json::Number(number), to) if to != Type::BOOL => {
+            Cast::explicit(Type::NUMERIC, to)?.apply(number.clone().into(), environment)
+        }
+        (json, to) => {
+            Err(Error::invalid_parameter(format!("cannot cast jsonb {} to type {to}", json.kind())))
+        }
+    }
+}
+
+/// Checks that the result of integer arithmetic, None if it overflowed, fits its type.
+#[inline]
+pub(crate) fn integer(value: Option<i64>, ty: Type) -> Result<Value> {
+    let fits = |value: &i64| match ty {
+        Type::INT2 => i16::try_from(*value).is_ok(),
+        Type::INT4 => i32::try_from(*value).is_ok(),
+        _ => true,
+    };
+    value.filter(fits).map(Value::Int).ok_or_else(|| Error::out_of_range(ty))
+}
+
+/// Rounds to the type's precision. The flags say whether the inputs explain an infinity or a zero.
+pub(crate) fn float(value: f64, ty: Type, may_be_infinite: bool, may_be_zero: bool) -> Result<Value> {
+    let value = if ty == Type::FLOAT4 { f64::from(value as f32) } else { value };
+    let fail =
+        |what| Err(Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, format!("value out of range: {what}")));
+    match value {
+        _ if value.is_infinite() && !may_be_infinite => fail("overflow"),
+        0.0 if !may_be_zero => fail("underflow"),
+        _ => Ok(value.into()),
+    }
+}
+
+pub(crate) fn float_to_integer(value: f64) -> Option<i64> {
+    let rounded = value.round_ties_even();
+    (i64::MIN as f64..-(i64::MIN as f64)).contains(&rounded).then_some(rounded as i64)
+}
+
+fn convert_number(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
+    match (value, cast.to) {
+        (Value::Int(value), Type::NUMERIC) => Ok(Numeric::from(value).into()),
+        (Value::Int(value), Type::FLOAT4) => Ok(f64::from(value as f32).into()),
+        (Value::Int(value), Type::FLOAT8) => Ok((value as f64).into()),
+        (Value::Int(value), to) => integer(Some(value), to),
+        (Value::Float(value), Type::NUMERIC) if !value.is_finite() => {
+            parse_text(Type::NUMERIC, &float_text(value, cast.from), environment)
+        }
+        (Value::Float(value), Type::NUMERIC) => {
+            // Only the digits that the float is sure of.
+            let decimals = if cast.from == Type::FLOAT4 { f32::DIGITS } else { f64::DIGITS } as usize - 1;
+            Ok(format!("{value:.decimals$e}").parse::<Numeric>()?.trim_scale().into())
+        }
+        (Value::Float(value), Type::FLOAT4) => float(value, Type::FLOAT4, value.is_infinite(), value == 0.0),
+        (Value::Float(value), to) => integer(float_to_integer(value), to),
+        (number, to) if to.is_float() => through_text(number, cast, environment),
+        (number, to) if number.numeric().is_finite() => integer(number.numeric().to_integer(), to),
+        (number, to) => Err(Error::unsupported(format_args!("converting {} to {to}", number.numeric()))),
+    }
+}
+
+fn convert_moment(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
+    let zone = environment.time_zone();
+    let local = match cast.from {
+        Type::DATE => calendar::date_to_timestamp(value.int())?,
+        Type::TIMESTAMPTZ => calendar::to_local(value.int(), &zone)?,
+        _ => value.int(),
+    };
+    Ok(match cast.to {
+        Type::DATE => calendar::timestamp_to_date(local).into(),
+        Type::TIME => calendar::is_finite(local).then(|| local.rem_euclid(DAY)).into(),
+        Type::TIMESTAMPTZ => calendar::from_local(local, &zone)?.into(),
+        _ => local.into(),
+    })
+}
+
+/// The type that the branches of a `construct` such as CASE, UNION or VALUES all convert to.
+pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
+    let converts = |from, to| Cast::find(from, to, Coercion::Implicit).is_some();
+    let mut known = types.iter().copied().filter(|&ty| ty != Type::UNKNOWN);
+    let mut common = known.next().unwrap_or(Type::TEXT);
+    for ty in known {
+        if ty.category() != common.category() {
+            let message = format!("{construct} types {common} and {ty} cannot be matched");
+            return Err(Error::new(code::DATATYPE_MISMATCH, message));
+        }
+        if !common.is_preferred() && converts(common, ty) && !converts(ty, common) {
+            common = ty;
+        }
+    }
+    match types.iter().find(|&&ty| !converts(ty, common)) {
+        Some(ty) => Err(Error::new(
+            code::CANNOT_COERCE,
+            format!("{construct} could not convert type {ty} to {common}"),
+        )),
+        None => Ok(common),
+    }
+}

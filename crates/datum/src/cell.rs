@@ -1,0 +1,92 @@
+//! Values as the cells of stored rows.
+//!
+//! Invariant: an integer, or a numeric that fits, is a `Cell::Number`, to which storage can add a
+//! delta without knowing the schema. Text is its UTF-8 bytes.
+
+use protocol::row::Cell;
+
+use crate::{Error, Fixed, Numeric, Result, Type, Value, code, parse_binary, write_binary};
+
+/// In an array's cell, each element starts with one of these and a length.
+const NULL: u8 = 0;
+const INTEGER: u8 = 1;
+const BYTES: u8 = 2;
+const ROW: u8 = 3;
+
+impl Value {
+    /// `scratch` is overwritten if the cell's bytes have to be built.
+    #[inline]
+    pub fn to_cell<'a>(&'a self, scratch: &'a mut Vec<u8>) -> Cell<'a> {
+        match self {
+            Value::Null => Cell::Null,
+            Value::Int(number) => Cell::Number { mantissa: (*number).into(), scale: 0 },
+            Value::Text(text) | Value::Char(text) => Cell::Bytes(text.as_bytes()),
+            Value::Bytes(bytes) => Cell::Bytes(bytes),
+            Value::Numeric(number) if let Some((mantissa, scale @ ..=255)) = number.to_parts() => {
+                Cell::Number { mantissa, scale: scale as u8 }
+            }
+            _ => {
+                scratch.clear();
+                self.store(scratch);
+                Cell::Bytes(scratch)
+            }
+        }
+    }
+
+    #[inline]
+    pub fn from_cell(cell: Cell, ty: Type) -> Result<Value> {
+        match cell {
+            Cell::Null => Ok(Value::Null),
+            Cell::Number { mantissa, scale } if ty == Type::NUMERIC => {
+                Ok(Numeric::from_parts(mantissa, scale.into()).into())
+            }
+            Cell::Number { mantissa, .. } => i64::try_from(mantissa).map(Value::Int).map_err(|_| corrupt(ty)),
+            Cell::Bytes(bytes) => load(bytes, ty).ok_or_else(|| corrupt(ty)),
+        }
+    }
+
+    /// The wire's binary format, except for arrays, whose wire format would need their type.
+    fn store(&self, out: &mut Vec<u8>) {
+        let Value::Array(elements) = self else {
+            return write_binary(self, Type::INT8, &Fixed::default(), out).expect("a column holds no record");
+        };
+        for element in elements.iter() {
+            out.push(match element {
+                Value::Null => NULL,
+                Value::Int(_) => INTEGER,
+                Value::Array(_) => ROW,
+                _ => BYTES,
+            });
+            let store = |out: &mut Vec<u8>| {
+                element.store(out);
+                Ok(())
+            };
+            crate::write_framed(element, out, store).expect("storing cannot fail");
+        }
+    }
+}
+
+fn corrupt(ty: Type) -> Error {
+    Error::new(code::DATA_CORRUPTED, format!("a stored cell holds no valid {ty}"))
+}
+
+fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
+    if matches!(ty, Type::TEXT | Type::VARCHAR | Type::JSON) {
+        return std::str::from_utf8(bytes).ok().map(Value::from);
+    }
+    let Some(element_type) = ty.element() else {
+        return parse_binary(if ty.is_float() { Type::FLOAT8 } else { ty }, bytes, &Fixed::default()).ok();
+    };
+    let mut elements = Vec::new();
+    while let Some(&tag) = bytes.split_off_first() {
+        let length = i32::from_be_bytes(bytes.split_off(..4)?.try_into().ok()?);
+        let element = bytes.split_off(..length.max(0) as usize)?;
+        elements.push(match tag {
+            NULL => Value::Null,
+            INTEGER => load(element, Type::INT8)?,
+            ROW => load(element, ty)?,
+            _ => load(element, element_type)?,
+        });
+    }
+    Some(elements.into())
+}

@@ -1,0 +1,73 @@
+//! All that a function may know besides its arguments.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+pub use jiff::tz::TimeZone;
+
+use crate::{Error, Result, Type, Value};
+
+/// Times are in microseconds since 1970.
+pub trait Environment {
+    fn transaction_time(&self) -> i64;
+
+    fn statement_time(&self) -> i64 {
+        self.transaction_time()
+    }
+
+    fn clock_time(&self) -> i64 {
+        self.statement_time()
+    }
+
+    /// See [`crate::calendar::time_zone`].
+    fn time_zone(&self) -> TimeZone {
+        TimeZone::UTC
+    }
+
+    fn random(&self) -> u64;
+
+    fn enumeration(&self, _type: Type) -> Option<Rc<Enumeration>> {
+        None
+    }
+
+    /// The name that a `regclass`, `regtype` or the like prints as.
+    fn object_name(&self, _type: Type, _oid: u32) -> Option<String> {
+        None
+    }
+
+    /// The inverse of [`Self::object_name`].
+    fn object_oid(&self, ty: Type, _name: &str) -> Result<u32> {
+        Err(Error::unsupported(format_args!("{ty} input here")))
+    }
+
+    /// Answers the functions that ask about the catalog or the session, such as `pg_get_indexdef`.
+    fn inquire(&self, function: &str, _arguments: &[Value]) -> Result<Value> {
+        Err(Error::unsupported(format_args!("{function}() here")))
+    }
+}
+
+/// A user's enum. Its values are ranks: leave gaps, and a label can later go between two others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Enumeration {
+    pub name: String,
+    /// (rank, label), by rank.
+    pub labels: Vec<(i64, String)>,
+}
+
+/// An environment without a catalog, in UTC, where time stands still and randomness repeats.
+#[derive(Default)]
+pub struct Fixed {
+    pub time: i64,
+    draws: Cell<u64>,
+}
+
+impl Environment for Fixed {
+    fn transaction_time(&self) -> i64 {
+        self.time
+    }
+
+    fn random(&self) -> u64 {
+        self.draws.set(self.draws.get() + 1);
+        self.draws.get().wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}

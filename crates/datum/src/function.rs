@@ -1,0 +1,416 @@
+//! Finds the function, operator or aggregate that a call means, by the rules of PostgreSQL's
+//! manual, chapter "Type Conversion".
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use crate::{
+    Cast, Category, Coercion, Environment, Error, Result, Type, Value, code, common_type, functions,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Volatility {
+    /// Depends on its arguments alone, so it may be folded into a cached plan.
+    Immutable,
+    /// Does not change within a statement.
+    Stable,
+    Volatile,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Scalar,
+    Aggregate,
+    /// Returns any number of rows.
+    Set,
+}
+
+/// The rows of a set-returning function: records, if it has [`Function::columns`].
+pub type Rows = Box<dyn Iterator<Item = Result<Value>>>;
+
+/// A resolved call. The binder coerces each argument implicitly to its type in `arguments`.
+#[derive(Clone)]
+pub struct Function {
+    pub name: &'static str,
+    pub arguments: Vec<Type>,
+    pub result: Type,
+    /// Any NULL argument gives NULL, no rows, or nothing to aggregate.
+    pub strict: bool,
+    pub volatility: Volatility,
+    pub kind: Kind,
+    /// The named outputs of a set-returning function, if it has any.
+    pub columns: &'static [(&'static str, Type)],
+    body: Body,
+}
+
+/// What a body may consult besides its arguments.
+pub(crate) struct Call<'a> {
+    pub function: &'a Function,
+    pub environment: &'a dyn Environment,
+}
+
+pub(crate) type Scalar = fn(&[Value], &Call) -> Result<Value>;
+pub(crate) type Set = fn(&[Value], &Call) -> Result<Rows>;
+/// Folds one row into an aggregate's state, which starts empty.
+pub(crate) type Step = fn(&mut Vec<Value>, &[Value], &Call) -> Result<()>;
+
+#[derive(Clone, Copy)]
+enum Body {
+    Scalar(Scalar),
+    Set(Set),
+    Aggregate { step: Step, finish: Scalar },
+}
+
+impl Function {
+    /// `count(*)` is `count` without arguments.
+    pub fn resolve(name: &str, arguments: &[Type]) -> Result<Function> {
+        resolve(name, arguments, false).map_err(|failure| {
+            let types: Vec<_> = arguments.iter().map(Type::to_string).collect();
+            let call = format!("function {name}({})", types.join(", "));
+            failure.error(format!("{call} does not exist"), format!("{call} is not unique"))
+        })
+    }
+
+    /// Takes one argument for a prefix operator, else two.
+    pub fn operator(name: &str, arguments: &[Type]) -> Result<Function> {
+        resolve(name, arguments, true).map_err(|failure| {
+            let mut words: Vec<_> = arguments.iter().map(Type::to_string).collect();
+            words.insert(arguments.len() / 2, name.into());
+            let call = words.join(" ");
+            failure
+                .error(format!("operator does not exist: {call}"), format!("operator is not unique: {call}"))
+        })
+    }
+
+    /// What kind of function has this name, if any has.
+    pub fn kind_of(name: &str) -> Option<Kind> {
+        TABLE.0.get(name).map(|overloads| overloads[0].kind())
+    }
+
+    #[inline]
+    pub fn call(&self, arguments: &[Value], environment: &dyn Environment) -> Result<Value> {
+        let Body::Scalar(body) = self.body else { panic!("{} is not a scalar function", self.name) };
+        if self.skips(arguments) {
+            Ok(Value::Null)
+        } else {
+            body(arguments, &Call { function: self, environment })
+        }
+    }
+
+    pub fn rows(&self, arguments: &[Value], environment: &dyn Environment) -> Result<Rows> {
+        let Body::Set(body) = self.body else { panic!("{} does not return a set", self.name) };
+        if self.skips(arguments) {
+            return Ok(Box::new(std::iter::empty()));
+        }
+        body(arguments, &Call { function: self, environment })
+    }
+
+    pub fn accumulator(&self) -> Accumulator<'_> {
+        Accumulator { function: self, state: Vec::new() }
+    }
+
+    #[inline]
+    fn skips(&self, arguments: &[Value]) -> bool {
+        self.strict && arguments.iter().any(Value::is_null)
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name && self.arguments == other.arguments
+    }
+}
+
+impl std::fmt::Debug for Function {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}{:?}", self.name, self.arguments)
+    }
+}
+
+/// One group's state in an aggregate.
+#[derive(Clone)]
+pub struct Accumulator<'a> {
+    function: &'a Function,
+    state: Vec<Value>,
+}
+
+impl Accumulator<'_> {
+    pub fn add(&mut self, arguments: &[Value], environment: &dyn Environment) -> Result<()> {
+        if self.function.skips(arguments) {
+            return Ok(());
+        }
+        self.body().0(&mut self.state, arguments, &Call { function: self.function, environment })
+    }
+
+    /// The aggregate of the rows so far. More may be added afterwards, as a window grows.
+    pub fn finish(&self, environment: &dyn Environment) -> Result<Value> {
+        self.body().1(&self.state, &Call { function: self.function, environment })
+    }
+
+    fn body(&self) -> (Step, Scalar) {
+        match self.function.body {
+            Body::Aggregate { step, finish } => (step, finish),
+            _ => panic!("{} is not an aggregate", self.function.name),
+        }
+    }
+}
+
+static TABLE: LazyLock<Table> = LazyLock::new(|| {
+    let mut table = Table(BTreeMap::new());
+    functions::define(&mut table);
+    table
+});
+
+/// Every built-in, by name.
+///
+/// A signature reads `name(type, type) result flags`. It may list several names, as in `ceil,ceiling`.
+/// A last parameter may be `type...`, which repeats, and any may be `type?`, which can be left out with
+/// those after it. `T` stands for each type after a `|` in turn. The flags are `stable`, `volatile`,
+/// `lax` (sees NULLs) and `column:type`.
+pub(crate) struct Table(BTreeMap<&'static str, Vec<Overload>>);
+
+struct Overload {
+    parameters: Vec<Type>,
+    required: usize,
+    variadic: bool,
+    result: Type,
+    strict: bool,
+    volatility: Volatility,
+    columns: Vec<(&'static str, Type)>,
+    body: Body,
+}
+
+impl Table {
+    pub fn scalar(&mut self, signature: &'static str, body: Scalar) {
+        self.add(signature, Body::Scalar(body));
+    }
+
+    pub fn set(&mut self, signature: &'static str, body: Set) {
+        self.add(signature, Body::Set(body));
+    }
+
+    pub fn aggregate(&mut self, signature: &'static str, step: Step, finish: Scalar) {
+        self.add(signature, Body::Aggregate { step, finish });
+    }
+
+    /// Defines one binary operator for each pair of types.
+    pub fn predicate(&mut self, name: &'static str, pairs: &[[Type; 2]], body: Scalar) {
+        let overloads = pairs.iter().map(|pair| Overload::new(pair.to_vec(), Type::BOOL, Body::Scalar(body)));
+        self.0.entry(name).or_default().extend(overloads);
+    }
+
+    fn add(&mut self, signature: &'static str, body: Body) {
+        let (signature, substitutes) = signature.rsplit_once(" | ").unwrap_or((signature, "T"));
+        let (names, rest) = signature.split_once('(').expect("a signature has parameters");
+        for name in names.split(',') {
+            let overloads = substitutes.split(' ').map(|substitute| Overload::parse(rest, substitute, body));
+            self.0.entry(name).or_default().extend(overloads);
+        }
+    }
+}
+
+impl Overload {
+    fn new(parameters: Vec<Type>, result: Type, body: Body) -> Overload {
+        let (required, volatility) = (parameters.len(), Volatility::Immutable);
+        Overload {
+            parameters,
+            required,
+            variadic: false,
+            result,
+            strict: true,
+            volatility,
+            columns: vec![],
+            body,
+        }
+    }
+
+    fn parse(signature: &'static str, substitute: &str, body: Body) -> Overload {
+        let parse_type = |name: &str| {
+            let name = name.trim_end_matches(['.', '?']).replace('T', substitute);
+            Type::from_name(&name).unwrap_or_else(|| panic!("no type {name} in {signature}"))
+        };
+        let (parameters, rest) = signature.split_once(") ").expect("a signature has a result");
+        let parameters: Vec<_> = parameters.split_terminator(", ").collect();
+        let mut words = rest.split(' ');
+        let result = parse_type(words.next().unwrap_or_default());
+        let mut overload = Overload::new(parameters.iter().copied().map(parse_type).collect(), result, body);
+        overload.required = parameters.iter().take_while(|name| !name.ends_with('?')).count();
+        overload.variadic = signature.contains("...");
+        for flag in words {
+            match flag {
+                "stable" => overload.volatility = Volatility::Stable,
+                "volatile" => overload.volatility = Volatility::Volatile,
+                "lax" => overload.strict = false,
+                _ => {
+                    let (name, ty) = flag.split_once(':').unwrap_or_else(|| panic!("no flag {flag}"));
+                    overload.columns.push((name, parse_type(ty)));
+                }
+            }
+        }
+        overload
+    }
+
+    fn kind(&self) -> Kind {
+        match self.body {
+            Body::Scalar(_) => Kind::Scalar,
+            Body::Set(_) => Kind::Set,
+            Body::Aggregate { .. } => Kind::Aggregate,
+        }
+    }
+
+    fn takes(&self, count: usize) -> bool {
+        count >= self.required && (self.variadic || count <= self.parameters.len())
+    }
+
+    fn parameter(&self, index: usize) -> Type {
+        self.parameters[index.min(self.parameters.len() - 1)]
+    }
+
+    fn pairs(&self, arguments: &[Type]) -> impl Iterator<Item = (Type, Type)> {
+        arguments.iter().enumerate().map(|(index, &argument)| (argument, self.parameter(index)))
+    }
+
+    fn matches_exactly(&self, arguments: &[Type]) -> bool {
+        self.pairs(arguments).all(|(argument, parameter)| argument == parameter)
+    }
+
+    fn accepts(&self, arguments: &[Type]) -> bool {
+        let converts = |(argument, parameter)| {
+            is_polymorphic(parameter) || Cast::find(argument, parameter, Coercion::Implicit).is_some()
+        };
+        self.pairs(arguments).all(converts) && self.element_type(arguments).is_some()
+    }
+
+    /// What the polymorphic parameters stand for: UNKNOWN if no argument says, None if they disagree.
+    fn element_type(&self, arguments: &[Type]) -> Option<Type> {
+        let (mut elements, mut compatible) = (Vec::new(), false);
+        for (argument, parameter) in self.pairs(arguments) {
+            compatible |= matches!(parameter, Type::ANYCOMPATIBLE | Type::ANYCOMPATIBLEARRAY);
+            match parameter {
+                _ if argument == Type::UNKNOWN => {}
+                Type::ANYARRAY | Type::ANYCOMPATIBLEARRAY => elements.push(argument.element()?),
+                Type::ANYNONARRAY | Type::ANYCOMPATIBLE if argument.element().is_some() => return None,
+                Type::ANYENUM if argument.enumeration_id().is_none() => return None,
+                Type::ANYELEMENT | Type::ANYNONARRAY | Type::ANYENUM | Type::ANYCOMPATIBLE => {
+                    elements.push(argument)
+                }
+                _ => {}
+            }
+        }
+        match elements[..] {
+            _ if compatible => common_type("", &elements).ok(),
+            [] => (!self.parameters.contains(&Type::ANYENUM)).then_some(Type::UNKNOWN),
+            [first, ..] => elements.iter().all(|&element| element == first).then_some(first),
+        }
+    }
+
+    fn instantiate(&'static self, name: &'static str, arguments: &[Type]) -> Result<Function, Failure> {
+        let element = self.element_type(arguments).ok_or(Failure::Missing)?;
+        let concrete = |(argument, parameter): (Type, Type)| match parameter {
+            Type::ANY => Ok(if argument == Type::UNKNOWN { Type::TEXT } else { argument }),
+            _ if !is_polymorphic(parameter) => Ok(parameter),
+            _ if element == Type::UNKNOWN => Err(Failure::Indeterminate),
+            Type::ANYARRAY if argument != Type::UNKNOWN => Ok(argument),
+            Type::ANYARRAY | Type::ANYCOMPATIBLEARRAY => element.array().ok_or(Failure::Missing),
+            _ => Ok(element),
+        };
+        Ok(Function {
+            name,
+            arguments: self.pairs(arguments).map(concrete).collect::<Result<_, _>>()?,
+            result: concrete((Type::UNKNOWN, self.result))?,
+            strict: self.strict,
+            volatility: self.volatility,
+            kind: self.kind(),
+            columns: &self.columns,
+            body: self.body,
+        })
+    }
+}
+
+fn is_polymorphic(ty: Type) -> bool {
+    ty.category() == Category::Pseudo && !matches!(ty, Type::RECORD | Type::VOID)
+}
+
+enum Failure {
+    Missing,
+    Ambiguous,
+    Indeterminate,
+}
+
+impl Failure {
+    fn error(self, missing: String, ambiguous: String) -> Error {
+        const HINT: &str = "You might need to add explicit type casts.";
+        match self {
+            Failure::Missing => Error::new(code::UNDEFINED_FUNCTION, missing).with_hint(HINT),
+            Failure::Ambiguous => Error::new(code::AMBIGUOUS_FUNCTION, ambiguous).with_hint(HINT),
+            Failure::Indeterminate => Error::new(
+                code::DATATYPE_MISMATCH,
+                "could not determine polymorphic type because input has type unknown",
+            ),
+        }
+    }
+}
+
+fn resolve(name: &str, arguments: &[Type], is_operator: bool) -> Result<Function, Failure> {
+    let (name, overloads) = TABLE.0.get_key_value(name).ok_or(Failure::Missing)?;
+    let candidates: Vec<_> = overloads.iter().filter(|overload| overload.takes(arguments.len())).collect();
+    let guess = match *arguments {
+        [Type::UNKNOWN, known] | [known, Type::UNKNOWN] if is_operator => &[known, known][..],
+        _ => arguments,
+    };
+    let chosen = match candidates.iter().find(|overload| overload.matches_exactly(guess)) {
+        Some(exact) => exact,
+        None => best_match(candidates, arguments)?,
+    };
+    chosen.instantiate(name, arguments)
+}
+
+fn best_match<'a>(mut candidates: Vec<&'a Overload>, arguments: &[Type]) -> Result<&'a Overload, Failure> {
+    candidates.retain(|overload| overload.accepts(arguments));
+    keep_most(&mut candidates, arguments, |argument, parameter| argument == parameter);
+    keep_most(&mut candidates, arguments, |argument, parameter| {
+        argument == parameter || parameter.is_preferred() && parameter.category() == argument.category()
+    });
+    if candidates.len() > 1 {
+        narrow_by_unknowns(&mut candidates, arguments);
+    }
+    let mut known = arguments.iter().copied().filter(|&argument| argument != Type::UNKNOWN);
+    if let (2.., Some(first)) = (candidates.len(), known.next())
+        && known.all(|argument| argument == first)
+    {
+        candidates.retain(|overload| overload.accepts(&vec![first; arguments.len()]));
+        return if let [only] = candidates[..] { Ok(only) } else { Err(Failure::Ambiguous) };
+    }
+    match candidates[..] {
+        [] => Err(Failure::Missing),
+        [only] => Ok(only),
+        _ => Err(Failure::Ambiguous),
+    }
+}
+
+fn keep_most(candidates: &mut Vec<&Overload>, arguments: &[Type], counts: fn(Type, Type) -> bool) {
+    let score = |overload: &Overload| overload.pairs(arguments).filter(|pair| counts(pair.0, pair.1)).count();
+    let best = candidates.iter().map(|overload| score(overload)).max();
+    candidates.retain(|overload| Some(score(overload)) == best);
+}
+
+/// A literal is a string if any candidate takes one there, or else of the category that all take.
+fn narrow_by_unknowns(candidates: &mut Vec<&Overload>, arguments: &[Type]) {
+    let mut survivors = candidates.clone();
+    for index in (0..arguments.len()).filter(|&index| arguments[index] == Type::UNKNOWN) {
+        let offered: Vec<_> = candidates.iter().map(|overload| overload.parameter(index)).collect();
+        let category = match offered[0].category() {
+            _ if offered.iter().any(|ty| ty.category() == Category::String) => Category::String,
+            first if offered.iter().all(|ty| ty.category() == first) => first,
+            _ => return,
+        };
+        let any_preferred = offered.iter().any(|ty| ty.category() == category && ty.is_preferred());
+        survivors.retain(|overload| {
+            let parameter = overload.parameter(index);
+            parameter.category() == category && (parameter.is_preferred() || !any_preferred)
+        });
+    }
+    if !survivors.is_empty() {
+        *candidates = survivors;
+    }
+}

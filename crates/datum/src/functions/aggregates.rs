@@ -1,0 +1,209 @@
+//! Aggregates. Each folds rows into a short list of values, which is empty until the first row.
+
+use super::first;
+use super::numbers::add_floats;
+use crate::cast::integer;
+use crate::function::{Call, Table};
+use crate::{Error, Numeric, Result, Type, Value, code};
+
+pub(super) fn define(table: &mut Table) {
+    let tally = |state: &mut Vec<Value>, _: &[Value], _: &Call| fold(state, &[Value::Int(1)], add);
+    table
+        .aggregate("count(any?) int8", tally, |state, _| Ok(state.first().cloned().unwrap_or(Value::Int(0))));
+    sums(table);
+    spreads(table);
+    macro_rules! ordered {
+        ($name:literal) => {
+            concat!($name, "(T) T | int2 int4 int8 numeric float4 float8 oid xid8 text bpchar date time timestamp timestamptz interval anyenum anyarray")
+        };
+    }
+    // Of equals, such as 1.0 and 1.00, PostgreSQL keeps the last.
+    table.aggregate(
+        ordered!("min"),
+        |state, row, _| fold(state, row, |old, new| Ok(new.min(old).clone())),
+        first,
+    );
+    table.aggregate(
+        ordered!("max"),
+        |state, row, _| fold(state, row, |old, new| Ok(old.max(new).clone())),
+        first,
+    );
+    table.aggregate(
+        "bool_and,every(bool) bool",
+        |state, row, _| fold(state, row, |old, new| Ok(old.min(new).clone())),
+        first,
+    );
+    table.aggregate(
+        "bool_or(bool) bool",
+        |state, row, _| fold(state, row, |old, new| Ok(old.max(new).clone())),
+        first,
+    );
+    table.aggregate(
+        "bit_and(T) T | int2 int4 int8",
+        |state, row, _| bitwise(state, row, |old, new| old & new),
+        first,
+    );
+    table.aggregate(
+        "bit_or(T) T | int2 int4 int8",
+        |state, row, _| bitwise(state, row, |old, new| old | new),
+        first,
+    );
+    table.aggregate(
+        "bit_xor(T) T | int2 int4 int8",
+        |state, row, _| bitwise(state, row, |old, new| old ^ new),
+        first,
+    );
+    table.aggregate("string_agg(T, T) T lax | text bytea", collect, join);
+    table.aggregate("array_agg(anynonarray) anyarray lax", collect, |state, _| {
+        Ok((!state.is_empty()).then(|| state.to_vec()).into())
+    });
+    table.aggregate("array_agg(anyarray) anyarray lax", collect, |state, _| match state {
+        [] => Ok(Value::Null),
+        _ if state.contains(&Value::Null) => {
+            Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays"))
+        }
+        _ if state[0].array().is_empty() => {
+            Err(Error::new(code::ARRAY_SUBSCRIPT_ERROR, "cannot accumulate empty arrays"))
+        }
+        _ => Value::new_array(state.to_vec()),
+    });
+}
+
+/// Keeps every row's arguments.
+pub(super) fn collect(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()> {
+    state.extend_from_slice(row);
+    Ok(())
+}
+
+/// Combines each value of the state with the row's.
+#[inline]
+fn fold(
+    state: &mut Vec<Value>,
+    row: &[Value],
+    combine: impl Fn(&Value, &Value) -> Result<Value>,
+) -> Result<()> {
+    if state.is_empty() {
+        state.extend_from_slice(row);
+    } else {
+        for (old, new) in state.iter_mut().zip(row) {
+            *old = combine(old, new)?;
+        }
+    }
+    Ok(())
+}
+
+fn bitwise(state: &mut Vec<Value>, row: &[Value], operation: fn(i64, i64) -> i64) -> Result<()> {
+    fold(state, row, |old, new| Ok(operation(old.int(), new.int()).into()))
+}
+
+fn add(left: &Value, right: &Value) -> Result<Value> {
+    match left {
+        Value::Int(left) => integer(left.checked_add(right.int()), Type::INT8),
+        Value::Float(left) => add_floats(*left, right.float(), Type::FLOAT8),
+        Value::Interval(left) => left.plus(right.interval()).map(Value::Interval),
+        _ => left.numeric().add(right.numeric()).map(Value::Numeric),
+    }
+}
+
+fn to_numeric(value: &Value) -> Numeric {
+    if let Value::Int(number) = value { (*number).into() } else { value.numeric().clone() }
+}
+
+fn sums(table: &mut Table) {
+    table.aggregate("sum(T) int8 | int2 int4", |state, row, _| fold(state, row, add), first);
+    table.aggregate("sum(T) T | numeric float8 interval", |state, row, _| fold(state, row, add), first);
+    table.aggregate(
+        "sum(int8) numeric",
+        |state, row, _| fold(state, &[to_numeric(&row[0]).into()], add),
+        first,
+    );
+    table.aggregate(
+        "sum(float4) float4",
+        |state, row, _| fold(state, row, |old, new| add_floats(old.float(), new.float(), Type::FLOAT4)),
+        first,
+    );
+    let step = |state: &mut Vec<Value>, row: &[Value], _: &Call| match &row[0] {
+        Value::Int(number) => fold(state, &[Numeric::from(*number).into(), Value::Int(1)], add),
+        other => fold(state, &[other.clone(), Value::Int(1)], add),
+    };
+    let mean = |state: &[Value], _: &Call| match state {
+        [Value::Numeric(sum), count] => sum.divide(&count.int().into()).map(Value::Numeric),
+        [Value::Float(sum), count] => Ok((sum / count.int() as f64).into()),
+        [Value::Interval(sum), count] => sum.scale(|part| part / count.int() as f64).map(Value::Interval),
+        _ => Ok(Value::Null),
+    };
+    table.aggregate("avg(T) numeric | int2 int4 int8 numeric", step, mean);
+    table.aggregate("avg(T) float8 | float4 float8", step, mean);
+    table.aggregate("avg(interval) interval", step, mean);
+}
+
+/// The state is a count, a sum, and a sum of squares: of the values if they are exact, else of their deviations.
+fn spreads(table: &mut Table) {
+    macro_rules! spread {
+        ($names:literal, $sample:literal, $root:literal) => {
+            table.aggregate(
+                concat!($names, "(T) numeric | int2 int4 int8 numeric"),
+                exact_moments,
+                |state, _| exact_spread(state, $sample, $root),
+            );
+            table.aggregate(concat!($names, "(T) float8 | float4 float8"), float_moments, |state, _| {
+                Ok(float_variance(state, $sample)
+                    .map(|variance| if $root { variance.sqrt() } else { variance })
+                    .into())
+            });
+        };
+    }
+    spread!("var_pop", false, false);
+    spread!("var_samp,variance", true, false);
+    spread!("stddev_pop", false, true);
+    spread!("stddev_samp,stddev", true, true);
+}
+
+fn exact_moments(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()> {
+    let x = to_numeric(&row[0]);
+    fold(state, &[Value::Int(1), x.clone().into(), x.multiply(&x)?.into()], add)
+}
+
+fn exact_spread(state: &[Value], sample: bool, root: bool) -> Result<Value> {
+    let [Value::Int(count), Value::Numeric(sum), Value::Numeric(squares)] = state else {
+        return Ok(Value::Null);
+    };
+    if sample && *count == 1 {
+        return Ok(Value::Null);
+    }
+    let above = squares.multiply(&(*count).into())?.subtract(&sum.multiply(sum)?)?;
+    if above.is_zero() {
+        return Ok(Numeric::ZERO.into());
+    }
+    let variance = above.divide(&Numeric::from(*count).multiply(&(count - i64::from(sample)).into())?)?;
+    Ok(if root && variance.is_finite() { variance.sqrt_to(variance.scale())? } else { variance }.into())
+}
+
+/// Youngs and Cramer's update, as PostgreSQL's, so that the rounding is the same.
+fn float_moments(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()> {
+    let x = row[0].float();
+    let deviation = match state[..] {
+        [Value::Float(count), Value::Float(sum), _] => {
+            (x * (count + 1.0) - (sum + x)).powi(2) / (count * (count + 1.0))
+        }
+        _ if x.is_finite() => 0.0,
+        _ => f64::NAN,
+    };
+    fold(state, &[1.0.into(), x.into(), deviation.into()], add)
+}
+
+fn float_variance(state: &[Value], sample: bool) -> Option<f64> {
+    let degrees = state.first()?.float() - f64::from(sample);
+    (degrees > 0.0).then(|| state[2].float() / degrees)
+}
+
+/// `string_agg`: each value but the first follows its own row's delimiter.
+fn join(state: &[Value], call: &Call) -> Result<Value> {
+    let rows = state.chunks(2).filter(|row| !row[0].is_null());
+    let mut pieces = rows.flat_map(|row| [&row[1], &row[0]]).skip(1).filter_map(Value::non_null).peekable();
+    Ok(match pieces.peek() {
+        None => Value::Null,
+        Some(_) if call.result() == Type::TEXT => pieces.map(Value::text).collect::<String>().into(),
+        Some(_) => Value::Bytes(pieces.flat_map(Value::bytes).copied().collect()),
+    })
+}

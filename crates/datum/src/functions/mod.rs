@@ -1,0 +1,82 @@
+//! The built-in functions, operators and aggregates. [`Table`] explains the signatures.
+//!
+//! A body gets `arguments`, already of the declared types, and the `call` that it serves.
+
+mod aggregates;
+mod numbers;
+
+use crate::function::{Call, Table};
+use crate::{Result, Rows, Type, Value, to_text};
+
+pub(crate) fn define(table: &mut Table) {
+    comparisons(table);
+    aggregates::define(table);
+    numbers::define(table);
+    table.scalar("now() timestamptz stable", |_, call| {
+        Ok((call.environment.transaction_time() + crate::calendar::UNIX_EPOCH).into())
+    });
+}
+
+fn comparisons(table: &mut Table) {
+    // Within a family the representation is shared, so neither side needs a cast that would hide an index.
+    let families: [&[Type]; 3] =
+        [&[Type::INT2, Type::INT4, Type::INT8], &[Type::FLOAT4, Type::FLOAT8], &[Type::TEXT, Type::NAME]];
+    let loners = "bool numeric bpchar char bytea uuid date time timestamp timestamptz interval jsonb oid xid xid8 \
+                  anyenum anyarray record";
+    let mut pairs: Vec<_> = loners.split(' ').filter_map(Type::from_name).map(|ty| [ty, ty]).collect();
+    for family in families {
+        pairs.extend(family.iter().flat_map(|&left| family.iter().map(move |&right| [left, right])));
+    }
+    table.predicate("=", &pairs, |sides, _| Ok((sides[0] == sides[1]).into()));
+    table.predicate("<>", &pairs, |sides, _| Ok((sides[0] != sides[1]).into()));
+    table.predicate("<", &pairs, |sides, _| Ok((sides[0] < sides[1]).into()));
+    table.predicate("<=", &pairs, |sides, _| Ok((sides[0] <= sides[1]).into()));
+    table.predicate(">", &pairs, |sides, _| Ok((sides[0] > sides[1]).into()));
+    table.predicate(">=", &pairs, |sides, _| Ok((sides[0] >= sides[1]).into()));
+    table.scalar("num_nulls(any...) int4 lax", |all, _| {
+        Ok(count(all.iter().filter(|one| one.is_null()).count()))
+    });
+    table.scalar("num_nonnulls(any...) int4 lax", |all, _| {
+        Ok(count(all.iter().filter_map(Value::non_null).count()))
+    });
+}
+
+fn count(count: usize) -> Value {
+    Value::Int(count as i64)
+}
+
+fn first(arguments: &[Value], _: &Call) -> Result<Value> {
+    Ok(arguments.first().cloned().unwrap_or_default())
+}
+
+fn rows(values: impl IntoIterator<Item = Value> + 'static) -> Result<Rows> {
+    Ok(Box::new(values.into_iter().map(Ok)))
+}
+
+/// From `start` to `stop`, which lies in the given direction, inclusive.
+fn series(
+    start: Value,
+    stop: Value,
+    direction: i64,
+    next: impl Fn(&Value) -> Option<Value> + 'static,
+) -> Result<Rows> {
+    if direction == 0 {
+        return Err(crate::Error::invalid_parameter("step size cannot equal zero"));
+    }
+    let within = move |value: &Value| if direction > 0 { *value <= stop } else { *value >= stop };
+    rows(std::iter::successors(Some(start), next).take_while(within))
+}
+
+impl Call<'_> {
+    fn result(&self) -> Type {
+        self.function.result
+    }
+
+    fn argument(&self, index: usize) -> Type {
+        self.function.arguments[index]
+    }
+
+    fn text_of(&self, arguments: &[Value], index: usize) -> Result<String> {
+        to_text(&arguments[index], self.argument(index), self.environment)
+    }
+}

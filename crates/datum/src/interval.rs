@@ -1,0 +1,210 @@
+//! `interval`: months, days and time, kept apart because none is a fixed number of the next.
+
+use std::fmt::{self, Write};
+use std::str::FromStr;
+
+use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
+use crate::{Error, Result, code};
+
+/// Where months have to be turned into days, each has this many.
+pub(crate) const MONTH_DAYS: i64 = 30;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Interval {
+    pub months: i32,
+    pub days: i32,
+    pub micros: i64,
+}
+
+/// A unit of time, as intervals and `extract` spell them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unit {
+    Micros(i64),
+    Days(i64),
+    Months(i64),
+}
+
+impl Unit {
+    pub fn named(name: &str) -> Option<Unit> {
+        Some(match name {
+            "us" | "usec" | "usecs" | "microsecond" | "microseconds" => Unit::Micros(1),
+            "ms" | "msec" | "msecs" | "millisecond" | "milliseconds" => Unit::Micros(1000),
+            "s" | "sec" | "secs" | "second" | "seconds" => Unit::Micros(SECOND),
+            "m" | "min" | "mins" | "minute" | "minutes" => Unit::Micros(MINUTE),
+            "h" | "hr" | "hrs" | "hour" | "hours" => Unit::Micros(HOUR),
+            "d" | "day" | "days" => Unit::Days(1),
+            "w" | "week" | "weeks" => Unit::Days(7),
+            "mon" | "mons" | "month" | "months" => Unit::Months(1),
+            "qtr" | "quarter" => Unit::Months(3),
+            "y" | "yr" | "yrs" | "year" | "years" => Unit::Months(12),
+            "dec" | "decs" | "decade" | "decades" => Unit::Months(120),
+            "c" | "cent" | "century" | "centuries" => Unit::Months(1200),
+            "mil" | "mils" | "millennium" | "millennia" => Unit::Months(12_000),
+            _ => return None,
+        })
+    }
+}
+
+impl Interval {
+    pub fn of_micros(micros: i64) -> Interval {
+        Interval { micros, ..Interval::default() }
+    }
+
+    pub(crate) fn new(months: i128, days: i128, micros: i128) -> Result<Interval> {
+        let narrow = || {
+            Some(Interval {
+                months: months.try_into().ok()?,
+                days: days.try_into().ok()?,
+                micros: micros.try_into().ok()?,
+            })
+        };
+        narrow().ok_or_else(|| calendar::overflow("interval"))
+    }
+
+    pub(crate) fn parts(self) -> [i128; 3] {
+        [self.months.into(), self.days.into(), self.micros.into()]
+    }
+
+    /// The length by which intervals compare, in microseconds.
+    pub fn span(self) -> i128 {
+        let [months, days, micros] = self.parts();
+        (months * i128::from(MONTH_DAYS) + days) * i128::from(DAY) + micros
+    }
+
+    pub(crate) fn plus(self, other: Interval) -> Result<Interval> {
+        let ([months, days, micros], other) = (self.parts(), other.parts());
+        Interval::new(months + other[0], days + other[1], micros + other[2])
+    }
+
+    pub(crate) fn negate(self) -> Result<Interval> {
+        let [months, days, micros] = self.parts();
+        Interval::new(-months, -days, -micros)
+    }
+
+    /// Multiplies or divides each part. Fractions spill into the next smaller part, never a larger one.
+    pub(crate) fn scale(self, by: impl Fn(f64) -> f64) -> Result<Interval> {
+        let settle = |value: f64| (value * 1e6).round_ties_even() / 1e6;
+        let (months, days) = (by(self.months.into()), by(self.days.into()));
+        let month_days = settle(months.fract() * MONTH_DAYS as f64);
+        let seconds = settle((days.fract() + month_days.fract()) * 86_400.0);
+        let whole_days = days.trunc() + month_days.trunc() + (seconds / 86_400.0).trunc();
+        let micros = (by(self.micros as f64) + seconds % 86_400.0 * 1e6).round_ties_even();
+        if micros.is_nan() {
+            return Err(calendar::overflow("interval"));
+        }
+        Interval::new(months as i128, whole_days as i128, micros as i128)
+    }
+
+    /// A decimal number of a unit, or None if it is not a number.
+    fn of(amount: &str, unit: Unit) -> Option<Result<Interval>> {
+        let (whole, fraction) = amount.split_once('.').unwrap_or((amount, ""));
+        amount.parse::<f64>().ok()?;
+        let sign = if amount.starts_with('-') { -1.0 } else { 1.0 };
+        let fraction = sign * format!("0.{fraction}").parse::<f64>().ok()?;
+        let whole = if matches!(whole, "" | "-" | "+") { 0 } else { i128::from(whole.parse::<i64>().ok()?) };
+        let spill = |days: f64| (days as i128, (days.fract() * DAY as f64).round() as i128);
+        let (months, (days, micros)) = match unit {
+            Unit::Micros(size) => {
+                (0, (0, whole * i128::from(size) + (fraction * size as f64).round() as i128))
+            }
+            Unit::Days(size) => {
+                let (days, micros) = spill(fraction * size as f64);
+                (0, (whole * i128::from(size) + days, micros))
+            }
+            Unit::Months(1) => (whole, spill(fraction * MONTH_DAYS as f64)),
+            Unit::Months(size) => {
+                (whole * i128::from(size) + (fraction * size as f64).round_ties_even() as i128, (0, 0))
+            }
+        };
+        Some(Interval::new(months, days, micros))
+    }
+}
+
+/// Each amount with its unit, from ISO 8601's `1y2m3dt4h5m6s`.
+fn iso_terms(text: &str) -> Option<Vec<(String, Unit)>> {
+    let (date, time) = text.split_once('t').unwrap_or((text, ""));
+    let mut terms = Vec::new();
+    for (part, m) in [(date, "month"), (time, "minute")] {
+        for term in part.split_inclusive(char::is_alphabetic) {
+            let (amount, unit) = term.split_at_checked(term.len() - 1)?;
+            terms.push((amount.to_owned(), Unit::named(if unit == "m" { m } else { unit })?));
+        }
+    }
+    Some(terms)
+}
+
+/// Each amount with its unit, from `1 year 2 days 03:04:05` or `1-2 3 4:05`.
+fn plain_terms(mut text: &str) -> Option<Vec<(String, Unit)>> {
+    let mut terms = Vec::new();
+    while !text.is_empty() {
+        let (sign, rest) = text.split_at(usize::from(text.starts_with(['+', '-'])));
+        let (number, rest) = take_while(rest.trim_start(), |c| c.is_ascii_digit() || ".:-".contains(c));
+        let (word, rest) = take_while(rest.trim_start(), char::is_alphabetic);
+        text = rest.trim_start_matches([' ', ',']);
+        let parts: Vec<_> = number.split([':', '-']).collect();
+        let [hour, minute, second] = [HOUR, MINUTE, SECOND].map(Unit::Micros);
+        let units = match (&parts[..], word) {
+            ([_], "") if text.split(' ').next().is_some_and(|next| next.contains(':')) => vec![Unit::Days(1)],
+            ([_], "") => vec![second],
+            ([_], _) => vec![Unit::named(word)?],
+            ([_, _], "") if number.contains('-') => vec![Unit::Months(12), Unit::Months(1)],
+            ([_, _], "") if number.contains('.') => vec![minute, second],
+            ([_, _] | [_, _, _], "") if !number.contains('-') => vec![hour, minute, second],
+            _ => return None,
+        };
+        terms.extend(parts.iter().map(|part| format!("{sign}{part}")).zip(units));
+    }
+    Some(terms)
+}
+
+fn take_while(text: &str, belongs: impl Fn(char) -> bool) -> (&str, &str) {
+    text.split_at(text.find(|c| !belongs(c)).unwrap_or(text.len()))
+}
+
+impl FromStr for Interval {
+    type Err = Error;
+
+    fn from_str(input: &str) -> Result<Interval> {
+        let error = |code, problem| Error::new(code, format!("{problem}: \"{input}\""));
+        let invalid = || error(code::INVALID_DATETIME_FORMAT, "invalid input syntax for type interval");
+        let overflow = |_| error(code::INTERVAL_FIELD_OVERFLOW, "interval field value out of range");
+        let lowercase = input.to_ascii_lowercase();
+        let text = lowercase.trim().trim_start_matches(['@', ' ']);
+        let (text, ago) = text.strip_suffix(" ago").map_or((text, false), |text| (text, true));
+        let terms = text.strip_prefix('p').map_or_else(|| plain_terms(text), iso_terms);
+        let terms = terms.filter(|terms| !terms.is_empty()).ok_or_else(invalid)?;
+        let mut sum = Interval::default();
+        for (index, (amount, unit)) in terms.iter().enumerate() {
+            if terms[..index].iter().any(|earlier| earlier.1 == *unit) {
+                return Err(invalid());
+            }
+            sum = Interval::of(amount, *unit)
+                .ok_or_else(invalid)?
+                .and_then(|term| sum.plus(term))
+                .map_err(overflow)?;
+        }
+        if ago { sum.negate() } else { Ok(sum) }
+    }
+}
+
+impl fmt::Display for Interval {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let (mut text, mut after_negative) = (String::new(), false);
+        for (count, unit) in [(self.months / 12, "year"), (self.months % 12, "mon"), (self.days, "day")] {
+            if count != 0 {
+                let plus = if after_negative && count > 0 { "+" } else { "" };
+                write!(text, "{plus}{count} {unit}{} ", if count == 1 { "" } else { "s" })?;
+                after_negative = count < 0;
+            }
+        }
+        if self.micros != 0 || text.is_empty() {
+            text += match self.micros {
+                ..0 => "-",
+                _ if after_negative => "+",
+                _ => "",
+            };
+            calendar::push_time(&mut text, self.micros.unsigned_abs());
+        }
+        formatter.write_str(text.trim_end())
+    }
+}

@@ -1,0 +1,241 @@
+//! Values as parts of keys.
+//!
+//! Invariant: within a type, encodings order bytewise as their values do, equal values encode alike,
+//! and no encoding is a prefix of another, so parts can follow one another. All integer types are one
+//! type here. NULL is last, and so first when descending.
+
+use crate::value::{float_order, unpadded};
+use crate::{Error, Interval, Json, Numeric, Result, Type, Value, calendar, code};
+
+/// No other encoding starts with this byte.
+const NULL: u8 = 0xff;
+/// Starts the encodings whose own first byte could be anything, and each element of an array.
+const PRESENT: u8 = 1;
+const END: u8 = 0;
+/// An integer's first byte is this, plus or minus the number of bytes that follow.
+const ZERO: u8 = 0x80;
+
+pub fn encode(value: &Value, descending: bool, out: &mut Vec<u8>) {
+    let start = out.len();
+    match value {
+        Value::Null => out.push(NULL),
+        Value::Int(number) => encode_integer(*number, out),
+        Value::Text(text) => encode_text(text, out),
+        Value::Char(text) => encode_text(unpadded(text), out),
+        Value::Bool(truth) => out.push((*truth).into()),
+        Value::Numeric(number) => encode_numeric(number, out),
+        Value::Float(number) => {
+            out.push(PRESENT);
+            out.extend(float_order(*number).to_be_bytes());
+        }
+        Value::Bytes(bytes) => {
+            out.push(PRESENT);
+            for &byte in bytes.iter() {
+                out.push(byte);
+                out.extend((byte == END).then_some(PRESENT));
+            }
+            out.extend([END, END]);
+        }
+        Value::Interval(interval) => {
+            encode_integer(interval.span().div_euclid(calendar::DAY.into()) as i64, out);
+            encode_integer(interval.span().rem_euclid(calendar::DAY.into()) as i64, out);
+        }
+        Value::Json(json) => {
+            out.push((!json.sorts_first()).into());
+            encode_json(json, out);
+        }
+        Value::Array(elements) => encode_list(elements.iter(), out),
+        Value::Record(fields) => encode_list(fields.iter().map(|field| &field.value), out),
+    }
+    if descending {
+        invert(&mut out[start..]);
+    }
+}
+
+fn invert(bytes: &mut [u8]) {
+    bytes.iter_mut().for_each(|byte| *byte = !*byte);
+}
+
+fn encode_integer(number: i64, out: &mut Vec<u8>) {
+    let length = 8 - (if number < 0 { !number } else { number }).leading_zeros() as u8 / 8;
+    out.push(if number < 0 { ZERO - 1 - length } else { ZERO + length });
+    out.extend_from_slice(&number.to_be_bytes()[usize::from(8 - length)..]);
+}
+
+/// UTF-8 has no byte like NULL, and our text none like END.
+fn encode_text(text: &str, out: &mut Vec<u8>) {
+    out.extend_from_slice(text.as_bytes());
+    out.push(END);
+}
+
+const NUMERIC_CLASSES: [f64; 6] = [f64::NEG_INFINITY, -1.0, 0.0, 1.0, f64::INFINITY, f64::NAN];
+
+fn encode_numeric(number: &Numeric, out: &mut Vec<u8>) {
+    out.push(NUMERIC_CLASSES[..5].iter().take_while(|&&class| class != number.outline()).count() as u8);
+    if number.outline().abs() == 1.0 {
+        let (start, (digits, exponent)) = (out.len(), number.significand());
+        encode_integer(exponent.into(), out);
+        encode_text(&digits, out);
+        if number.is_negative() {
+            invert(&mut out[start..]);
+        }
+    }
+}
+
+fn encode_json(json: &Json, out: &mut Vec<u8>) {
+    out.push(json.rank());
+    match json {
+        Json::Null => {}
+        Json::String(text) => encode_text(text, out),
+        Json::Number(number) => encode_numeric(number, out),
+        Json::Bool(truth) => out.push((*truth).into()),
+        Json::Array(elements) => {
+            encode_integer(elements.len() as i64, out);
+            elements.iter().for_each(|element| encode_json(element, out));
+        }
+        Json::Object(members) => {
+            encode_integer(members.len() as i64, out);
+            for (name, member) in members {
+                encode_text(name, out);
+                encode_json(member, out);
+            }
+        }
+    }
+}
+
+/// Marks an element that is itself an array.
+const ROW: u8 = 2;
+
+fn encode_list<'a>(elements: impl Iterator<Item = &'a Value>, out: &mut Vec<u8>) {
+    for element in elements {
+        match element {
+            Value::Null => out.push(ROW + 1),
+            _ => {
+                out.push(if matches!(element, Value::Array(_)) { ROW } else { PRESENT });
+                encode(element, false, out);
+            }
+        }
+    }
+    out.push(END);
+}
+
+/// Whether [`decode`] gives back the very value, and not just an equal one (1.0 for 1.00).
+pub fn is_lossless(ty: Type) -> bool {
+    let ty = ty.element().unwrap_or(ty);
+    !ty.is_float()
+        && !matches!(ty, Type::NUMERIC | Type::BPCHAR | Type::INTERVAL | Type::JSONB | Type::RECORD)
+}
+
+/// Takes one value from the front of `input`.
+pub fn decode(ty: Type, descending: bool, input: &mut &[u8]) -> Result<Value> {
+    let mut reader = Reader { input, mask: if descending { 0xff } else { 0 } };
+    reader.value(ty).ok_or_else(|| Error::new(code::DATA_CORRUPTED, format!("a key holds no valid {ty}")))
+}
+
+struct Reader<'a, 'b> {
+    input: &'a mut &'b [u8],
+    mask: u8,
+}
+
+impl Reader<'_, '_> {
+    fn byte(&mut self) -> Option<u8> {
+        self.input.split_off_first().map(|byte| byte ^ self.mask)
+    }
+
+    fn word(&mut self, start: u64, length: u8) -> Option<u64> {
+        (0..length).try_fold(start, |word, _| Some(word << 8 | u64::from(self.byte()?)))
+    }
+
+    fn integer(&mut self) -> Option<i64> {
+        match self.byte()? {
+            header @ ZERO.. => self.word(0, header - ZERO),
+            header => self.word(u64::MAX, ZERO - 1 - header),
+        }
+        .map(|word| word as i64)
+    }
+
+    fn text(&mut self) -> Option<String> {
+        let length = self.input.iter().position(|byte| byte ^ self.mask == END)?;
+        let bytes = &self.input.split_off(..=length)?[..length];
+        String::from_utf8(bytes.iter().map(|byte| byte ^ self.mask).collect()).ok()
+    }
+
+    fn bytes(&mut self) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        loop {
+            match self.byte()? {
+                END if self.byte()? == END => return Some(bytes),
+                byte => bytes.push(byte),
+            }
+        }
+    }
+
+    fn numeric(&mut self) -> Option<Numeric> {
+        let class = *NUMERIC_CLASSES.get(usize::from(self.byte()?))?;
+        if class.abs() != 1.0 {
+            return Some(Numeric::from_outline(class));
+        }
+        let (sign, mask) = if class < 0.0 { ("-", !self.mask) } else { ("", self.mask) };
+        let mut magnitude = Reader { input: self.input, mask };
+        let (exponent, digits) = (magnitude.integer()?, magnitude.text()?);
+        format!("{sign}0.{digits}e{exponent}").parse().ok()
+    }
+
+    fn json(&mut self) -> Option<Json> {
+        Some(match self.byte()? {
+            0 => Json::Null,
+            1 => Json::String(self.text()?.into()),
+            2 => Json::Number(self.numeric()?),
+            3 => Json::Bool(self.byte()? != 0),
+            4 => Json::Array((0..self.integer()?).map(|_| self.json()).collect::<Option<_>>()?),
+            _ => Json::Object(
+                (0..self.integer()?)
+                    .map(|_| Some((self.text()?.into(), self.json()?)))
+                    .collect::<Option<_>>()?,
+            ),
+        })
+    }
+
+    fn array(&mut self, ty: Type) -> Option<Value> {
+        let mut elements = Vec::new();
+        loop {
+            elements.push(match self.byte()? {
+                END => return Some(elements.into()),
+                PRESENT => self.value(ty)?,
+                ROW => self.array(ty)?,
+                _ => Value::Null,
+            });
+        }
+    }
+
+    fn value(&mut self, ty: Type) -> Option<Value> {
+        if self.input.first()? ^ self.mask == NULL {
+            return self.byte().map(|_| Value::Null);
+        }
+        Some(match ty {
+            Type::TEXT | Type::VARCHAR | Type::NAME | Type::CHAR | Type::JSON | Type::UNKNOWN => {
+                self.text()?.into()
+            }
+            Type::BPCHAR => Value::Char(self.text()?.into()),
+            Type::BOOL => (self.byte()? != 0).into(),
+            Type::NUMERIC => self.numeric()?.into(),
+            Type::FLOAT4 | Type::FLOAT8 => {
+                let order = self.word(0, 1 + 8)?;
+                f64::from_bits(if order >> 63 == 1 { order ^ 1 << 63 } else { !order }).into()
+            }
+            Type::BYTEA | Type::UUID => self.byte().and_then(|_| self.bytes())?.into(),
+            Type::INTERVAL => {
+                let (days, micros) = (self.integer()?, self.integer()?);
+                let months = (days / crate::interval::MONTH_DAYS).clamp(i32::MIN.into(), i32::MAX.into());
+                let days = days - months * crate::interval::MONTH_DAYS;
+                Interval::new(months.into(), days.into(), micros.into()).ok()?.into()
+            }
+            Type::JSONB => self.byte().and_then(|_| self.json())?.into(),
+            Type::RECORD => return None,
+            _ => match ty.element() {
+                Some(element) => self.array(element)?,
+                None => self.integer()?.into(),
+            },
+        })
+    }
+}

@@ -1,0 +1,263 @@
+//! Each type's text format.
+
+use std::io::Write;
+use std::num::IntErrorKind;
+
+use crate::{Environment, Error, Field, Json, Result, Type, Value, array, calendar, cast, code};
+
+const MAX_NAME_BYTES: usize = 63;
+
+/// Checks bytes from outside. Text never holds a zero byte, and keys rely on that.
+pub fn utf8(bytes: &[u8]) -> Result<&str> {
+    let bad = match std::str::from_utf8(bytes) {
+        Ok(text) if !bytes.contains(&0) => return Ok(text),
+        Ok(_) => 0,
+        Err(error) => bytes[error.valid_up_to()],
+    };
+    let message = format!("invalid byte sequence for encoding \"UTF8\": 0x{bad:02x}");
+    Err(Error::new(code::CHARACTER_NOT_IN_REPERTOIRE, message))
+}
+
+pub(crate) fn truncate_name(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
+}
+
+pub fn parse_text(ty: Type, input: &str, environment: &dyn Environment) -> Result<Value> {
+    Ok(match ty {
+        Type::INT2 | Type::INT4 | Type::INT8 | Type::XID | Type::XID8 => parse_integer(ty, input)?,
+        Type::TEXT | Type::VARCHAR | Type::UNKNOWN | Type::VOID => input.into(),
+        Type::BPCHAR => Value::Char(input.into()),
+        Type::NAME => truncate_name(input).into(),
+        Type::CHAR => input[..input.ceil_char_boundary(1)].into(),
+        Type::BOOL => parse_bool(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
+        Type::NUMERIC => Value::Numeric(input.parse()?),
+        Type::FLOAT4 | Type::FLOAT8 => parse_float(ty, input)?.into(),
+        Type::DATE | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            calendar::parse(ty, input, environment)?.into()
+        }
+        Type::INTERVAL => Value::Interval(input.parse()?),
+        Type::BYTEA => match input.strip_prefix("\\x") {
+            Some(digits) => parse_hex(digits)?.into(),
+            None => parse_escaped(input)?.into(),
+        },
+        Type::UUID => parse_uuid(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
+        Type::JSON => input.parse::<Json>().map(|_| input.into())?,
+        Type::JSONB => input.parse::<Json>()?.into(),
+        Type::OID => match parse_integer(ty, input)?.int() {
+            oid @ -0x8000_0000..=0xffff_ffff => (oid as u32).into(),
+            _ => return Err(input_out_of_range(ty, input)),
+        },
+        _ if ty.is_object_name() => match input {
+            "-" => 0.into(),
+            _ => input.parse().or_else(|_| environment.object_oid(ty, input))?.into(),
+        },
+        _ if ty.enumeration_id().is_some() => parse_label(ty, input, environment)?,
+        _ => match ty.element() {
+            Some(element) if array::is_vector(ty) => input
+                .split_ascii_whitespace()
+                .map(|word| parse_text(element, word, environment))
+                .collect::<Result<_>>()?,
+            Some(element) => array::parse(input, element, environment)?,
+            None => return Err(Error::unsupported(format_args!("input of type {ty}"))),
+        },
+    })
+}
+
+fn input_out_of_range(ty: Type, input: &str) -> Error {
+    Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, format!("value \"{input}\" is out of range for type {ty}"))
+}
+
+fn parse_integer(ty: Type, input: &str) -> Result<Value> {
+    match input.trim_ascii().parse::<i64>() {
+        Err(error) if matches!(error.kind(), IntErrorKind::Empty | IntErrorKind::InvalidDigit) => {
+            Err(Error::invalid_input(ty, input))
+        }
+        parsed => cast::integer(parsed.ok(), ty).map_err(|_| input_out_of_range(ty, input)),
+    }
+}
+
+fn parse_bool(input: &str) -> Option<bool> {
+    match input.trim_ascii().to_ascii_lowercase().as_str() {
+        "t" | "tr" | "tru" | "true" | "y" | "ye" | "yes" | "on" | "1" => Some(true),
+        "f" | "fa" | "fal" | "fals" | "false" | "n" | "no" | "of" | "off" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+fn parse_float(ty: Type, input: &str) -> Result<f64> {
+    let text = input.trim_ascii();
+    let parsed = if ty == Type::FLOAT4 { text.parse::<f32>().map(f64::from) } else { text.parse() };
+    let value = parsed.map_err(|_| Error::invalid_input(ty, input))?;
+    let nonzero_digits =
+        || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
+    if (value == 0.0 || value.is_infinite()) && nonzero_digits() {
+        return Err(Error::new(
+            code::NUMERIC_VALUE_OUT_OF_RANGE,
+            format!("\"{input}\" is out of range for type {ty}"),
+        ));
+    }
+    Ok(value)
+}
+
+pub(crate) fn parse_hex(digits: &str) -> Result<Vec<u8>> {
+    let digits: String = digits.split_ascii_whitespace().collect();
+    hex::decode(digits)
+        .map_err(|error| Error::invalid_parameter(format!("invalid hexadecimal data: {error}")))
+}
+
+pub(crate) fn parse_escaped(input: &str) -> Result<Vec<u8>> {
+    let (mut bytes, mut rest) = (Vec::new(), input.as_bytes());
+    loop {
+        let (byte, length) = match *rest {
+            [] => return Ok(bytes),
+            [b'\\', b'\\', ..] => (b'\\', 2),
+            [b'\\', high @ b'0'..=b'3', middle @ b'0'..=b'7', low @ b'0'..=b'7', ..] => {
+                ((high & 7) << 6 | (middle & 7) << 3 | low & 7, 4)
+            }
+            [b'\\', ..] => {
+                return Err(Error::new(
+                    code::INVALID_TEXT_REPRESENTATION,
+                    "invalid input syntax for type bytea",
+                ));
+            }
+            [byte, ..] => (byte, 1),
+        };
+        bytes.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+fn parse_uuid(input: &str) -> Option<Vec<u8>> {
+    let groups = input.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(input).split('-');
+    let well_grouped = groups.clone().all(|group| !group.is_empty() && group.len() % 4 == 0);
+    hex::decode(groups.collect::<String>()).ok().filter(|bytes| well_grouped && bytes.len() == 16)
+}
+
+fn missing_type(ty: Type) -> Error {
+    Error::new(code::UNDEFINED_OBJECT, format!("type with OID {} does not exist", ty.oid()))
+}
+
+fn parse_label(ty: Type, input: &str, environment: &dyn Environment) -> Result<Value> {
+    let enumeration = environment.enumeration(ty).ok_or_else(|| missing_type(ty))?;
+    let found = enumeration.labels.iter().find(|(_, label)| label == input);
+    found.map(|&(rank, _)| rank.into()).ok_or_else(|| {
+        let message = format!("invalid input value for enum {}: \"{input}\"", enumeration.name);
+        Error::new(code::INVALID_TEXT_REPRESENTATION, message)
+    })
+}
+
+pub fn to_text(value: &Value, ty: Type, environment: &dyn Environment) -> Result<String> {
+    let mut text = Vec::new();
+    write_text(value, ty, environment, &mut text)?;
+    Ok(String::from_utf8(text).expect("text formats are UTF-8"))
+}
+
+/// Appends the value's text. NULL has none.
+pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &mut Vec<u8>) -> Result<()> {
+    match value {
+        Value::Null => {}
+        Value::Int(number) if ty.is_integer() => {
+            out.extend_from_slice(itoa::Buffer::new().format(*number).as_bytes())
+        }
+        Value::Int(number) => display(out, counted_text(*number, ty, environment)?),
+        Value::Text(text) | Value::Char(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
+        Value::Float(number) => display(out, float_text(*number, ty)),
+        Value::Numeric(number) => display(out, number),
+        Value::Interval(interval) => display(out, interval),
+        Value::Json(json) => display(out, json),
+        Value::Bytes(bytes) if ty == Type::UUID => {
+            display(out, [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-"));
+        }
+        Value::Bytes(bytes) => display(out, format_args!("\\x{}", hex::encode(bytes))),
+        Value::Array(elements) if array::is_vector(ty) => {
+            display(
+                out,
+                elements.iter().map(|element| element.int().to_string()).collect::<Vec<_>>().join(" "),
+            );
+        }
+        Value::Array(_) => array::write(value, ty.element().expect("an array's type"), environment, out)?,
+        Value::Record(fields) => {
+            let fields =
+                fields.iter().map(|field| field_text(field, environment)).collect::<Result<Vec<_>>>()?;
+            display(out, format_args!("({})", fields.join(",")));
+        }
+    }
+    Ok(())
+}
+
+fn display(out: &mut Vec<u8>, value: impl std::fmt::Display) {
+    write!(out, "{value}").expect("a vector takes any write");
+}
+
+/// The text of the types that are held as integers without being integers.
+fn counted_text(number: i64, ty: Type, environment: &dyn Environment) -> Result<String> {
+    Ok(match ty {
+        Type::DATE => calendar::date_text(number, |_| {}),
+        Type::TIMESTAMP => calendar::timestamp_text(number, None, false),
+        Type::TIMESTAMPTZ => calendar::timestamp_text(number, Some(&environment.time_zone()), false),
+        Type::TIME => crate::Interval::of_micros(number).to_string(),
+        _ if ty.is_object_name() && number == 0 => "-".into(),
+        _ if ty.is_object_name() => {
+            environment.object_name(ty, number as u32).unwrap_or_else(|| number.to_string())
+        }
+        _ if ty.enumeration_id().is_some() => {
+            let enumeration = environment.enumeration(ty).ok_or_else(|| missing_type(ty))?;
+            enumeration
+                .labels
+                .iter()
+                .find(|label| label.0 == number)
+                .ok_or_else(|| missing_type(ty))?
+                .1
+                .clone()
+        }
+        _ => number.to_string(),
+    })
+}
+
+fn field_text(field: &Field, environment: &dyn Environment) -> Result<String> {
+    let text = to_text(&field.value, field.ty, environment)?;
+    let quoted = !field.value.is_null() && array::needs_quotes(&text, "()");
+    Ok(if quoted { format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\"")) } else { text })
+}
+
+/// The shortest text that reads back exactly, with an exponent if the number is very large or small.
+pub(crate) fn float_text(number: f64, ty: Type) -> String {
+    let single = ty == Type::FLOAT4;
+    let scientific = if single { format!("{:e}", number as f32) } else { format!("{number:e}") };
+    let Some((digits, exponent)) = scientific.split_once('e') else {
+        return scientific.replace("inf", "Infinity");
+    };
+    match exponent.parse().expect("an exponent is a number") {
+        -4..6 if single => (number as f32).to_string(),
+        -4..15 if !single => number.to_string(),
+        exponent => format!("{digits}e{exponent:+03}"),
+    }
+}
+
+/// The keywords that cannot name a column or a type without quotes.
+const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
+    boolean both case cast char character check coalesce collate collation column concurrently constraint create cross \
+    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec decimal \
+    default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze from full \
+    grant greatest group grouping having ilike in initially inner inout int integer intersect interval into is isnull \
+    join lateral leading least left like limit localtime localtimestamp national natural nchar none normalize not \
+    notnull null nullif numeric offset on only or order out outer overlaps overlay placing position precision primary \
+    real references returning right row select session_user setof similar smallint some substring symmetric \
+    system_user table tablesample then time timestamp to trailing treat trim true union unique user using values \
+    varchar variadic verbose when where window with";
+
+pub fn quote_identifier(name: &str) -> String {
+    let plain = name.starts_with(|c: char| !c.is_ascii_digit())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !KEYWORDS.split(' ').any(|keyword| keyword == name);
+    if plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+pub fn quote_literal(text: &str) -> String {
+    format!(
+        "{}'{}'",
+        if text.contains('\\') { "E" } else { "" },
+        text.replace('\\', "\\\\").replace('\'', "''")
+    )
+}

@@ -1,0 +1,211 @@
+//! One SQL value.
+//!
+//! Invariant: among values of one type, `Ord`, `Eq`, `Hash` and [`crate::key`] agree with one another
+//! and with ORDER BY. As in GROUP BY, NULL equals NULL; it sorts last.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::rc::Rc;
+
+use crate::{Interval, Json, Numeric, Type};
+
+/// Up to 15 bytes inline; longer strings are shared.
+pub type Text = ecow::EcoString;
+
+#[derive(Clone, Debug, Default)]
+pub enum Value {
+    #[default]
+    Null,
+    Bool(bool),
+    /// Integers, OIDs and transaction ids; an enum's rank; a date in days since 2000; a time or a
+    /// timestamp in microseconds since midnight or 2000.
+    Int(i64),
+    /// `double precision`, or `real` widened.
+    Float(f64),
+    Numeric(Numeric),
+    /// `text`, `varchar`, `name`, `"char"`, `json` and a literal of unknown type.
+    Text(Text),
+    /// `char(n)`, whose trailing spaces do not count.
+    Char(Text),
+    /// `bytea` and `uuid`.
+    Bytes(Rc<[u8]>),
+    Interval(Interval),
+    /// `jsonb`.
+    Json(Rc<Json>),
+    /// Elements, or rows of equal shape if there are more dimensions.
+    Array(Rc<[Value]>),
+    Record(Rc<[Field]>),
+}
+
+/// Records all have one type, so each says what its fields are.
+#[derive(Clone, Debug)]
+pub struct Field {
+    pub name: Text,
+    pub ty: Type,
+    pub value: Value,
+}
+
+/// The binder has checked the types, so the wrong variant is a bug.
+macro_rules! accessors {
+    ($($name:ident -> $result:ty { $pattern:pat => $value:expr })*) => {$(
+        #[inline]
+        #[track_caller]
+        pub fn $name(&self) -> $result {
+            match self {
+                $pattern => $value,
+                other => panic!("{}() of {other:?}", stringify!($name)),
+            }
+        }
+    )*};
+}
+
+impl Value {
+    accessors! {
+        bool -> bool { Value::Bool(value) => *value }
+        int -> i64 { Value::Int(value) => *value }
+        float -> f64 { Value::Float(value) => *value }
+        numeric -> &Numeric { Value::Numeric(value) => value }
+        text -> &str { Value::Text(value) | Value::Char(value) => value }
+        bytes -> &[u8] { Value::Bytes(value) => value }
+        interval -> Interval { Value::Interval(value) => *value }
+        json -> &Json { Value::Json(value) => value }
+        array -> &[Value] { Value::Array(value) => value }
+        record -> &[Field] { Value::Record(value) => value }
+    }
+
+    #[inline]
+    pub fn is_null(&self) -> bool {
+        matches!(self, Value::Null)
+    }
+
+    #[inline]
+    pub fn non_null(&self) -> Option<&Value> {
+        (!self.is_null()).then_some(self)
+    }
+
+    /// Roughly how much memory this value keeps alive, for memory limits.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Value>()
+            + match self {
+                Value::Text(text) | Value::Char(text) => text.len(),
+                Value::Bytes(bytes) => bytes.len(),
+                Value::Json(json) => json.size_bytes(),
+                Value::Array(elements) => elements.iter().map(Value::size_bytes).sum(),
+                Value::Record(fields) => fields.iter().map(|field| 2 * field.value.size_bytes()).sum(),
+                _ => 0,
+            }
+    }
+
+    /// Orders values of different representations: NULL, and the fields of unlike records.
+    fn rank(&self) -> u8 {
+        match self {
+            Value::Bool(_) => 0,
+            Value::Int(_) => 1,
+            Value::Float(_) => 2,
+            Value::Numeric(_) => 3,
+            Value::Text(_) => 4,
+            Value::Char(_) => 5,
+            Value::Bytes(_) => 6,
+            Value::Interval(_) => 7,
+            Value::Json(_) => 8,
+            Value::Array(_) => 9,
+            Value::Record(_) => 10,
+            Value::Null => 11,
+        }
+    }
+}
+
+/// Bits that order as PostgreSQL orders floats: one zero, and one NaN above everything.
+pub(crate) fn float_order(float: f64) -> u64 {
+    let bits = if float.is_nan() { f64::NAN.abs().to_bits() } else { (float + 0.0).to_bits() };
+    if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
+}
+
+pub(crate) fn unpadded(text: &str) -> &str {
+    text.trim_end_matches(' ')
+}
+
+impl Ord for Value {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Value::Int(left), Value::Int(right)) => left.cmp(right),
+            (Value::Text(left), Value::Text(right)) => left.cmp(right),
+            (Value::Bool(left), Value::Bool(right)) => left.cmp(right),
+            (Value::Float(left), Value::Float(right)) => float_order(*left).cmp(&float_order(*right)),
+            (Value::Numeric(left), Value::Numeric(right)) => left.cmp(right),
+            (Value::Char(left), Value::Char(right)) => unpadded(left).cmp(unpadded(right)),
+            (Value::Bytes(left), Value::Bytes(right)) => left.cmp(right),
+            (Value::Interval(left), Value::Interval(right)) => left.span().cmp(&right.span()),
+            (Value::Json(left), Value::Json(right)) => left.cmp_documents(right),
+            (Value::Array(left), Value::Array(right)) => left.cmp(right),
+            (Value::Record(left), Value::Record(right)) => {
+                left.iter().map(|field| &field.value).cmp(right.iter().map(|field| &field.value))
+            }
+            _ => self.rank().cmp(&other.rank()),
+        }
+    }
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Value::Null => state.write_u8(u8::MAX),
+            Value::Bool(value) => value.hash(state),
+            Value::Int(value) => value.hash(state),
+            Value::Float(value) => float_order(*value).hash(state),
+            Value::Numeric(value) => value.hash(state),
+            Value::Text(value) => value.hash(state),
+            Value::Char(value) => unpadded(value).hash(state),
+            Value::Bytes(value) => value.hash(state),
+            Value::Interval(value) => value.span().hash(state),
+            Value::Json(value) => value.hash(state),
+            Value::Array(elements) => elements.hash(state),
+            Value::Record(fields) => fields.iter().for_each(|field| field.value.hash(state)),
+        }
+    }
+}
+
+macro_rules! conversions {
+    ($($from:ty => $variant:ident),*) => {$(
+        impl From<$from> for Value {
+            #[inline]
+            fn from(value: $from) -> Value {
+                Value::$variant(value.into())
+            }
+        }
+    )*};
+}
+
+conversions!(bool => Bool, i16 => Int, i32 => Int, u32 => Int, i64 => Int, f64 => Float, Numeric => Numeric);
+conversions!(&str => Text, String => Text, Text => Text, &[u8] => Bytes, Vec<u8> => Bytes);
+conversions!(Interval => Interval, Json => Json, Vec<Value> => Array);
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Value {
+        value.map_or(Value::Null, Into::into)
+    }
+}
+
+/// Collects a one-dimensional array.
+impl<T: Into<Value>> FromIterator<T> for Value {
+    fn from_iter<I: IntoIterator<Item = T>>(elements: I) -> Value {
+        Value::Array(elements.into_iter().map(Into::into).collect())
+    }
+}
