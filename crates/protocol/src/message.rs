@@ -3,6 +3,8 @@
 pub mod admin;
 pub mod append;
 pub mod check;
+pub mod load;
+pub mod probe;
 pub mod read;
 pub mod stream;
 pub mod tail;
@@ -35,6 +37,12 @@ messages! {
 
     Read(read::Read),
     ReadReply(read::ReadReply),
+
+    Probe(probe::Probe),
+    ProbeReply(probe::ProbeReply),
+
+    GetLoad(load::GetLoad),
+    Load(load::Load),
 
     ToJournal(tail::ToJournal),
     FromJournal(tail::FromJournal),

@@ -1,0 +1,187 @@
+//! The engine in memory, with a disk's faults at the simulator's command.
+
+use super::{Engine, Error, Result, Snapshot, Walk};
+use bytes::Bytes;
+use protocol::{Key, KeyRange};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// What outlives a process. Clones are handles to the same disk.
+#[derive(Clone, Default)]
+pub struct Disk(Arc<Mutex<Platter>>);
+
+#[derive(Clone, Default)]
+struct Platter {
+    /// Every value that each key has had, by the number of its commit.
+    keys: BTreeMap<Key, Vec<(u64, Option<Bytes>)>>,
+    commits: u64,
+    durable: u64,
+    flushing: Option<u64>,
+    flushes_held: bool,
+    full: bool,
+    corrupt: BTreeSet<Key>,
+}
+
+impl Disk {
+    pub fn open(&self) -> Memory {
+        Memory { disk: self.clone(), staged: Vec::new() }
+    }
+
+    /// Another disk, with what this one would hold after a loss of power now.
+    pub fn copy(&self) -> Disk {
+        let mut platter = self.lock().clone();
+        platter.roll_back(platter.durable);
+        Disk(Arc::new(Mutex::new(platter)))
+    }
+
+    /// Loses the commits after some point since the last flush.
+    pub fn crash(&self, random: &mut impl Rng) {
+        let mut platter = self.lock();
+        let flushed_by_itself = random.random_range(platter.durable..=platter.commits);
+        let last = if random.random() { flushed_by_itself } else { platter.durable };
+        platter.roll_back(last);
+    }
+
+    /// Damages one key, so that reading it fails its checksum.
+    pub fn corrupt(&self, random: &mut impl Rng) {
+        let mut platter = self.lock();
+        let key = platter.keys.keys().choose(random).cloned();
+        platter.corrupt.extend(key);
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        !self.lock().corrupt.is_empty()
+    }
+
+    /// While the disk is full, flushes fail.
+    pub fn set_full(&self, full: bool) {
+        self.lock().full = full;
+    }
+
+    /// While flushes are held, none finishes.
+    pub fn hold_flushes(&self, held: bool) {
+        self.lock().flushes_held = held;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Platter> {
+        self.0.lock().expect("no thread panics while it holds the disk")
+    }
+}
+
+impl Platter {
+    fn roll_back(&mut self, last: u64) {
+        self.keys.retain(|_, values| {
+            values.retain(|(commit, _)| *commit <= last);
+            !values.is_empty()
+        });
+        (self.commits, self.durable, self.flushing) = (last, last, None);
+    }
+
+    fn value(&self, key: &[u8], values: &[(u64, Option<Bytes>)], commit: u64) -> Result<Option<Bytes>> {
+        if self.corrupt.contains(key) {
+            return Err(Error::Corrupt(format!("checksum mismatch at {:?}", Key::from(key))));
+        }
+        let visible = &values[..values.partition_point(|(written, _)| *written <= commit)];
+        Ok(visible.last().and_then(|(_, value)| value.clone()))
+    }
+}
+
+pub struct Memory {
+    disk: Disk,
+    staged: Vec<(Key, Option<Bytes>)>,
+}
+
+impl Engine for Memory {
+    type Snapshot = MemorySnapshot;
+
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.staged.push((key.into(), Some(Bytes::copy_from_slice(value))));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.staged.push((key.into(), None));
+    }
+
+    fn delete_range(&mut self, keys: &KeyRange) {
+        self.staged.retain(|(key, _)| !keys.contains(key));
+        let platter = self.disk.lock();
+        let doomed = platter.keys.range::<Key, _>(&keys.start..&keys.end);
+        self.staged.extend(doomed.map(|(key, _)| (key.clone(), None)));
+    }
+
+    fn commit(&mut self) -> Result<MemorySnapshot> {
+        let mut platter = self.disk.lock();
+        platter.commits += 1;
+        let commit = platter.commits;
+        for (key, value) in self.staged.drain(..) {
+            platter.keys.entry(key).or_default().push((commit, value));
+        }
+        Ok(MemorySnapshot { disk: self.disk.clone(), commit })
+    }
+
+    fn start_flush(&mut self) -> Result<()> {
+        let mut platter = self.disk.lock();
+        platter.flushing = Some(platter.commits);
+        Ok(())
+    }
+
+    fn is_flushed(&mut self) -> Result<bool> {
+        let mut platter = self.disk.lock();
+        if platter.full {
+            return Err(Error::Failed("no space left on device".into()));
+        }
+        if !platter.flushes_held {
+            platter.durable = platter.flushing.take().unwrap_or(platter.durable);
+        }
+        Ok(platter.flushing.is_none())
+    }
+
+    fn is_congested(&self) -> bool {
+        false
+    }
+
+    fn size_bytes(&self, keys: &KeyRange) -> u64 {
+        let platter = self.disk.lock();
+        let rows = platter.keys.range::<Key, _>(&keys.start..&keys.end);
+        rows.filter_map(|(key, values)| Some((key.len() + values.last()?.1.as_ref()?.len()) as u64)).sum()
+    }
+
+    fn erase(&mut self) -> Result<()> {
+        self.staged.clear();
+        let mut platter = self.disk.lock();
+        platter.roll_back(0);
+        platter.corrupt.clear();
+        Ok(())
+    }
+}
+
+pub struct MemorySnapshot {
+    disk: Disk,
+    commit: u64,
+}
+
+impl Snapshot for MemorySnapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let platter = self.disk.lock();
+        platter.keys.get(key).map_or(Ok(None), |values| platter.value(key, values, self.commit))
+    }
+
+    fn scan(
+        &self,
+        keys: &KeyRange,
+        walk: Walk,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let platter = self.disk.lock();
+        let mut rows = platter.keys.range::<Key, _>(&keys.start..&keys.end);
+        while let Some((key, values)) = if walk.reverse { rows.next_back() } else { rows.next() } {
+            if platter.value(key, values, self.commit)?.is_some_and(|value| visit(key, &value).is_break()) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,205 @@
+//! The engine on RocksDB.
+//!
+//! The journals are the write-ahead log, so RocksDB's own is off. With a single column family, a
+//! flush takes whole write batches in order, which is the engine's invariant.
+
+use super::{Engine, Error, Result, Snapshot, Walk};
+use bytes::Bytes;
+use protocol::KeyRange;
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, ErrorKind,
+    FlushOptions, LogLevel, Options, ReadOptions, WriteBatch, WriteOptions, properties,
+};
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+const MIB: usize = 1 << 20;
+const WRITE_BUFFERS: u64 = 4;
+/// RocksDB slows writers down at twice as many files in level 0, and stops them at thrice.
+const CONGESTED_FILES: i32 = 16;
+
+pub struct Rocks {
+    /// `None` only while it is being erased.
+    database: Option<Arc<DB>>,
+    directory: PathBuf,
+    options: Options,
+    unlogged: WriteOptions,
+    staged: WriteBatch,
+}
+
+impl Rocks {
+    /// Opens or creates a store that uses about `memory_bytes`, and threads in proportion. One that
+    /// is too damaged to open is erased.
+    pub fn open(directory: &Path, memory_bytes: usize) -> Result<Rocks> {
+        let mut unlogged = WriteOptions::new();
+        unlogged.disable_wal(true);
+        let (directory, options) = (directory.join("rows"), options(memory_bytes));
+        let mut rocks = Rocks { database: None, directory, options, unlogged, staged: WriteBatch::new() };
+        match rocks.open_database() {
+            Err(error @ Error::Corrupt(_)) => {
+                tracing::error!(%error, "starting afresh");
+                rocks.erase()?;
+            }
+            opened => opened?,
+        }
+        Ok(rocks)
+    }
+
+    fn open_database(&mut self) -> Result<()> {
+        self.database = Some(Arc::new(DB::open(&self.options, &self.directory)?));
+        Ok(())
+    }
+
+    fn database(&self) -> &Arc<DB> {
+        self.database.as_ref().expect("an engine that failed to erase is not used again")
+    }
+
+    fn property(&self, name: &properties::PropName) -> Result<u64> {
+        Ok(self.database().property_int_value(name)?.unwrap_or(0))
+    }
+}
+
+fn options(memory_bytes: usize) -> Options {
+    let write_buffer = (memory_bytes / 8).clamp(2 * MIB, 128 * MIB);
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(&Cache::new_lru_cache(memory_bytes.saturating_sub(2 * write_buffer).max(MIB)));
+    table.set_bloom_filter(10.0, false);
+    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    // Indexes and filters count against the cache, in parts small enough to be read on demand.
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.set_block_based_table_factory(&table);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_write_buffer_size(write_buffer);
+    options.set_max_write_buffer_number(WRITE_BUFFERS as i32);
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    options.set_max_bytes_for_level_base(4 * write_buffer as u64);
+    options.set_target_file_size_base(write_buffer.clamp(16 * MIB, 64 * MIB) as u64);
+    options.set_level_zero_slowdown_writes_trigger(2 * CONGESTED_FILES);
+    options.set_level_zero_stop_writes_trigger(3 * CONGESTED_FILES);
+    options.set_max_background_jobs((memory_bytes / (512 * MIB)).clamp(2, 8) as i32);
+    options.set_max_file_opening_threads(1);
+    // A journal may share the disk, and its syncs must not queue behind a whole file of ours.
+    options.set_bytes_per_sync(MIB as u64);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_manifest_preallocation_size(64 << 10);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options
+}
+
+impl Engine for Rocks {
+    type Snapshot = RocksSnapshot;
+
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.staged.put(key, value);
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.staged.delete(key);
+    }
+
+    fn delete_range(&mut self, keys: &KeyRange) {
+        self.staged.delete_range(&keys.start[..], &keys.end[..]);
+    }
+
+    fn commit(&mut self) -> Result<RocksSnapshot> {
+        let staged = std::mem::take(&mut self.staged);
+        self.database().write_opt(staged, &self.unlogged)?;
+        Ok(RocksSnapshot::new(self.database().clone(), |database| database.snapshot()))
+    }
+
+    fn start_flush(&mut self) -> Result<()> {
+        let mut options = FlushOptions::new();
+        options.set_wait(false);
+        Ok(self.database().flush_opt(&options)?)
+    }
+
+    fn is_flushed(&mut self) -> Result<bool> {
+        // A flush that fails leaves its table in memory, and makes the next commit fail.
+        Ok(self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? == 0)
+    }
+
+    fn is_congested(&self) -> bool {
+        let files = self.database().property_value(&properties::num_files_at_level(0));
+        let files = files.ok().flatten().and_then(|files| files.parse().ok()).unwrap_or(0);
+        let unflushed = self.property(properties::NUM_IMMUTABLE_MEM_TABLE).unwrap_or(0);
+        // After an error nothing would relieve it, and the next commit has to report that.
+        (CONGESTED_FILES <= files || unflushed + 2 >= WRITE_BUFFERS)
+            && self.property(properties::BACKGROUND_ERRORS).is_ok_and(|errors| errors == 0)
+    }
+
+    fn size_bytes(&self, keys: &KeyRange) -> u64 {
+        self.database().get_approximate_sizes(&[rocksdb::Range::new(&keys.start, &keys.end)])[0]
+    }
+
+    fn erase(&mut self) -> Result<()> {
+        self.staged.clear();
+        if let Some(database) = self.database.take() {
+            drop(Arc::into_inner(database).expect("every snapshot has been dropped"));
+        }
+        // Moved aside first, so that a crash cannot leave half a store to be opened.
+        let erased = self.directory.with_extension("erased");
+        _ = std::fs::remove_dir_all(&erased);
+        std::fs::rename(&self.directory, &erased)
+            .and_then(|()| std::fs::remove_dir_all(&erased))
+            .map_err(|error| Error::Failed(format!("cannot erase {}: {error}", self.directory.display())))?;
+        self.open_database()
+    }
+}
+
+type Borrowed<'a> = rocksdb::Snapshot<'a>;
+
+self_cell::self_cell! {
+    pub struct RocksSnapshot {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: Borrowed,
+    }
+}
+
+impl Snapshot for RocksSnapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        Ok(self.borrow_dependent().get_pinned(key)?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    fn scan(
+        &self,
+        keys: &KeyRange,
+        walk: Walk,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let mut options = ReadOptions::default();
+        options.set_iterate_range(&keys.start[..]..&keys.end[..]);
+        options.fill_cache(!walk.bulk);
+        let mut rows = self.borrow_dependent().raw_iterator_opt(options);
+        if walk.reverse {
+            rows.seek_to_last()
+        } else {
+            rows.seek(&keys.start[..])
+        }
+        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+            if walk.reverse { rows.prev() } else { rows.next() }
+        }
+        Ok(rows.status()?)
+    }
+}
+
+impl From<rocksdb::Error> for Error {
+    fn from(error: rocksdb::Error) -> Error {
+        match error.kind() {
+            ErrorKind::Corruption => Error::Corrupt(error.into_string()),
+            _ => Error::Failed(error.into_string()),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Decides when to flush, and knows what a crash would leave.
+//!
+//! Invariant: every key in `durable.whole` would survive a crash as of `durable.epoch` or later.
+//! Journals are trimmed, and old replicas dropped, on the strength of that.
+
+use crate::Config;
+use crate::engine::{Engine, Result};
+use crate::key_set::KeySet;
+use crate::store::Store;
+use protocol::{Context, Epoch, Time};
+use rand::Rng;
+use std::time::Duration;
+
+/// How often a flush in progress is asked whether it has finished.
+const POLL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Default)]
+pub struct Mark {
+    pub epoch: Epoch,
+    pub whole: KeySet,
+    commits: u64,
+}
+
+impl Mark {
+    fn of<E: Engine>(store: &Store<E>) -> Mark {
+        Mark { epoch: store.applied(), whole: store.whole(), commits: store.commits() }
+    }
+}
+
+pub struct Flusher {
+    config: Config,
+    pub durable: Mark,
+    flushing: Option<Mark>,
+    quiet_since: Option<Time>,
+    /// Shortens the intervals at random, so that the nodes of one machine do not flush in step.
+    haste: f64,
+    next_poll: Time,
+    urgent: bool,
+    pub flushes: u64,
+}
+
+impl Flusher {
+    pub fn new(config: Config) -> Flusher {
+        let (durable, flushing, quiet_since, next_poll) = Default::default();
+        Flusher { config, durable, flushing, quiet_since, haste: 1.0, next_poll, urgent: false, flushes: 0 }
+    }
+
+    /// For a store that has just been loaded, erased or begun: a crash would lead back to this.
+    pub fn start_from<E: Engine>(&mut self, store: &Store<E>) {
+        (self.durable, self.flushing) = (Mark::of(store), None);
+    }
+
+    /// To be called when the store's whole ranges may have changed. A dropped range can vanish from
+    /// the disk at any time, and placement is waiting to hear that a copied one is safe.
+    pub fn reconsider<E: Engine>(&mut self, store: &Store<E>) {
+        let whole = store.whole();
+        for mark in [&mut self.durable].into_iter().chain(&mut self.flushing) {
+            mark.whole = mark.whole.intersection(&whole);
+        }
+        self.urgent = self.flushing.as_ref().unwrap_or(&self.durable).whole != whole;
+    }
+
+    pub fn tick<E: Engine>(&mut self, store: &mut Store<E>, context: &mut Context) -> Result<Time> {
+        if self.flushing.is_some() && context.now >= self.next_poll {
+            self.next_poll = context.now + POLL;
+            if store.engine.is_flushed()? {
+                self.durable = self.flushing.take().expect("a flush was in progress");
+                self.flushes += 1;
+            }
+        }
+        if self.flushing.is_some() {
+            return Ok(self.next_poll);
+        }
+        let due = self.due(store, context);
+        if context.now < due {
+            return Ok(due);
+        }
+        store.start_flush()?;
+        (self.flushing, self.quiet_since, self.urgent) = (Some(Mark::of(store)), None, false);
+        Ok(context.now + POLL)
+    }
+
+    fn due<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Time {
+        let since = *self.quiet_since.get_or_insert_with(|| {
+            self.haste = context.random.random_range(0.5..1.0);
+            context.now
+        });
+        if self.urgent {
+            context.now
+        } else if store.commits() > self.durable.commits {
+            since + self.config.flush_interval.mul_f64(self.haste)
+        } else if store.applied() > self.durable.epoch {
+            since + self.config.idle_flush_interval.mul_f64(self.haste)
+        } else {
+            Time::NEVER
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Turns an epoch's changes into at most one new version of each row.
+
+use crate::engine::{Error, Result};
+use bytes::Bytes;
+use protocol::{Changes, Key, KeyRange, Operation};
+use smallvec::{SmallVec, smallvec};
+use std::borrow::Cow;
+
+pub type Operations<'a> = SmallVec<[Operation<'a>; 2]>;
+
+pub enum Outcome<'a> {
+    Unchanged,
+    Deleted,
+    Row(Cow<'a, [u8]>),
+}
+
+/// Each key, with what was done to it in commit order.
+pub fn by_key(changes: &Changes) -> impl Iterator<Item = (&[u8], Operations<'_>)> {
+    let mut changes = changes.iter().peekable();
+    std::iter::from_fn(move || {
+        let first = changes.next()?;
+        let mut operations = smallvec![first.operation];
+        while let Some(next) = changes.next_if(|next| next.key == first.key) {
+            operations.push(next.operation);
+        }
+        Some((first.key, operations))
+    })
+}
+
+/// What the operations leave of a row. Only a delta needs the `stored` one.
+pub fn fold<'a>(
+    key: &[u8],
+    operations: Operations<'a>,
+    stored: impl Fn() -> Result<Option<Bytes>>,
+) -> Result<Outcome<'a>> {
+    operations.into_iter().try_fold(Outcome::Unchanged, |outcome, operation| match operation {
+        Operation::Put(row) => Ok(Outcome::Row(row.into())),
+        Operation::Delete => Ok(Outcome::Deleted),
+        Operation::Touch | Operation::Mark => Ok(outcome),
+        Operation::Add(delta) => {
+            let sum = match outcome {
+                Outcome::Unchanged => stored()?.and_then(|row| delta.apply(&row).ok()),
+                Outcome::Deleted => None,
+                Outcome::Row(row) => delta.apply(&row).ok(),
+            };
+            // The checkers grant no such delta. Passing over it would lose a committed update.
+            let misfit = || Error::Failed(format!("{delta:?} does not fit the row at {:?}", Key::from(key)));
+            Ok(Outcome::Row(sum.ok_or_else(misfit)?.into()))
+        }
+    })
+}
+
+/// A function that returns the changes to each range that it is given, in one pass. The ranges must
+/// come in order.
+pub fn divide(changes: &Changes) -> impl FnMut(&KeyRange) -> Changes {
+    let mut rest = changes.with_offsets().peekable();
+    move |keys| {
+        let mut seek = |bound: &[u8]| {
+            while rest.next_if(|(_, change)| change.key < bound).is_some() {}
+            rest.peek().map_or(changes.as_bytes().len(), |(offset, _)| *offset)
+        };
+        changes.between(seek(&keys.start)..seek(&keys.end))
+    }
+}

@@ -1,0 +1,83 @@
+//! Invariant: the ranges of a [`KeySet`] are in order, and neither empty, overlapping nor adjacent.
+
+use protocol::{Key, KeyRange};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeySet(Vec<KeyRange>);
+
+impl KeySet {
+    pub fn ranges(&self) -> &[KeyRange] {
+        &self.0
+    }
+
+    /// The longest run of keys in the set that includes `key`.
+    pub fn around(&self, key: &[u8]) -> Option<&KeyRange> {
+        self.0.get(self.0.partition_point(|range| &range.end[..] <= key)).filter(|range| range.contains(key))
+    }
+
+    /// The longest run of keys in the set that includes those just before `end`.
+    pub fn leading_to(&self, end: &Key) -> Option<&KeyRange> {
+        self.0.get(self.0.partition_point(|range| range.end < *end)).filter(|range| range.start < *end)
+    }
+
+    pub fn covers(&self, keys: &KeyRange) -> bool {
+        self.around(&keys.start).is_some_and(|run| run.covers(keys))
+    }
+
+    /// The first run of `keys` that is not in the set.
+    pub fn first_gap(&self, keys: &KeyRange) -> Option<KeyRange> {
+        KeySet::from_iter([keys.clone()]).without(self).0.into_iter().next()
+    }
+
+    pub fn with(&self, keys: KeyRange) -> KeySet {
+        self.0.iter().cloned().chain([keys]).collect()
+    }
+
+    pub fn intersection(&self, other: &KeySet) -> KeySet {
+        self.0.iter().flat_map(|mine| other.0.iter().filter_map(|theirs| mine.intersection(theirs))).collect()
+    }
+
+    pub fn without(&self, other: &KeySet) -> KeySet {
+        let starts = [Key::start()].into_iter().chain(other.0.iter().map(|range| range.end.clone()));
+        let ends = other.0.iter().map(|range| range.start.clone()).chain([Key::end()]);
+        self.intersection(&starts.zip(ends).map(|(start, end)| KeyRange { start, end }).collect())
+    }
+}
+
+impl FromIterator<KeyRange> for KeySet {
+    fn from_iter<I: IntoIterator<Item = KeyRange>>(ranges: I) -> KeySet {
+        let mut ranges: Vec<_> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
+        ranges.sort();
+        ranges.dedup_by(|next, run| {
+            let joins = next.start <= run.end;
+            if joins && run.end < next.end {
+                run.end = next.end.clone();
+            }
+            joins
+        });
+        KeySet(ranges)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    fn set(bounds: &[(u8, u8)]) -> KeySet {
+        let key = |byte| Key::from(&[byte][..]);
+        bounds.iter().map(|&(start, end)| KeyRange { start: key(start), end: key(end) }).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn behaves_as_a_set(left: Vec<(u8, u8)>, right: Vec<(u8, u8)>, key in 0..255u8) {
+            let (left, right) = (&left[..left.len().min(4)], &right[..right.len().min(4)]);
+            let has = |bounds: &[(u8, u8)]| bounds.iter().any(|&(start, end)| (start..end).contains(&key));
+            prop_assert_eq!(set(left).around(&[key]).is_some(), has(left));
+            prop_assert_eq!(set(left).leading_to(&Key::from(&[key + 1][..])).is_some(), has(left));
+            prop_assert_eq!(set(left).without(&set(right)).around(&[key]).is_some(), has(left) && !has(right));
+        }
+    }
+}

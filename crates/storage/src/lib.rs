@@ -1,0 +1,90 @@
+//! Applies whole epochs to a multi-version store, and answers reads.
+//!
+//! Invariant: a node answers for a key at an epoch only if it has applied, in order, every change to
+//! that key up to that epoch. Otherwise it sends the reader elsewhere.
+//!
+//! A node has one subscription and one applied epoch, however many ranges it keeps. A split or a
+//! merge therefore moves no data. A move, a repair and a laggard's recovery are all one mechanism:
+//! the node copies whatever it is assigned and does not hold.
+//!
+//! ```text
+//! stream ──▶ Store ◀── Copier ──▶ sisters      Storage, the node, joins these
+//!            │  │
+//!      Flusher  Reader ◀── gateways, sisters, the Verifier
+//! ```
+
+mod copier;
+pub mod engine;
+mod flusher;
+mod fold;
+mod key_set;
+mod load;
+mod node;
+mod reader;
+mod scan;
+mod store;
+mod verifier;
+
+pub use engine::memory;
+#[cfg(feature = "rocksdb")]
+pub use engine::rocks;
+pub use node::Storage;
+pub use verifier::{RangeVerdict, Verdict, Verifier};
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub subscriber: subscriber::Config,
+    /// How far back a snapshot can be read.
+    pub retention: Duration,
+    /// About the most that is applied between two rounds of reads. An epoch is never divided.
+    pub apply_bytes_per_turn: usize,
+
+    /// How long changes may stay in memory only: what a restart replays, and journals must keep.
+    pub flush_interval: Duration,
+    /// The same, when only the epoch has moved.
+    pub idle_flush_interval: Duration,
+
+    /// A read that is further ahead than this, or has waited this long, is sent elsewhere.
+    pub most_lag: Duration,
+    /// So is one that would have to wait with this many others.
+    pub most_waiting_reads: usize,
+    /// A scan looks at this many rows at once. If it needs more, it is a long one.
+    pub short_scan_rows: usize,
+    /// Long scans, all together, look at this many rows between two rounds of reads.
+    pub long_scan_rows_per_turn: usize,
+    /// Beyond this many, a long scan is answered with its short beginning.
+    pub most_long_scans: usize,
+    /// A page ends once this many rows, or bytes, have been looked at.
+    pub page_rows: usize,
+    pub page_bytes: usize,
+
+    pub copy_bytes_per_second: u64,
+    /// A sister that takes longer over a page is passed over.
+    pub copy_patience: Duration,
+    /// So is one that has not answered by the time this much of the stream has gone by.
+    pub copy_buffer_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            subscriber: subscriber::Config::default(),
+            retention: Duration::from_secs(300),
+            apply_bytes_per_turn: 64 << 10,
+            flush_interval: Duration::from_secs(20),
+            idle_flush_interval: Duration::from_secs(60),
+            most_lag: Duration::from_millis(500),
+            most_waiting_reads: 1 << 15,
+            short_scan_rows: 64,
+            long_scan_rows_per_turn: 512,
+            most_long_scans: 256,
+            page_rows: 2048,
+            page_bytes: 256 << 10,
+            copy_bytes_per_second: 64 << 20,
+            copy_patience: Duration::from_secs(1),
+            copy_buffer_bytes: 16 << 20,
+        }
+    }
+}

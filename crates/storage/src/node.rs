@@ -1,0 +1,329 @@
+//! The storage node: follows its stream, and gives its parts their turns.
+
+use crate::Config;
+use crate::copier::{Copier, Delivery};
+use crate::engine::{Engine, Error, Result};
+use crate::flusher::Flusher;
+use crate::key_set::KeySet;
+use crate::load::{self, Meter};
+use crate::reader::{Asker, Reader, Subject};
+use crate::store::{Owner, Replica, Store};
+use protocol::codec::FORMAT_VERSION;
+use protocol::message::load::{GetLoad, Load, RangeLoad};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply};
+use protocol::message::stream::RangeReport;
+use protocol::{Changes, Context, Epoch, Fatal, Message, Node, NodeId, Report, Time, Topology};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+use subscriber::{Event, Subscriber, SubscriptionId};
+
+/// How often the engine is asked whether it is congested.
+const CONGESTION_POLL: Duration = Duration::from_millis(20);
+/// A node that has applied nothing new for this long does not call itself ready.
+const STALE: Duration = Duration::from_secs(2);
+
+pub struct Storage<E: Engine> {
+    config: Config,
+    me: NodeId,
+    subscriber: Subscriber,
+    /// To the assigned keys, after the applied epoch. `None` until the first turn.
+    subscription: Option<(SubscriptionId, KeySet)>,
+    /// What is left of the batch that is being applied, and the epoch at which it ends.
+    batch: Option<(VecDeque<(Epoch, Changes)>, Epoch)>,
+    store: Store<E>,
+    reader: Reader,
+    copier: Copier,
+    flusher: Flusher,
+    reads: Meter,
+    writes: Meter,
+    /// The engine's last word on whether it is congested, and when to ask again.
+    congestion: (bool, Time),
+    /// The newest epoch that readers or the sequencer's topology have shown to exist.
+    newest_known: Epoch,
+    advanced_at: Option<Time>,
+    is_ready: bool,
+    next_report: Time,
+    rows_written: u64,
+    corruptions: u64,
+    overtaken_by_trimming: u64,
+}
+
+impl<E: Engine> Storage<E> {
+    /// The engine is first read in the first turn, which fails if the disk is another node's.
+    pub fn new(me: NodeId, seed: Arc<Topology>, engine: E, config: Config) -> Storage<E> {
+        Storage {
+            me,
+            store: Store::new(engine, Owner { format: FORMAT_VERSION, cluster: seed.cluster, node: me }),
+            subscriber: Subscriber::new(seed, config.subscriber.clone()),
+            subscription: None,
+            batch: None,
+            reader: Reader::new(config.clone()),
+            copier: Copier::new(config.clone()),
+            flusher: Flusher::new(config.clone()),
+            reads: Meter::default(),
+            writes: Meter::default(),
+            congestion: (false, Time::ZERO),
+            newest_known: Epoch(0),
+            advanced_at: None,
+            is_ready: false,
+            next_report: Time::ZERO,
+            rows_written: 0,
+            corruptions: 0,
+            overtaken_by_trimming: 0,
+            config,
+        }
+    }
+
+    fn turn(&mut self, context: &mut Context) -> Result<Time> {
+        if self.subscription.is_none() {
+            self.open()?;
+        }
+        if context.now >= self.congestion.1 {
+            self.congestion = (self.store.engine.is_congested(), context.now + CONGESTION_POLL);
+        }
+        // While the engine is congested the stream waits, and reads go on.
+        let writes = if self.congestion.0 { self.congestion.1 } else { self.write(context)? };
+        let reads = self.reader.tick(&self.store, context)?;
+        self.take_stock(context.now);
+        Ok(writes.min(reads))
+    }
+
+    fn write(&mut self, context: &mut Context) -> Result<Time> {
+        let stream = self.follow_stream(context)?;
+        if !self.store.has_begun() {
+            return Ok(stream);
+        }
+        let commits = self.store.commits();
+        let copy = self.copier.tick(&mut self.store, self.subscriber.topology(), context)?;
+        if self.store.commits() != commits {
+            self.flusher.reconsider(&self.store);
+        }
+        Ok(stream.min(copy).min(self.flusher.tick(&mut self.store, context)?))
+    }
+
+    /// An empty replica cannot tell a new cluster from a lost disk. It replays from the very first
+    /// epoch, which is right in both cases, unless it is told that this history is gone.
+    fn open(&mut self) -> Result<()> {
+        let topology = self.subscriber.topology().clone();
+        if self.store.load()? {
+            self.store.assign(&topology)?;
+        } else if topology.ranges.values().any(|range| range.replicas.contains(&self.me)) {
+            self.store.begin(Epoch(0), &topology)?;
+        }
+        self.flusher.start_from(&self.store);
+        self.subscribe();
+        Ok(())
+    }
+
+    fn erase(&mut self) -> Result<()> {
+        self.batch = None;
+        self.store.erase()?;
+        self.flusher.start_from(&self.store);
+        self.copier.reconsider();
+        self.next_report = Time::ZERO;
+        self.unsubscribe();
+        Ok(())
+    }
+
+    fn unsubscribe(&mut self) {
+        if let Some((id, _)) = self.subscription.take() {
+            self.subscriber.unsubscribe(id);
+        }
+    }
+
+    /// A store that has not begun will do so wherever its stream does, which is at the present.
+    fn subscribe(&mut self) {
+        let keys = self.store.assigned();
+        if self.subscription.as_ref().is_none_or(|(_, subscribed)| *subscribed != keys) {
+            self.unsubscribe();
+            let after = self.store.has_begun().then(|| self.store.applied());
+            self.subscription = Some((self.subscriber.subscribe(keys.ranges().to_vec(), after), keys));
+        }
+    }
+
+    /// Returns when it wants to go on.
+    fn follow_stream(&mut self, context: &mut Context) -> Result<Time> {
+        let mut budget = self.config.apply_bytes_per_turn;
+        while budget > 0 {
+            let Some((epochs, through)) = &mut self.batch else {
+                let Some(event) = self.subscriber.poll() else { return Ok(Time::NEVER) };
+                self.handle(event)?;
+                continue;
+            };
+            if let Some((epoch, changes)) = epochs.pop_front() {
+                budget = budget.saturating_sub(changes.as_bytes().len());
+                self.apply(epoch, changes, context)?;
+            } else {
+                self.store.advance(*through, through.before(self.config.retention));
+                (self.batch, self.advanced_at) = (None, Some(context.now));
+            }
+        }
+        Ok(context.now)
+    }
+
+    fn handle(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Batch { after, through, epochs, .. } if self.store.has_begun() => {
+                assert_eq!(after, self.store.applied(), "the stream has a gap");
+                self.batch = Some((epochs.into(), through));
+            }
+            Event::Batch { through, .. } => {
+                self.store.begin(through, self.subscriber.topology())?;
+                self.reassigned();
+            }
+            Event::Topology(topology) => {
+                self.newest_known = self.newest_known.max(topology.since);
+                if self.store.has_begun() && self.store.assign(&topology)? {
+                    self.reassigned();
+                }
+            }
+            Event::Trimmed { .. } => {
+                tracing::warn!(applied = %self.store.applied(), "behind the journals' start, so copying afresh");
+                self.overtaken_by_trimming += 1;
+                self.erase()?;
+                self.subscribe();
+            }
+            Event::Boundary { .. } | Event::Snapshot { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn reassigned(&mut self) {
+        self.copier.reconsider();
+        self.flusher.reconsider(&self.store);
+        self.next_report = Time::ZERO;
+        self.subscribe();
+    }
+
+    fn apply(&mut self, epoch: Epoch, changes: Changes, context: &mut Context) -> Result<()> {
+        self.store.apply(epoch, &changes, |key| {
+            self.rows_written += 1;
+            self.writes.count(key, context.now, &mut context.random);
+        })?;
+        self.copier.note_applied(epoch, changes);
+        Ok(())
+    }
+
+    /// Brings up to date what the sequencer and the operator are told.
+    fn take_stock(&mut self, now: Time) {
+        let is_current = self.advanced_at.is_some_and(|at| now - at < STALE)
+            && self.newest_known <= self.store.applied().after(STALE);
+        self.is_ready = is_current && self.store.replicas().iter().all(|it| self.store.is_whole(it));
+        if now < self.next_report {
+            return;
+        }
+        let (applied, durable) = (self.store.applied(), &self.flusher.durable);
+        let safe = self.store.replicas().iter().filter(|replica| durable.whole.covers(&replica.keys));
+        let reports = safe.map(|it| RangeReport { keys: it.keys.clone(), applied, durable: durable.epoch });
+        self.subscriber.report_ranges(reports.collect());
+        self.next_report = now + self.config.subscriber.storage_report_interval / 2;
+    }
+
+    fn load(&mut self, GetLoad { large_bytes }: GetLoad, now: Time) -> Load {
+        let (reads, writes) = (self.reads.reading(now), self.writes.reading(now));
+        let (engine, durable) = (&self.store.engine, &self.flusher.durable);
+        let ranges = self.store.replicas().iter().map(|Replica { keys, .. }| {
+            let (is_safe, size_bytes) = (durable.whole.covers(keys), engine.size_bytes(keys));
+            RangeLoad {
+                keys: keys.clone(),
+                is_safe,
+                size_bytes,
+                reads_per_second: reads.per_second(keys),
+                writes_per_second: writes.per_second(keys),
+                read_keys: reads.quantiles(keys),
+                middle: (is_safe && size_bytes > large_bytes).then(|| load::middle(engine, keys)),
+            }
+        });
+        Load { applied: self.store.applied(), durable: durable.epoch, ranges: ranges.collect() }
+    }
+
+    fn receive_read(&mut self, node: NodeId, Read { id, snapshot, lookup }: Read, context: &mut Context) {
+        let key = match &lookup {
+            Lookup::Key(key) => key,
+            Lookup::Scan(scan) => &scan.range.start,
+        };
+        // A sister's copy is load that will pass by itself.
+        if node.is_visitor() {
+            self.reads.count(key, context.now, &mut context.random);
+        }
+        self.newest_known = self.newest_known.max(snapshot);
+        self.reader.receive(Asker { node, id, snapshot }, Subject::Read(lookup));
+    }
+}
+
+impl<E: Engine> Node for Storage<E> {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        match message {
+            Message::Read(read) => self.receive_read(from, read, context),
+            Message::FromRouter(message) => self.subscriber.receive(from, message, context),
+            Message::GetLoad(question) => context.send(from, self.load(question, context.now)),
+            Message::Probe(probe) => {
+                let asker = Asker { node: from, id: probe.id, snapshot: probe.snapshot };
+                self.reader.receive(asker, Subject::Probe(probe.question));
+            }
+            Message::ReadReply(ReadReply { id, answer: Answer::Page(page) }) => {
+                self.copier.receive(id, Some(Delivery::Rows(page)), context.now);
+            }
+            Message::ReadReply(refusal) => self.copier.receive(refusal.id, None, context.now),
+            Message::ProbeReply(reply) => {
+                self.copier.receive(reply.id, reply.finding.and_then(Delivery::from_finding), context.now);
+            }
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> std::result::Result<Time, Fatal> {
+        let wake = match self.turn(context) {
+            Err(error @ Error::Corrupt(_)) => {
+                tracing::error!(%error, "erasing this replica, to get it again from others");
+                self.corruptions += 1;
+                self.erase().map(|()| context.now)
+            }
+            other => other,
+        };
+        Ok(wake.map_err(|error| Fatal(error.to_string()))?.min(self.subscriber.tick(context)))
+    }
+
+    fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        self.subscriber.disconnected(peer, context);
+        self.copier.disconnected(peer, context.now);
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.subscriber.topology().clone()
+    }
+
+    fn report(&self) -> Report {
+        let (store, counters) = (&self.store, &self.reader.counters);
+        let whole = store.replicas().iter().filter(|replica| store.is_whole(replica)).count();
+        let metrics = [
+            ("storage_ranges", store.replicas().len() as u64),
+            ("storage_ranges_copying", (store.replicas().len() - whole) as u64),
+            ("storage_versions", store.version_count() as u64),
+            ("storage_durable_epoch", self.flusher.durable.epoch.0),
+            (
+                "storage_disk_bytes",
+                store.held().ranges().iter().map(|keys| store.engine.size_bytes(keys)).sum(),
+            ),
+            ("storage_rows_written_total", self.rows_written),
+            ("storage_flushes_total", self.flusher.flushes),
+            ("storage_reads_total", counters.reads),
+            ("storage_reads_waited_total", counters.waited),
+            ("storage_reads_sent_elsewhere_total", counters.elsewhere),
+            ("storage_reads_too_old_total", counters.too_old),
+            ("storage_long_scans_total", counters.long_scans),
+            ("storage_copied_pages_total", self.copier.copied_pages),
+            ("storage_copied_bytes_total", self.copier.copied_bytes),
+            ("storage_corruptions_total", self.corruptions),
+            ("storage_overtaken_by_trimming_total", self.overtaken_by_trimming),
+        ];
+        let metrics = metrics.map(|(name, value)| (name.into(), value));
+        Report {
+            ready: self.is_ready,
+            leader: false,
+            epoch: Some(store.applied()),
+            metrics: metrics.into_iter().chain(self.subscriber.metrics()).collect(),
+        }
+    }
+}

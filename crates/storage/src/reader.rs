@@ -1,0 +1,212 @@
+//! Answers reads and probes.
+//!
+//! Invariant: an answer comes from the version of the request's own snapshot, and covers only keys
+//! that version holds. Each turn answers all that is short, and then one slice of what is long, so an
+//! audit or a copy delays a point read by a slice at most.
+
+use crate::Config;
+use crate::engine::{Engine, Result, Snapshot};
+use crate::scan::{self, Cursor, Sink};
+use crate::store::Store;
+use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
+use protocol::message::read::{Answer, Lookup, Page, ReadReply};
+use protocol::{Context, Epoch, NodeId, Time};
+use std::collections::{BTreeMap, VecDeque};
+
+pub enum Subject {
+    Read(Lookup),
+    Probe(Question),
+}
+
+/// Who asked, and about when.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub node: NodeId,
+    pub id: u64,
+    pub snapshot: Epoch,
+}
+
+impl Asker {
+    fn answer(self, answer: Answer, context: &mut Context) {
+        context.send(self.node, ReadReply { id: self.id, answer });
+    }
+
+    fn tell(self, finding: Option<Finding>, context: &mut Context) {
+        context.send(self.node, ProbeReply { id: self.id, finding });
+    }
+
+    /// Replies with as much as the scan has got.
+    fn finish(self, cursor: Cursor, context: &mut Context) {
+        let rest = cursor.rest();
+        match cursor.sink {
+            Sink::Rows(rows) => self.answer(Answer::Page(Page { rows, rest }), context),
+            Sink::Checksum(contents) => self.tell(Some(Finding::Contents { contents, rest }), context),
+        }
+    }
+}
+
+struct Waiting {
+    until: Time,
+    requests: Vec<(Asker, Subject)>,
+}
+
+#[derive(Default)]
+pub struct Counters {
+    pub reads: u64,
+    pub waited: u64,
+    pub elsewhere: u64,
+    pub too_old: u64,
+    pub long_scans: u64,
+}
+
+pub struct Reader {
+    config: Config,
+    /// What came in this turn.
+    arrived: Vec<(Asker, Subject)>,
+    /// By the snapshot that they wait for. When there are too many, more are sent elsewhere.
+    waiting: BTreeMap<Epoch, Waiting>,
+    waiting_count: usize,
+    /// When there are too many, more are answered with their short beginning.
+    long_scans: VecDeque<(Asker, Cursor)>,
+    pub counters: Counters,
+}
+
+impl Reader {
+    pub fn new(config: Config) -> Reader {
+        let (arrived, waiting, long_scans, counters) = Default::default();
+        Reader { config, arrived, waiting, waiting_count: 0, long_scans, counters }
+    }
+
+    pub fn receive(&mut self, asker: Asker, subject: Subject) {
+        self.counters.reads += 1;
+        self.arrived.push((asker, subject));
+    }
+
+    pub fn tick<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<Time> {
+        let now = context.now;
+        while let Some(first) = self.waiting.first_entry() {
+            if *first.key() > store.applied() && now < first.get().until {
+                break;
+            }
+            let requests = first.remove().requests;
+            self.waiting_count -= requests.len();
+            requests
+                .into_iter()
+                .try_for_each(|(asker, subject)| self.serve(asker, subject, store, context))?;
+        }
+        let mut arrived = std::mem::take(&mut self.arrived);
+        for (asker, subject) in arrived.drain(..) {
+            if self.should_wait(asker.snapshot, store.applied()) {
+                self.wait(asker, subject, now);
+            } else {
+                self.serve(asker, subject, store, context)?;
+            }
+        }
+        self.arrived = arrived;
+        self.continue_long_scan(store, context)?;
+        let expiry = self.waiting.first_key_value().map_or(Time::NEVER, |(_, first)| first.until);
+        Ok(if self.long_scans.is_empty() { expiry } else { now })
+    }
+
+    fn should_wait(&self, snapshot: Epoch, applied: Epoch) -> bool {
+        (applied < snapshot && snapshot <= applied.after(self.config.most_lag))
+            && self.waiting_count < self.config.most_waiting_reads
+    }
+
+    fn wait(&mut self, asker: Asker, subject: Subject, now: Time) {
+        let fresh = || Waiting { until: now + self.config.most_lag, requests: Vec::new() };
+        self.waiting.entry(asker.snapshot).or_insert_with(fresh).requests.push((asker, subject));
+        self.waiting_count += 1;
+        self.counters.waited += 1;
+    }
+
+    fn serve<E: Engine>(
+        &mut self,
+        asker: Asker,
+        subject: Subject,
+        store: &Store<E>,
+        context: &mut Context,
+    ) -> Result<()> {
+        match (subject, store.at(asker.snapshot)) {
+            (Subject::Read(Lookup::Key(key)), Some(version)) if version.held.around(&key).is_some() => {
+                asker.answer(Answer::Row(version.rows.get(&key)?), context);
+            }
+            (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
+                self.start_scan(asker, Cursor::new(scan, Sink::Rows(Vec::new())), store, context)?;
+            }
+            (Subject::Read(_), _) => self.refuse(asker, store.applied(), context),
+            (Subject::Probe(Question::Contents(keys)), Some(_)) => {
+                let cursor = Cursor::new(scan::whole(keys), Sink::Checksum(Contents::default()));
+                self.start_scan(asker, cursor, store, context)?;
+            }
+            (Subject::Probe(Question::Digest { keys, since }), Some(version)) => {
+                asker.tell(version.digest(&keys, since)?.map(Finding::Digest), context);
+            }
+            (Subject::Probe(_), None) => asker.tell(None, context),
+        }
+        Ok(())
+    }
+
+    /// A replica that restarted has lost versions that its sisters still have, so a snapshot is
+    /// called too old only when it is past the retention.
+    fn refuse(&mut self, asker: Asker, applied: Epoch, context: &mut Context) {
+        if asker.snapshot < applied.before(self.config.retention) {
+            self.counters.too_old += 1;
+            asker.answer(Answer::TooOld, context);
+        } else {
+            self.counters.elsewhere += 1;
+            asker.answer(Answer::Elsewhere, context);
+        }
+    }
+
+    fn start_scan<E: Engine>(
+        &mut self,
+        asker: Asker,
+        mut cursor: Cursor,
+        store: &Store<E>,
+        context: &mut Context,
+    ) -> Result<()> {
+        let is_held =
+            store.at(asker.snapshot).is_some_and(|version| cursor.next_keys(&version.held).is_some());
+        if !is_held && cursor.rest().is_some() {
+            match cursor.sink {
+                Sink::Rows(_) => self.refuse(asker, store.applied(), context),
+                Sink::Checksum(_) => asker.tell(None, context),
+            }
+        } else if self.advance(asker, &mut cursor, self.config.short_scan_rows, store)?
+            && self.long_scans.len() < self.config.most_long_scans
+        {
+            self.counters.long_scans += 1;
+            self.long_scans.push_back((asker, cursor));
+        } else {
+            asker.finish(cursor, context);
+        }
+        Ok(())
+    }
+
+    fn continue_long_scan<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+        let Some((asker, mut cursor)) = self.long_scans.pop_front() else { return Ok(()) };
+        if self.advance(asker, &mut cursor, self.config.long_scan_rows_per_turn, store)? {
+            self.long_scans.push_front((asker, cursor));
+        } else {
+            asker.finish(cursor, context);
+        }
+        Ok(())
+    }
+
+    /// Looks at up to `rows` more rows. Returns whether the page has room for more, and more is here.
+    fn advance<E: Engine>(
+        &self,
+        asker: Asker,
+        cursor: &mut Cursor,
+        rows: usize,
+        store: &Store<E>,
+    ) -> Result<bool> {
+        let Config { page_rows, page_bytes, .. } = self.config;
+        let Some(version) = store.at(asker.snapshot) else { return Ok(false) };
+        let Some(keys) = cursor.next_keys(&version.held) else { return Ok(false) };
+        cursor.advance(&version.rows, &keys, page_rows.min(cursor.seen_rows + rows), page_bytes)?;
+        let has_room = cursor.seen_rows < page_rows && cursor.seen_bytes < page_bytes;
+        Ok(has_room && cursor.next_keys(&version.held).is_some())
+    }
+}
