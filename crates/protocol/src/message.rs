@@ -6,6 +6,7 @@ pub mod check;
 pub mod load;
 pub mod probe;
 pub mod read;
+pub mod replication;
 pub mod stream;
 pub mod tail;
 
@@ -43,6 +44,7 @@ messages! {
 
     GetLoad(load::GetLoad),
     Load(load::Load),
+    Replication(replication::Replication),
 
     ToJournal(tail::ToJournal),
     FromJournal(tail::FromJournal),

@@ -1,0 +1,158 @@
+//! A real directory, written and synced by a thread of its own.
+
+use super::{Disk, FileId, Operation};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
+use std::task::Waker;
+use std::thread::{self, JoinHandle};
+
+const EXTENSION: &str = ".log";
+
+pub struct FileDisk {
+    directory: PathBuf,
+    /// Closed to stop the thread.
+    batches: Option<SyncSender<(Vec<Operation>, Waker)>>,
+    completions: Receiver<io::Result<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl FileDisk {
+    /// Creates the directory if need be, and locks it against other processes.
+    pub fn open(directory: impl Into<PathBuf>) -> io::Result<FileDisk> {
+        let directory = std::path::absolute(directory.into())?;
+        let mut writer = Writer::open(&directory).map_err(|error| naming(&directory, error))?;
+        let (batches, inbox) = mpsc::sync_channel::<(Vec<Operation>, Waker)>(1);
+        let (outbox, completions) = mpsc::sync_channel(1);
+        let thread = thread::Builder::new().name("log writer".into()).spawn(move || {
+            for (batch, waker) in inbox {
+                let result = writer.execute(batch).map_err(|error| naming(&writer.path, error));
+                _ = outbox.send(result);
+                waker.wake();
+            }
+        })?;
+        Ok(FileDisk { directory, batches: Some(batches), completions, thread: Some(thread) })
+    }
+}
+
+impl Disk for FileDisk {
+    fn files(&self) -> io::Result<Vec<(FileId, u64)>> {
+        list(&self.directory)
+    }
+
+    fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let path = path_of(&self.directory, file);
+        let mut bytes = vec![0; length];
+        let result = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, offset));
+        result.map(|()| bytes).map_err(|error| naming(&path, error))
+    }
+
+    fn execute(&mut self, batch: Vec<Operation>) -> io::Result<()> {
+        self.submit(batch, Waker::noop());
+        self.completions.recv().map_err(io::Error::other)?
+    }
+
+    fn submit(&mut self, batch: Vec<Operation>, waker: &Waker) {
+        // If the thread is gone, `take_completion` says so.
+        _ = self.batches.as_ref().map(|batches| batches.send((batch, waker.clone())));
+    }
+
+    fn take_completion(&mut self) -> io::Result<bool> {
+        match self.completions.try_recv() {
+            Ok(result) => result.map(|()| true),
+            Err(TryRecvError::Empty) => Ok(false),
+            Err(error) => Err(io::Error::other(error)),
+        }
+    }
+}
+
+impl Drop for FileDisk {
+    /// Waits for the thread, which holds the lock.
+    fn drop(&mut self) {
+        self.batches = None;
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+struct Writer {
+    path: PathBuf,
+    directory: File,
+    /// The file written last, which is nearly always the one written next.
+    current: Option<(FileId, File)>,
+}
+
+impl Writer {
+    fn open(path: &Path) -> io::Result<Writer> {
+        let created = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(path)?;
+        let directory = File::open(path)?;
+        directory.try_lock().map_err(|_| io::Error::other("in use by another process"))?;
+        for ancestor in path.ancestors().take(created + 1) {
+            File::open(ancestor)?.sync_all()?;
+        }
+        // A killed process leaves writes in the page cache, and we are about to count on them.
+        for (file, _) in list(path)? {
+            File::open(path_of(path, file))?.sync_data()?;
+        }
+        Ok(Writer { path: path.to_owned(), directory, current: None })
+    }
+
+    fn execute(&mut self, batch: Vec<Operation>) -> io::Result<()> {
+        for operation in batch {
+            match operation {
+                Operation::Write { file, offset, bytes } => {
+                    self.select(file)?.write_all_at(&bytes, offset)?
+                }
+                Operation::Remove { file } => {
+                    self.current.take_if(|(current, _)| *current == file);
+                    fs::remove_file(path_of(&self.path, file))?;
+                    self.directory.sync_all()?;
+                }
+            }
+        }
+        self.sync()
+    }
+
+    fn select(&mut self, id: FileId) -> io::Result<&File> {
+        let current = match self.current.take_if(|(current, _)| *current == id) {
+            Some(current) => current,
+            None => {
+                self.sync()?;
+                let path = path_of(&self.path, id);
+                let created = !path.exists();
+                let file = File::options().write(true).create(true).truncate(false).open(path)?;
+                if created {
+                    self.directory.sync_all()?;
+                }
+                (id, file)
+            }
+        };
+        Ok(&self.current.insert(current).1)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.current.as_ref().map_or(Ok(()), |(_, file)| file.sync_data())
+    }
+}
+
+fn path_of(directory: &Path, file: FileId) -> PathBuf {
+    directory.join(format!("{:08}{EXTENSION}", file.0))
+}
+
+fn list(directory: &Path) -> io::Result<Vec<(FileId, u64)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if let Some(number) = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.parse().ok()) {
+            files.push((FileId(number), entry.metadata()?.len()));
+        }
+    }
+    Ok(files)
+}
+
+fn naming(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,432 @@
+//! One replica of a Raft group.
+//!
+//! Invariant: a vote, a request for one, or an acknowledgement of entries leaves only when all that
+//! was written before it is durable. Other messages wait only for their term to be durable, so a
+//! leader's sync overlaps its followers', and two followers can commit an entry while their
+//! leader's disk is slow.
+
+mod election;
+mod library;
+mod membership;
+mod peer;
+mod reads;
+mod recovery;
+
+pub use reads::ReadTicket;
+
+use crate::log::{Ballot, Log};
+use crate::{Config, Disk};
+use bytes::Bytes;
+use library::{node_id, raft_id};
+use peer::Peer;
+use protocol::message::replication::{
+    Base, Body, Content, LogEntry, Members, Raft, Replication, Stamp, Transfer,
+};
+use protocol::{Context, Fatal, NodeId, Position, Time};
+use raft::{ProgressState, StateRole};
+use rand::Rng;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Votes and acknowledgements that wait for a sync. Any more are dropped, as a network might.
+const HELD_MESSAGES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Forget everything, and go on from the `state` that was given to [`Group::trim`].
+    Restore { position: Position, state: Bytes },
+    /// The next entry. The group's own entries have no `data`.
+    Commit { position: Position, data: Bytes },
+    /// What has been applied is now new enough for this ticket and every earlier one.
+    ReadsConfirmed(ReadTicket),
+}
+
+pub struct Group {
+    config: Config,
+    raft: raft::Raft<Log>,
+    life: OnceCell<u64>,
+    peers: BTreeMap<NodeId, Peer>,
+    /// Until this is gone, the replica takes no part in Raft.
+    recovery: Option<recovery::Recovery>,
+    timers: election::Timers,
+    reads: reads::Reads,
+    wanted: membership::Wanted,
+    /// The membership that the library has been told.
+    adopted: Members,
+    /// Each waits until the log is synced up to its mark.
+    held: VecDeque<(u64, NodeId, Body)>,
+    has_unsent_entries: bool,
+    applied: Position,
+    /// The committed entries that follow `applied`, read ahead by at most one message's worth.
+    unapplied: VecDeque<(Position, Bytes)>,
+    counters: Counters,
+}
+
+#[derive(Default)]
+struct Counters {
+    syncs: u64,
+    elections_won: u64,
+    hand_overs: u64,
+    rejoins: u64,
+    pieces_copied: u64,
+    bases_installed: u64,
+    member_changes: u64,
+}
+
+impl Group {
+    pub fn open(config: Config, disk: Box<dyn Disk>) -> Result<Group, Fatal> {
+        let log = Log::open(&config, disk)?;
+        let adopted = log.members().clone();
+        let raft_config = raft::Config {
+            id: raft_id(config.me),
+            applied: log.commit(),
+            pre_vote: true,
+            check_quorum: true,
+            max_size_per_msg: config.message_bytes,
+            max_inflight_msgs: config.messages_in_flight,
+            // Followers learn what is committed from the next entry or heartbeat.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let raft = raft::Raft::new(&raft_config, log, &slog::Logger::root(slog::Discard, slog::o!()));
+        Ok(Group {
+            config,
+            raft: raft.map_err(|error| Fatal(error.to_string()))?,
+            life: OnceCell::new(),
+            peers: BTreeMap::new(),
+            recovery: Some(Default::default()),
+            timers: Default::default(),
+            reads: Default::default(),
+            wanted: Default::default(),
+            adopted,
+            held: VecDeque::new(),
+            has_unsent_entries: false,
+            applied: Position::default(),
+            unapplied: VecDeque::new(),
+            counters: Counters::default(),
+        })
+    }
+
+    /// Says who the replicas should be, the preferred leader first. Older versions are ignored.
+    pub fn want(&mut self, version: u64, replicas: &[NodeId]) {
+        if version >= self.wanted.version {
+            self.wanted = membership::Wanted { version, replicas: replicas.to_vec() };
+        }
+    }
+
+    /// Prepares for this process to stop: it passes on the leadership, and never takes it again.
+    pub fn hand_over(&mut self) {
+        self.timers.retiring = true;
+    }
+
+    /// An operator's override, for a restarted replica whose peer is gone for good: it rejoins on
+    /// the word of those who answer. If its own disk is empty or old, that may lose commits.
+    pub fn stop_waiting_for_peers(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            tracing::warn!("rejoining without word from every peer, as an operator asked");
+            recovery.overridden = true;
+        }
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: Replication, context: &mut Context) {
+        if from.is_visitor() || from == self.config.me {
+            return;
+        }
+        if self.peer(from).observe(message.from) {
+            self.forget(from, context);
+        }
+        if message.to != Some(self.stamp_for(from, context)) {
+            // Any message tells the sender our stamp, and this one also answers a first probe.
+            return self.answer_probe(from, None, context);
+        }
+        match message.body {
+            Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),
+            Body::Status { status, copy } => self.take_status(from, status, copy),
+            _ if self.recovery.is_some() => {}
+            Body::Raft { term, message } => self.step(from, term, message, context),
+            Body::Confirm { term, round } => self.confirm(from, term, round, context),
+            Body::Confirmed { term, round } => self.take_confirmation(from, term, round),
+        }
+    }
+
+    pub fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        if self.leader() == Some(peer) {
+            self.expect_no_leader(context);
+            self.raft.leader_id = raft::INVALID_ID;
+        }
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(peer))
+            && progress.state == ProgressState::Replicate
+        {
+            progress.become_probe();
+        }
+    }
+
+    /// Drops all that rests on what `peer` held in another life.
+    fn forget(&mut self, peer: NodeId, context: &mut Context) {
+        self.disconnected(peer, context);
+        self.raft.msgs.retain(|message| message.to != raft_id(peer));
+        self.held.retain(|(_, to, _)| *to != peer);
+        let next_index = self.last().index + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(peer)) {
+            *progress = raft::Progress::new(next_index, self.config.messages_in_flight);
+        }
+    }
+
+    fn step(&mut self, from: NodeId, term: u64, message: Raft, context: &mut Context) {
+        let base = match &message {
+            // The library takes a message without a term for a command from its owner.
+            _ if term == 0 => return,
+            Raft::TakeOver if self.timers.retiring => return,
+            Raft::Transfer(_) if self.disk_is_behind() => return,
+            Raft::Transfer(Transfer::Base(base)) => Some(base.clone()),
+            _ => None,
+        };
+        self.before_step(from, &message, context);
+        let message = library::to_message(from, self.config.me, term, message);
+        let kind = message.msg_type;
+        self.raft.step(message).expect("the library refuses only proposals");
+        self.settle(base);
+        self.after_step(from, term, kind, context);
+    }
+
+    /// Moves whatever the library has changed into the log. `base` is the one it was just offered.
+    fn settle(&mut self, base: Option<Base>) {
+        let ballot = Ballot { term: self.raft.term, vote: node_id(self.raft.vote) };
+        let raft_log = &mut self.raft.r.raft_log;
+        raft_log.store.set_state(ballot, raft_log.store.commit());
+        if let Some(base) = base.filter(|_| raft_log.unstable_snapshot().is_some()) {
+            raft_log.stable_snap(base.position.index);
+            raft_log.store.install(base);
+            self.adopted = Members::default();
+            self.counters.bases_installed += 1;
+        }
+        for entry in &raft_log.unstable.entries {
+            raft_log.store.append(entry.index, library::from_entry(entry.clone()), raft_log.committed);
+        }
+        if !raft_log.unstable.entries.is_empty() {
+            let last = raft_log.store.last();
+            raft_log.stable_entries(last.index, last.term);
+        }
+        raft_log.store.set_state(ballot, raft_log.committed);
+        // All that the library wants applied is the membership, and that happens right here.
+        raft_log.applied = raft_log.committed;
+        if self.adopted != *self.log().members() {
+            self.adopt_members();
+            self.settle(None);
+        }
+    }
+
+    /// Notices a finished sync.
+    pub fn poll(&mut self, context: &mut Context) -> Result<(), Fatal> {
+        if let Some(last) = self.raft.mut_store().poll()? {
+            self.raft.on_persist_entries(last.index, last.term);
+            self.settle(None);
+        }
+        self.recover(context);
+        Ok(())
+    }
+
+    pub fn next_event(&mut self) -> Result<Option<Event>, Fatal> {
+        let Base { position, state, .. } = self.raft.store().base();
+        if self.applied.index < position.index {
+            self.applied = *position;
+            self.unapplied.clear();
+            return Ok(Some(Event::Restore { position: *position, state: state.clone() }));
+        }
+        if self.unapplied.is_empty() && self.applied.index < self.committed() {
+            let indexes = self.applied.index + 1..=self.committed();
+            self.unapplied = self.log().commands(indexes, self.config.message_bytes)?.into();
+        }
+        let Some((position, data)) = self.unapplied.pop_front() else {
+            return Ok(self.newly_confirmed().map(Event::ReadsConfirmed));
+        };
+        self.applied = position;
+        Ok(Some(Event::Commit { position, data }))
+    }
+
+    /// Appends a command, unless this replica does not lead or is handing over. It is committed if
+    /// an [`Event::Commit`] names the same position.
+    pub fn propose(&mut self, data: Bytes) -> Option<Position> {
+        self.append(Content::Command(data))
+    }
+
+    fn append(&mut self, content: Content) -> Option<Position> {
+        let term = self.leading().filter(|_| !self.is_handing_over())?;
+        let entry = library::to_entry(self.last().index + 1, LogEntry { term, content });
+        assert!(self.raft.append_entry(&mut [entry]), "the library was given no limit");
+        self.settle(None);
+        self.has_unsent_entries = true;
+        Some(self.last())
+    }
+
+    /// Ends the turn, and returns when the next is due.
+    pub fn flush(&mut self, context: &mut Context) -> Time {
+        if self.recovery.is_none() {
+            self.change_members();
+            if std::mem::take(&mut self.has_unsent_entries) && self.raft.state == StateRole::Leader {
+                self.raft.bcast_append();
+            }
+            self.ask_for_confirmation(context.now >= self.timers.next, context);
+            self.run_timers(context);
+            self.send_raft_messages(context);
+        }
+        self.counters.syncs += u64::from(self.raft.mut_store().submit(&context.waker));
+        self.recovery.as_ref().map_or(self.timers.next, |recovery| recovery.ask_at)
+    }
+
+    fn send_raft_messages(&mut self, context: &mut Context) {
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let (Some(to), term) = (node_id(message.to), message.term) else { continue };
+            let message = library::from_message(message, self.log());
+            let promises =
+                matches!(message, Raft::Accepted { .. } | Raft::Vote { .. } | Raft::RequestVote { .. });
+            let body = Body::Raft { term, message };
+            let mark = if promises { self.log().written() } else { self.log().ballot_written() };
+            if mark <= self.log().synced() && (!promises || self.held.is_empty()) {
+                self.send(to, body, context);
+            } else if self.held.len() < HELD_MESSAGES {
+                self.held.push_back((mark, to, body));
+            }
+        }
+        let synced = self.log().synced();
+        while let Some((_, to, body)) = self.held.pop_front_if(|(mark, ..)| *mark <= synced) {
+            self.send(to, body, context);
+        }
+    }
+
+    fn send(&self, to: NodeId, body: Body, context: &mut Context) {
+        let (from, stamp) = (self.stamp_for(to, context), self.peers.get(&to).and_then(|peer| peer.stamp));
+        context.send(to, Replication { from, to: stamp, body });
+    }
+
+    fn stamp_for(&self, peer: NodeId, context: &mut Context) -> Stamp {
+        let life = *self.life.get_or_init(|| context.random.random());
+        Stamp { life, changes: self.peers.get(&peer).map_or(0, |peer| peer.changes) }
+    }
+
+    fn peer(&mut self, id: NodeId) -> &mut Peer {
+        self.peers.entry(id).or_default()
+    }
+
+    fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    /// While it is, entries from other replicas are dropped, which bounds the memory they take.
+    fn disk_is_behind(&self) -> bool {
+        self.log().unsynced_bytes() > 4 * self.config.messages_in_flight as u64 * self.config.message_bytes
+    }
+
+    /// Replaces the log up to `index`, which has been applied, by the owner's `state` as of there.
+    pub fn trim(&mut self, index: u64, state: Bytes) {
+        assert!(index <= self.applied.index, "cannot trim to {index} with {:?} applied", self.applied);
+        if index > self.base().index {
+            self.raft.mut_store().trim(index, state);
+        }
+    }
+
+    /// The entries from index `from` on, committed or not: the first, and as many more as fit in
+    /// `limit_bytes`. Empty if the log does not hold that index.
+    pub fn read(&self, from: u64, limit_bytes: u64) -> Result<Vec<(Position, Bytes)>, Fatal> {
+        self.read_through(from, u64::MAX, limit_bytes)
+    }
+
+    /// Like [`Self::read`], but stops at index `through`.
+    pub fn read_through(
+        &self,
+        from: u64,
+        through: u64,
+        limit_bytes: u64,
+    ) -> Result<Vec<(Position, Bytes)>, Fatal> {
+        let last =
+            if from > self.base().index { through.min(self.last().index) } else { return Ok(Vec::new()) };
+        self.log().commands(from..=last, limit_bytes)
+    }
+
+    /// The term that this replica leads, once it has applied everything from earlier terms.
+    pub fn leading(&self) -> Option<u64> {
+        (self.raft.state == StateRole::Leader && self.applied.term == self.term()).then_some(self.term())
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.raft.lead_transferee.is_some()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        node_id(self.raft.leader_id)
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    /// Whether this is a voter that has caught up with a leader, in a group with the wanted members.
+    pub fn is_ready(&self) -> bool {
+        let members = self.log().members();
+        let is_settled = |wanted: &Vec<NodeId>| members.voters.iter().all(|voter| wanted.contains(voter));
+        self.recovery.is_none()
+            && self.leader().is_some()
+            && self.applied.term == self.term()
+            && members.voters.contains(&self.config.me)
+            && self.wanted.for_members(members).is_none_or(is_settled)
+    }
+
+    pub fn voters(&self) -> &[NodeId] {
+        &self.log().members().voters
+    }
+
+    /// The last position that has been trimmed.
+    pub fn base(&self) -> Position {
+        self.log().base().position
+    }
+
+    pub fn applied(&self) -> Position {
+        self.applied
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.log().commit()
+    }
+
+    pub fn last(&self) -> Position {
+        self.log().last()
+    }
+
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        self.log().term_at(index)
+    }
+
+    /// The size of the entries after `index`.
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        self.log().bytes_after(index)
+    }
+
+    /// What has been proposed but is not yet both committed and synced here. The owner bounds it.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.bytes_after(self.committed()).max(self.log().unsynced_bytes())
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.log().disk_bytes()
+    }
+
+    pub fn metrics(&self) -> Vec<(String, u64)> {
+        let metrics = [
+            ("raft_term", self.term()),
+            ("raft_base_index", self.base().index),
+            ("raft_commit_index", self.committed()),
+            ("raft_disk_bytes", self.disk_bytes()),
+            ("raft_voters", self.voters().len() as u64),
+            ("raft_recovering", self.recovery.is_some().into()),
+            ("raft_syncs_total", self.counters.syncs),
+            ("raft_written_bytes_total", self.log().written()),
+            ("raft_elections_won_total", self.counters.elections_won),
+            ("raft_hand_overs_total", self.counters.hand_overs),
+            ("raft_rejoins_total", self.counters.rejoins),
+            ("raft_pieces_copied_total", self.counters.pieces_copied),
+            ("raft_bases_installed_total", self.counters.bases_installed),
+            ("raft_member_changes_total", self.counters.member_changes),
+        ];
+        metrics.map(|(name, value)| (name.to_owned(), value)).into()
+    }
+}

@@ -1,0 +1,37 @@
+//! What a replica knows of another, and which of its messages it may believe.
+//!
+//! Invariant: once we have seen a peer's new life, we believe nothing from its earlier lives, and
+//! the new life believes nothing that we said before we saw it. An acknowledgement for a disk that
+//! is gone, or a commit index that relied on one, may be delayed for any time and do no harm.
+//!
+//! Lives are random and so have no order. Instead, we change our own stamp whenever the peer's life
+//! changes, and believe only messages that repeat our current stamp. A dead life cannot learn it.
+
+use protocol::message::replication::Stamp;
+
+#[derive(Default)]
+pub struct Peer {
+    /// The last stamp seen from it.
+    pub stamp: Option<Stamp>,
+    /// Our half of our own stamp: how often we have seen its life change.
+    pub changes: u64,
+    /// For a leader: the heartbeats sent since it last answered as a follower. Counting them, and
+    /// not time, means that the leader's own stalls are not held against it.
+    pub unanswered: u32,
+    /// For a leader: for how many heartbeats in a row it has kept up.
+    pub steady: u32,
+    /// For a leader: the newest round of reads that it has confirmed.
+    pub confirmed_round: u64,
+}
+
+impl Peer {
+    /// Returns whether the stamp is from another life than the last one seen.
+    pub fn observe(&mut self, stamp: Stamp) -> bool {
+        let changed = self.stamp.is_some_and(|known| known.life != stamp.life);
+        self.changes += u64::from(changed);
+        if changed || self.stamp.is_none_or(|known| known.changes < stamp.changes) {
+            self.stamp = Some(stamp);
+        }
+        changed
+    }
+}

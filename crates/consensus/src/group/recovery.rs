@@ -1,0 +1,176 @@
+//! The rule for a replica that comes back.
+//!
+//! A disk restored from an old copy cannot tell that it is old, so *every* replica starts by
+//! assuming that it has forgotten votes and acknowledgements. It takes no part in Raft until:
+//!
+//! 1. Every other voter has told it, in this life, its term and the end of its log.
+//! 2. Its own log is as up to date as the best of those. It copies from that peer, leader or not.
+//! 3. It has taken the highest term as one in which it has voted.
+//!
+//! Every quorum that it was ever part of had another member, so (1) reveals whatever it has
+//! forgotten. Recovering replicas answer one another, so a group that restarts all at once recovers
+//! by itself. The rule assumes that fewer than a majority of disks are lost or old at one time.
+
+use super::Group;
+use super::library::to_message;
+use crate::log::Log;
+use protocol::message::replication::{Body, Raft, Status, Transfer};
+use protocol::{Context, NodeId, Position, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Recovery {
+    answers: BTreeMap<NodeId, Status>,
+    highest_term: u64,
+    /// Our log is believed to match the one that we copy up to here.
+    copied: u64,
+    /// The last piece has arrived, so the next may be asked for without waiting for `ask_at`.
+    wants_piece: bool,
+    pub ask_at: Time,
+    /// An operator has declared that those who are silent will not come back.
+    pub overridden: bool,
+}
+
+/// Raft's order of logs.
+pub fn recency(position: Position) -> (u64, u64) {
+    (position.term, position.index)
+}
+
+fn status_of(log: &Log) -> Status {
+    let mut electorates = vec![log.members().voters.clone(), log.members_at(u64::MAX).voters.clone()];
+    electorates.dedup();
+    electorates.retain(|voters| !voters.is_empty());
+    Status { term: log.ballot().term, last: log.last(), commit: log.commit(), electorates }
+}
+
+impl Recovery {
+    /// The replica with the best log. It has every committed change of membership that any has.
+    fn best<'a>(&'a self, me: NodeId, own: &'a Status) -> (NodeId, &'a Status) {
+        let all = self.answers.iter().map(|(peer, status)| (*peer, status)).chain([(me, own)]);
+        all.max_by_key(|(_, status)| (recency(status.last), status.commit)).expect("we are among them")
+    }
+
+    fn has_heard_enough(&self, me: NodeId, own: &Status) -> bool {
+        let status = |voter: &NodeId| if *voter == me { Some(own) } else { self.answers.get(voter) };
+        let suffices = |voters: &Vec<NodeId>| {
+            let heard = || voters.iter().filter_map(status);
+            let with_a_log = heard().filter(|status| !status.electorates.is_empty()).count();
+            // Each quorum must have a member that kept its log. A newcomer, which was never part of
+            // one, needs no more than that, and can therefore replace a dead voter.
+            2 * with_a_log >= voters.len() && (heard().count() == voters.len() || !voters.contains(&me))
+        };
+        let electorates = &self.best(me, own).1.electorates;
+        !electorates.is_empty() && (self.overridden || electorates.iter().all(suffices))
+    }
+}
+
+impl Group {
+    /// Any replica answers at any time, from memory: what it has not synced only asks more of the prober.
+    pub(super) fn answer_probe(&mut self, to: NodeId, copy_after: Option<u64>, context: &mut Context) {
+        let copy = copy_after.and_then(|index| self.piece_after(index));
+        self.send(to, Body::Status { status: status_of(self.log()), copy }, context);
+    }
+
+    fn piece_after(&self, index: u64) -> Option<Transfer> {
+        let log = self.log();
+        if index < log.base().position.index {
+            return Some(Transfer::Base(log.base().clone()));
+        }
+        let index = index.min(log.last().index);
+        let after = Position { index, term: log.term_at(index)? };
+        let entries = log.entries(index + 1..=log.last().index, self.config.message_bytes);
+        let entries = entries.map_err(|failure| log.failure.set(Some(failure))).ok()?;
+        Some(Transfer::Entries { after, entries, commit: log.commit() })
+    }
+
+    pub(super) fn take_status(&mut self, from: NodeId, status: Status, copy: Option<Transfer>) {
+        let own = status_of(self.log());
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.highest_term = recovery.highest_term.max(status.term);
+        let is_ahead = recency(status.last) > recency(own.last);
+
+        // Any answer from this life will do. Once there are enough, keep each peer's lowest, so
+        // as not to chase a log that grows, nor wait for entries that a peer lost in a crash.
+        let had_enough = recovery.has_heard_enough(self.config.me, &own);
+        let known = recovery.answers.get(&from);
+        if !had_enough || known.is_none_or(|known| recency(status.last) <= recency(known.last)) {
+            recovery.answers.insert(from, status);
+        }
+        recovery.wants_piece |= !had_enough;
+
+        // A better log holds all that is committed in ours, so it may overwrite ours.
+        if let Some(piece) = copy.filter(|_| is_ahead) {
+            self.copy(from, piece);
+        }
+    }
+
+    fn copy(&mut self, from: NodeId, piece: Transfer) {
+        let Some(recovery) = &mut self.recovery else { return };
+        // No log may hold an entry of a later term than its replica's.
+        if recovery.highest_term > self.raft.term {
+            self.raft.become_follower(recovery.highest_term, raft::INVALID_ID);
+        }
+        let (copied, base) = match &piece {
+            Transfer::Base(base) => (base.position.index, Some(base.clone())),
+            Transfer::Entries { after, entries, .. }
+                if self.raft.raft_log.match_term(after.index, after.term) =>
+            {
+                let overlaps_commit = after.index < self.raft.raft_log.committed;
+                (if overlaps_commit { 0 } else { after.index + entries.len() as u64 }, None)
+            }
+            Transfer::Entries { .. } => (0, None),
+        };
+        // A repeated piece must not start a second chain of requests.
+        recovery.wants_piece |= copied > recovery.copied;
+        recovery.copied = copied;
+        let mut message = to_message(from, self.config.me, self.raft.term, Raft::Transfer(piece));
+        match base {
+            Some(_) => _ = self.raft.restore(message.take_snapshot()),
+            None => self.raft.handle_append_entries(&message),
+        }
+        self.raft.msgs.clear();
+        self.settle(base);
+        self.counters.pieces_copied += 1;
+    }
+
+    /// Asks for whatever is still missing, or ends the recovery.
+    pub(super) fn recover(&mut self, context: &mut Context) {
+        let (me, disk_is_behind) = (self.config.me, self.disk_is_behind());
+        let Some(recovery) = &mut self.recovery else { return };
+        let own = status_of(self.raft.store());
+        let has_heard_enough = recovery.has_heard_enough(me, &own);
+        let (source, best) = recovery.best(me, &own);
+        if has_heard_enough && best.last == own.last {
+            let term = recovery.highest_term.max(own.term);
+            return self.rejoin(term, context);
+        }
+
+        let is_due = context.now >= recovery.ask_at;
+        let mut asked: BTreeSet<NodeId> = BTreeSet::new();
+        if is_due {
+            asked.extend(best.electorates.iter().flatten().chain(&self.wanted.replicas));
+            recovery.ask_at = context.now + self.config.timing.heartbeat;
+        }
+        let copies = has_heard_enough && !disk_is_behind && (is_due || recovery.wants_piece);
+        let copy_after = recovery.copied.max(own.commit);
+        if copies {
+            asked.insert(source);
+            recovery.wants_piece = false;
+        }
+        for peer in asked.into_iter().filter(|peer| *peer != me) {
+            let copy_after = (copies && peer == source).then_some(copy_after);
+            self.send(peer, Body::Probe { copy_after }, context);
+        }
+    }
+
+    fn rejoin(&mut self, term: u64, context: &mut Context) {
+        self.recovery = None;
+        self.raft.become_follower(term, raft::INVALID_ID);
+        // A vote for ourselves in a term that we will never campaign in is a vote for nobody else.
+        self.raft.vote = self.raft.id;
+        self.settle(None);
+        self.expect_no_leader(context);
+        self.counters.rejoins += 1;
+        tracing::info!(term, last = self.last().index, "caught up with the group");
+    }
+}

@@ -1,0 +1,98 @@
+//! A Raft group on a checksummed log, safe with an empty or old disk.
+//!
+//! The `raft` crate elects leaders and matches logs. Around it, this crate keeps the log, the
+//! timers, the membership, and the rule for a replica that comes back. Nothing here reads a clock
+//! or touches a socket, and all files are behind [`Disk`], so a simulation runs this same code.
+//!
+//! In each turn, the owner of a [`Group`]:
+//!
+//! 1. passes it messages with [`Group::receive`],
+//! 2. calls [`Group::poll`], and applies every [`Group::next_event`],
+//! 3. calls [`Group::propose`] and [`Group::begin_read`] as it likes,
+//! 4. calls [`Group::flush`], which starts one sync and one round of messages for all of that.
+
+mod disk;
+mod group;
+mod log;
+
+pub use disk::{Disk, FileDisk, FileId, MemoryDisk, Operation};
+pub use group::{Event, Group, ReadTicket};
+
+use bytes::Bytes;
+use log::Log;
+use protocol::message::replication::{Content, LogEntry, Members};
+use protocol::{Fatal, NodeId, Position};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub cluster: u64,
+    pub me: NodeId,
+    pub timing: Timing,
+    /// Leadership goes back to the first wanted replica once that has kept up for this long.
+    pub return_leadership_after: Option<Duration>,
+    /// The log takes and frees disk space in files of about this size.
+    pub segment_bytes: u64,
+    /// How much of the newest log stays in memory once it is synced.
+    pub cache_bytes: u64,
+    /// The most log in one message, unless a single entry is larger.
+    pub message_bytes: u64,
+    /// How many such messages a leader sends a follower ahead of its answers.
+    pub messages_in_flight: usize,
+}
+
+impl Config {
+    pub fn new(cluster: u64, me: NodeId, timing: Timing) -> Config {
+        Config {
+            cluster,
+            me,
+            timing,
+            return_leadership_after: None,
+            segment_bytes: 8 << 20,
+            cache_bytes: 4 << 20,
+            message_bytes: 512 << 10,
+            messages_in_flight: 16,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub heartbeat: Duration,
+    /// How long a leader may be silent before its followers replace it.
+    pub election: Duration,
+}
+
+impl Timing {
+    /// For a group whose silence everyone feels. It still sits out a stall of 100 ms.
+    pub const URGENT: Timing =
+        Timing { heartbeat: Duration::from_millis(25), election: Duration::from_millis(200) };
+    /// For one of many groups that can stand in for each other.
+    pub const RELAXED: Timing =
+        Timing { heartbeat: Duration::from_millis(100), election: Duration::from_millis(600) };
+}
+
+/// Founds a group: called once for each of its first `voters`, with the same `genesis`, which is
+/// its first command. This is the only way for a group to begin. A replica that is opened on an
+/// empty disk waits for its peers, and a replica that joins later must not be formatted.
+pub fn format(
+    disk: &mut dyn Disk,
+    cluster: u64,
+    me: NodeId,
+    voters: &[NodeId],
+    genesis: Bytes,
+) -> Result<(), Fatal> {
+    if !disk.files()?.is_empty() {
+        return Err(Fatal(format!("the disk of {me} already holds a log")));
+    }
+    let members = Members { version: 0, voters: voters.to_vec(), learners: Vec::new() };
+    let entries = [Content::Members(members), Content::Command(genesis)];
+    let config = Config::new(cluster, me, Timing::RELAXED);
+    Ok(disk.execute(log::first_segment(&config, entries.map(|content| LogEntry { term: 1, content })))?)
+}
+
+/// The commands that a replica would find if it started on `disk`, for checks from outside.
+pub fn inspect(disk: Box<dyn Disk>, cluster: u64, me: NodeId) -> Result<Vec<(Position, Bytes)>, Fatal> {
+    let log = Log::open(&Config::new(cluster, me, Timing::RELAXED), disk)?;
+    log.commands(log.base().position.index + 1..=log.last().index, u64::MAX)
+}

@@ -1,0 +1,232 @@
+//! One replica's durable log.
+//!
+//! Invariant: a change shows in memory at once, and is durable when [`Log::synced`] reaches the
+//! [`Log::written`] of that moment. Entries that are not yet durable are always in the cache.
+
+mod index;
+mod record;
+mod segments;
+
+pub use record::Ballot;
+
+use crate::{Config, Disk, Operation};
+use bytes::Bytes;
+use index::Index;
+use protocol::message::replication::{Base, Content, LogEntry, Members};
+use protocol::{Fatal, Position};
+use record::Record;
+use segments::Segments;
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::task::Waker;
+
+pub struct Log {
+    disk: Box<dyn Disk>,
+    segments: Segments,
+    index: Index,
+    /// The last entries, each with the value of `written` just after it.
+    cache: VecDeque<(LogEntry, u64)>,
+    cache_bytes: u64,
+    /// How many bytes of records this life has written, and how many of them are durable.
+    written: u64,
+    synced: u64,
+    /// The value of `written` when the ballot last changed.
+    ballot_written: u64,
+    syncing: Option<Sync>,
+    /// A read that failed where Raft cannot take an error. The next poll reports it.
+    pub failure: Cell<Option<Fatal>>,
+}
+
+/// What will be durable when the batch under way is.
+struct Sync {
+    written: u64,
+    last: Position,
+    base_index: u64,
+    base_sequence: u64,
+}
+
+/// The writes that put a log of committed `entries` on an empty disk.
+pub fn first_segment(config: &Config, entries: impl IntoIterator<Item = LogEntry>) -> Vec<Operation> {
+    let (mut segments, mut log) = (Segments::new(config), Index::default());
+    for (index, entry) in (1..).zip(entries) {
+        log.ballot.term = entry.term;
+        segments.write(&Record::Entry { index, commit: index, entry }, &mut log);
+    }
+    segments.take_batch()
+}
+
+impl Log {
+    pub fn open(config: &Config, disk: Box<dyn Disk>) -> Result<Log, Fatal> {
+        let (segments, index) = Segments::replay(config, &*disk)?;
+        Ok(Log {
+            disk,
+            segments,
+            index,
+            cache: VecDeque::new(),
+            cache_bytes: config.cache_bytes,
+            written: 0,
+            synced: 0,
+            ballot_written: 0,
+            syncing: None,
+            failure: Cell::new(None),
+        })
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.index.ballot
+    }
+
+    pub fn commit(&self) -> u64 {
+        self.index.commit
+    }
+
+    pub fn base(&self) -> &Base {
+        &self.index.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.index.last()
+    }
+
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        let base = self.base().position;
+        if index == base.index { Some(base.term) } else { self.index.slot(index).map(|slot| slot.term) }
+    }
+
+    pub fn members_at(&self, index: u64) -> &Members {
+        self.index.members_at(index)
+    }
+
+    /// The membership in force: a change counts once it is known to be committed.
+    pub fn members(&self) -> &Members {
+        self.members_at(self.commit())
+    }
+
+    pub fn is_changing_members(&self) -> bool {
+        self.index.last_change() > self.commit()
+    }
+
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        self.index.bytes_after(index)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.segments.disk_bytes()
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    pub fn ballot_written(&self) -> u64 {
+        self.ballot_written
+    }
+
+    pub fn synced(&self) -> u64 {
+        self.synced
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.written - self.synced
+    }
+
+    fn write(&mut self, record: &Record) {
+        self.written += u64::from(self.segments.write(record, &mut self.index).length);
+    }
+
+    /// Replaces the entries from `index` on. What is known of the commit index rides along, so that
+    /// no log holds a change of membership without knowing that the one before is in force.
+    pub fn append(&mut self, index: u64, entry: LogEntry, commit: u64) {
+        assert!(index > self.commit(), "entry {index} would replace one committed by {}", self.commit());
+        let replaced = (self.last().index + 1 - index) as usize;
+        self.cache.truncate(self.cache.len().saturating_sub(replaced));
+        self.write(&Record::Entry { index, commit: commit.min(index), entry: entry.clone() });
+        self.cache.push_back((entry, self.written));
+    }
+
+    /// A commit index alone is worth a sync only when it changes the membership.
+    pub fn set_state(&mut self, ballot: Ballot, commit: u64) {
+        if ballot != self.ballot() || (self.commit() + 1..=commit).contains(&self.index.last_change()) {
+            self.write(&Record::State { ballot, commit });
+            self.ballot_written = self.written;
+        }
+        self.index.commit = commit;
+    }
+
+    pub fn trim(&mut self, index: u64, state: Bytes) {
+        let term = self.term_at(index).expect("the new base is in the log");
+        let members = self.members_at(index).clone();
+        self.write(&Record::Trim(Base { position: Position { index, term }, members, state }));
+        self.cache.drain(..self.cache.len().saturating_sub((self.last().index - index) as usize));
+    }
+
+    pub fn install(&mut self, base: Base) {
+        self.write(&Record::Install(base));
+        self.cache.clear();
+    }
+
+    /// Starts to sync what has been written, unless a sync is under way.
+    pub fn submit(&mut self, waker: &Waker) -> bool {
+        let starts = self.syncing.is_none() && self.segments.has_batch();
+        if starts {
+            let (base_index, base_sequence) = (self.base().position.index, self.index.base_sequence);
+            self.syncing = Some(Sync { written: self.written, last: self.last(), base_index, base_sequence });
+            self.disk.submit(self.segments.take_batch(), waker);
+        }
+        starts
+    }
+
+    /// If a sync has finished, returns the last position that it covered.
+    pub fn poll(&mut self) -> Result<Option<Position>, Fatal> {
+        if let Some(failure) = self.failure.take() {
+            return Err(failure);
+        }
+        let finished = self.syncing.is_some() && self.disk.take_completion()?;
+        let Some(sync) = self.syncing.take_if(|_| finished) else { return Ok(None) };
+        self.synced = sync.written;
+        self.segments.release(sync.base_index, sync.base_sequence);
+        let evictable = self.synced.saturating_sub(self.cache_bytes);
+        self.cache.drain(..self.cache.partition_point(|(_, written)| *written <= evictable));
+        Ok(Some(sync.last))
+    }
+
+    /// The first of the entries at `indexes`, and as many more as fit in `limit_bytes`.
+    pub fn entries(&self, indexes: RangeInclusive<u64>, limit_bytes: u64) -> Result<Vec<LogEntry>, Fatal> {
+        let first_cached = self.last().index + 1 - self.cache.len() as u64;
+        let (mut cold, mut cached, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for index in indexes.clone() {
+            let location = self.index.slot(index).expect("the entry is in the log").location;
+            bytes += u64::from(location.length);
+            if bytes > limit_bytes && index > *indexes.start() {
+                break;
+            }
+            match index.checked_sub(first_cached) {
+                Some(place) => cached.push(self.cache[place as usize].0.clone()),
+                None => cold.push(location),
+            }
+        }
+        let mut entries = Vec::new();
+        for locations in cold.chunk_by(|one, next| one.sequence == next.sequence) {
+            for record in self.segments.read(&*self.disk, locations)? {
+                let Record::Entry { entry, .. } = record else { panic!("{record:?} is where an entry was") };
+                entries.push(entry);
+            }
+        }
+        cached.splice(..0, entries);
+        Ok(cached)
+    }
+
+    /// Like [`Self::entries`], as the group's owner sees them: a change of membership is empty.
+    pub fn commands(
+        &self,
+        indexes: RangeInclusive<u64>,
+        limit_bytes: u64,
+    ) -> Result<Vec<(Position, Bytes)>, Fatal> {
+        let command = |(LogEntry { term, content }, index)| match content {
+            Content::Command(data) => (Position { index, term }, data),
+            Content::Members(_) => (Position { index, term }, Bytes::new()),
+        };
+        Ok(self.entries(indexes.clone(), limit_bytes)?.into_iter().zip(indexes).map(command).collect())
+    }
+}

@@ -1,0 +1,85 @@
+//! The log's format: a segment is a run of `length · checksum · record`, the first a header.
+//!
+//! Every checksum after the header's is salted with the segment's sequence number, so what is left
+//! in a recycled file from its earlier use never passes for a record.
+
+use protocol::NodeId;
+use protocol::codec;
+use protocol::message::replication::{Base, LogEntry};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const FRAME_BYTES: usize = 8;
+/// The most that a framed header takes, in this version of the format or any other.
+pub const HEADER_BYTES: u64 = 512;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: u64,
+    pub vote: Option<NodeId>,
+}
+
+/// Starts with the format's version, which can therefore be read whatever follows it.
+pub type Versioned = (u16, bytes::Bytes);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub cluster: u64,
+    pub node: NodeId,
+    pub sequence: u64,
+    /// The sequence number and the length of the segment that this one continues.
+    pub previous: (u64, u64),
+    /// The log's last index when this segment began.
+    pub last_index: u64,
+    pub ballot: Ballot,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// Replaces the entries from `index` on.
+    Entry {
+        index: u64,
+        commit: u64,
+        entry: LogEntry,
+    },
+    State {
+        ballot: Ballot,
+        commit: u64,
+    },
+    /// Replaces the entries up to the base.
+    Trim(Base),
+    /// Replaces all entries.
+    Install(Base),
+}
+
+#[derive(Clone, Copy)]
+pub struct Salt(u32);
+
+impl Salt {
+    pub const HEADER: Salt = Salt(1);
+
+    pub fn new(cluster: u64, sequence: u64) -> Salt {
+        Salt(crc32c::crc32c(&cluster.wrapping_add(sequence).to_le_bytes()))
+    }
+
+    pub fn frame(self, value: &impl Serialize, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(&[0; FRAME_BYTES]);
+        codec::encode_into(value, out);
+        let (frame, payload) = out[start..].split_at_mut(FRAME_BYTES);
+        let length = u32::try_from(payload.len()).expect("a record is far smaller than 4 GiB");
+        frame[..4].copy_from_slice(&length.to_le_bytes());
+        frame[4..].copy_from_slice(&crc32c::crc32c_append(self.0, payload).to_le_bytes());
+    }
+
+    /// The value at the start of `bytes` and its framed length, unless it is torn, corrupt or stale.
+    pub fn unframe<T: DeserializeOwned>(self, bytes: &[u8]) -> Option<(T, usize)> {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        if crc32c::crc32c_append(self.0, payload) != u32::from_le_bytes(*checksum) {
+            return None;
+        }
+        Some((codec::decode(payload).ok()?, FRAME_BYTES + payload.len()))
+    }
+}

@@ -1,0 +1,225 @@
+//! The chain of files under a log.
+//!
+//! Invariant: a replay finds the log as it was at some moment. After a crash, that moment is no
+//! earlier than the last completed sync. After corruption it may be any, which makes a corrupt disk
+//! just an old one, and the group's rule for old disks repairs it.
+//!
+//! A sync that need not touch a file's length is several times faster, so files are filled with
+//! zeros a little ahead of the records, and reused when the log is trimmed.
+
+use super::index::{Index, Location};
+use super::record::{HEADER_BYTES, Header, Record, Salt, Versioned};
+use crate::{Config, Disk, FileId, Operation};
+use protocol::codec::{self, FORMAT_VERSION};
+use protocol::{Fatal, NodeId};
+use std::collections::VecDeque;
+
+/// Trimmed files that are kept for reuse. Any more are removed.
+const SPARE_FILES: usize = 4;
+/// Zeros are written ahead in steps that double between these, so that an idle log stays small.
+const PADDING_BYTES: std::ops::RangeInclusive<u64> = 16 << 10..=1 << 20;
+
+#[derive(Clone, Copy)]
+struct File {
+    id: FileId,
+    length: u64,
+}
+
+struct Segment {
+    file: File,
+    header: Header,
+    /// Where its records end.
+    end: u64,
+}
+
+pub struct Segments {
+    cluster: u64,
+    me: NodeId,
+    segment_bytes: u64,
+    chain: VecDeque<Segment>,
+    /// Whether records may be added to the chain's last segment. Not to one from an earlier life,
+    /// where an intact record beyond a torn one could come back to life behind a new one.
+    writable: bool,
+    spare: VecDeque<File>,
+    /// Above every sequence number and file id on the disk.
+    next_number: u64,
+    batch: Vec<Operation>,
+}
+
+impl Segments {
+    pub fn new(config: &Config) -> Segments {
+        Segments {
+            cluster: config.cluster,
+            me: config.me,
+            segment_bytes: config.segment_bytes,
+            chain: VecDeque::new(),
+            writable: false,
+            spare: VecDeque::new(),
+            next_number: 1,
+            batch: Vec::new(),
+        }
+    }
+
+    /// Finds the newest whole log on `disk`. The first batch removes every other file.
+    pub fn replay(config: &Config, disk: &dyn Disk) -> Result<(Segments, Index), Fatal> {
+        let mut segments = Segments::new(config);
+        let files = disk.files()?;
+        let mut found = Vec::new();
+        for &(id, length) in &files {
+            found.extend(segments.read_header(disk, File { id, length })?);
+        }
+        found.sort_by_key(|segment| segment.header.sequence);
+        let numbers = files.iter().map(|(id, _)| id.0).chain(found.last().map(|last| last.header.sequence));
+        segments.next_number = numbers.max().unwrap_or(0) + 1;
+
+        let mut runs: Vec<(VecDeque<Segment>, Index)> = Vec::new();
+        for mut segment in found {
+            let previous = runs.last().and_then(|(chain, _)| chain.back());
+            if previous.map(|last| (last.header.sequence, last.end)) != Some(segment.header.previous) {
+                runs.push((VecDeque::new(), Index::starting_at(&segment.header)));
+            }
+            let (chain, index) = runs.last_mut().expect("a run was begun");
+            segment.replay(disk, index)?;
+            chain.push_back(segment);
+        }
+        let (chain, index) = runs.into_iter().rfind(|(_, index)| index.is_whole()).unwrap_or_default();
+        let strays = files.iter().filter(|(id, _)| chain.iter().all(|segment| segment.file.id != *id));
+        segments.batch = strays.map(|&(file, _)| Operation::Remove { file }).collect();
+        segments.chain = chain;
+        Ok((segments, index))
+    }
+
+    fn read_header(&self, disk: &dyn Disk, file: File) -> Result<Option<Segment>, Fatal> {
+        let bytes = disk.read(file.id, 0, file.length.min(HEADER_BYTES) as usize)?;
+        let Some(((version, header), end)) = Salt::HEADER.unframe::<Versioned>(&bytes) else {
+            return Ok(None);
+        };
+        let header = codec::decode::<Header>(&header).ok().filter(|_| version == FORMAT_VERSION);
+        let header =
+            header.ok_or_else(|| Fatal(format!("the log has format {version}, not {FORMAT_VERSION}")))?;
+        if (header.cluster, header.node) != (self.cluster, self.me) {
+            return Err(Fatal(format!(
+                "this disk belongs to {} of cluster {:x}, not to {} of cluster {:x}",
+                header.node, header.cluster, self.me, self.cluster
+            )));
+        }
+        Ok(Some(Segment { file, header, end: end as u64 }))
+    }
+
+    /// Adds a record to the next batch, and to `index`.
+    pub fn write(&mut self, record: &Record, index: &mut Index) -> Location {
+        if !self.writable || self.chain.back().is_none_or(|last| last.end >= self.segment_bytes) {
+            self.begin_segment(index);
+        }
+        let segment = self.chain.back_mut().expect("a segment was begun");
+        let length = segment.write(&mut self.batch, segment.salt(), record);
+        let location =
+            Location { sequence: segment.header.sequence, offset: segment.end - u64::from(length), length };
+        index.apply(record, location);
+        location
+    }
+
+    fn begin_segment(&mut self, index: &Index) {
+        let header = Header {
+            cluster: self.cluster,
+            node: self.me,
+            sequence: self.next_number,
+            previous: self.chain.back().map_or((0, 0), |last| (last.header.sequence, last.end)),
+            last_index: index.last().index,
+            ballot: index.ballot,
+        };
+        let versioned: Versioned = (FORMAT_VERSION, codec::encode(&header).into());
+        let file = self.spare.pop_front().unwrap_or(File { id: FileId(self.next_number), length: 0 });
+        let mut segment = Segment { file, header, end: 0 };
+        segment.write(&mut self.batch, Salt::HEADER, &versioned);
+        self.chain.push_back(segment);
+        self.next_number += 1;
+        self.writable = true;
+    }
+
+    pub fn has_batch(&self) -> bool {
+        !self.batch.is_empty()
+    }
+
+    pub fn take_batch(&mut self) -> Vec<Operation> {
+        if let Some(Operation::Write { file, bytes, .. }) = self.batch.last_mut()
+            && let Some(segment) = self.chain.back_mut().filter(|last| last.file.id == *file)
+            && segment.end == segment.file.length
+        {
+            let padding = segment.end.clamp(*PADDING_BYTES.start(), *PADDING_BYTES.end());
+            let padding = padding.min(self.segment_bytes.saturating_sub(segment.end));
+            // Zeros only pay if several batches of this size will fit in them.
+            if padding > 4 * bytes.len() as u64 {
+                bytes.resize(bytes.len() + padding as usize, 0);
+                segment.file.length += padding;
+            }
+        }
+        std::mem::take(&mut self.batch)
+    }
+
+    /// Frees the segments that a durable base at `index`, recorded in segment `sequence`, makes useless.
+    pub fn release(&mut self, index: u64, sequence: u64) {
+        while self
+            .chain
+            .get(1)
+            .is_some_and(|next| next.header.last_index <= index && next.header.sequence <= sequence)
+        {
+            self.spare.extend(self.chain.pop_front().map(|segment| segment.file));
+        }
+        let surplus = self.spare.drain(..self.spare.len().saturating_sub(SPARE_FILES));
+        self.batch.extend(surplus.map(|file| Operation::Remove { file: file.id }));
+    }
+
+    /// The records at `locations`, which are in one segment and in order.
+    pub fn read(&self, disk: &dyn Disk, locations: &[Location]) -> Result<Vec<Record>, Fatal> {
+        let (Some(first), Some(last)) = (locations.first(), locations.last()) else { return Ok(Vec::new()) };
+        let segment =
+            &self.chain[self.chain.partition_point(|segment| segment.header.sequence < first.sequence)];
+        let length = (last.offset - first.offset) as usize + last.length as usize;
+        let bytes = disk.read(segment.file.id, first.offset, length)?;
+        let unframe = |location: &Location| {
+            let record = segment.salt().unframe(&bytes[(location.offset - first.offset) as usize..]);
+            record.map(|(record, _)| record).ok_or_else(|| {
+                let (file, offset) = (segment.file.id.0, location.offset);
+                Fatal(format!(
+                    "log file {file} is corrupt at byte {offset}; a restart repairs it from the peers"
+                ))
+            })
+        };
+        locations.iter().map(unframe).collect()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.chain.iter().map(|segment| &segment.file).chain(&self.spare).map(|file| file.length).sum()
+    }
+}
+
+impl Segment {
+    fn salt(&self) -> Salt {
+        Salt::new(self.header.cluster, self.header.sequence)
+    }
+
+    fn replay(&mut self, disk: &dyn Disk, index: &mut Index) -> Result<(), Fatal> {
+        let (bytes, salt) = (disk.read(self.file.id, 0, self.file.length as usize)?, self.salt());
+        while let Some((record, length)) = salt.unframe(&bytes[self.end as usize..]) {
+            index.apply(
+                &record,
+                Location { sequence: self.header.sequence, offset: self.end, length: length as u32 },
+            );
+            self.end += length as u64;
+        }
+        Ok(())
+    }
+
+    /// Returns the length of what it wrote.
+    fn write(&mut self, batch: &mut Vec<Operation>, salt: Salt, value: &impl serde::Serialize) -> u32 {
+        if !matches!(batch.last(), Some(Operation::Write { file, .. }) if *file == self.file.id) {
+            batch.push(Operation::Write { file: self.file.id, offset: self.end, bytes: Vec::new() });
+        }
+        let Some(Operation::Write { offset, bytes, .. }) = batch.last_mut() else { unreachable!() };
+        salt.frame(value, bytes);
+        let start = std::mem::replace(&mut self.end, *offset + bytes.len() as u64);
+        self.file.length = self.file.length.max(self.end);
+        (self.end - start) as u32
+    }
+}

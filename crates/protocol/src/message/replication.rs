@@ -1,0 +1,123 @@
+//! Between the replicas of one Raft group.
+
+use crate::{NodeId, Position};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Names both ends, so that nothing said by or to a replica's earlier life is believed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replication {
+    pub from: Stamp,
+    /// The last stamp that the sender saw from the receiver.
+    pub to: Option<Stamp>,
+    pub body: Body,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Drawn at random when the replica starts.
+    pub life: u64,
+    /// How often this replica has seen the other end's life change.
+    pub changes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Raft {
+        term: u64,
+        message: Raft,
+    },
+    /// A leader asks whether it still leads, for the sake of the reads of one round.
+    Confirm {
+        term: u64,
+        round: u64,
+    },
+    Confirmed {
+        term: u64,
+        round: u64,
+    },
+    /// A replica that has just started asks for a [`Status`], and perhaps for the log after an index.
+    Probe {
+        copy_after: Option<u64>,
+    },
+    Status {
+        status: Status,
+        copy: Option<Transfer>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Raft {
+    Transfer(Transfer),
+    Accepted {
+        index: u64,
+        commit: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: Position,
+        commit: u64,
+    },
+    Heartbeat {
+        commit: u64,
+    },
+    HeartbeatReply {
+        commit: u64,
+    },
+    /// `invited`: the leader asked for this election, so nobody need stay loyal to it.
+    RequestVote {
+        trial: bool,
+        last: Position,
+        invited: bool,
+    },
+    Vote {
+        trial: bool,
+        granted: bool,
+    },
+    TakeOver,
+}
+
+/// A piece of one replica's log, for another's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Transfer {
+    Entries { after: Position, entries: Vec<LogEntry>, commit: u64 },
+    Base(Base),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub term: u64,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Command(Bytes),
+    Members(Members),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    /// The version of the wanted list that led to these, so that an older list cannot undo them.
+    pub version: u64,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+}
+
+/// What stands in for the part of a log that has been trimmed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    pub position: Position,
+    pub members: Members,
+    pub state: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub term: u64,
+    pub last: Position,
+    pub commit: u64,
+    /// The voters in force, then those of a change that is in the log but not known to be committed.
+    /// Empty if the log is.
+    pub electorates: Vec<Vec<NodeId>>,
+}
