@@ -16,9 +16,17 @@ pub struct Call {
 impl Call {
     pub async fn dial(topology: &Topology, node: NodeId, security: &Security) -> io::Result<Call> {
         let spec = topology.nodes.get(&node).ok_or_else(|| io::Error::other("not in the topology"))?;
-        let hello = Hello::new(topology.cluster, NodeId::visitor(rand::random()), node);
-        let connection = Connection::dial(&spec.address, security, hello).await?;
-        Ok(Call { connection, received: VecDeque::new() })
+        Call::open(topology.cluster, node, &spec.address, security).await
+    }
+
+    /// Calls whichever node of `cluster` listens at `address`.
+    pub async fn dial_address(cluster: u64, address: &str, security: &Security) -> io::Result<Call> {
+        Call::open(cluster, Hello::ANYONE, address, security).await
+    }
+
+    async fn open(cluster: u64, node: NodeId, address: &str, security: &Security) -> io::Result<Call> {
+        let hello = Hello::new(cluster, NodeId::visitor(rand::random()), node);
+        Ok(Call { connection: Connection::dial(address, security, hello).await?, received: VecDeque::new() })
     }
 
     pub async fn send(&mut self, message: impl Into<Message>) -> io::Result<()> {

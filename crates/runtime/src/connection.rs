@@ -41,6 +41,8 @@ pub struct Hello {
 
 impl Hello {
     const MAGIC: [u8; 6] = *b"LEDGER";
+    /// Whom a tool calls when it has an address and no topology yet.
+    pub const ANYONE: NodeId = NodeId(u64::MAX);
 
     pub fn new(cluster: u64, from: NodeId, to: NodeId) -> Hello {
         Hello { version: FORMAT_VERSION, cluster, from, to }
@@ -69,12 +71,14 @@ impl Hello {
 
     /// Checks that `theirs` answers this greeting.
     fn expect(self, theirs: Hello) -> io::Result<()> {
+        let names = |called: NodeId, node: NodeId| called == node || called == Hello::ANYONE;
         if theirs.version != self.version {
             Err(invalid(format!("the peer uses format {}, and we use {}", theirs.version, self.version)))
         } else if theirs.cluster != self.cluster {
             Err(invalid("the peer belongs to another cluster"))
-        } else if (theirs.from, theirs.to) != (self.to, self.from) {
-            Err(invalid(format!("{} was looking for {}, and found {}", theirs.from, theirs.to, self.from)))
+        } else if !names(self.to, theirs.from) || !names(theirs.to, self.from) {
+            let (from, to) = (theirs.from, theirs.to);
+            Err(invalid(format!("{from} greets {to}, but {} greets {}", self.from, self.to)))
         } else {
             Ok(())
         }
@@ -127,7 +131,7 @@ impl Connection {
     }
 
     pub async fn dial(address: &str, security: &Security, hello: Hello) -> io::Result<Connection> {
-        let socket = timeout(CONNECT_TIME, TcpStream::connect(address)).await??;
+        let socket = timeout(CONNECT_TIME, TcpStream::connect(security.locate(address))).await??;
         tune(&socket)?;
         let greet = async {
             let mut stream = security.as_caller(socket).await?;

@@ -13,7 +13,7 @@ mod security;
 
 pub use call::Call;
 pub use driver::{Endpoint, drive};
-pub use security::Security;
+pub use security::{Loopback, Security};
 
 /// Runs `future` on this thread, with everything that it starts by `tokio::task::spawn_local`.
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {

@@ -6,6 +6,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use std::error::Error;
 use std::io;
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -17,9 +18,32 @@ pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 #[derive(Clone, Default)]
 pub struct Security {
     tls: Option<(TlsConnector, TlsAcceptor)>,
+    loopback: Option<Loopback>,
+}
+
+/// Where a cluster that lives on one host is for now. Its topology says `127.0.x.y:port`, and each
+/// run moves all that to a free corner of the loopback network, so that clusters never collide.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Loopback {
+    pub second_octet: u8,
+    pub port_offset: u16,
 }
 
 impl Security {
+    pub fn on_loopback(self, loopback: Option<Loopback>) -> Security {
+        Security { loopback, ..self }
+    }
+
+    /// Where to find the node that has `address` in the topology.
+    pub fn locate(&self, address: &str) -> String {
+        let (Some(loopback), Ok(address)) = (self.loopback, address.parse::<SocketAddrV4>()) else {
+            return address.to_owned();
+        };
+        let [first, _, third, fourth] = address.ip().octets();
+        let port = address.port().wrapping_add(loopback.port_offset);
+        format!("{first}.{}.{third}.{fourth}:{port}", loopback.second_octet)
+    }
+
     /// The name that a node's certificate must carry, whatever its host is called.
     pub const NODE_NAME: &str = "node.ledgerline.invalid";
 
@@ -44,7 +68,7 @@ impl Security {
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(chain, key)?;
-        Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())) })
+        Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())), loopback: None })
     }
 
     pub(crate) async fn as_caller(&self, socket: TcpStream) -> io::Result<Stream> {

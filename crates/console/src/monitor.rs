@@ -1,0 +1,177 @@
+//! A visitor that follows the topology, and keeps the latest word from the nodes in its scope.
+
+use protocol::message::admin::Admin;
+use protocol::{Context, Epoch, Fatal, Message, Node, NodeId, Report, Time, Topology};
+use rand::seq::IteratorRandom;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How often the sequencers are asked, which is how soon a new topology is noticed.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
+/// How often the other nodes are asked, once they have said that they are ready.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that leaves a question open for this long is silent.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    /// Only as many nodes as it takes to follow the topology.
+    Topology,
+    Everyone,
+}
+
+/// A handle: one clone is driven as a [`Node`], and the others look on.
+#[derive(Clone)]
+pub struct Monitor(pub(crate) Rc<RefCell<State>>);
+
+pub(crate) struct State {
+    pub topology: Arc<Topology>,
+    pub contacts: BTreeMap<NodeId, Contact>,
+    scope: Scope,
+    next_round: Time,
+    next_survey: Time,
+    /// The newest version that some node has been asked to send in this round.
+    requested_version: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Contact {
+    pub word: Word,
+    /// When the oldest open question was asked.
+    asked: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) enum Word {
+    #[default]
+    Awaited,
+    Heard {
+        report: Report,
+        pid: u32,
+        lag_ms: Option<u64>,
+    },
+    /// It accepts no connection.
+    Unreachable,
+    /// It is frozen, overloaded or cut off.
+    Silent,
+}
+
+impl Monitor {
+    pub fn new(seed: Arc<Topology>, scope: Scope) -> Monitor {
+        Monitor(Rc::new(RefCell::new(State {
+            requested_version: seed.version,
+            topology: seed,
+            contacts: BTreeMap::new(),
+            scope,
+            next_round: Time::ZERO,
+            next_survey: Time::ZERO,
+        })))
+    }
+
+    pub fn set_scope(&self, scope: Scope) {
+        self.0.borrow_mut().scope = scope;
+    }
+
+    /// Whether every node of the newest topology has answered or been given up on.
+    pub fn has_heard_everyone(&self) -> bool {
+        let state = self.0.borrow();
+        let settled = |node| state.contacts.get(node).is_some_and(|it| !matches!(it.word, Word::Awaited));
+        state.requested_version <= state.topology.version && state.topology.nodes.keys().all(settled)
+    }
+}
+
+impl State {
+    pub fn report(&self, node: NodeId) -> Option<&Report> {
+        match &self.contacts.get(&node)?.word {
+            Word::Heard { report, .. } => Some(report),
+            _ => None,
+        }
+    }
+
+    /// The newest epoch that a sequencer has reported.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.topology.sequencer.iter().filter_map(|node| self.report(*node)?.epoch).max()
+    }
+
+    fn start_round(&mut self, context: &mut Context) {
+        let topology = self.topology.clone();
+        let survey_is_due = context.now >= self.next_survey;
+        if survey_is_due {
+            self.next_survey = context.now + SURVEY_INTERVAL;
+        }
+        let mut nodes = topology.sequencer.clone();
+        if self.scope == Scope::Everyone {
+            let is_due = |node: &NodeId| survey_is_due || !self.report(*node).is_some_and(|it| it.ready);
+            nodes.extend(
+                topology.nodes.keys().copied().filter(|it| !topology.sequencer.contains(it)).filter(is_due),
+            );
+        } else {
+            self.contacts.retain(|node, _| nodes.contains(node));
+            if nodes.iter().all(|node| self.report(*node).is_none()) {
+                // The sequencer may have moved since this topology, and anyone may know where.
+                nodes.extend(topology.nodes.keys().choose(&mut context.random));
+            }
+        }
+        for node in nodes {
+            self.contacts.entry(node).or_default().asked.get_or_insert(context.now);
+            context.send(node, Admin::Inspect);
+        }
+        self.requested_version = topology.version;
+    }
+}
+
+impl Node for Monitor {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        let state = &mut *self.0.borrow_mut();
+        match message {
+            Message::Admin(Admin::Report { report, pid, topology_version }) => {
+                let lag_ms = state.epoch().zip(report.epoch).map(|(now, its)| now.0.saturating_sub(its.0));
+                state
+                    .contacts
+                    .insert(from, Contact { word: Word::Heard { report, pid, lag_ms }, asked: None });
+                if topology_version > state.requested_version {
+                    state.requested_version = topology_version;
+                    context.send(from, Admin::GetTopology);
+                }
+            }
+            Message::Admin(Admin::Topology(topology)) if topology.version > state.topology.version => {
+                state.contacts.retain(|node, _| topology.nodes.contains_key(node));
+                state.topology = topology;
+            }
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        let state = &mut *self.0.borrow_mut();
+        if context.now >= state.next_round {
+            state.next_round = context.now + FOLLOW_INTERVAL;
+            for contact in state.contacts.values_mut() {
+                if contact.asked.is_some_and(|asked| context.now - asked >= PATIENCE) {
+                    contact.word = Word::Silent;
+                }
+            }
+            state.start_round(context);
+        }
+        Ok(state.next_round)
+    }
+
+    fn disconnected(&mut self, peer: NodeId, _context: &mut Context) {
+        if let Some(contact) = self.0.borrow_mut().contacts.get_mut(&peer)
+            && !matches!(contact.word, Word::Silent)
+        {
+            *contact = Contact { word: Word::Unreachable, asked: None };
+        }
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.0.borrow().topology.clone()
+    }
+
+    fn report(&self) -> Report {
+        Report::default()
+    }
+}

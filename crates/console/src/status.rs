@@ -1,0 +1,126 @@
+//! The cluster at one moment, and what is wrong with it.
+
+use crate::Monitor;
+use crate::monitor::{State, Word};
+use protocol::{Epoch, NodeId, Role, Topology};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// A node further than this behind the sequencer has not caught up.
+const MAX_LAG_MS: u64 = 2000;
+const REPLICAS: usize = 3;
+
+#[derive(Serialize)]
+pub struct Status {
+    /// Every group and range has all its replicas, caught up.
+    pub healthy: bool,
+    pub problems: Vec<String>,
+    pub console: Option<String>,
+    pub topology_version: u64,
+    pub epoch: Option<Epoch>,
+    pub processes: Vec<Process>,
+}
+
+#[derive(Serialize)]
+pub struct Process {
+    pub node: NodeId,
+    pub role: Role,
+    /// Shared by the replicas of one Raft group.
+    pub group: Option<String>,
+    pub leader: bool,
+    pub ready: bool,
+    pub state: &'static str,
+    pub draining: bool,
+    pub machine: String,
+    pub address: String,
+    pub ranges: Vec<String>,
+    pub epoch: Option<Epoch>,
+    /// How far behind the sequencer it was when it last reported.
+    pub lag_ms: Option<u64>,
+    pub pid: Option<u32>,
+    pub data_dir: Option<String>,
+    /// Where a gateway's clients connect.
+    pub url: Option<String>,
+    pub metrics: BTreeMap<String, u64>,
+}
+
+impl Monitor {
+    pub fn status(&self) -> Status {
+        let state = self.0.borrow();
+        let topology = &state.topology;
+        let mut processes: BTreeMap<_, _> =
+            topology.nodes.keys().map(|&it| (it, process(&state, it))).collect();
+        let mut problems = Vec::new();
+        for (name, replicas) in groups(topology) {
+            for node in replicas {
+                processes.entry(*node).and_modify(|process| process.group = Some(name.clone()));
+            }
+            if !replicas.iter().any(|node| processes.get(node).is_some_and(|it| it.leader)) {
+                problems.push(format!("{name} has no leader"));
+            } else if replicas.len() < REPLICAS {
+                problems.push(format!("{name} has only {} replicas", replicas.len()));
+            }
+        }
+        for range in topology.ranges.values() {
+            for node in &range.replicas {
+                processes.entry(*node).and_modify(|process| process.ranges.push(range.id.to_string()));
+            }
+            if range.replicas.len() < REPLICAS {
+                problems.push(format!("{} has only {} replicas", range.id, range.replicas.len()));
+            }
+        }
+        if topology.checkers.values().any(Option::is_none) {
+            problems.push("some keys have no checker".to_owned());
+        }
+        problems.extend(processes.values().filter(|it| !it.ready).map(|process| {
+            let group = process.group.as_ref().map(|group| format!(" of {group}")).unwrap_or_default();
+            format!("{} {}{group} on {} is {}", process.role, process.node, process.machine, process.state)
+        }));
+        Status {
+            healthy: problems.is_empty(),
+            problems,
+            console: None,
+            topology_version: topology.version,
+            epoch: state.epoch(),
+            processes: processes.into_values().collect(),
+        }
+    }
+}
+
+/// The Raft groups, by name.
+fn groups(topology: &Topology) -> impl Iterator<Item = (String, &Vec<NodeId>)> {
+    let journals = topology.journals.iter().map(|(id, journal)| (id.to_string(), &journal.replicas));
+    std::iter::once(("sequencer".to_owned(), &topology.sequencer)).chain(journals)
+}
+
+fn process(state: &State, node: NodeId) -> Process {
+    let spec = &state.topology.nodes[&node];
+    let word = state.contacts.get(&node).map_or(&Word::Awaited, |contact| &contact.word);
+    let report = state.report(node).cloned().unwrap_or_default();
+    let (condition, pid, lag_ms) = match *word {
+        Word::Awaited => ("not heard from yet", None, None),
+        Word::Unreachable => ("down", None, None),
+        Word::Silent => ("not answering", None, None),
+        Word::Heard { pid, lag_ms, .. } if !report.ready => ("catching up", Some(pid), lag_ms),
+        Word::Heard { pid, lag_ms, .. } if lag_ms > Some(MAX_LAG_MS) => ("lagging", Some(pid), lag_ms),
+        Word::Heard { pid, lag_ms, .. } => ("ready", Some(pid), lag_ms),
+    };
+    Process {
+        node,
+        role: spec.role,
+        group: None,
+        leader: report.leader,
+        ready: condition == "ready",
+        state: condition,
+        draining: spec.draining,
+        machine: spec.machine.clone(),
+        address: spec.address.clone(),
+        ranges: Vec::new(),
+        epoch: report.epoch,
+        lag_ms,
+        pid,
+        data_dir: None,
+        url: None,
+        metrics: report.metrics.into_iter().collect(),
+    }
+}

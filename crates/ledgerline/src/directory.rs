@@ -1,0 +1,163 @@
+//! The directory of one supervisor: a machine's, or that of a whole cluster on one host.
+//!
+//! ```text
+//! lock            held by the supervisor
+//! topology        the newest that was seen, from which every process starts
+//! running.json    what the supervisor runs, for its children and for the other commands
+//! journal-7/ …    one directory for each node
+//! ```
+//!
+//! Invariant: `topology` is written last when a cluster is created, and replaced atomically. A
+//! directory that has it is never bootstrapped again.
+
+use anyhow::{Context, Result, bail, ensure};
+use protocol::codec::{self, FORMAT_VERSION};
+use protocol::{NodeId, Role, Topology};
+use runtime::{Loopback, Security};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// How long a supervisor that was just killed may take to let go of its lock and its ports.
+const HANDOVER_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, clap::Args)]
+pub struct Directory {
+    /// The directory that holds the cluster's data, or this machine's share of it
+    #[arg(long = "dir", value_name = "DIR", value_parser = |text: &str| std::path::absolute(text))]
+    root: PathBuf,
+}
+
+/// Which nodes a supervisor runs, and how they are reached.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Site {
+    /// All of them, each on a pretend machine of its own.
+    Loopback(Loopback),
+    Machine {
+        host: String,
+        client_port: u16,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Running {
+    pub site: Site,
+    pub console: String,
+    pub pids: BTreeMap<u64, u32>,
+    pub urls: BTreeMap<u64, String>,
+}
+
+impl Site {
+    pub fn runs(&self, machine: &str) -> bool {
+        match self {
+            Site::Loopback(_) => true,
+            Site::Machine { host, .. } => host == machine,
+        }
+    }
+
+    pub fn security(&self) -> Result<Security> {
+        Ok(match self {
+            Site::Loopback(loopback) => Security::default().on_loopback(Some(*loopback)),
+            Site::Machine { .. } => Security::default(),
+        })
+    }
+}
+
+impl Directory {
+    pub fn new(root: PathBuf) -> Directory {
+        Directory { root }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn node(&self, role: Role, node: NodeId) -> PathBuf {
+        self.root.join(format!("{role}-{}", node.0))
+    }
+
+    /// Creates the directory if need be, and keeps other supervisors out until the file is dropped.
+    pub fn lock(&self) -> Result<File> {
+        let create = || fs::create_dir_all(&self.root).and_then(|()| File::create(self.root.join("lock")));
+        let file = create().with_context(|| format!("cannot write in {}", self.root.display()))?;
+        if after_handover(|| file.try_lock()).is_err() {
+            bail!("{} is in use by another ledgerline", self.root.display());
+        }
+        Ok(file)
+    }
+
+    pub fn has_cluster(&self) -> bool {
+        self.root.join("topology").exists()
+    }
+
+    /// Refuses a directory with files that might be someone's data.
+    pub fn ensure_unused(&self) -> Result<()> {
+        ensure!(!self.has_cluster(), "{} already holds a cluster", self.root.display());
+        for entry in fs::read_dir(&self.root)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            let is_data = ["journal-", "sequencer-", "storage-"].iter().any(|role| name.starts_with(role));
+            ensure!(
+                !is_data,
+                "{} holds {name} but no topology; empty it to start afresh",
+                self.root.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn topology(&self) -> Result<Arc<Topology>> {
+        ensure!(self.has_cluster(), "there is no cluster in {}", self.root.display());
+        let path = self.root.join("topology");
+        let read = || {
+            let bytes = fs::read(&path)?;
+            let (body, checksum) = bytes.split_last_chunk().context("it is truncated")?;
+            ensure!(crc32c::crc32c(body) == u32::from_le_bytes(*checksum), "it fails its checksum");
+            let body = body.strip_prefix(&FORMAT_VERSION.to_le_bytes()).context("it has another format")?;
+            Ok(codec::decode(body)?)
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn save_topology(&self, topology: &Topology) -> Result<()> {
+        let mut bytes = FORMAT_VERSION.to_le_bytes().to_vec();
+        codec::encode_into(topology, &mut bytes);
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        self.replace("topology", &bytes, File::sync_all)
+    }
+
+    pub fn running(&self) -> Result<Running> {
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(self.root.join("running.json"))?)?);
+        read().with_context(|| format!("no cluster has been started in {}", self.root.display()))
+    }
+
+    pub fn save_running(&self, running: &Running) -> Result<()> {
+        self.replace("running.json", &serde_json::to_vec_pretty(running)?, |_| Ok(()))
+    }
+
+    fn replace(&self, name: &str, bytes: &[u8], sync: fn(&File) -> std::io::Result<()>) -> Result<()> {
+        let (draft, path) = (self.root.join(format!("{name}.new")), self.root.join(name));
+        let write = || {
+            let mut file = File::create(&draft)?;
+            file.write_all(bytes)?;
+            sync(&file)?;
+            fs::rename(&draft, &path)?;
+            sync(&File::open(&self.root)?)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// Tries to take something for as long as a dying predecessor might still hold it.
+pub fn after_handover<T, E>(mut take: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    let started = Instant::now();
+    loop {
+        match take() {
+            Err(_) if started.elapsed() < HANDOVER_TIME => std::thread::sleep(Duration::from_millis(20)),
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! `ledgerline init` and `ledgerline run`: one machine of many.
+//!
+//! Invariant: only `init` creates replicas that may vote without having heard from their peers.
+//! `run` on an empty directory learns the topology from the cluster, and its replicas catch up.
+
+use crate::cluster_file::ClusterFile;
+use crate::directory::{Directory, Site};
+use crate::supervisor::Supervisor;
+use crate::{node, ports};
+use anyhow::{Result, bail, ensure};
+use console::{Monitor, Scope};
+use futures_util::future::join_all;
+use protocol::message::admin::Admin;
+use protocol::{Message, Topology};
+use runtime::{Call, Endpoint, Security};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// How long to wait for something before saying what it is.
+const QUIET_WAIT: Duration = Duration::from_secs(20);
+const DISCOVERY_TIME: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster file
+    #[arg(long)]
+    file: PathBuf,
+    /// This machine's host, as the cluster file has it [default: its host name]
+    #[arg(long)]
+    host: Option<String>,
+    #[command(flatten)]
+    directory: Directory,
+}
+
+impl Arguments {
+    fn open(&self) -> Result<(ClusterFile, String, Site)> {
+        let file = ClusterFile::read(&self.file)?;
+        let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let host = self.host.clone().unwrap_or_else(own_name);
+        file.machine(&host)?;
+        let site = Site::Machine { host: host.clone(), client_port: file.ports.clients };
+        Ok((file, host, site))
+    }
+}
+
+pub fn init(arguments: Arguments) -> Result<()> {
+    let (file, host, site) = arguments.open()?;
+    let _lock = arguments.directory.lock()?;
+    let found = runtime::block_on(discover(&file, &site.security()?))?;
+    if found.is_some_and(|topology| topology.version > 0) {
+        bail!("this cluster is already running, so `ledgerline run` alone will bring this machine into it");
+    }
+    node::bootstrap(&arguments.directory, &file.first_topology()?, |machine| machine == host)
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (file, host, site) = arguments.open()?;
+    let directory = &arguments.directory;
+    let _lock = directory.lock()?;
+    let console = ports::listen(&format!("{host}:{}", file.ports.console))?;
+    if !directory.has_cluster() {
+        directory.save_topology(&*runtime::block_on(join(&file, &site.security()?))?)?;
+    }
+    let is_ours = directory.topology()?.cluster == file.cluster()?;
+    ensure!(is_ours, "{} belongs to another cluster than the file's", directory.path().display());
+    supervise(directory, site, file.ports.clients, console, async |_| std::future::pending().await)
+}
+
+/// Runs a site's processes and its console, until it is told to stop or `meanwhile` returns.
+pub fn supervise(
+    directory: &Directory,
+    site: Site,
+    client_port: u16,
+    console: TcpListener,
+    meanwhile: impl AsyncFnOnce(&Monitor) -> Result<()>,
+) -> Result<()> {
+    let (host, scope) = match &site {
+        Site::Loopback(_) => ("127.0.0.1", Scope::Everyone),
+        Site::Machine { host, .. } => (&host[..], Scope::Topology),
+    };
+    let console_url = format!("http://{host}:{}", console.local_addr()?.port());
+    let monitor = Monitor::new(directory.topology()?, scope);
+    let endpoint = Endpoint::visitor(site.security()?);
+    let supervisor = Supervisor::new(directory.clone(), site, client_port, console_url)?;
+    runtime::block_on(async {
+        tokio::select! {
+            outcome = supervisor.run(&monitor) => outcome,
+            outcome = meanwhile(&monitor) => outcome,
+            fatal = runtime::drive(monitor.clone(), endpoint) => Err(fatal.into()),
+        }
+    })
+}
+
+pub async fn await_health(monitor: &Monitor) {
+    let mut quiet_since = Instant::now();
+    loop {
+        let problems = monitor.status().problems;
+        let Some(first) = problems.first() else { return };
+        if quiet_since.elapsed() > QUIET_WAIT {
+            tracing::warn!(problems = problems.len(), "still waiting: {first}");
+            quiet_since = Instant::now();
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub fn url(host: &str, port: u16) -> String {
+    format!("postgres://ledgerline@{host}:{port}/ledgerline")
+}
+
+async fn join(file: &ClusterFile, security: &Security) -> Result<Arc<Topology>> {
+    let mut warned = false;
+    loop {
+        if let Some(topology) = discover(file, security).await? {
+            return Ok(topology);
+        }
+        if !std::mem::replace(&mut warned, true) {
+            tracing::warn!(
+                "waiting for another machine to answer; a new cluster needs `ledgerline init` first"
+            );
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// The newest topology that the first node of any machine in `file` knows.
+async fn discover(file: &ClusterFile, security: &Security) -> Result<Option<Arc<Topology>>> {
+    let cluster = file.cluster()?;
+    let ask = async |address: String| {
+        let answer =
+            async { Call::dial_address(cluster, &address, security).await?.ask(Admin::GetTopology).await };
+        match tokio::time::timeout(DISCOVERY_TIME, answer).await {
+            Ok(Ok(Message::Admin(Admin::Topology(topology)))) => Some(topology),
+            Ok(Err(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
+                tracing::warn!(%address, %error, "cannot use a machine of the cluster file");
+                None
+            }
+            _ => None,
+        }
+    };
+    let addresses = file.machines.iter().map(|machine| format!("{}:{}", machine.host, file.ports.first_node));
+    Ok(join_all(addresses.map(ask)).await.into_iter().flatten().max_by_key(|topology| topology.version))
+}

@@ -1,0 +1,87 @@
+//! The one binary: every command, and every role.
+
+mod cluster_file;
+mod demo;
+mod directory;
+mod machine;
+mod node;
+mod plan;
+mod ports;
+mod status;
+mod supervisor;
+mod up;
+
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::IsTerminal;
+use std::process::ExitCode;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A PostgreSQL-compatible database whose reads and writes scale out, without two-phase commit.
+///
+/// LEDGERLINE_LOG sets how much is logged (warn, info, debug), and LEDGERLINE_LOG_FORMAT=json how.
+#[derive(Parser)]
+#[command(name = "ledgerline", version)]
+enum Command {
+    /// Sell out a stadium on a small cluster, and audit the sale
+    Demo(demo::Arguments),
+    /// Run a whole cluster on this machine, in the foreground
+    Up(up::Arguments),
+    /// Show the cluster at a glance
+    Status(status::Arguments),
+    /// Print a cluster file that spreads a cluster over many machines
+    Plan(plan::Arguments),
+    /// Prepare this machine's disk for a cluster that has never run. Needed once on each machine
+    Init(machine::Arguments),
+    /// Run and supervise this machine's processes, in the foreground
+    Run(machine::Arguments),
+    /// Load, run and audit the on-sale benchmark, on any server that speaks PostgreSQL's protocol
+    Bench(Box<bench::Arguments>),
+    #[command(hide = true)]
+    Node(node::Arguments),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    start_logging();
+    raise_file_limit();
+    let outcome = match command {
+        Command::Demo(arguments) => demo::run(arguments),
+        Command::Up(arguments) => up::run(arguments),
+        Command::Status(arguments) => status::run(arguments),
+        Command::Plan(arguments) => plan::run(arguments),
+        Command::Init(arguments) => machine::init(arguments),
+        Command::Run(arguments) => machine::run(arguments),
+        Command::Bench(arguments) => bench::run(*arguments),
+        Command::Node(arguments) => node::run(arguments),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .with_ansi(std::io::stderr().is_terminal());
+    match std::env::var("LEDGERLINE_LOG_FORMAT").as_deref() {
+        Ok("json") => logs.json().init(),
+        _ => logs.init(),
+    }
+}
+
+/// The usual soft limit of 1,024 is less than one router's peers, or one gateway's clients.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

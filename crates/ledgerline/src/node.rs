@@ -1,0 +1,92 @@
+//! `ledgerline node`: one process in one role, as the supervisor starts it.
+
+use crate::directory::{Directory, Site};
+use crate::ports;
+use anyhow::{Context, Result, ensure};
+use protocol::{Fatal, Node, NodeId, Role, Topology};
+use runtime::Endpoint;
+use rustix::process::{Pid, Signal};
+use std::sync::Arc;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Only so that a list of processes shows it
+    role: String,
+    node: u64,
+    #[arg(long)]
+    supervisor: i32,
+    #[command(flatten)]
+    directory: Directory,
+}
+
+pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result<()> {
+    runtime::abort_on_panic();
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(rustix::process::getppid() == Pid::from_raw(supervisor), "the supervisor is gone");
+    let me = NodeId(node);
+    let _span = tracing::error_span!("node", id = %me, %role).entered();
+    let fatal = serve(me, &directory).with_context(|| format!("{role} {me} cannot start"))?;
+    // Other threads may be stuck on the same broken disk, so nothing is unwound.
+    tracing::error!("stopping: {fatal}");
+    std::process::exit(1)
+}
+
+fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
+    let seed = directory.topology()?;
+    let site = directory.running()?.site;
+    let security = site.security()?;
+    let spec = seed.nodes.get(&me).context("it is not in the topology")?.clone();
+    let listener = ports::listen(&security.locate(&spec.address))?;
+    let data = directory.node(spec.role, me);
+    std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
+    let share = Share::of(&seed, &site);
+    let endpoint = Endpoint::member(me, listener, security);
+    anyhow::bail!("this version has no {} role", spec.role)
+}
+
+fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
+    runtime::block_on(runtime::drive(node, endpoint))
+}
+
+/// Gives the Raft replicas on the machines that are `here` their first state. A replica that never
+/// got it, or has lost it, takes part in nothing until it has caught up with its peers.
+pub fn bootstrap(directory: &Directory, topology: &Topology, here: impl Fn(&str) -> bool) -> Result<()> {
+    directory.ensure_unused()?;
+    directory.save_topology(topology)
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// What one process may use of a host that it shares with others.
+struct Share {
+    gateway_workers: usize,
+    storage_memory_bytes: usize,
+}
+
+impl Share {
+    fn of(topology: &Topology, site: &Site) -> Share {
+        let roles: Vec<_> =
+            topology.nodes.values().filter(|it| site.runs(&it.machine)).map(|it| it.role).collect();
+        let count = |role| roles.iter().filter(|it| **it == role).count().max(1);
+        // Gateways do about half of a cluster's work, not counting their clients'.
+        let gateway_cores = if roles.len() == 1 { cores() } else { cores() / 2 };
+        Share {
+            gateway_workers: (gateway_cores / count(Role::Gateway)).max(1),
+            storage_memory_bytes: memory_bytes() / 3 / count(Role::Storage),
+        }
+    }
+}
+
+/// The host's memory, or the lowest limit of our control groups.
+fn memory_bytes() -> usize {
+    let system = rustix::system::sysinfo();
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let limits = std::path::Path::new(group).ancestors().filter_map(|group| {
+        let limit = std::fs::read_to_string(format!("/sys/fs/cgroup/{}/memory.max", group.display()));
+        limit.ok()?.trim().parse().ok()
+    });
+    limits.fold(system.totalram as usize * system.mem_unit as usize, usize::min)
+}

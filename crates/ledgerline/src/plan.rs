@@ -1,0 +1,200 @@
+//! `ledgerline plan`: spreads processes over hosts, and prints the cluster file.
+
+use crate::cluster_file::{ClusterFile, Machine, Ports, REPLICAS, ROUTERS_PER_SHARD};
+use anyhow::{Context, Result, bail};
+use protocol::Role;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// HOST[,cores=N][,zone=NAME][,roles=ROLE+ROLE…]. A role that some host names runs only on the
+    /// hosts that name it, and those run nothing else. Hosts are loaded in proportion to their cores
+    #[arg(required = true, value_name = "HOST")]
+    hosts: Vec<Host>,
+    #[command(flatten)]
+    counts: Counts,
+    #[command(flatten)]
+    ports: Ports,
+}
+
+/// How large a cluster is to be. What is left out is chosen to fit, or stays as it is.
+#[derive(Clone, Copy, Default, PartialEq, clap::Args)]
+pub struct Counts {
+    /// Gateways, which serve SQL
+    #[arg(long, value_parser = between(1, 1000))]
+    pub gateways: Option<usize>,
+    /// Journals, of three processes each
+    #[arg(long, value_parser = between(1, 1000))]
+    pub journals: Option<usize>,
+    /// Storage processes, three to a range
+    #[arg(long, value_parser = between(3, 10_000))]
+    pub subscribers: Option<usize>,
+    /// Checkers, which decide conflicts
+    #[arg(long, value_parser = between(1, 256))]
+    pub checkers: Option<usize>,
+    /// Router shards, of two processes each
+    #[arg(long, value_parser = between(1, 256))]
+    pub shards: Option<usize>,
+}
+
+fn between(least: u64, most: u64) -> clap::builder::RangedU64ValueParser<usize> {
+    (least..=most).into()
+}
+
+impl Counts {
+    /// The number of processes in each role for which a count was given.
+    pub fn processes(self) -> BTreeMap<Role, usize> {
+        let counts = [
+            (Role::Gateway, self.gateways),
+            (Role::Checker, self.checkers),
+            (Role::Journal, self.journals.map(|journals| journals * REPLICAS)),
+            (Role::Router, self.shards.map(|shards| shards * ROUTERS_PER_SHARD)),
+            (Role::Storage, self.subscribers),
+        ];
+        counts.into_iter().filter_map(|(role, count)| Some((role, count?))).collect()
+    }
+
+    /// The number of processes in every role, for a new cluster with `cores` in all.
+    pub fn processes_for(self, cores: usize) -> BTreeMap<Role, usize> {
+        let subscribers = self.subscribers.unwrap_or(REPLICAS * (cores / 16).max(1));
+        let complete = Counts {
+            gateways: self.gateways.or(Some(1)),
+            journals: self.journals.or(Some((cores / 16).max(1))),
+            subscribers: Some(subscribers),
+            checkers: self.checkers.or(Some((cores / 32).clamp(1, 256))),
+            shards: self.shards.or(Some(subscribers.div_ceil(75))),
+        };
+        complete.processes().into_iter().chain([(Role::Sequencer, REPLICAS)]).collect()
+    }
+}
+
+#[derive(Clone)]
+struct Host {
+    machine: Machine,
+    cores: usize,
+    roles: Vec<Role>,
+}
+
+impl FromStr for Host {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Host> {
+        let mut parts = text.split(',');
+        let name = parts.next().unwrap_or_default().to_owned();
+        let machine = Machine { host: name, zone: None, run: BTreeMap::new() };
+        let mut host = Host { machine, cores: 4, roles: Vec::new() };
+        for part in parts {
+            match part.split_once('=') {
+                Some(("cores", cores)) => host.cores = cores.parse::<std::num::NonZeroU16>()?.get().into(),
+                Some(("zone", zone)) => host.machine.zone = Some(zone.to_owned()),
+                Some(("roles", roles)) => {
+                    let role = |name| Role::deserialize(toml::Value::from(name));
+                    host.roles = roles.split('+').map(role).collect::<Result<_, _>>()?;
+                }
+                _ => bail!("{part:?} is not cores=N, zone=NAME or roles=ROLE+ROLE"),
+            }
+        }
+        Ok(host)
+    }
+}
+
+/// About how busy a process of this role is, next to the others.
+fn weight(role: Role) -> usize {
+    match role {
+        Role::Gateway => 6,
+        Role::Sequencer | Role::Router | Role::Checker | Role::Storage => 2,
+        Role::Journal => 1,
+    }
+}
+
+/// The most processes of a role that one machine can run without holding two of one group.
+fn most_per_machine(role: Role, total: usize) -> usize {
+    match role {
+        Role::Gateway | Role::Sequencer => 1,
+        Role::Checker => total,
+        Role::Router => total / ROUTERS_PER_SHARD,
+        Role::Journal | Role::Storage => total.div_ceil(REPLICAS),
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    print!("{}", plan(arguments)?.to_text());
+    Ok(())
+}
+
+fn plan(Arguments { mut hosts, mut counts, ports }: Arguments) -> Result<ClusterFile> {
+    let naming = |hosts: &[Host], role| hosts.iter().filter(|host| host.roles.contains(&role)).count();
+    let for_gateways = naming(&hosts, Role::Gateway);
+    counts.gateways.get_or_insert(if for_gateways > 0 { for_gateways } else { hosts.len().div_ceil(3) });
+    for (role, total) in counts.processes_for(hosts.iter().map(|host| host.cores).sum()) {
+        let is_named = naming(&hosts, role) > 0;
+        for _ in 0..total {
+            let mut in_zone = BTreeMap::new();
+            for Host { machine, .. } in &hosts {
+                *in_zone.entry(machine.zone.clone()).or_insert(0) += machine.count(role);
+            }
+            let host = hosts
+                .iter_mut()
+                .filter(|host| if is_named { host.roles.contains(&role) } else { host.roles.is_empty() })
+                .filter(|host| host.machine.count(role) < most_per_machine(role, total))
+                .min_by_key(|host| {
+                    let load: usize = host.machine.roles().chain([role]).map(weight).sum();
+                    (in_zone[&host.machine.zone], !host.machine.run.is_empty(), load * 1000 / host.cores)
+                })
+                .with_context(|| format!("too few hosts can take {role} processes to keep {total} apart"))?;
+            *host.machine.run.entry(role).or_default() += 1;
+        }
+    }
+    let file = ClusterFile::new(ports, hosts.into_iter().map(|host| host.machine).collect());
+    file.first_topology()?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    fn plan_for(
+        hosts: impl IntoIterator<Item = String>,
+        journals: usize,
+        subscribers: usize,
+    ) -> Result<ClusterFile> {
+        let hosts = hosts.into_iter().map(|host| host.parse().unwrap()).collect();
+        let counts = Counts { journals: Some(journals), subscribers: Some(subscribers), ..Counts::default() };
+        plan(Arguments { hosts, counts, ports: Ports::DEFAULT })
+    }
+
+    #[test]
+    fn no_group_has_two_replicas_in_one_zone_however_uneven_the_hosts() {
+        for hosts in 3..30 {
+            let host = |index| format!("h{index},cores={},zone=z{}", 1 + index * 5 % 8, index % 3);
+            let topology = plan_for((0..hosts).map(host), 48, 300).unwrap().first_topology().unwrap();
+            let journals = topology.journals.values().map(|journal| &journal.replicas);
+            let ranges = topology.ranges.values().map(|range| &range.replicas);
+            for replicas in
+                journals.chain(ranges).chain(topology.shards.values()).chain([&topology.sequencer])
+            {
+                let zones: BTreeSet<_> = replicas.iter().map(|node| &topology.nodes[node].zone).collect();
+                assert_eq!(zones.len(), replicas.len(), "{hosts} hosts");
+            }
+        }
+    }
+
+    #[test]
+    fn a_role_can_have_hosts_of_its_own_and_larger_hosts_get_more() {
+        let hosts = ["g,roles=gateway", "a,cores=8", "b,cores=2", "c,cores=2", "d,cores=2", "e,cores=2"];
+        let file = plan_for(hosts.map(String::from), 4, 12).unwrap();
+        assert_eq!(file.machine("g").unwrap().run, [(Role::Gateway, 1)].into());
+        assert!(file.machine("a").unwrap().roles().count() > file.machine("b").unwrap().roles().count());
+    }
+
+    #[test]
+    fn two_hosts_are_too_few() {
+        assert!(
+            plan_for(["a", "b"].map(String::from), 1, 3).unwrap_err().to_string().contains("too few hosts")
+        );
+    }
+}

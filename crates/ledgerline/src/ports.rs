@@ -1,0 +1,44 @@
+//! Choosing ports and listening on them.
+
+use crate::directory::after_handover;
+use anyhow::{Context, Result};
+use protocol::Topology;
+use runtime::{Loopback, Security};
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+
+/// Above the ports of well-known services, and below those of outgoing connections.
+const SPARE: Range<u16> = 20_000..32_000;
+
+/// Listens for callers of `host:port`: on every interface, unless the host is a loopback one.
+pub fn listen(address: &str) -> Result<TcpListener> {
+    let (host, port) = address.rsplit_once(':').with_context(|| format!("{address} has no port"))?;
+    let interface = if is_loopback(host) { host } else { "0.0.0.0" };
+    after_handover(|| TcpListener::bind(format!("{interface}:{port}")))
+        .with_context(|| format!("cannot listen on port {port}"))
+}
+
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|address: Ipv4Addr| address.is_loopback())
+}
+
+/// Listens on a spare port of 127.0.0.1. One `seed` leads to the same ports while they are free,
+/// so a reopened cluster keeps its URLs, and neighbouring seeds lead far apart.
+pub fn listen_on_spare(seed: u16) -> Result<TcpListener> {
+    let first = usize::from(seed) * 4099 % SPARE.len();
+    let mut ports = SPARE.cycle().skip(first).take(SPARE.len());
+    ports.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()).context("no port is free")
+}
+
+/// Finds a corner of the loopback network where all the addresses of `topology` are free.
+pub fn free_loopback(topology: &Topology, first_port: u16) -> Result<Loopback> {
+    let draw = |_| Loopback {
+        second_octet: rand::random_range(1..u8::MAX),
+        port_offset: rand::random_range(SPARE).wrapping_sub(first_port),
+    };
+    let is_free = |loopback: &Loopback| {
+        let security = Security::default().on_loopback(Some(*loopback));
+        topology.nodes.values().all(|spec| TcpListener::bind(security.locate(&spec.address)).is_ok())
+    };
+    (0..100).map(draw).find(is_free).context("cannot find free ports on the loopback network 127.0.0.0/8")
+}

@@ -1,0 +1,129 @@
+//! `ledgerline status`: the cluster at a glance.
+
+use crate::directory::{Directory, Site};
+use crate::machine;
+use anyhow::{Result, ensure};
+use console::{Monitor, Process, Scope, Status};
+use protocol::Role;
+use runtime::Endpoint;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+const MAX_PROBLEMS_SHOWN: usize = 12;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    directory: Directory,
+    /// Print every process and its metrics, as JSON
+    #[arg(long)]
+    json: bool,
+    /// First wait this long for the cluster to be healthy, and fail if it is not
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
+}
+
+pub fn run(Arguments { directory, json, wait }: Arguments) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(wait.unwrap_or(0).into());
+    while directory.running().is_err() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let mut status = observe(&directory, async |monitor| {
+        while Instant::now() < deadline && !monitor.status().healthy {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        Ok(monitor.status())
+    })?;
+    add_local_knowledge(&mut status, &directory)?;
+    if json {
+        println!("{}", serde_json::to_string_pretty(&status)?);
+    } else {
+        print(&status);
+    }
+    ensure!(status.healthy || wait.is_none(), "the cluster is not healthy");
+    Ok(())
+}
+
+/// Runs `task` with a monitor that has heard from every node, and goes on listening.
+pub fn observe<T>(directory: &Directory, task: impl AsyncFnOnce(&Monitor) -> Result<T>) -> Result<T> {
+    let monitor = Monitor::new(directory.topology()?, Scope::Everyone);
+    let endpoint = Endpoint::visitor(directory.running()?.site.security()?);
+    let work = async {
+        while !monitor.has_heard_everyone() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        task(&monitor).await
+    };
+    runtime::block_on(async {
+        tokio::select! {
+            outcome = work => outcome,
+            fatal = runtime::drive(monitor.clone(), endpoint) => Err(fatal.into()),
+        }
+    })
+}
+
+/// The supervisor knows the id of a process that is too frozen to tell it.
+fn add_local_knowledge(status: &mut Status, directory: &Directory) -> Result<()> {
+    let running = directory.running()?;
+    let security = running.site.security()?;
+    for process in &mut status.processes {
+        process.address = security.locate(&process.address);
+        if running.site.runs(&process.machine) {
+            process.pid = running.pids.get(&process.node.0).copied().or(process.pid);
+            process.data_dir = Some(directory.node(process.role, process.node).display().to_string());
+        }
+        process.url = match running.site {
+            _ if process.role != Role::Gateway => None,
+            Site::Loopback(_) => running.urls.get(&process.node.0).cloned(),
+            Site::Machine { client_port, .. } => Some(machine::url(&process.machine, client_port)),
+        };
+    }
+    status.console = Some(running.console);
+    Ok(())
+}
+
+fn print(status: &Status) {
+    println!("The cluster is {}.", if status.healthy { "healthy" } else { "NOT healthy" });
+    for problem in status.problems.iter().take(MAX_PROBLEMS_SHOWN) {
+        println!("  ! {problem}");
+    }
+    if status.problems.len() > MAX_PROBLEMS_SHOWN {
+        println!("  ! and {} more", status.problems.len() - MAX_PROBLEMS_SHOWN);
+    }
+    let mut by_role = BTreeMap::<Role, Vec<&Process>>::new();
+    for process in &status.processes {
+        by_role.entry(process.role).or_default().push(process);
+    }
+    println!();
+    for (role, processes) in by_role {
+        let ready = processes.iter().filter(|process| process.ready).count();
+        println!("{role:<10} {ready:>3} of {:<3} ready{}", processes.len(), detail(role, &processes));
+    }
+    println!();
+    for url in status.processes.iter().filter_map(|process| process.url.as_ref()) {
+        println!("connect    {url}");
+    }
+    if let Some(console) = &status.console {
+        println!("console    {console}");
+    }
+}
+
+fn detail(role: Role, processes: &[&Process]) -> String {
+    let count = |names: BTreeSet<&String>, noun| {
+        format!(", {} {noun}{}", names.len(), if names.len() == 1 { "" } else { "s" })
+    };
+    let mut detail = match role {
+        Role::Journal => count(processes.iter().flat_map(|process| &process.group).collect(), "journal"),
+        Role::Storage => count(processes.iter().flat_map(|process| &process.ranges).collect(), "range"),
+        _ => String::new(),
+    };
+    if let Some(lag_ms) =
+        processes.iter().filter_map(|process| process.lag_ms).max().filter(|lag| *lag >= 200)
+    {
+        detail += &format!(", the slowest {lag_ms} ms behind");
+    }
+    match processes.iter().filter(|process| process.draining).count() {
+        0 => detail,
+        draining => format!("{detail}, {draining} draining"),
+    }
+}

@@ -1,0 +1,188 @@
+//! Runs the processes that the current topology assigns to this site, and restarts those that die.
+//!
+//! Invariant: no child outlives the supervisor. Every role survives being killed at any moment, so
+//! killing is also how a child is stopped.
+
+use crate::directory::{Directory, Running, Site};
+use crate::{machine, ports};
+use anyhow::{Context, Result};
+use console::Monitor;
+use protocol::{Node, NodeId, Role, Topology};
+use rustix::process::Signal;
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// How often the topology is looked at, and overdue restarts are made.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_BACK_OFF: Duration = Duration::from_secs(5);
+/// A child that has lived this long is restarted at once.
+const STABLE_TIME: Duration = Duration::from_secs(3);
+
+pub struct Supervisor {
+    directory: Directory,
+    running: Running,
+    topology: Arc<Topology>,
+    children: BTreeMap<NodeId, Child>,
+    /// The first gateway's port. On loopback the others get spare ones.
+    client_port: u16,
+}
+
+struct Child {
+    role: Role,
+    process: Option<std::process::Child>,
+    /// When it was last started, or is next to be.
+    start: Instant,
+    back_off: Duration,
+    /// A gateway's port stays open while it restarts, so that clients wait and are not refused.
+    clients: Option<TcpListener>,
+}
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        if let Some(process) = &mut self.process {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+}
+
+impl Supervisor {
+    /// Opens the ports for clients, and starts nothing yet.
+    pub fn new(directory: Directory, site: Site, client_port: u16, console: String) -> Result<Supervisor> {
+        let running = Running { site, console, pids: BTreeMap::new(), urls: BTreeMap::new() };
+        let topology = directory.topology()?;
+        let mut supervisor =
+            Supervisor { directory, running, topology, children: BTreeMap::new(), client_port };
+        supervisor.adopt_assigned()?;
+        supervisor.directory.save_running(&supervisor.running)?;
+        Ok(supervisor)
+    }
+
+    /// Follows `monitor`'s topology until SIGINT or SIGTERM.
+    pub async fn run(mut self, monitor: &Monitor) -> Result<()> {
+        let mut interrupts = signal(SignalKind::interrupt())?;
+        let mut terminations = signal(SignalKind::terminate())?;
+        let mut deaths = signal(SignalKind::child())?;
+        loop {
+            // A full disk or a taken port must not bring down the children that are well.
+            if let Err(error) = self.review(monitor.topology()) {
+                tracing::error!("{error:#}");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            tokio::select! {
+                _ = interrupts.recv() => break,
+                _ = terminations.recv() => break,
+                _ = deaths.recv() => self.children.iter_mut().for_each(|(node, child)| child.reap(*node)),
+                () = tokio::time::sleep(REVIEW_INTERVAL) => {}
+            }
+        }
+        for process in self.children.values_mut().filter_map(|child| child.process.as_mut()) {
+            let _ = process.kill();
+        }
+        self.running.pids.clear();
+        self.directory.save_running(&self.running)
+    }
+
+    fn review(&mut self, newest: Arc<Topology>) -> Result<()> {
+        let started = self.start_due();
+        if newest.version > self.topology.version {
+            self.directory.save_topology(&newest)?;
+            let previous = std::mem::replace(&mut self.topology, newest);
+            self.retire_unassigned();
+            self.adopt_assigned().inspect_err(|_| self.topology = previous)?;
+        }
+        started
+    }
+
+    fn adopt_assigned(&mut self) -> Result<()> {
+        for (&node, spec) in &self.topology.clone().nodes {
+            if self.running.site.runs(&spec.machine) && !self.children.contains_key(&node) {
+                let clients =
+                    (spec.role == Role::Gateway).then(|| self.open_client_port(node)).transpose()?;
+                let (start, back_off) = (Instant::now(), Duration::ZERO);
+                self.children
+                    .insert(node, Child { role: spec.role, process: None, start, back_off, clients });
+            }
+        }
+        Ok(())
+    }
+
+    fn open_client_port(&mut self, gateway: NodeId) -> Result<TcpListener> {
+        let (host, is_first) = match &self.running.site {
+            Site::Loopback(_) => ("127.0.0.1", self.running.urls.is_empty()),
+            Site::Machine { host, .. } => (&host[..], true),
+        };
+        let listener = match is_first {
+            true => ports::listen(&format!("{host}:{}", self.client_port))?,
+            false => ports::listen_on_spare(self.client_port)?,
+        };
+        self.running.urls.insert(gateway.0, machine::url(host, listener.local_addr()?.port()));
+        Ok(listener)
+    }
+
+    /// A node leaves the topology only once others hold all that it had, and its id is never used
+    /// again, so its data can go.
+    fn retire_unassigned(&mut self) {
+        let retired: Vec<_> =
+            self.children.extract_if(.., |node, _| !self.topology.nodes.contains_key(node)).collect();
+        for (node, child) in retired {
+            let data = self.directory.node(child.role, node);
+            drop(child);
+            self.running.pids.remove(&node.0);
+            self.running.urls.remove(&node.0);
+            std::thread::spawn(|| std::fs::remove_dir_all(data));
+        }
+        let _ = self.directory.save_running(&self.running);
+    }
+
+    fn start_due(&mut self) -> Result<()> {
+        let now = Instant::now();
+        let is_due = |child: &Child| child.process.is_none() && child.start <= now;
+        if !self.children.values().any(is_due) {
+            return Ok(());
+        }
+        for (&node, child) in self.children.iter_mut().filter(|(_, child)| is_due(child)) {
+            let pid = child.spawn(node, &self.directory).with_context(|| format!("cannot start {node}"))?;
+            self.running.pids.insert(node.0, pid);
+        }
+        self.directory.save_running(&self.running)
+    }
+}
+
+impl Child {
+    fn spawn(&mut self, node: NodeId, directory: &Directory) -> std::io::Result<u32> {
+        let clients = match &self.clients {
+            Some(listener) => Stdio::from(OwnedFd::from(listener.try_clone()?)),
+            None => Stdio::null(),
+        };
+        // The path that we were started by, so that a restart picks up a new version.
+        let program = std::env::current_exe()?.to_string_lossy().trim_end_matches(" (deleted)").to_owned();
+        let process = Command::new(program)
+            .args(["node", &self.role.to_string(), &node.0.to_string()])
+            .args(["--supervisor", &std::process::id().to_string(), "--dir"])
+            .arg(directory.path())
+            .stdin(clients)
+            .stdout(Stdio::null())
+            .spawn()?;
+        self.start = Instant::now();
+        Ok(self.process.insert(process).id())
+    }
+
+    fn reap(&mut self, node: NodeId) {
+        let Some(Ok(Some(exit))) = self.process.as_mut().map(std::process::Child::try_wait) else { return };
+        // A child that exits by itself is failing. One that was killed may be perfectly well.
+        if self.start.elapsed() >= STABLE_TIME || exit.signal() == Some(Signal::KILL.as_raw()) {
+            self.back_off = Duration::ZERO;
+        }
+        tracing::warn!(%node, role = %self.role, %exit, "restarting a process in {:?}", self.back_off);
+        self.process = None;
+        self.start = Instant::now() + self.back_off;
+        self.back_off = (self.back_off * 2).clamp(REVIEW_INTERVAL, MAX_BACK_OFF);
+    }
+}

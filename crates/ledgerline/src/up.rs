@@ -1,0 +1,61 @@
+//! `ledgerline up`: a whole cluster on loopback.
+//!
+//! Its processes fail one by one, so each gets a pretend machine of its own, with its own address.
+
+use crate::cluster_file::{ClusterFile, Machine, Ports};
+use crate::directory::{Directory, Site};
+use crate::plan::Counts;
+use crate::{machine, node, ports};
+use anyhow::Result;
+use protocol::{Role, Topology};
+use std::net::{Ipv4Addr, TcpListener};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    pub directory: Directory,
+    /// The first gateway's port
+    #[arg(long, default_value_t = Ports::DEFAULT.clients)]
+    pub port: u16,
+    #[command(flatten)]
+    pub counts: Counts,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    serve(arguments, async |directory| {
+        let running = directory.running()?;
+        println!("ready {}", running.urls.into_values().collect::<Vec<_>>().join(" "));
+        eprintln!("The console is at {}", running.console);
+        std::future::pending().await
+    })
+}
+
+/// Runs the cluster until it is told to stop, or `when_ready` returns.
+pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> Result<()>) -> Result<()> {
+    let Arguments { directory, port, counts } = arguments;
+    let _lock = directory.lock()?;
+    drop(ports::listen(&format!("127.0.0.1:{port}"))?);
+    if !directory.has_cluster() {
+        node::bootstrap(&directory, &first_topology(counts)?, |_| true)?;
+    }
+    let site = Site::Loopback(ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?);
+    let usual_console = (port == Ports::DEFAULT.clients)
+        .then(|| TcpListener::bind((Ipv4Addr::LOCALHOST, Ports::DEFAULT.console)).ok());
+    let console = usual_console.flatten().map_or_else(|| ports::listen_on_spare(port), Ok)?;
+    machine::supervise(&directory, site, port, console, async |monitor| {
+        machine::await_health(monitor).await;
+        when_ready(&directory).await
+    })
+}
+
+pub fn first_topology(counts: Counts) -> Result<Topology> {
+    let processes = counts.processes_for(node::cores());
+    let roles = processes.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
+    let machines = roles.zip(1..).map(|(role, number)| pretend_machine(number, role)).collect();
+    ClusterFile::new(Ports::DEFAULT, machines).first_topology()
+}
+
+pub fn pretend_machine(number: u16, role: Role) -> Machine {
+    let [high, low] = number.to_be_bytes();
+    Machine { host: Ipv4Addr::new(127, 0, high, low).to_string(), zone: None, run: [(role, 1)].into() }
+}

@@ -1,0 +1,191 @@
+//! Real nodes on real sockets.
+
+use protocol::message::admin::Admin;
+use protocol::message::read::{Answer, ReadReply};
+use protocol::*;
+use runtime::{Call, Endpoint, Security};
+use std::cell::RefCell;
+use std::net::TcpListener;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::{JoinHandle, spawn_local};
+
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+
+/// Sends what it is told to, and remembers what happens.
+#[derive(Clone)]
+struct Puppet(Arc<Topology>, Rc<RefCell<Memory>>);
+
+#[derive(Default)]
+struct Memory {
+    outbox: Vec<(NodeId, Message)>,
+    waker: Option<Waker>,
+    /// Each message's number and size.
+    received: Vec<(u64, usize)>,
+    disconnections: usize,
+}
+
+impl Node for Puppet {
+    fn receive(&mut self, _from: NodeId, message: Message, _context: &mut Context) {
+        if let Message::ReadReply(ReadReply { id, answer: Answer::Row(Some(row)) }) = message {
+            self.1.borrow_mut().received.push((id, row.len()));
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        let mut memory = self.1.borrow_mut();
+        memory.waker = Some(context.waker.clone());
+        context.outbox.append(&mut memory.outbox);
+        Ok(Time::NEVER)
+    }
+
+    fn disconnected(&mut self, _peer: NodeId, _context: &mut Context) {
+        self.1.borrow_mut().disconnections += 1;
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.0.clone()
+    }
+
+    fn report(&self) -> Report {
+        Report { ready: true, ..Report::default() }
+    }
+}
+
+impl Puppet {
+    fn start(topology: &Arc<Topology>, me: NodeId, listener: &TcpListener) -> (Puppet, JoinHandle<Fatal>) {
+        let puppet = Puppet(topology.clone(), Rc::default());
+        let endpoint = Endpoint::member(me, listener.try_clone().unwrap(), Security::default());
+        (puppet.clone(), spawn_local(runtime::drive(puppet, endpoint)))
+    }
+
+    fn send(&self, to: NodeId, id: u64, bytes: usize) {
+        let mut memory = self.1.borrow_mut();
+        memory.outbox.push((to, ReadReply { id, answer: Answer::Row(Some(vec![7; bytes].into())) }.into()));
+        memory.waker.iter().for_each(Waker::wake_by_ref);
+    }
+
+    async fn until(&self, condition: impl Fn(&Memory) -> bool) {
+        for _ in 0..60_000 {
+            if condition(&self.1.borrow()) {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        panic!("it never happened");
+    }
+}
+
+fn two_nodes() -> (Arc<Topology>, [TcpListener; 2]) {
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let spec = |listener: &TcpListener| NodeSpec {
+        role: Role::Router,
+        address: listener.local_addr().unwrap().to_string(),
+        machine: String::new(),
+        zone: None,
+        draining: false,
+    };
+    let range = RangeSpec { id: RangeId(0), since: Epoch(0), replicas: vec![], joining: vec![] };
+    let topology = Topology {
+        cluster: 7,
+        version: 0,
+        since: Epoch(0),
+        generation: Generation(0),
+        nodes: [A, B].into_iter().zip(listeners.iter().map(spec)).collect(),
+        sequencer: vec![],
+        journals: [].into(),
+        shards: RangeMap::even(vec![vec![]]),
+        checkers: RangeMap::even(vec![None]),
+        ranges: RangeMap::even(vec![range]),
+    };
+    (Arc::new(topology), listeners)
+}
+
+#[test]
+fn nodes_that_dial_each_other_at_once_lose_nothing_large_or_small() {
+    runtime::block_on(async {
+        let (topology, [first, second]) = two_nodes();
+        let ((a, _), (b, _)) = (Puppet::start(&topology, A, &first), Puppet::start(&topology, B, &second));
+        let size = |id| if id == 500 { 20 << 20 } else { id as usize * 7 };
+        let messages: Vec<_> = (0..1000).map(|id| (id, size(id))).collect();
+        for &(id, bytes) in &messages {
+            a.send(B, id, bytes);
+            b.send(A, id, bytes);
+        }
+        a.until(|memory| memory.received == messages).await;
+        b.until(|memory| memory.received == messages).await;
+    });
+}
+
+#[test]
+fn a_restart_is_hinted_at_and_the_next_message_redials() {
+    runtime::block_on(async {
+        let (topology, [first, second]) = two_nodes();
+        let ((a, _), (b, life)) = (Puppet::start(&topology, A, &first), Puppet::start(&topology, B, &second));
+        a.send(B, 1, 1);
+        b.until(|memory| memory.received == [(1, 1)]).await;
+        life.abort();
+        a.until(|memory| memory.disconnections == 1).await;
+        let (b, _) = Puppet::start(&topology, B, &second);
+        a.send(B, 2, 1);
+        b.until(|memory| memory.received == [(2, 1)]).await;
+    });
+}
+
+#[test]
+fn a_peer_that_stops_reading_is_dropped() {
+    runtime::block_on(async {
+        let (topology, [first, _]) = two_nodes();
+        let (a, _) = Puppet::start(&topology, A, &first);
+        let mut frozen = greet(&topology, B, codec::FORMAT_VERSION).await;
+        frozen.read_exact(&mut [0; 32]).await.unwrap();
+        (0..100).for_each(|id| a.send(B, id, 1 << 20));
+        a.until(|memory| memory.disconnections == 1).await;
+    });
+}
+
+async fn greet(topology: &Topology, from: NodeId, version: u16) -> tokio::net::TcpStream {
+    let mut socket = tokio::net::TcpStream::connect(&topology.nodes[&A].address).await.unwrap();
+    let fields = [topology.cluster, from.0, A.0].map(u64::to_be_bytes).concat();
+    socket.write_all(&[b"LEDGER", &version.to_be_bytes()[..], &fields].concat()).await.unwrap();
+    socket
+}
+
+#[test]
+fn bad_bytes_close_the_connection_and_the_node_carries_on() {
+    runtime::block_on(async {
+        let (topology, [first, _]) = two_nodes();
+        Puppet::start(&topology, A, &first);
+        let undecodable = [&1u32.to_le_bytes()[..], &crc32c::crc32c(&[255]).to_le_bytes(), &[255]].concat();
+        let version = codec::FORMAT_VERSION;
+        let (too_large, corrupt) = (&[255; 4][..], &[1, 0, 0, 0, 0, 0, 0, 0, 9][..]);
+        for (version, bytes) in [(version, too_large), (version, corrupt), (version, &undecodable), (0, &[])]
+        {
+            let mut socket = greet(&topology, NodeId::visitor(1), version).await;
+            socket.write_all(bytes).await.unwrap();
+            assert_eq!(
+                socket.read_to_end(&mut Vec::new()).await.unwrap(),
+                32,
+                "only the greeting comes back"
+            );
+        }
+        let mut call = Call::dial(&topology, A, &Security::default()).await.unwrap();
+        let answer = call.ask(Admin::Inspect).await.unwrap();
+        assert!(matches!(answer, Message::Admin(Admin::Report { report, .. }) if report.ready));
+    });
+}
+
+#[test]
+fn a_node_of_another_cluster_is_told_so() {
+    runtime::block_on(async {
+        let (topology, [first, _]) = two_nodes();
+        Puppet::start(&topology, A, &first);
+        let other = Topology { cluster: 8, ..Topology::clone(&topology) };
+        let refusal = Call::dial(&other, A, &Security::default()).await.err().unwrap();
+        assert_eq!(refusal.to_string(), "the peer belongs to another cluster");
+    });
+}
