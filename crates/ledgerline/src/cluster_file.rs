@@ -197,6 +197,10 @@ pub fn group(nodes: &BTreeMap<NodeId, NodeSpec>, role: Role, size: usize) -> Res
     let mut groups = Vec::new();
     for groups_left in (1..=count).rev() {
         let mut group: Vec<NodeId> = Vec::new();
+        let mut unused_in_zone = BTreeMap::new();
+        for id in unused.values().flatten() {
+            *unused_in_zone.entry(&nodes[id].zone).or_insert(0) += 1;
+        }
         for _ in 0..size {
             let members = || group.iter().map(|member| &nodes[member]);
             let candidates = unused.iter_mut().filter(|(machine, ids)| {
@@ -204,8 +208,15 @@ pub fn group(nodes: &BTreeMap<NodeId, NodeSpec>, role: Role, size: usize) -> Res
             });
             let best = candidates.max_by_key(|(_, ids)| {
                 let next = ids[ids.len() - 1];
-                let in_same_zone = members().filter(|member| member.zone == nodes[&next].zone).count();
-                (ids.len() >= groups_left, Reverse(in_same_zone), ids.len(), Reverse(next))
+                let zone = &nodes[&next].zone;
+                let in_same_zone = members().filter(|member| member.zone == *zone).count();
+                (
+                    ids.len() >= groups_left,
+                    Reverse(in_same_zone),
+                    unused_in_zone[zone],
+                    ids.len(),
+                    Reverse(next),
+                )
             });
             let Some(member) = best.and_then(|(_, ids)| ids.pop()) else {
                 bail!("the {role} processes are on too few machines to keep each group of {size} apart");

@@ -10,6 +10,7 @@ mod ports;
 mod status;
 mod supervisor;
 mod up;
+mod verify;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -32,6 +33,8 @@ enum Command {
     Up(up::Arguments),
     /// Show the cluster at a glance
     Status(status::Arguments),
+    /// Check that every range's replicas agree, in their order of commits and in their contents
+    Verify(directory::Directory),
     /// Print a cluster file that spreads a cluster over many machines
     Plan(plan::Arguments),
     /// Prepare this machine's disk for a cluster that has never run. Needed once on each machine
@@ -52,6 +55,7 @@ fn main() -> ExitCode {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Up(arguments) => up::run(arguments),
         Command::Status(arguments) => status::run(arguments),
+        Command::Verify(directory) => verify::run(&directory),
         Command::Plan(arguments) => plan::run(arguments),
         Command::Init(arguments) => machine::init(arguments),
         Command::Run(arguments) => machine::run(arguments),

@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use protocol::{Fatal, Node, NodeId, Role, Topology};
 use runtime::Endpoint;
 use rustix::process::{Pid, Signal};
-use std::sync::Arc;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,7 +40,13 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
     let share = Share::of(&seed, &site);
     let endpoint = Endpoint::member(me, listener, security);
-    anyhow::bail!("this version has no {} role", spec.role)
+    Ok(match spec.role {
+        Role::Storage => {
+            let engine = storage::rocks::Rocks::open(&data, share.storage_memory_bytes)?;
+            drive(storage::Storage::new(me, seed, engine, storage::Config::default()), endpoint)
+        }
+        role => anyhow::bail!("this version has no {role} role"),
+    })
 }
 
 fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
@@ -74,7 +79,7 @@ impl Share {
         let gateway_cores = if roles.len() == 1 { cores() } else { cores() / 2 };
         Share {
             gateway_workers: (gateway_cores / count(Role::Gateway)).max(1),
-            storage_memory_bytes: memory_bytes() / 3 / count(Role::Storage),
+            storage_memory_bytes: (memory_bytes() / 3 / count(Role::Storage)).clamp(32 << 20, 4 << 30),
         }
     }
 }
