@@ -1,9 +1,176 @@
 //! Between a gateway and a checker.
 
+use crate::row::Columns;
+use crate::{AttemptId, Epoch, Generation, Key, KeyRange, TransactionId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ToChecker {}
+pub enum ToChecker {
+    Check(Check),
+    /// Gives back the intents of an attempt that was never sent to a journal.
+    Abandon(AttemptId),
+    /// Answered by [`FromChecker::Reply`] with the same id.
+    Ask {
+        id: u64,
+        question: Question,
+    },
+    /// Gives back some of a transaction's claims, or all of them.
+    Release {
+        transaction: TransactionId,
+        keys: Option<Vec<Key>>,
+    },
+    /// Renews claims. Each transaction comes with the chain of those that it waits for.
+    Renew(Vec<(TransactionId, Vec<TransactionId>)>),
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum FromChecker {}
+pub enum FromChecker {
+    Checked { attempt: AttemptId, result: Result<(), Refusal> },
+    Reply { id: u64, reply: Reply },
+}
+
+/// Asks for intents on this checker's part of an attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Check {
+    pub attempt: AttemptId,
+    pub transaction: TransactionId,
+    pub deadline: Epoch,
+    pub footprint: Footprint,
+}
+
+/// What a transaction has done to one checker's keys since its snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Footprint {
+    /// The generation by which the keys were divided among checkers.
+    pub generation: Generation,
+    pub snapshot: Epoch,
+    pub keys: Vec<(Key, Access)>,
+    /// Ranges read. They cover absent keys too.
+    pub ranges: Vec<(KeyRange, Columns)>,
+    pub counters: Vec<(Key, Counter)>,
+}
+
+/// How a key is used. Any access depends on whether the row exists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub reads: Columns,
+    pub adds: Columns,
+    pub exclusive: bool,
+}
+
+impl Access {
+    pub const EXCLUSIVE: Access = Access { reads: Columns::NONE, adds: Columns::NONE, exclusive: true };
+
+    pub fn reading(reads: Columns) -> Access {
+        Access { reads, ..Access::default() }
+    }
+
+    pub fn union(self, other: Access) -> Access {
+        Access {
+            reads: self.reads.union(other.reads),
+            adds: self.adds.union(other.adds),
+            exclusive: self.exclusive || other.exclusive,
+        }
+    }
+
+    pub fn changes(self) -> bool {
+        self.exclusive || self.adds != Columns::NONE
+    }
+
+    /// Readers pass readers, and deltas pass deltas and the readers of other columns.
+    pub fn conflicts_with(self, other: Access) -> bool {
+        self.exclusive
+            || other.exclusive
+            || self.reads.overlaps(other.adds)
+            || self.adds.overlaps(other.reads)
+    }
+}
+
+/// A delta, and the values of its column to which it may be added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counter {
+    pub column: u16,
+    pub amount: i128,
+    pub low: i128,
+    pub high: i128,
+    /// The value at `as_of`, from which the checker works out the present one.
+    pub base: i128,
+    pub as_of: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The key changed after the snapshot, or a counter has left its bounds. Final.
+    Changed(Key),
+    /// The snapshot is older than this checker's history. Final.
+    TooOld,
+    /// An older attempt is pending on the key. Try again soon.
+    Pending(Key),
+    /// Others queue for the key. Claim it, then try again.
+    Claimed(Key),
+    /// The generation or the deadline has passed, or the checker is full. Try again soon.
+    NotNow,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// May the transaction move its snapshot up to `to`?
+    Refresh { footprint: Footprint, to: Epoch },
+    /// Takes a place in each key's queue, or keeps the one that it has.
+    Claim { claim: Claim, wait: Patience },
+    /// Claims up to `want` of the first `eligible` keys that are free and unchanged.
+    Pick { claim: Claim, eligible: u32, want: u32 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub transaction: TransactionId,
+    pub snapshot: Epoch,
+    pub mode: ClaimMode,
+    pub keys: Vec<Key>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimMode {
+    Share,
+    Add,
+    Exclusive,
+}
+
+impl ClaimMode {
+    pub fn conflicts_with(self, other: ClaimMode) -> bool {
+        self != other || self == ClaimMode::Exclusive
+    }
+}
+
+/// How long a checker may hold back its reply to a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Patience {
+    None,
+    /// Until its turn or until a key changes, since most who see the change will want it no more.
+    UntilChanged,
+    UntilTurn,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Refreshed(Result<(), Refusal>),
+    /// The keys are the transaction's, and unchanged since its snapshot.
+    Turn,
+    /// A key changed at this epoch. The transaction keeps its places.
+    Changed(Epoch),
+    /// It is still waiting for `key`: for the first of `chain`, which waits for the second, and so on.
+    Blocked {
+        key: Key,
+        chain: Vec<TransactionId>,
+    },
+    /// What became of each key.
+    Picked(Vec<Pick>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pick {
+    Taken,
+    Free,
+    Busy,
+}

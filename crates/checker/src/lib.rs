@@ -1,0 +1,320 @@
+//! Picks the winner of each conflict, in memory.
+//!
+//! Invariant: of two attempts that conflict, at most one commits without having seen the other. A
+//! grant leaves an intent, and an intent is dropped only when the stream has turned it into history,
+//! when the verdict rule has made it void, or when its gateway says that it was never sent.
+
+mod claims;
+mod history;
+mod intents;
+
+use claims::Claims;
+use history::History;
+use intents::{Intent, Intents};
+use protocol::message::check::{Check, Footprint, FromChecker, Question, Refusal, Reply, ToChecker};
+use protocol::{
+    AttemptId, Changes, CheckerSeat, Context, Epoch, Fatal, Generation, KeyRange, Message, Node, NodeId,
+    Report, Time, Topology,
+};
+use std::sync::Arc;
+use std::time::Duration;
+use subscriber::{Event, Subscriber, SubscriptionId};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub subscriber: subscriber::Config,
+    /// History is kept for this long, and for longer while it has fewer than `small_history` changes.
+    pub history_time: Duration,
+    pub small_history: usize,
+    /// Past this many changes the oldest are forgotten, however young.
+    pub max_history: usize,
+    /// How much history a checker reads on taking a seat, so that running transactions survive.
+    pub takeover_history: Duration,
+    /// Past this many attempts, or transactions with claims, new ones are told to come back later.
+    pub max_pending: usize,
+    /// A claim that is not renewed lapses after this long.
+    pub lease: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            subscriber: subscriber::Config::default(),
+            history_time: Duration::from_secs(5),
+            small_history: 100_000,
+            max_history: 2_000_000,
+            takeover_history: Duration::from_secs(1),
+            max_pending: 65_536,
+            lease: Duration::from_millis(400),
+        }
+    }
+}
+
+pub struct Checker {
+    config: Config,
+    incarnation: u64,
+    subscriber: Subscriber,
+    /// `None` while it has no seat.
+    subscription: Option<SubscriptionId>,
+    ranges: Vec<KeyRange>,
+    /// The newest generation known. No other is granted.
+    generation: Generation,
+    history: History,
+    intents: Intents,
+    claims: Claims,
+    /// Attempts that hold intents but are not yet granted, in order of arrival.
+    undecided: Vec<AttemptId>,
+    /// Refreshes that are ahead of the stream, as many as `max_pending`.
+    refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
+    /// Something has happened that may decide those two.
+    progressed: bool,
+    grants: u64,
+    refusals: u64,
+}
+
+impl Checker {
+    /// `incarnation` must be drawn at random for each life of the process.
+    pub fn new(seed: Arc<Topology>, incarnation: u64, config: Config) -> Checker {
+        let mut subscriber = Subscriber::new(seed, config.subscriber.clone());
+        subscriber.offer_checker(incarnation);
+        Checker {
+            incarnation,
+            subscriber,
+            subscription: None,
+            ranges: Vec::new(),
+            generation: Generation::default(),
+            history: History::starting_after(Epoch(0)),
+            intents: Intents::default(),
+            claims: Claims::new(config.lease, config.max_pending),
+            undecided: Vec::new(),
+            refreshes: Vec::new(),
+            progressed: false,
+            grants: 0,
+            refusals: 0,
+            config,
+        }
+    }
+
+    fn take_seats(&mut self, topology: &Topology, me: NodeId) {
+        let mine = Some(CheckerSeat { node: me, incarnation: self.incarnation });
+        let seats = topology.checkers.pieces().iter().filter(|(_, seat)| *seat == mine);
+        let ranges: Vec<KeyRange> = seats.map(|(range, _)| range.clone()).collect();
+        self.generation = topology.generation;
+        if ranges != self.ranges {
+            self.ranges = ranges;
+            self.restart_history(self.generation.first_epoch().before(self.config.takeover_history));
+        }
+    }
+
+    fn restart_history(&mut self, after: Epoch) {
+        self.subscription.take().into_iter().for_each(|old| self.subscriber.unsubscribe(old));
+        self.history = History::starting_after(after);
+        if !self.ranges.is_empty() {
+            self.subscription = Some(self.subscriber.subscribe(self.ranges.clone(), Some(after)));
+        }
+    }
+
+    fn follow_stream(&mut self, context: &mut Context) {
+        while let Some(event) = self.subscriber.poll() {
+            self.progressed = true;
+            match event {
+                Event::Topology(topology) => self.take_seats(&topology, context.me),
+                Event::Batch { through, epochs, .. } => {
+                    epochs.iter().for_each(|(epoch, changes)| self.apply(*epoch, changes));
+                    self.history.advance(through, &self.config);
+                }
+                Event::Trimmed { .. } => {
+                    self.subscription = None;
+                    self.subscriber.request_snapshot();
+                }
+                // Every intent that could still commit is kept across the gap.
+                Event::Snapshot { epoch, .. } if self.subscription.is_none() => self.restart_history(epoch),
+                Event::Snapshot { .. } | Event::Boundary { .. } => {}
+            }
+        }
+    }
+
+    fn apply(&mut self, epoch: Epoch, changes: &Changes) {
+        for change in changes.iter() {
+            self.history.record(epoch, &change);
+            self.claims.stir(change.key);
+            if let Some(intent) = self.drop_intent(change.attempt) {
+                self.claims.release(intent.check.transaction, None);
+            }
+        }
+    }
+
+    fn drop_intent(&mut self, attempt: AttemptId) -> Option<Intent> {
+        let intent = self.intents.remove(attempt)?;
+        intent.check.footprint.keys.iter().for_each(|(key, _)| self.claims.stir(key));
+        self.progressed = true;
+        Some(intent)
+    }
+
+    fn drop_void_intents(&mut self) {
+        let (position, generation) = (self.history.position(), self.generation);
+        let void = |check: &Check| {
+            check.deadline <= position
+                || check.footprint.generation < generation && generation.first_epoch() <= position
+        };
+        // Without a seat there is no stream, and all that was granted is of an old generation.
+        let void: Vec<AttemptId> = self
+            .intents
+            .checks()
+            .filter(|check| self.ranges.is_empty() || void(check))
+            .map(|it| it.attempt)
+            .collect();
+        void.into_iter().for_each(|attempt| drop(self.drop_intent(attempt)));
+    }
+
+    /// Whether the history can judge a footprint up to `epoch`: now, or once the stream gets there.
+    fn can_judge(&self, footprint: &Footprint, epoch: Epoch) -> Result<bool, Refusal> {
+        if footprint.generation != self.generation || self.ranges.is_empty() {
+            return Err(Refusal::NotNow);
+        }
+        Ok(self.history.position() >= epoch.max(self.generation.first_epoch()))
+    }
+
+    /// True to grant, and false to wait. Only the older of two rivals waits, so no two attempts
+    /// ever wait for each other.
+    fn judge(&self, check: &Check) -> Result<bool, Refusal> {
+        let footprint = &check.footprint;
+        if check.deadline <= self.history.position() {
+            return Err(Refusal::NotNow);
+        }
+        let caught_up = self.can_judge(footprint, footprint.snapshot)?;
+        let values =
+            if caught_up { self.history.validate(footprint, self.history.position())? } else { Vec::new() };
+        if let Some(key) = self.claims.obstacle(check) {
+            return Err(Refusal::Claimed(key.clone()));
+        }
+        match self.intents.oldest_rival(footprint, &values) {
+            Some((rival, key)) if rival < check.transaction => Err(Refusal::Pending(key)),
+            rival => Ok(caught_up && rival.is_none()),
+        }
+    }
+
+    /// An attempt that waits holds its intents meanwhile, or a stream of newcomers could starve it.
+    fn decide(&mut self, check: Check, context: &mut Context) {
+        let attempt = check.attempt;
+        let result = match self.judge(&check) {
+            Ok(granted) => {
+                self.intents.insert(Intent { check, granted });
+                if !granted {
+                    return self.undecided.push(attempt);
+                }
+                self.grants += 1;
+                Ok(())
+            }
+            Err(refusal) => {
+                self.refusals += 1;
+                Err(refusal)
+            }
+        };
+        context.send(attempt.gateway, FromChecker::Checked { attempt, result });
+    }
+
+    fn receive_check(&mut self, check: Check, context: &mut Context) {
+        let attempt = check.attempt;
+        if self.intents.len() >= self.config.max_pending {
+            context.send(attempt.gateway, FromChecker::Checked { attempt, result: Err(Refusal::NotNow) });
+        } else if !self.intents.contains(attempt) {
+            self.decide(check, context);
+        }
+    }
+
+    fn refresh(&mut self, from: NodeId, id: u64, footprint: Footprint, to: Epoch, context: &mut Context) {
+        let result = match self.can_judge(&footprint, to) {
+            Ok(true) => self.history.validate(&footprint, to).map(drop),
+            Ok(false) if self.refreshes.len() < self.config.max_pending => {
+                return self.refreshes.push((from, id, footprint, to));
+            }
+            _ => Err(Refusal::NotNow),
+        };
+        context.send(from, FromChecker::Reply { id, reply: Reply::Refreshed(result) });
+    }
+
+    fn reconsider(&mut self, context: &mut Context) {
+        self.drop_void_intents();
+        for attempt in std::mem::take(&mut self.undecided) {
+            if self.intents.is_undecided(attempt) {
+                let intent = self.drop_intent(attempt).expect("it is undecided");
+                self.decide(intent.check, context);
+            }
+        }
+        for (from, id, footprint, to) in std::mem::take(&mut self.refreshes) {
+            self.refresh(from, id, footprint, to, context);
+        }
+    }
+}
+
+impl Node for Checker {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        let message = match message {
+            Message::ToChecker(message) => message,
+            Message::FromRouter(message) => {
+                // At once, since the checks behind it in this turn may be waiting for it.
+                self.subscriber.receive(from, message, context);
+                return self.follow_stream(context);
+            }
+            _ => return,
+        };
+        match message {
+            ToChecker::Check(check) => self.receive_check(check, context),
+            ToChecker::Abandon(attempt) => drop(self.drop_intent(attempt)),
+            ToChecker::Ask { id, question: Question::Refresh { footprint, to } } => {
+                self.refresh(from, id, footprint, to, context);
+            }
+            ToChecker::Ask { id, question: Question::Claim { claim, wait } } => {
+                self.claims.claim(id, claim, wait, &self.history, &self.intents, context);
+            }
+            ToChecker::Ask { id, question: Question::Pick { claim, eligible, want } } => {
+                let picks =
+                    self.claims.pick(claim, eligible, want, &self.history, &self.intents, context.now);
+                context.send(from, FromChecker::Reply { id, reply: Reply::Picked(picks) });
+            }
+            ToChecker::Release { transaction, keys } => self.claims.release(transaction, keys),
+            ToChecker::Renew(leases) => self.claims.renew(leases, context.now),
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        self.follow_stream(context);
+        if self.progressed {
+            self.reconsider(context);
+            self.progressed = false;
+        }
+        let next_lapse = self.claims.tick(&self.history, &self.intents, context);
+        Ok(next_lapse.min(self.subscriber.tick(context)))
+    }
+
+    fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        self.subscriber.disconnected(peer, context);
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.subscriber.topology().clone()
+    }
+
+    fn report(&self) -> Report {
+        let seated = !self.ranges.is_empty();
+        let metrics = [
+            ("checker_grants_total", self.grants),
+            ("checker_refusals_total", self.refusals),
+            ("checker_claims_waited_total", self.claims.waits),
+            ("checker_seats", self.ranges.len() as u64),
+            ("checker_intents", self.intents.len() as u64),
+            ("checker_claimants", self.claims.len() as u64),
+            ("checker_history_changes", self.history.len() as u64),
+        ];
+        let metrics = metrics.into_iter().map(|(name, value)| (name.into(), value));
+        Report {
+            // A spare is ready as soon as it knows that the seats are taken.
+            ready: self.generation > Generation::default()
+                && (!seated || self.history.position() >= self.generation.first_epoch()),
+            leader: false,
+            epoch: seated.then(|| self.history.position()),
+            metrics: metrics.chain(self.subscriber.metrics()).collect(),
+        }
+    }
+}

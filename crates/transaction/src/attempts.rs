@@ -1,0 +1,250 @@
+//! One attempt to commit: collect every grant, append once, and read the verdict off the stream.
+//!
+//! Invariant: an attempt is called void only if it was never sent, or once the stream has passed its
+//! deadline or its generation without its receipt. Its intents are given back early only if it was
+//! never sent.
+
+use crate::Config;
+use crate::journals::Journals;
+use crate::oneshot::Sender;
+use crate::stream::Stream;
+use protocol::message::append::Entry;
+use protocol::message::check::{Check, Footprint, Refusal, ToChecker};
+use protocol::{AttemptId, Changes, Context, Epoch, Generation, NodeId, Time, TransactionId};
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const LONGEST_DEADLINE: Duration = Duration::from_secs(2);
+/// A slow guess at how fast a large entry gets through checkers, a journal and routers.
+const BYTES_PER_MILLISECOND: usize = 8 << 10;
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct Attempt {
+    pub id: AttemptId,
+    pub transaction: TransactionId,
+    pub generation: Generation,
+    pub footprints: BTreeMap<NodeId, Footprint>,
+    pub changes: Changes,
+    /// How many of the transaction's attempts have gone void. Each doubles the time allowed.
+    pub voids: u32,
+}
+
+pub enum Fate {
+    Committed(Epoch),
+    Refused(Refusal),
+    Void,
+    Unknown,
+}
+
+/// Bounded by the number of transactions, each of which makes one attempt at a time.
+#[derive(Default)]
+pub struct Attempts {
+    /// Not yet begun. They wait here while commits are throttled.
+    submitted: VecDeque<(Attempt, Sender<Fate>, Option<Time>)>,
+    live: BTreeMap<AttemptId, Live>,
+    /// Those with every grant, which wait for a journal.
+    granted: VecDeque<AttemptId>,
+    latency: Latency,
+    next_review: Time,
+    commits: u64,
+    refusals: u64,
+    voids: u64,
+    unknowns: u64,
+}
+
+struct Live {
+    /// The epoch at which it began, plus the time allowed for its size.
+    due: Epoch,
+    deadline: Epoch,
+    generation: Generation,
+    give_up: Time,
+    /// Each checker asked, and whether it has granted.
+    checkers: SmallVec<[(NodeId, bool); 6]>,
+    /// `None` once it has been sent.
+    changes: Option<Changes>,
+    sender: Sender<Fate>,
+}
+
+/// How many epochs an attempt takes to be ordered, smoothed as TCP smooths a round trip.
+#[derive(Default)]
+struct Latency {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl Latency {
+    fn observe(&mut self, sample: Duration) {
+        self.deviation = (15 * self.deviation + sample.abs_diff(self.mean)) / 16;
+        self.mean = (15 * self.mean + sample) / 16;
+    }
+
+    fn allowance(&self) -> Duration {
+        2 * self.mean + 6 * self.deviation
+    }
+}
+
+impl Attempts {
+    pub fn submit(&mut self, attempt: Attempt, sender: Sender<Fate>) {
+        self.submitted.push_back((attempt, sender, None));
+    }
+
+    pub fn checked(
+        &mut self,
+        from: NodeId,
+        id: AttemptId,
+        result: Result<(), Refusal>,
+        context: &mut Context,
+    ) {
+        // A repeated check may be refused after the first was granted and the entry sent.
+        let Some(live) = self.live.get_mut(&id).filter(|live| live.changes.is_some()) else { return };
+        let Some((_, granted)) = live.checkers.iter_mut().find(|checker| **checker == (from, false)) else {
+            return;
+        };
+        match result {
+            Ok(()) => {
+                *granted = true;
+                if live.checkers.iter().all(|(_, granted)| *granted) {
+                    self.granted.push_back(id);
+                }
+            }
+            Err(refusal) => self.end(id, Fate::Refused(refusal), context),
+        }
+    }
+
+    pub fn committed(&mut self, id: AttemptId, epoch: Epoch) {
+        if let Some(live) = self.live.remove(&id) {
+            self.latency.observe(epoch.since(live.due));
+            self.commits += 1;
+            live.sender.send(Fate::Committed(epoch));
+        }
+    }
+
+    /// Every receipt up to `position` has been seen, and `generation` is the newest known.
+    pub fn expire(&mut self, position: Epoch, generation: Generation, context: &mut Context) {
+        let superseded = |live: &Live| live.generation < generation && generation.first_epoch() <= position;
+        self.end_where(|live| live.deadline <= position || superseded(live), |_| Fate::Void, context);
+    }
+
+    /// The stream has a gap, in which any receipt may lie.
+    pub fn give_up_all(&mut self, context: &mut Context) {
+        self.end_where(|_| true, Live::without_verdict, context);
+    }
+
+    fn end_where(
+        &mut self,
+        over: impl Fn(&Live) -> bool,
+        fate: impl Fn(&Live) -> Fate,
+        context: &mut Context,
+    ) {
+        let ended: Vec<_> =
+            self.live.iter().filter(|(_, live)| over(live)).map(|(id, live)| (*id, fate(live))).collect();
+        ended.into_iter().for_each(|(id, fate)| self.end(id, fate, context));
+    }
+
+    fn end(&mut self, id: AttemptId, fate: Fate, context: &mut Context) {
+        let live = self.live.remove(&id).expect("only a live attempt ends");
+        if live.changes.is_some() {
+            live.checkers.iter().for_each(|(checker, _)| context.send(*checker, ToChecker::Abandon(id)));
+        }
+        match fate {
+            Fate::Unknown => self.unknowns += 1,
+            Fate::Void => self.voids += 1,
+            _ => self.refusals += 1,
+        }
+        live.sender.send(fate);
+    }
+
+    pub fn tick(
+        &mut self,
+        stream: &Stream,
+        journals: &mut Journals,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
+        let now = context.now;
+        match stream.present(now).filter(|_| !stream.subscriber.throttled()) {
+            Some(present) => {
+                while let Some((attempt, sender, _)) = self.submitted.pop_front() {
+                    self.begin(attempt, sender, present, config, context);
+                }
+            }
+            None => self.hold_back(now, config),
+        }
+        if self.live.is_empty() && self.submitted.is_empty() {
+            self.granted.clear();
+            return Time::NEVER;
+        }
+        if now >= self.next_review {
+            self.end_where(|live| live.give_up <= now, Live::without_verdict, context);
+            self.next_review = now + REVIEW_INTERVAL;
+        }
+        self.append_granted(journals, stream, context);
+        self.next_review.min(journals.survey(stream.topology(), context))
+    }
+
+    fn hold_back(&mut self, now: Time, config: &Config) {
+        for (_, _, since) in self.submitted.iter_mut().rev().take_while(|(_, _, since)| since.is_none()) {
+            *since = Some(now);
+        }
+        let too_long =
+            |since: &Option<Time>| since.is_some_and(|since| now - since >= config.commit_patience / 2);
+        while let Some((_, sender, _)) = self.submitted.pop_front_if(|(_, _, since)| too_long(since)) {
+            sender.send(Fate::Refused(Refusal::NotNow));
+        }
+    }
+
+    fn begin(
+        &mut self,
+        attempt: Attempt,
+        sender: Sender<Fate>,
+        present: Epoch,
+        config: &Config,
+        context: &mut Context,
+    ) {
+        let Attempt { id, transaction, generation, footprints, changes, voids } = attempt;
+        let keys_checked: usize = footprints.values().map(|part| part.keys.len() + part.ranges.len()).sum();
+        let size = changes.as_bytes().len() + 16 * keys_checked;
+        let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
+        let usual = self.latency.allowance().max(config.least_deadline);
+        let allowed = (usual * (1 << voids.min(8))).min(LONGEST_DEADLINE) + for_size * (1 + voids);
+        let (due, deadline) = (present.after(for_size), present.after(allowed));
+        let checkers = footprints.keys().map(|&checker| (checker, false)).collect();
+        for (checker, footprint) in footprints {
+            context.send(checker, ToChecker::Check(Check { attempt: id, transaction, deadline, footprint }));
+        }
+        let give_up = context.now + allowed + config.commit_patience;
+        self.live.insert(
+            id,
+            Live { due, deadline, generation, give_up, checkers, changes: Some(changes), sender },
+        );
+    }
+
+    fn append_granted(&mut self, journals: &mut Journals, stream: &Stream, context: &mut Context) {
+        while let Some(id) = self.granted.front() {
+            if let Some(live) = self.live.get_mut(id) {
+                let Some(journal) = journals.choose(stream.topology(), context.now) else { return };
+                let changes = live.changes.take().expect("an attempt is sent once");
+                let entry = Entry { deadline: live.deadline, generation: live.generation, changes };
+                journals.append(journal, *id, entry, context);
+            }
+            self.granted.pop_front();
+        }
+    }
+
+    pub fn metrics(&self) -> [(&'static str, u64); 5] {
+        [
+            ("gateway_commits_total", self.commits),
+            ("gateway_attempts_refused_total", self.refusals),
+            ("gateway_attempts_void_total", self.voids),
+            ("gateway_outcomes_unknown_total", self.unknowns),
+            ("gateway_attempts_pending", (self.live.len() + self.submitted.len()) as u64),
+        ]
+    }
+}
+
+impl Live {
+    fn without_verdict(&self) -> Fate {
+        if self.changes.is_some() { Fate::Void } else { Fate::Unknown }
+    }
+}

@@ -1,0 +1,269 @@
+//! What a transaction has read and written, until it commits.
+
+use bytes::Bytes;
+use protocol::message::check::{Access, Counter};
+use protocol::message::read::{Page, Scan};
+use protocol::row::{self, Columns};
+use protocol::{Epoch, Key, KeyRange};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeInclusive};
+
+/// `SET column = column + amount`, in mantissas of the stored cell's scale.
+#[derive(Clone, Debug)]
+pub struct Addition {
+    pub column: u16,
+    pub amount: i128,
+    /// The value that the transaction has just read, which must be `allowed`.
+    pub seen: i128,
+    /// The values, before adding, for which the statement would do just the same: its guards, its
+    /// checks and the range of the type all hold.
+    pub allowed: RangeInclusive<i128>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Write {
+    Put(Bytes),
+    Delete,
+    Touch,
+    Add { counters: Vec<Counter>, locked: bool },
+}
+
+impl Write {
+    /// `validated` says whether all of the transaction's reads are checked with it. Only then may
+    /// its deltas pass those of others.
+    pub fn access(&self, validated: bool) -> Access {
+        match self {
+            Write::Add { counters, locked } => Access {
+                reads: Columns::NONE,
+                adds: counters.iter().map(|counter| counter.column).collect(),
+                exclusive: *locked || !validated,
+            },
+            _ => Access::EXCLUSIVE,
+        }
+    }
+
+    fn over(&self, stored: Option<Bytes>) -> Option<Bytes> {
+        match self {
+            Write::Put(row) => Some(row.clone()),
+            Write::Delete => None,
+            Write::Touch => stored,
+            Write::Add { counters, .. } => {
+                Some(add(&stored?, counters.iter().map(|counter| (counter.column, counter.amount))))
+            }
+        }
+    }
+
+    fn size(&self) -> usize {
+        const OVERHEAD: usize = 32;
+        match self {
+            Write::Put(row) => OVERHEAD + row.len(),
+            Write::Add { counters, .. } => OVERHEAD * (1 + counters.len()),
+            Write::Delete | Write::Touch => OVERHEAD,
+        }
+    }
+}
+
+fn add(row: &[u8], amounts: impl Iterator<Item = (u16, i128)> + Clone) -> Bytes {
+    row::add(row, amounts).expect("deltas are made only to numbers, and within bounds").into()
+}
+
+#[derive(Default)]
+pub struct Writes {
+    rows: BTreeMap<Key, Write>,
+    /// What each write replaced, oldest first.
+    undo: Vec<(Key, Option<Write>)>,
+    bytes: usize,
+    counters: usize,
+}
+
+impl Writes {
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, &Write)> {
+        self.rows.iter()
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Write> {
+        self.rows.get(key)
+    }
+
+    /// An upper bound on the size of the entry.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn has_deltas(&self) -> bool {
+        self.counters > 0
+    }
+
+    pub fn changes_anything(&self) -> bool {
+        self.rows.values().any(|write| !matches!(write, Write::Touch))
+    }
+
+    pub fn set(&mut self, key: Key, write: Write) {
+        let previous = self.replace(key.clone(), Some(write));
+        self.undo.push((key, previous));
+    }
+
+    pub fn touch(&mut self, key: &Key) {
+        match self.rows.get(key) {
+            None => self.set(key.clone(), Write::Touch),
+            Some(Write::Add { counters, locked: false }) => {
+                self.set(key.clone(), Write::Add { counters: counters.clone(), locked: true });
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn add(&mut self, key: Key, additions: &[Addition], snapshot: Epoch) {
+        let (mut counters, locked) = match self.rows.get(&key) {
+            None => (Vec::new(), false),
+            Some(Write::Touch) => (Vec::new(), true),
+            Some(Write::Add { counters, locked }) => (counters.clone(), *locked),
+            Some(Write::Delete) => panic!("a delta to {key:?}, which the transaction has deleted"),
+            Some(Write::Put(row)) => {
+                let sum = add(row, additions.iter().map(|addition| (addition.column, addition.amount)));
+                return self.set(key, Write::Put(sum));
+            }
+        };
+        for Addition { column, amount, seen, allowed } in additions {
+            let place = counters.iter().position(|counter| counter.column == *column);
+            let earlier = place.map(|place| counters.swap_remove(place));
+            let (added, low, high) = earlier.map_or((0, i128::MIN, i128::MAX), |c| (c.amount, c.low, c.high));
+            // Bounds are kept on the value before any of this transaction's deltas.
+            counters.push(Counter {
+                column: *column,
+                amount: added + amount,
+                low: low.max(allowed.start().saturating_sub(added)),
+                high: high.min(allowed.end().saturating_sub(added)),
+                base: seen - added,
+                as_of: snapshot,
+            });
+        }
+        self.set(key, Write::Add { counters, locked });
+    }
+
+    pub fn mark(&self) -> usize {
+        self.undo.len()
+    }
+
+    /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
+    pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
+        let mut counted = Vec::new();
+        for (key, previous) in self.undo.split_off(mark.min(self.undo.len())).into_iter().rev() {
+            if let Some(Write::Add { .. }) = self.replace(key.clone(), previous) {
+                counted.push(key);
+            }
+        }
+        counted
+    }
+
+    fn replace(&mut self, key: Key, write: Option<Write>) -> Option<Write> {
+        let length = key.len();
+        let weigh = |write: &Option<Write>| {
+            let bytes = write.as_ref().map_or(0, |write| length + write.size());
+            (bytes, usize::from(matches!(write, Some(Write::Add { .. }))))
+        };
+        let new = weigh(&write);
+        let previous = match write {
+            Some(write) => self.rows.insert(key, write),
+            None => self.rows.remove(&key),
+        };
+        let old = weigh(&previous);
+        self.bytes = self.bytes + new.0 - old.0;
+        self.counters = self.counters + new.1 - old.1;
+        previous
+    }
+
+    /// Whether the row at `key` is known without asking storage.
+    pub fn overwrites(&self, key: &Key) -> bool {
+        matches!(self.rows.get(key), Some(Write::Put(_) | Write::Delete))
+    }
+
+    pub fn over_row(&self, key: &Key, stored: Option<Bytes>) -> Option<Bytes> {
+        match self.rows.get(key) {
+            Some(write) => write.over(stored),
+            None => stored,
+        }
+    }
+
+    /// Storage cannot filter rows to which this transaction has added.
+    pub fn adds_within(&self, range: &KeyRange) -> bool {
+        self.has_deltas() && self.within(range).any(|(_, write)| matches!(write, Write::Add { .. }))
+    }
+
+    /// Lays this transaction's writes over a page that storage made of `covered`.
+    pub fn over_page(&self, scan: &Scan, covered: &KeyRange, page: &mut Page) {
+        if self.within(covered).next().is_none() {
+            return;
+        }
+        let mut rows: BTreeMap<Key, Bytes> = page.rows.drain(..).collect();
+        for (key, write) in self.within(covered) {
+            if let Some(row) = write.over(rows.remove(key)) {
+                rows.insert(key.clone(), row);
+            }
+        }
+        page.rows.extend(rows);
+        if scan.reverse {
+            page.rows.reverse();
+        }
+    }
+
+    fn within(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &Write)> {
+        let end = (&range.end).max(&range.start);
+        self.rows.range::<Key, _>((Bound::Included(&range.start), Bound::Excluded(end)))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Target {
+    Key(Key),
+    Range(KeyRange),
+}
+
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub target: Target,
+    pub columns: Columns,
+    /// Validated at every isolation level.
+    pub required: bool,
+}
+
+#[derive(Default)]
+pub struct ReadSet {
+    reads: SmallVec<[Read; 1]>,
+    /// Some reads were not kept, so the transaction can never be validated.
+    incomplete: bool,
+}
+
+impl ReadSet {
+    /// Past this, only required reads are kept.
+    const LIMIT: usize = 1 << 21;
+
+    pub fn push(&mut self, read: Read) {
+        if read.required || self.reads.len() < Self::LIMIT {
+            self.reads.push(read);
+        } else {
+            self.incomplete = true;
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        self.incomplete = true;
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.incomplete
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Read> {
+        self.reads.iter()
+    }
+
+    pub fn mark(&self) -> usize {
+        self.reads.len()
+    }
+
+    pub fn forget_since(&mut self, mark: usize) {
+        self.reads.truncate(mark);
+    }
+}

@@ -1,0 +1,313 @@
+//! The node that all of one thread's transactions share, so that their messages travel together.
+//!
+//! Transactions leave requests between turns, when the time is not known. A request's clock starts
+//! in the next turn, which it asks for.
+
+use crate::attempts::{Attempt, Attempts, Fate};
+use crate::checkers::Checkers;
+use crate::journals::Journals;
+use crate::oneshot::{self, Receiver, Sender};
+use crate::reads::Reads;
+use crate::stream::Stream;
+use crate::{Error, Isolation, Result, Transaction};
+use protocol::message::check::{FromChecker, Question, Reply};
+use protocol::message::read::{Answer, Lookup};
+use protocol::{
+    AttemptId, Context, Epoch, Fatal, Key, Message, Node, NodeId, Report, Time, Topology, TransactionId,
+};
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub subscriber: subscriber::Config,
+    /// A read fails after this long, the wait for its snapshot included.
+    pub read_patience: Duration,
+    /// A replica that says nothing for this long is passed over, and another is asked.
+    pub hedge_after: Duration,
+    /// A request that may have been lost is repeated after this long.
+    pub ask_again_after: Duration,
+    /// The first pause after an attempt is told to come back later. It doubles.
+    pub retry_after: Duration,
+    /// The least time that an attempt is given to be ordered.
+    pub least_deadline: Duration,
+    /// How long a commit goes on making attempts, and how long it waits for the fate of one.
+    pub commit_patience: Duration,
+    /// Must be well under the checkers' lease.
+    pub renew_claims_every: Duration,
+    /// A transaction that does nothing for this long loses its claims.
+    pub idle_claims_lapse_after: Duration,
+    /// The textbook rule: no claims, and deltas conflict like any write.
+    pub first_committer_wins: bool,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            subscriber: subscriber::Config::default(),
+            read_patience: Duration::from_millis(1950),
+            hedge_after: Duration::from_millis(10),
+            ask_again_after: Duration::from_millis(100),
+            retry_after: Duration::from_millis(1),
+            least_deadline: Duration::from_millis(40),
+            commit_patience: Duration::from_secs(5),
+            renew_claims_every: Duration::from_millis(100),
+            idle_claims_lapse_after: Duration::from_secs(5),
+            first_committer_wins: true,
+        }
+    }
+}
+
+/// A handle. Drive one clone as a [`Node`], and begin transactions on the others.
+#[derive(Clone)]
+pub struct Database(Rc<Shared>);
+
+struct Shared {
+    me: NodeId,
+    config: Config,
+    parts: RefCell<Parts>,
+}
+
+struct Parts {
+    stream: Stream,
+    reads: Reads,
+    checkers: Checkers,
+    attempts: Attempts,
+    journals: Journals,
+    new_sleepers: Vec<(Duration, Sender<()>)>,
+    sleepers: BTreeMap<(Time, u64), Sender<()>>,
+    public_ids: Range<u64>,
+    counters: Counters,
+    /// The source of every number that must not repeat.
+    last_number: u64,
+    now: Time,
+    /// Taken by the first request after a turn.
+    waker: Option<Waker>,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub refreshes: u64,
+}
+
+impl Parts {
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn wake_sleepers(&mut self) -> Time {
+        for (duration, sleeper) in std::mem::take(&mut self.new_sleepers) {
+            let place = (self.now + duration, self.next_number());
+            self.sleepers.insert(place, sleeper);
+            // Most long sleeps are timeouts that nobody waits out.
+            if self.sleepers.len().is_multiple_of(4096) {
+                self.sleepers.retain(|_, sleeper| !sleeper.is_abandoned());
+            }
+        }
+        while let Some(due) = self.sleepers.first_entry().filter(|first| first.key().0 <= self.now) {
+            due.remove().send(());
+        }
+        self.sleepers.keys().next().map_or(Time::NEVER, |(time, _)| *time)
+    }
+}
+
+impl Database {
+    /// `me` must be a visitor's id, drawn afresh for each `Database`.
+    pub fn new(me: NodeId, seed: Arc<Topology>, config: Config) -> Database {
+        let parts = Parts {
+            stream: Stream::new(me, seed, config.subscriber.clone()),
+            reads: Reads::default(),
+            checkers: Checkers::default(),
+            attempts: Attempts::default(),
+            journals: Journals::default(),
+            new_sleepers: Vec::new(),
+            sleepers: BTreeMap::new(),
+            public_ids: 0..0,
+            counters: Counters::default(),
+            last_number: 0,
+            now: Time::ZERO,
+            waker: None,
+        };
+        Database(Rc::new(Shared { me, config, parts: RefCell::new(parts) }))
+    }
+
+    /// Costs nothing until the first read.
+    pub fn begin(&self, isolation: Isolation) -> Transaction {
+        Transaction::new(self.clone(), isolation)
+    }
+
+    /// Even a sleep of no length lets a turn go by.
+    pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + use<> {
+        self.request(|parts, sender| parts.new_sleepers.push((duration, sender)))
+    }
+
+    /// The time of the last turn.
+    pub fn now(&self) -> Time {
+        self.parts().now
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.0.config
+    }
+
+    fn parts(&self) -> RefMut<'_, Parts> {
+        self.0.parts.borrow_mut()
+    }
+
+    /// The parts, with a turn asked for.
+    fn parts_to_send(&self) -> RefMut<'_, Parts> {
+        let mut parts = self.parts();
+        if let Some(waker) = parts.waker.take() {
+            waker.wake();
+        }
+        parts
+    }
+
+    fn request<T>(&self, leave: impl FnOnce(&mut Parts, Sender<T>)) -> Receiver<T> {
+        let (sender, receiver) = oneshot::channel();
+        leave(&mut self.parts_to_send(), sender);
+        receiver
+    }
+
+    /// An epoch that covers every commit acknowledged before now, and how long it took to get.
+    pub(crate) fn fresh_epoch(&self) -> Receiver<Result<(Epoch, Duration)>> {
+        self.request(|parts, sender| parts.stream.await_fresh(sender))
+    }
+
+    /// Waits for the stream to get to `epoch`, and returns where it is.
+    pub(crate) async fn reach(&self, epoch: Epoch) -> Result<Epoch> {
+        Ok(self.request(|parts, sender| parts.stream.await_epoch(epoch, sender)).await?.0)
+    }
+
+    pub(crate) fn schema_version(&self, snapshot: Epoch) -> Epoch {
+        self.parts().stream.schema_version(snapshot)
+    }
+
+    pub(crate) fn read(&self, snapshot: Epoch, lookup: Lookup, waited: Duration) -> Receiver<Result<Answer>> {
+        let patience = self.config().read_patience.saturating_sub(waited);
+        self.request(|parts, sender| parts.reads.start(snapshot, lookup, patience, sender))
+    }
+
+    /// `None` if there is no reply in time.
+    pub(crate) fn ask(
+        &self,
+        checker: NodeId,
+        question: Question,
+        timeout: Duration,
+    ) -> Receiver<Option<Reply>> {
+        self.request(|parts, sender| parts.checkers.ask(checker, question, timeout, sender))
+    }
+
+    pub(crate) fn checkers(&self, change: impl FnOnce(&mut Checkers)) {
+        change(&mut self.parts_to_send().checkers);
+    }
+
+    pub(crate) fn attempt(&self, attempt: Attempt) -> Receiver<Fate> {
+        self.request(|parts, sender| parts.attempts.submit(attempt, sender))
+    }
+
+    /// Only a new cluster has empty seats.
+    pub(crate) async fn seated_topology(&self) -> Result<Arc<Topology>> {
+        let mut waited = Duration::ZERO;
+        loop {
+            let topology = self.topology();
+            if topology.checkers.values().all(Option::is_some) {
+                return Ok(topology);
+            }
+            if waited >= self.config().read_patience {
+                return Err(Error::Unavailable("a checker"));
+            }
+            self.sleep(self.config().ask_again_after).await;
+            waited += self.config().ask_again_after;
+        }
+    }
+
+    pub(crate) async fn checker_of(&self, key: &Key) -> Result<NodeId> {
+        Ok(self.seated_topology().await?.checkers.get(key).1.expect("every seat is filled").node)
+    }
+
+    pub(crate) fn transaction_id(&self, began: Epoch) -> TransactionId {
+        TransactionId { began, number: self.parts().next_number(), gateway: self.0.me }
+    }
+
+    pub(crate) fn attempt_id(&self) -> AttemptId {
+        AttemptId { gateway: self.0.me, number: self.parts().next_number() }
+    }
+
+    pub(crate) fn receipt_key(&self) -> Key {
+        self.parts().stream.receipt_key().clone()
+    }
+
+    pub(crate) fn public_ids<T>(&self, with: impl FnOnce(&mut Range<u64>) -> T) -> T {
+        with(&mut self.parts().public_ids)
+    }
+
+    pub(crate) fn count(&self, change: impl FnOnce(&mut Counters)) {
+        change(&mut self.parts().counters);
+    }
+}
+
+impl Node for Database {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        let parts = &mut *self.parts();
+        match message {
+            Message::FromRouter(message) => parts.stream.subscriber.receive(from, message, context),
+            Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
+            Message::AppendReply(reply) => {
+                parts.journals.receive(from, reply, parts.stream.topology(), context)
+            }
+            Message::FromChecker(FromChecker::Reply { id, reply }) => parts.checkers.receive(id, reply),
+            Message::FromChecker(FromChecker::Checked { attempt, result }) => {
+                parts.attempts.checked(from, attempt, result, context);
+            }
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> std::result::Result<Time, Fatal> {
+        let (config, parts) = (self.config(), &mut *self.parts());
+        parts.now = context.now;
+        parts.waker.get_or_insert_with(|| context.waker.clone());
+        parts.stream.advance(&mut parts.attempts, context);
+        let next = [
+            parts.checkers.tick(config, context),
+            parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
+            parts.reads.tick(parts.stream.topology(), config, context),
+            parts.wake_sleepers(),
+            parts.stream.tick(config, context),
+        ];
+        Ok(next.into_iter().fold(Time::NEVER, Time::min))
+    }
+
+    fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        let parts = &mut *self.parts();
+        parts.stream.subscriber.disconnected(peer, context);
+        parts.reads.disconnected(peer, context.now);
+        parts.journals.disconnected(peer, parts.stream.topology());
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.parts().stream.topology().clone()
+    }
+
+    fn report(&self) -> Report {
+        let parts = self.parts();
+        let own = [("gateway_refreshes_total", parts.counters.refreshes)];
+        let metrics = own.into_iter().chain(parts.reads.metrics()).chain(parts.attempts.metrics());
+        let metrics =
+            metrics.map(|(name, value)| (name.into(), value)).chain(parts.stream.subscriber.metrics());
+        let seated = parts.stream.topology().checkers.values().all(Option::is_some);
+        Report {
+            ready: seated && parts.stream.is_flowing(parts.now),
+            leader: false,
+            epoch: parts.stream.position(),
+            metrics: metrics.collect(),
+        }
+    }
+}

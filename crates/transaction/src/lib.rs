@@ -1,0 +1,67 @@
+//! A gateway's side of the protocol: snapshots, reads, claims and attempts.
+//!
+//! A [`Database`] is a [`protocol::Node`] like any other. A [`Transaction`] is straight-line async
+//! code that leaves requests with it and sleeps until a turn of the node has the answer. Both live
+//! on one thread, and neither knows which executor runs it.
+
+mod attempts;
+mod buffer;
+mod checkers;
+mod commit;
+mod database;
+mod journals;
+mod lock;
+mod oneshot;
+mod outcome;
+mod reads;
+mod stream;
+mod transaction;
+
+pub use buffer::Addition;
+pub use database::{Config, Database};
+pub use lock::{LockMode, Wait};
+pub use outcome::Outcome;
+pub use transaction::{Isolation, Reading, Savepoint, Transaction};
+
+use protocol::Key;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// After any error but [`Error::OutcomeUnknown`], nothing has been committed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Not a failure. The snapshot has moved on and the statement's reads and writes are undone:
+    /// run it again, without a new [`Transaction::begin_statement`].
+    #[error("the statement must be run again")]
+    Rerun,
+    /// Another transaction changed this key first. 40001.
+    #[error("could not serialize access due to concurrent update")]
+    Conflict(Key),
+    /// 40001.
+    #[error("the schema changed during the transaction")]
+    SchemaChanged,
+    /// Says what was waited for in vain. 40001.
+    #[error("timed out waiting for {0}")]
+    Unavailable(&'static str),
+    /// 40001.
+    #[error("the cluster is overloaded")]
+    Overloaded,
+    /// 40001.
+    #[error("snapshot too old")]
+    SnapshotTooOld,
+    /// 40P01.
+    #[error("deadlock detected")]
+    Deadlock(Key),
+    /// Under [`Wait::No`] or [`Wait::For`]. 55P03.
+    #[error("could not obtain lock on row")]
+    LockNotAvailable(Key),
+    /// 54000.
+    #[error("the transaction {0}")]
+    TooLarge(&'static str),
+    /// A snapshot or a transaction id that the cluster has not reached. 22023.
+    #[error("{0} is in the future")]
+    InTheFuture(&'static str),
+    /// 40003.
+    #[error("the outcome of the commit is unknown")]
+    OutcomeUnknown,
+}

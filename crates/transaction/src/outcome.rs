@@ -1,0 +1,150 @@
+//! Ids for transactions, so that a client that lost its connection can ask what became of one.
+//!
+//! A transaction with an id writes "committed" under it. Whoever asks and finds nothing there writes
+//! "aborted". The two conflict like any two writes, so the answer is final either way.
+
+use crate::buffer::Write;
+use crate::{Database, Error, Isolation, LockMode, Reading, Result, Transaction, Wait};
+use bytes::Bytes;
+use protocol::message::read::Scan;
+use protocol::row::{self, Cell, Columns};
+use protocol::{Epoch, Key, KeyRange, TableId};
+use std::ops::Range;
+use std::time::Duration;
+
+/// An id is the epoch at which its block was reserved, then this many bits of counter.
+const COUNTER_BITS: u32 = 22;
+const BLOCK_LIFETIME: Duration = Duration::from_secs(600);
+const RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// One id in this many also pays for deleting expired outcomes, four times as many.
+const SWEEP_EVERY: u64 = 256;
+const TRIES: u32 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    InProgress,
+    Committed,
+    Aborted,
+}
+
+fn key_of(id: u64) -> Key {
+    let columns = id.to_be_bytes();
+    Key::new(Key::bucket_for(TableId::OUTCOMES, &columns), TableId::OUTCOMES, &columns)
+}
+
+fn record(committed: bool) -> Bytes {
+    row::from_cells([Cell::integer(committed.into())])
+}
+
+fn reserved_at(id: u64) -> Epoch {
+    Epoch(id >> COUNTER_BITS)
+}
+
+impl Transaction {
+    /// The id for [`Database::outcome`]. It fits a positive `i64`, and no other transaction has it.
+    pub async fn public_id(&self) -> Result<u64> {
+        if let Some(id) = self.public_id_if_assigned() {
+            return Ok(id);
+        }
+        let id = self.database.next_public_id(self.snapshot().await?).await?;
+        let key = [key_of(id)];
+        // While the claim lasts, whoever asks hears "in progress" and leaves this transaction be.
+        if self.lock_some(&key, 1, LockMode::Write).await?.is_empty()
+            || self.get(&key, Reading::Untracked).await?[0].is_some()
+        {
+            return Err(Error::Conflict(key_of(id)));
+        }
+        self.state().public_id = Some(id);
+        Ok(id)
+    }
+
+    pub fn public_id_if_assigned(&self) -> Option<u64> {
+        self.state().public_id
+    }
+
+    pub(crate) fn record_outcome(&self) {
+        if let Some(id) = self.public_id_if_assigned() {
+            self.state().writes.set(key_of(id), Write::Put(record(true)));
+        }
+    }
+}
+
+impl Database {
+    /// What became of a transaction, asked at any gateway. `None` if it was over a day ago.
+    pub async fn outcome(&self, id: u64) -> Result<Option<Outcome>> {
+        let key = [key_of(id)];
+        self.retry(async |transaction| {
+            let snapshot = transaction.snapshot().await?;
+            if reserved_at(id) > snapshot {
+                return Err(Error::InTheFuture("the transaction id"));
+            }
+            if reserved_at(id) < snapshot.before(RETENTION) {
+                return Ok(None);
+            }
+            if let Some(found) = &transaction.get(&key, Columns::ALL).await?[0] {
+                return Ok(Some(if *found == record(true) { Outcome::Committed } else { Outcome::Aborted }));
+            }
+            match transaction.lock(&key, LockMode::Write, Wait::No).await {
+                Err(Error::LockNotAvailable(_)) => return Ok(Some(Outcome::InProgress)),
+                locked => locked?,
+            }
+            transaction.put(key_of(id), record(false))?;
+            transaction.commit().await.map(|_| Some(Outcome::Aborted))
+        })
+        .await
+    }
+
+    async fn next_public_id(&self, now: Epoch) -> Result<u64> {
+        loop {
+            let usable = |block: &mut Range<u64>| {
+                block.next().filter(|&id| now.since(reserved_at(id)) < BLOCK_LIFETIME)
+            };
+            if let Some(id) = self.public_ids(usable) {
+                if id % SWEEP_EVERY == SWEEP_EVERY - 1 {
+                    // A sweep that fails leaves its work to a later one.
+                    let _ = self.sweep(key_of(id).bucket()).await;
+                }
+                return Ok(id);
+            }
+            // Two writes of one key never commit in the same epoch, so the epoch names the block.
+            // Sessions that wait here behind one another all use the first one's block.
+            let reservation = [Key::new(0, TableId::OUTCOMES, b"\xffblock")];
+            self.retry(async |transaction| {
+                if self.public_ids(|block| usable(&mut block.clone())).is_some() {
+                    return Ok(());
+                }
+                transaction.lock(&reservation, LockMode::Write, Wait::Forever).await?;
+                transaction.put(reservation[0].clone(), Bytes::new())?;
+                let epoch = transaction.commit().await?.expect("the transaction writes");
+                self.public_ids(|block| *block = epoch.0 << COUNTER_BITS..(epoch.0 + 1) << COUNTER_BITS);
+                Ok(())
+            })
+            .await?;
+        }
+    }
+
+    async fn sweep(&self, bucket: u8) -> Result<()> {
+        let transaction = self.begin(Isolation::Snapshot);
+        let first_kept = transaction.snapshot().await?.before(RETENTION).0 << COUNTER_BITS;
+        let bound = |id: u64| Key::new(bucket, TableId::OUTCOMES, &id.to_be_bytes());
+        let range = KeyRange { start: bound(0), end: bound(first_kept) };
+        let scan = Scan { range, reverse: false, limit: 4 * SWEEP_EVERY as u32, filters: Vec::new() };
+        for (key, _) in transaction.scan(&[scan], Columns::NONE).await?.remove(0).rows {
+            transaction.delete(key)?;
+        }
+        transaction.commit().await.map(drop)
+    }
+
+    /// Runs a transaction of our own, which is safe to repeat, until it gets past its rivals.
+    async fn retry<T>(&self, body: impl AsyncFn(&Transaction) -> Result<T>) -> Result<T> {
+        for _ in 1..TRIES {
+            match body(&self.begin(Isolation::Snapshot)).await {
+                Err(Error::Rerun | Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => {}
+                // The caller's own transaction has not been sent anywhere.
+                Err(Error::OutcomeUnknown) => break,
+                result => return result,
+            }
+        }
+        Err(Error::Unavailable("the table of outcomes"))
+    }
+}

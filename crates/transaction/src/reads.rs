@@ -1,0 +1,267 @@
+//! Gets each lookup answered by some replica, going around those that are slow.
+//!
+//! A lookup at an epoch has one right answer, whoever gives it. So identical lookups share a
+//! request, and asking a second replica is always safe.
+
+use crate::oneshot::Sender;
+use crate::{Config, Error, Result};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply};
+use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Time, Topology};
+use rand::Rng;
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+/// How long a replica that let a read down is passed over. It doubles each time, up to the most.
+const LEAST_SHUNNED: Duration = Duration::from_millis(10);
+const MOST_SHUNNED: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Reads {
+    /// Bounded by the number of transactions, each of which has a bounded number in flight.
+    pending: HashMap<u64, Pending>,
+    /// The latest pending read with each hash of snapshot and lookup.
+    by_hash: HashMap<u64, u64>,
+    /// New reads, and those that a replica has just turned down.
+    to_send: Vec<u64>,
+    /// When to look at each pending read again, soonest first.
+    reviews: VecDeque<(Time, u64)>,
+    nodes: HashMap<NodeId, Load>,
+    shunned: HashMap<(RangeId, NodeId), Shunned>,
+    last_id: u64,
+    turn: u64,
+    sent: u64,
+    merged: u64,
+    hedged: u64,
+}
+
+struct Pending {
+    snapshot: Epoch,
+    lookup: Lookup,
+    hash: u64,
+    patience: Duration,
+    began: Option<Time>,
+    waiters: SmallVec<[Sender<Result<Answer>>; 1]>,
+    /// One for each replica asked, the latest last.
+    asks: SmallVec<[Ask; 2]>,
+}
+
+struct Ask {
+    node: NodeId,
+    range: RangeId,
+    sent: Time,
+    state: AskState,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum AskState {
+    Waiting,
+    Declined,
+    TooOld,
+}
+
+#[derive(Default)]
+struct Load {
+    outstanding: u32,
+    /// Its `outstanding` when this turn first sent it a read. The rest of the turn's reads ride in
+    /// the same message, so they count only from the next.
+    before_turn: (u64, u32),
+    answered: Time,
+}
+
+struct Shunned {
+    until: Time,
+    length: Duration,
+}
+
+impl Reads {
+    pub fn start(
+        &mut self,
+        snapshot: Epoch,
+        lookup: Lookup,
+        patience: Duration,
+        sender: Sender<Result<Answer>>,
+    ) {
+        let hash = self.by_hash.hasher().hash_one((snapshot, &lookup));
+        let twin = self.by_hash.get(&hash).and_then(|id| self.pending.get_mut(id));
+        if let Some(twin) = twin.filter(|twin| twin.snapshot == snapshot && twin.lookup == lookup) {
+            twin.waiters.push(sender);
+            twin.patience = twin.patience.min(patience);
+            self.merged += 1;
+            return;
+        }
+        self.last_id += 1;
+        let (waiters, asks) = (SmallVec::from_buf([sender]), SmallVec::new());
+        self.pending
+            .insert(self.last_id, Pending { snapshot, lookup, hash, patience, began: None, waiters, asks });
+        self.by_hash.insert(hash, self.last_id);
+        self.to_send.push(self.last_id);
+    }
+
+    pub fn receive(&mut self, from: NodeId, ReadReply { id, answer }: ReadReply, now: Time) {
+        let Some(pending) = self.pending.get_mut(&id) else { return };
+        let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
+        let (replica, load) = ((ask.range, from), self.nodes.entry(from).or_default());
+        let state = match (&answer, &pending.lookup) {
+            (Answer::Row(_), Lookup::Key(_)) | (Answer::Page(_), Lookup::Scan(_)) => {
+                load.answered = now;
+                if !self.shunned.is_empty() && self.shunned.get(&replica).is_some_and(|it| it.until <= now) {
+                    self.shunned.remove(&replica);
+                }
+                return self.finish(id, Ok(answer));
+            }
+            (Answer::TooOld, _) => AskState::TooOld,
+            _ => AskState::Declined,
+        };
+        if std::mem::replace(&mut ask.state, state) == AskState::Waiting {
+            load.outstanding -= 1;
+            self.to_send.push(id);
+        }
+        if state == AskState::Declined {
+            self.shun(replica, now);
+        }
+    }
+
+    pub fn disconnected(&mut self, peer: NodeId, now: Time) {
+        if self.nodes.get(&peer).is_some_and(|load| load.outstanding > 0) {
+            let waits = |read: &Pending| {
+                read.asks.iter().any(|ask| ask.node == peer && ask.state == AskState::Waiting)
+            };
+            let lost: Vec<u64> =
+                self.pending.iter().filter(|(_, read)| waits(read)).map(|(id, _)| *id).collect();
+            lost.into_iter()
+                .for_each(|id| self.receive(peer, ReadReply { id, answer: Answer::Elsewhere }, now));
+        }
+    }
+
+    pub fn tick(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Time {
+        self.turn += 1;
+        let mut to_send = std::mem::take(&mut self.to_send);
+        to_send.drain(..).for_each(|id| self.send(id, topology, config, context));
+        self.to_send = to_send;
+        while let Some(&(time, id)) = self.reviews.front() {
+            if self.pending.contains_key(&id) {
+                if time > context.now {
+                    return time;
+                }
+                self.review(id, topology, config, context);
+                self.reviews.push_back((context.now + config.hedge_after, id));
+            }
+            self.reviews.pop_front();
+        }
+        Time::NEVER
+    }
+
+    /// A replica that is answering others is busy, not frozen, and hedging would only add load.
+    fn review(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
+        let (now, read) = (context.now, &self.pending[&id]);
+        if read.began.is_some_and(|began| now - began >= read.patience) {
+            return self.finish(id, Err(Error::Unavailable("storage")));
+        }
+        if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
+            let silent = now - self.nodes[&ask.node].answered.max(ask.sent) >= config.hedge_after;
+            if !silent && now - ask.sent < config.ask_again_after {
+                return;
+            }
+            if silent {
+                self.shun((ask.range, ask.node), now);
+            }
+        }
+        let before = self.sent;
+        self.send(id, topology, config, context);
+        self.hedged += self.sent - before;
+    }
+
+    fn send(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
+        let now = context.now;
+        let Some(read) = self.pending.get_mut(&id) else { return };
+        if read.began.is_none() {
+            read.began = Some(now);
+            self.reviews.push_back((now + config.hedge_after, id));
+        }
+        let read = &self.pending[&id];
+        let range = range_for(&read.lookup, topology);
+        let ask_of = |node: NodeId| read.asks.iter().find(|ask| ask.node == node);
+        if range.replicas.iter().all(|&node| ask_of(node).is_some_and(|ask| ask.state == AskState::TooOld)) {
+            return self.finish(id, Err(Error::SnapshotTooOld));
+        }
+        let may_ask = |node: &&NodeId| {
+            ask_of(**node).is_none_or(|ask| match ask.state {
+                AskState::Waiting => now - ask.sent >= config.ask_again_after,
+                AskState::Declined | AskState::TooOld => now - ask.sent >= config.hedge_after,
+            })
+        };
+        // Starting at random breaks ties.
+        let (head, tail) = range.replicas.split_at(context.random.random_range(0..=range.replicas.len()));
+        let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node, now));
+        let Some(&node) = tail.iter().chain(head).filter(may_ask).min_by_key(cost) else { return };
+
+        context.send(node, Read { id, snapshot: read.snapshot, lookup: read.lookup.clone() });
+        let (range, load) = (range.id, self.nodes.entry(node).or_default());
+        if load.before_turn.0 != self.turn {
+            load.before_turn = (self.turn, load.outstanding);
+        }
+        let asks = &mut self.pending.get_mut(&id).expect("found above").asks;
+        let earlier = asks.iter().position(|ask| ask.node == node).map(|place| asks.remove(place));
+        load.outstanding += u32::from(earlier.is_none_or(|ask| ask.state != AskState::Waiting));
+        asks.push(Ask { node, range, sent: now, state: AskState::Waiting });
+        self.sent += 1;
+    }
+
+    /// Prefers a replica that is not shunned, then the least loaded, then one that this turn is
+    /// writing to anyway.
+    fn cost(&self, range: RangeId, node: NodeId, now: Time) -> (bool, u32, bool) {
+        const WORTH_ANOTHER_MESSAGE: u32 = 64;
+        let shunned =
+            !self.shunned.is_empty() && self.shunned.get(&(range, node)).is_some_and(|it| it.until > now);
+        match self.nodes.get(&node) {
+            Some(&Load { outstanding, before_turn: (turn, before), .. }) if turn == self.turn => {
+                (shunned, before.max(outstanding.saturating_sub(WORTH_ANOTHER_MESSAGE)), false)
+            }
+            load => (shunned, load.map_or(0, |load| load.outstanding), true),
+        }
+    }
+
+    fn shun(&mut self, replica: (RangeId, NodeId), now: Time) {
+        if self.shunned.get(&replica).is_none_or(|shunned| shunned.until <= now) {
+            self.shunned.retain(|_, shunned| now - shunned.until < MOST_SHUNNED);
+            let length =
+                self.shunned.get(&replica).map_or(LEAST_SHUNNED, |it| (2 * it.length).min(MOST_SHUNNED));
+            self.shunned.insert(replica, Shunned { until: now + length, length });
+        }
+    }
+
+    fn finish(&mut self, id: u64, result: Result<Answer>) {
+        let Some(mut read) = self.pending.remove(&id) else { return };
+        self.by_hash.remove(&read.hash);
+        for ask in read.asks.iter().filter(|ask| ask.state == AskState::Waiting) {
+            self.nodes.entry(ask.node).or_default().outstanding -= 1;
+        }
+        let last = read.waiters.pop().expect("a read has a waiter");
+        read.waiters.into_iter().for_each(|waiter| waiter.send(result.clone()));
+        last.send(result);
+    }
+
+    pub fn metrics(&self) -> [(&'static str, u64); 4] {
+        [
+            ("gateway_lookups_total", self.sent),
+            ("gateway_lookups_merged_total", self.merged),
+            ("gateway_lookups_hedged_total", self.hedged),
+            ("gateway_lookups_pending", self.pending.len() as u64),
+        ]
+    }
+}
+
+/// The range that holds the first key in the lookup's direction.
+fn range_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a RangeSpec {
+    match lookup {
+        Lookup::Key(key) => &topology.ranges.get(key).1,
+        Lookup::Scan(scan) if !scan.reverse => &topology.ranges.get(&scan.range.start).1,
+        Lookup::Scan(scan) => {
+            let pieces = topology.ranges.pieces();
+            let starts_before_end = |(piece, _): &(KeyRange, RangeSpec)| piece.start < scan.range.end;
+            &pieces[pieces.partition_point(starts_before_end) - 1].1
+        }
+    }
+}

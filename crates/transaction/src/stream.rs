@@ -1,0 +1,172 @@
+//! The gateway's own subscription, to its receipts and to changes of schema.
+//!
+//! Invariant: no transaction is given a snapshot that this stream has not reached. So the schema
+//! version of every snapshot is known without reading the catalog.
+
+use crate::attempts::Attempts;
+use crate::oneshot::Sender;
+use crate::{Config, Error, Result};
+use protocol::{Changes, Context, Epoch, Key, KeyRange, NodeId, Operation, TableId, Time, Topology};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+use subscriber::{Event, Subscriber};
+
+/// Older changes are forgotten, and a snapshot from before them is its own version.
+const SCHEMA_CHANGES_KEPT: usize = 1024;
+/// The time between the cuts of an idle cluster.
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Stream {
+    pub subscriber: Subscriber,
+    receipt_key: Key,
+    /// `None` until the subscription has started.
+    position: Option<Epoch>,
+    advanced: Time,
+    /// Where the subscription started, then each epoch in which the schema changed.
+    schema_versions: VecDeque<Epoch>,
+    /// Oldest first. There is at most one for each transaction.
+    waiters: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    wants: Wants,
+    since: Option<Time>,
+    sender: Sender<Result<(Epoch, Duration)>>,
+}
+
+#[derive(Clone, Copy)]
+enum Wants {
+    Ticket(u64),
+    Exactly(Epoch),
+    AtLeast(Epoch),
+}
+
+impl Stream {
+    pub fn new(me: NodeId, seed: Arc<Topology>, config: subscriber::Config) -> Stream {
+        let name = me.0.to_be_bytes();
+        let mut stream = Stream {
+            subscriber: Subscriber::new(seed, config),
+            receipt_key: Key::new(Key::bucket_for(TableId::RECEIPTS, &name), TableId::RECEIPTS, &name),
+            position: None,
+            advanced: Time::ZERO,
+            schema_versions: VecDeque::new(),
+            waiters: VecDeque::new(),
+        };
+        stream.subscribe();
+        stream
+    }
+
+    fn subscribe(&mut self) {
+        let guards = KeyRange::with_prefix(Key::new(self.receipt_key.bucket(), TableId::SCHEMA, &[]));
+        self.subscriber.subscribe(vec![KeyRange::only(self.receipt_key.clone()), guards], None);
+        self.position = None;
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        self.subscriber.topology()
+    }
+
+    pub fn receipt_key(&self) -> &Key {
+        &self.receipt_key
+    }
+
+    /// Every receipt up to here has been seen, and every later one will be.
+    pub fn position(&self) -> Option<Epoch> {
+        self.position
+    }
+
+    /// A guess at the epoch that a cut made now would have.
+    pub fn present(&self, now: Time) -> Option<Epoch> {
+        Some(self.position?.after((now - self.advanced).min(IDLE_INTERVAL)))
+    }
+
+    pub fn is_flowing(&self, now: Time) -> bool {
+        self.position.is_some() && now - self.advanced < 10 * IDLE_INTERVAL
+    }
+
+    pub fn schema_version(&self, snapshot: Epoch) -> Epoch {
+        self.schema_versions.iter().rev().copied().find(|&version| version <= snapshot).unwrap_or(snapshot)
+    }
+
+    pub fn await_fresh(&mut self, sender: Sender<Result<(Epoch, Duration)>>) {
+        let wants = Wants::Ticket(self.subscriber.request_snapshot());
+        self.waiters.push_back(Waiter { wants, since: None, sender });
+    }
+
+    pub fn await_epoch(&mut self, epoch: Epoch, sender: Sender<Result<(Epoch, Duration)>>) {
+        match self.position.filter(|&position| position >= epoch) {
+            Some(position) => sender.send(Ok((position, Duration::ZERO))),
+            None => self.waiters.push_back(Waiter { wants: Wants::AtLeast(epoch), since: None, sender }),
+        }
+    }
+
+    /// Takes in all that the subscriber has, and answers those who waited for it.
+    pub fn advance(&mut self, attempts: &mut Attempts, context: &mut Context) {
+        let mut news = false;
+        while let Some(event) = self.subscriber.poll() {
+            news = true;
+            match event {
+                Event::Batch { after, through, epochs, .. } => {
+                    if self.position.is_none() {
+                        self.schema_versions = VecDeque::from([after]);
+                    }
+                    epochs.iter().for_each(|(epoch, changes)| self.apply(*epoch, changes, attempts));
+                    (self.position, self.advanced) = (Some(through), context.now);
+                }
+                Event::Snapshot { ticket, epoch } => {
+                    for waiter in &mut self.waiters {
+                        if matches!(waiter.wants, Wants::Ticket(own) if own <= ticket) {
+                            waiter.wants = Wants::Exactly(epoch);
+                        }
+                    }
+                }
+                Event::Trimmed { .. } => {
+                    attempts.give_up_all(context);
+                    self.subscribe();
+                }
+                Event::Topology(_) | Event::Boundary { .. } => {}
+            }
+        }
+        if let Some(position) = self.position.filter(|_| news) {
+            self.answer_waiters(position, context.now);
+            attempts.expire(position, self.topology().generation, context);
+        }
+    }
+
+    fn apply(&mut self, epoch: Epoch, changes: &Changes, attempts: &mut Attempts) {
+        for change in changes.iter() {
+            if change.key == &self.receipt_key[..] {
+                attempts.committed(change.attempt, epoch);
+            } else if change.operation != Operation::Mark && self.schema_versions.back() != Some(&epoch) {
+                if self.schema_versions.len() == SCHEMA_CHANGES_KEPT {
+                    self.schema_versions.pop_front();
+                }
+                self.schema_versions.push_back(epoch);
+            }
+        }
+    }
+
+    fn answer_waiters(&mut self, position: Epoch, now: Time) {
+        for _ in 0..self.waiters.len() {
+            let waiter = self.waiters.pop_front().expect("counted above");
+            let waited = now - waiter.since.unwrap_or(now);
+            match waiter.wants {
+                Wants::Exactly(epoch) if epoch <= position => waiter.sender.send(Ok((epoch, waited))),
+                Wants::AtLeast(epoch) if epoch <= position => waiter.sender.send(Ok((position, waited))),
+                _ => self.waiters.push_back(waiter),
+            }
+        }
+    }
+
+    pub fn tick(&mut self, config: &Config, context: &mut Context) -> Time {
+        for waiter in self.waiters.iter_mut().rev().take_while(|waiter| waiter.since.is_none()) {
+            waiter.since = Some(context.now);
+        }
+        let limit = |waiter: &Waiter| waiter.since.unwrap_or(context.now) + config.read_patience;
+        while let Some(waiter) = self.waiters.pop_front_if(|waiter| limit(waiter) <= context.now) {
+            waiter.sender.send(Err(Error::Unavailable("a snapshot")));
+        }
+        self.waiters.front().map_or(Time::NEVER, limit).min(self.subscriber.tick(context))
+    }
+}

@@ -1,0 +1,334 @@
+//! Reading at a snapshot, and buffering writes.
+//!
+//! Invariant: everything that a transaction has read, bar [`Reading::Untracked`], is what it would
+//! read at its present snapshot. A refresh moves the snapshot only after checkers confirm that.
+
+use crate::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::lock::Places;
+use crate::{Database, Error, Result};
+use bytes::Bytes;
+use protocol::codec::MAX_WRITE_SET_BYTES;
+use protocol::message::read::{Answer, Lookup, Page, Scan};
+use protocol::row::Columns;
+use protocol::{Epoch, Key, KeyRange, TableId, TransactionId};
+use smallvec::SmallVec;
+use std::cell::{RefCell, RefMut};
+use std::time::Duration;
+
+/// The most lookups that one transaction has in flight.
+const LOOKUPS_AT_ONCE: usize = 2048;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    Snapshot,
+    /// Every read is validated at commit, so the transaction is as if run at its commit epoch.
+    Serializable,
+}
+
+/// What the caller goes on to depend on. [`Columns`] converts to the usual case.
+#[derive(Clone, Copy, Debug)]
+pub enum Reading {
+    /// Which rows exist, and these columns of them.
+    Columns(Columns),
+    /// The same, and the commit fails at any isolation level if they change: for a foreign key.
+    Required(Columns),
+    /// Candidates for [`Transaction::lock_some`], which is allowed to miss rows.
+    Untracked,
+}
+
+impl From<Columns> for Reading {
+    fn from(columns: Columns) -> Reading {
+        Reading::Columns(columns)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Savepoint {
+    writes: usize,
+}
+
+/// Dropping a transaction rolls it back. Dropping any of its futures is harmless.
+pub struct Transaction {
+    pub(crate) database: Database,
+    state: RefCell<State>,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub isolation: Isolation,
+    pub snapshot: Option<Epoch>,
+    /// Set with the first snapshot, which gives the transaction its age.
+    pub id: TransactionId,
+    /// Others use this snapshot too, so it must not move.
+    pub pinned: bool,
+    tracking_stopped: bool,
+    /// How much of the statement's patience its snapshot has used up.
+    waited: Duration,
+    pub reads: ReadSet,
+    pub writes: Writes,
+    pub guarded: SmallVec<[TableId; 4]>,
+    pub places: Places,
+    pub public_id: Option<u64>,
+    statement_reads: usize,
+    statement_writes: usize,
+}
+
+impl State {
+    pub fn note(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
+        let (columns, required) = match reading {
+            Reading::Required(columns) => (columns, true),
+            _ if self.tracking_stopped => return self.reads.give_up(),
+            Reading::Columns(columns) => (columns, false),
+            Reading::Untracked if self.isolation == Isolation::Serializable => (Columns::ALL, false),
+            Reading::Untracked => return,
+        };
+        self.reads.push(Read { target: target(), columns, required });
+    }
+
+    /// Nobody has seen what the statement read, so its reads go with its writes.
+    pub fn undo_statement(&mut self) {
+        self.reads.forget_since(self.statement_reads);
+        self.writes.undo_to(self.statement_writes);
+    }
+
+    fn check_size(&self) -> Result<()> {
+        // Leaves room for the receipt, the marks and the outcome.
+        if self.writes.bytes() > MAX_WRITE_SET_BYTES - (1 << 20) {
+            return Err(Error::TooLarge("writes more than 255 MiB"));
+        }
+        Ok(())
+    }
+}
+
+impl Transaction {
+    pub(crate) fn new(database: Database, isolation: Isolation) -> Transaction {
+        Transaction { database, state: RefCell::new(State { isolation, ..State::default() }) }
+    }
+
+    /// Never held across an await.
+    pub(crate) fn state(&self) -> RefMut<'_, State> {
+        self.state.borrow_mut()
+    }
+
+    /// Only before the first read.
+    pub fn set_isolation(&self, isolation: Isolation) {
+        self.state().isolation = isolation;
+    }
+
+    /// Saves the work of remembering reads, for a transaction that is not going to write or lock.
+    pub fn stop_tracking(&self) {
+        self.state().tracking_stopped = true;
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.state().snapshot.is_some()
+    }
+
+    /// Taken on first use, and no older than any commit acknowledged before then.
+    pub async fn snapshot(&self) -> Result<Epoch> {
+        if let Some(snapshot) = self.state().snapshot {
+            return Ok(snapshot);
+        }
+        let (epoch, waited) = self.database.fresh_epoch().await?;
+        let mut state = self.state();
+        if state.snapshot.is_none() {
+            (state.id, state.waited) = (self.database.transaction_id(epoch), waited);
+        }
+        Ok(*state.snapshot.get_or_insert(epoch))
+    }
+
+    pub async fn export_snapshot(&self) -> Result<Epoch> {
+        self.state().pinned = true;
+        self.snapshot().await
+    }
+
+    /// Only before the first read.
+    pub async fn import_snapshot(&self, snapshot: Epoch) -> Result<()> {
+        if snapshot > self.export_snapshot().await? {
+            return Err(Error::InTheFuture("the snapshot"));
+        }
+        self.state().snapshot = Some(snapshot);
+        Ok(())
+    }
+
+    /// Snapshots of one [`Database`] that have the same version have the same schema. It does not
+    /// count this transaction's own changes, and a refresh never alters it.
+    pub async fn schema_version(&self) -> Result<Epoch> {
+        Ok(self.database.schema_version(self.snapshot().await?))
+    }
+
+    /// The commit fails if the schema of `table` has changed since the snapshot.
+    pub fn guard_schema(&self, table: TableId) {
+        let guarded = &mut self.state().guarded;
+        if !guarded.contains(&table) {
+            guarded.push(table);
+        }
+    }
+
+    /// Must go with every write to the catalog. It gives every gateway a new schema version, and
+    /// fails the transactions that guard `table` and have not yet committed.
+    pub fn change_schema(&self, table: TableId) {
+        let mut state = self.state();
+        (0..=u8::MAX).for_each(|bucket| state.writes.touch(&guard_key(bucket, table)));
+    }
+
+    /// Marks the place to which [`Error::Rerun`] goes back.
+    pub fn begin_statement(&self) {
+        let mut state = self.state();
+        (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
+        self.leave_unwanted_places(&mut state);
+    }
+
+    /// Leaves the queues that a rerun statement turned out not to need.
+    pub fn end_statement(&self) {
+        let mut state = self.state();
+        state.waited = Duration::ZERO;
+        self.leave_unwanted_places(&mut state);
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint { writes: self.state().writes.mark() }
+    }
+
+    /// Undoes writes. Reads still count, since the client may have seen them.
+    pub fn rollback_to(&self, savepoint: Savepoint) {
+        let mut state = self.state();
+        for key in state.writes.undo_to(savepoint.writes) {
+            // That the delta was allowed told the client something about the counter.
+            state.note(Reading::Columns(Columns::ALL), || Target::Key(key));
+        }
+        state.statement_writes = state.statement_writes.min(savepoint.writes);
+        self.leave_unwritten_places(&mut state);
+    }
+
+    /// The row at each key, with this transaction's own writes.
+    pub async fn get(&self, keys: &[Key], reading: impl Into<Reading>) -> Result<Vec<Option<Bytes>>> {
+        let reading = reading.into();
+        let mut rows = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(LOOKUPS_AT_ONCE) {
+            let lookup =
+                |writes: &Writes, key: &Key| (!writes.overwrites(key)).then(|| Lookup::Key(key.clone()));
+            let answers = self.look_up(keys, lookup).await?;
+            let mut state = self.state();
+            for (key, answer) in keys.iter().zip(answers) {
+                let stored = match answer {
+                    Some(Answer::Row(row)) => row,
+                    _ => None,
+                };
+                state.note(reading, || Target::Key(key.clone()));
+                rows.push(state.writes.over_row(key, stored));
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The first page of each scan, with this transaction's own writes, which may take a page over
+    /// its limit. Scan each [`Page::rest`] to go on.
+    pub async fn scan(&self, scans: &[Scan], reading: impl Into<Reading>) -> Result<Vec<Page>> {
+        let reading = reading.into();
+        let mut pages = Vec::with_capacity(scans.len());
+        for scans in scans.chunks(LOOKUPS_AT_ONCE) {
+            let lookup = |writes: &Writes, scan: &Scan| {
+                let filters = if writes.adds_within(&scan.range) { Vec::new() } else { scan.filters.clone() };
+                let scan = Scan { range: scan.range.clone(), limit: scan.limit.max(1), filters, ..*scan };
+                (!scan.range.is_empty()).then_some(Lookup::Scan(scan))
+            };
+            let answers = self.look_up(scans, lookup).await?;
+            let mut state = self.state();
+            for (scan, answer) in scans.iter().zip(answers) {
+                let Some(Answer::Page(mut page)) = answer else {
+                    pages.push(Page::default());
+                    continue;
+                };
+                let covered = covered(scan, &page);
+                state.writes.over_page(scan, &covered, &mut page);
+                state.note(reading, || Target::Range(covered));
+                pages.push(page);
+            }
+        }
+        Ok(pages)
+    }
+
+    /// Asks storage about all the items at once, but for those that need no lookup.
+    async fn look_up<T>(
+        &self,
+        items: &[T],
+        lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
+    ) -> Result<SmallVec<[Option<Answer>; 2]>> {
+        loop {
+            let snapshot = self.snapshot().await?;
+            let (pending, mark): (SmallVec<[_; 2]>, _) = {
+                let mut state = self.state();
+                let waited = state.waited;
+                state.places.note_activity();
+                let read = |lookup| self.database.read(snapshot, lookup, waited);
+                (
+                    items.iter().map(|item| lookup(&state.writes, item).map(read)).collect(),
+                    state.writes.mark(),
+                )
+            };
+            let mut answers = SmallVec::with_capacity(items.len());
+            for answer in pending {
+                answers.push(match answer {
+                    Some(answer) => Some(answer.await?),
+                    None => None,
+                });
+            }
+            // A cursor may have been left waiting here while later statements ran.
+            let state = self.state();
+            if state.snapshot == Some(snapshot) && state.writes.mark() == mark {
+                return Ok(answers);
+            }
+        }
+    }
+
+    /// The commit fails, at any isolation level, if these columns of this row change first.
+    pub fn require(&self, key: Key, columns: Columns) {
+        self.state().note(Reading::Required(columns), || Target::Key(key));
+    }
+
+    pub fn put(&self, key: Key, row: Bytes) -> Result<()> {
+        self.write(key, Write::Put(row))
+    }
+
+    pub fn delete(&self, key: Key) -> Result<()> {
+        self.write(key, Write::Delete)
+    }
+
+    fn write(&self, key: Key, write: Write) -> Result<()> {
+        let mut state = self.state();
+        state.writes.set(key, write);
+        state.check_size()
+    }
+
+    /// Adds to a row that the transaction has just read, and needs no lock. If that read left the
+    /// counters' columns out, other transactions may add to them at the same time.
+    pub fn add(&self, key: Key, additions: &[Addition]) -> Result<()> {
+        let mut state = self.state();
+        let snapshot = state.snapshot.expect("the row has been read");
+        state.writes.add(key, additions, snapshot);
+        state.check_size()
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.leave_all_places();
+    }
+}
+
+/// The part of the scan's range that the page accounts for.
+fn covered(scan: &Scan, page: &Page) -> KeyRange {
+    let KeyRange { start, end } = &scan.range;
+    let (start, end) = match &page.rest {
+        None => (start, end),
+        Some(rest) if scan.reverse => (&rest.end, end),
+        Some(rest) => (start, &rest.start),
+    };
+    KeyRange { start: start.clone(), end: end.clone() }
+}
+
+pub(crate) fn guard_key(bucket: u8, table: TableId) -> Key {
+    Key::new(bucket, TableId::SCHEMA, &table.0.to_be_bytes())
+}
