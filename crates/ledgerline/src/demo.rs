@@ -30,20 +30,25 @@ pub fn run(Arguments { port, exit }: Arguments) -> Result<()> {
     let directory = Directory::new(scratch.path().to_owned());
     let stay = !exit && std::io::stdin().is_terminal();
     println!("Starting a cluster, with one process for each node…");
-    up::serve(up::Arguments { directory, port, counts: Counts::default() }, async |directory| {
-        let running = directory.running()?;
-        let url = running.urls.into_values().next().expect("a cluster has a gateway");
-        println!("{} processes are up. Watch them at {}", running.pids.len(), running.console);
-        sell(&url).await?;
-        if stay {
-            println!("\nLook around:\n\n    psql {url}\n    {}\n", running.console);
-            println!("Ctrl-C stops the cluster and deletes its data.");
-            std::future::pending::<()>().await;
-        }
-        println!("\nFor a cluster that stays, and psql on it:\n\n    ledgerline up --dir data --port {port}");
-        println!("    psql {url}");
-        Ok(())
-    })
+    up::serve(
+        up::Arguments { directory, port, counts: Counts::default(), credentials: None },
+        async |directory| {
+            let running = directory.running()?;
+            let url = running.urls.into_values().next().expect("a cluster has a gateway");
+            println!("{} processes are up. Watch them at {}", running.pids.len(), running.console);
+            sell(&url).await?;
+            if stay {
+                println!("\nLook around:\n\n    psql {url}\n    {}\n", running.console);
+                println!("Ctrl-C stops the cluster and deletes its data.");
+                std::future::pending::<()>().await;
+            }
+            println!(
+                "\nFor a cluster that stays, and psql on it:\n\n    ledgerline up --dir data --port {port}"
+            );
+            println!("    psql {url}");
+            Ok(())
+        },
+    )
 }
 
 async fn sell(url: &str) -> Result<()> {

@@ -10,6 +10,7 @@
 //! Invariant: `topology` is written last when a cluster is created, and replaced atomically. A
 //! directory that has it is never bootstrapped again.
 
+use crate::credentials::Credentials;
 use anyhow::{Context, Result, bail, ensure};
 use protocol::codec::{self, FORMAT_VERSION};
 use protocol::{NodeId, Role, Topology};
@@ -34,8 +35,14 @@ pub struct Directory {
 
 /// Which nodes a supervisor runs, and how they are reached.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Site {
-    /// All of them, each on a pretend machine of its own.
+pub struct Site {
+    pub place: Place,
+    pub credentials: Option<Credentials>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Place {
+    /// All the nodes, each on a pretend machine of its own.
     Loopback(Loopback),
     Machine {
         host: String,
@@ -53,16 +60,25 @@ pub struct Running {
 
 impl Site {
     pub fn runs(&self, machine: &str) -> bool {
-        match self {
-            Site::Loopback(_) => true,
-            Site::Machine { host, .. } => host == machine,
+        match &self.place {
+            Place::Loopback(_) => true,
+            Place::Machine { host, .. } => host == machine,
+        }
+    }
+
+    /// Where clients and browsers find it.
+    pub fn host(&self) -> &str {
+        match &self.place {
+            Place::Loopback(_) => "127.0.0.1",
+            Place::Machine { host, .. } => host,
         }
     }
 
     pub fn security(&self) -> Result<Security> {
-        Ok(match self {
-            Site::Loopback(loopback) => Security::default().on_loopback(Some(*loopback)),
-            Site::Machine { .. } => Security::default(),
+        let security = self.credentials.as_ref().map(Credentials::security).transpose()?.unwrap_or_default();
+        Ok(match self.place {
+            Place::Loopback(loopback) => security.on_loopback(loopback),
+            Place::Machine { .. } => security,
         })
     }
 }

@@ -4,7 +4,8 @@
 //! `run` on an empty directory learns the topology from the cluster, and its replicas catch up.
 
 use crate::cluster_file::ClusterFile;
-use crate::directory::{Directory, Site};
+use crate::credentials::Credentials;
+use crate::directory::{Directory, Place, Site};
 use crate::supervisor::Supervisor;
 use crate::{node, ports};
 use anyhow::{Result, bail, ensure};
@@ -32,6 +33,12 @@ pub struct Arguments {
     host: Option<String>,
     #[command(flatten)]
     directory: Directory,
+    /// The directory that `ledgerline certificates` made
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<Credentials>,
+    /// Go without credentials. Whoever can reach the machines can then read and change everything
+    #[arg(long, conflicts_with = "credentials")]
+    insecure: bool,
 }
 
 impl Arguments {
@@ -40,7 +47,12 @@ impl Arguments {
         let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let host = self.host.clone().unwrap_or_else(own_name);
         file.machine(&host)?;
-        let site = Site::Machine { host: host.clone(), client_port: file.ports.clients };
+        ensure!(
+            self.credentials.is_some() || self.insecure || ports::is_loopback(&host),
+            "refusing to listen beyond loopback without --credentials (see `ledgerline certificates`) or --insecure"
+        );
+        let place = Place::Machine { host: host.clone(), client_port: file.ports.clients };
+        let site = Site { place, credentials: self.credentials.clone() };
         Ok((file, host, site))
     }
 }
@@ -76,11 +88,9 @@ pub fn supervise(
     console: TcpListener,
     meanwhile: impl AsyncFnOnce(&Monitor) -> Result<()>,
 ) -> Result<()> {
-    let (host, scope) = match &site {
-        Site::Loopback(_) => ("127.0.0.1", Scope::Everyone),
-        Site::Machine { host, .. } => (&host[..], Scope::Topology),
-    };
-    let console_url = format!("http://{host}:{}", console.local_addr()?.port());
+    let scope = if matches!(site.place, Place::Loopback(_)) { Scope::Everyone } else { Scope::Topology };
+    let scheme = if site.credentials.is_some() { "https" } else { "http" };
+    let console_url = format!("{scheme}://{}:{}", site.host(), console.local_addr()?.port());
     let monitor = Monitor::new(directory.topology()?, scope);
     let endpoint = Endpoint::visitor(site.security()?);
     let supervisor = Supervisor::new(directory.clone(), site, client_port, console_url)?;

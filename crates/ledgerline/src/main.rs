@@ -1,6 +1,7 @@
 //! The one binary: every command, and every role.
 
 mod cluster_file;
+mod credentials;
 mod demo;
 mod directory;
 mod machine;
@@ -37,6 +38,8 @@ enum Command {
     Verify(directory::Directory),
     /// Print a cluster file that spreads a cluster over many machines
     Plan(plan::Arguments),
+    /// Make the certificates and the password that protect a cluster
+    Certificates(credentials::Arguments),
     /// Prepare this machine's disk for a cluster that has never run. Needed once on each machine
     Init(machine::Arguments),
     /// Run and supervise this machine's processes, in the foreground
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => status::run(arguments),
         Command::Verify(directory) => verify::run(&directory),
         Command::Plan(arguments) => plan::run(arguments),
+        Command::Certificates(arguments) => credentials::run(arguments),
         Command::Init(arguments) => machine::init(arguments),
         Command::Run(arguments) => machine::run(arguments),
         Command::Bench(arguments) => bench::run(*arguments),

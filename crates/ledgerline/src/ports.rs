@@ -37,7 +37,7 @@ pub fn free_loopback(topology: &Topology, first_port: u16) -> Result<Loopback> {
         port_offset: rand::random_range(SPARE).wrapping_sub(first_port),
     };
     let is_free = |loopback: &Loopback| {
-        let security = Security::default().on_loopback(Some(*loopback));
+        let security = Security::default().on_loopback(*loopback);
         topology.nodes.values().all(|spec| TcpListener::bind(security.locate(&spec.address)).is_ok())
     };
     (0..100).map(draw).find(is_free).context("cannot find free ports on the loopback network 127.0.0.0/8")

@@ -1,6 +1,6 @@
 //! `ledgerline status`: the cluster at a glance.
 
-use crate::directory::{Directory, Site};
+use crate::directory::{Directory, Place};
 use crate::machine;
 use anyhow::{Result, ensure};
 use console::{Monitor, Process, Scope, Status};
@@ -72,10 +72,10 @@ fn add_local_knowledge(status: &mut Status, directory: &Directory) -> Result<()>
             process.pid = running.pids.get(&process.node.0).copied().or(process.pid);
             process.data_dir = Some(directory.node(process.role, process.node).display().to_string());
         }
-        process.url = match running.site {
+        process.url = match running.site.place {
             _ if process.role != Role::Gateway => None,
-            Site::Loopback(_) => running.urls.get(&process.node.0).cloned(),
-            Site::Machine { client_port, .. } => Some(machine::url(&process.machine, client_port)),
+            Place::Loopback(_) => running.urls.get(&process.node.0).cloned(),
+            Place::Machine { client_port, .. } => Some(machine::url(&process.machine, client_port)),
         };
     }
     status.console = Some(running.console);

@@ -114,10 +114,7 @@ impl Supervisor {
     }
 
     fn open_client_port(&mut self, gateway: NodeId) -> Result<TcpListener> {
-        let (host, is_first) = match &self.running.site {
-            Site::Loopback(_) => ("127.0.0.1", self.running.urls.is_empty()),
-            Site::Machine { host, .. } => (&host[..], true),
-        };
+        let (host, is_first) = (self.running.site.host(), self.running.urls.is_empty());
         let listener = match is_first {
             true => ports::listen(&format!("{host}:{}", self.client_port))?,
             false => ports::listen_on_spare(self.client_port)?,

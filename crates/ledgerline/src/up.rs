@@ -3,7 +3,8 @@
 //! Its processes fail one by one, so each gets a pretend machine of its own, with its own address.
 
 use crate::cluster_file::{ClusterFile, Machine, Ports};
-use crate::directory::{Directory, Site};
+use crate::credentials::Credentials;
+use crate::directory::{Directory, Place, Site};
 use crate::plan::Counts;
 use crate::{machine, node, ports};
 use anyhow::Result;
@@ -19,6 +20,9 @@ pub struct Arguments {
     pub port: u16,
     #[command(flatten)]
     pub counts: Counts,
+    /// Use TLS and passwords, from this directory of `ledgerline certificates`
+    #[arg(long, value_name = "DIR")]
+    pub credentials: Option<Credentials>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -32,13 +36,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Runs the cluster until it is told to stop, or `when_ready` returns.
 pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> Result<()>) -> Result<()> {
-    let Arguments { directory, port, counts } = arguments;
+    let Arguments { directory, port, counts, credentials } = arguments;
     let _lock = directory.lock()?;
     drop(ports::listen(&format!("127.0.0.1:{port}"))?);
     if !directory.has_cluster() {
         node::bootstrap(&directory, &first_topology(counts)?, |_| true)?;
     }
-    let site = Site::Loopback(ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?);
+    let loopback = ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?;
+    let site = Site { place: Place::Loopback(loopback), credentials };
     let usual_console = (port == Ports::DEFAULT.clients)
         .then(|| TcpListener::bind((Ipv4Addr::LOCALHOST, Ports::DEFAULT.console)).ok());
     let console = usual_console.flatten().map_or_else(|| ports::listen_on_spare(port), Ok)?;

@@ -5,6 +5,7 @@
 
 use crate::Security;
 use crate::frame::{self, invalid};
+use crate::metrics::PageRequest;
 use crate::security::Stream;
 use protocol::codec::FORMAT_VERSION;
 use protocol::{Message, NodeId};
@@ -55,7 +56,7 @@ impl Hello {
         stream.flush().await
     }
 
-    async fn read(stream: &mut Stream) -> io::Result<Hello> {
+    async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Hello> {
         let mut bytes = [0; 32];
         stream.read_exact(&mut bytes).await?;
         let mut fields = bytes.strip_prefix(&Self::MAGIC).ok_or_else(|| {
@@ -85,26 +86,49 @@ impl Hello {
     }
 }
 
-/// A caller that has greeted us properly, and awaits our answer.
-pub struct Offer {
-    stream: Stream,
-    answer: Hello,
+/// Who has connected to a node's port.
+pub enum Caller {
+    Node(Offer),
+    Monitoring(PageRequest),
 }
 
-impl Offer {
-    pub async fn hear(socket: TcpStream, security: &Security, cluster: u64, me: NodeId) -> io::Result<Offer> {
+impl Caller {
+    pub async fn hear(
+        socket: TcpStream,
+        security: &Security,
+        cluster: u64,
+        me: NodeId,
+    ) -> io::Result<Caller> {
         tune(&socket)?;
-        let mut stream = security.as_callee(socket).await?;
-        let hello = Hello::read(&mut stream).await?;
+        let mut start = [0; 4];
+        socket.peek(&mut start[..1]).await?;
+        let (mut stream, trusted) = match start[0] {
+            b'G' => (Stream::Left(socket), !security.uses_tls()),
+            _ => (security.as_callee(socket).await?, true),
+        };
+        stream.read_exact(&mut start).await?;
+        if start == *b"GET " {
+            return Ok(Caller::Monitoring(PageRequest { stream, trusted }));
+        }
+        let hello = Hello::read(&mut (&start[..]).chain(&mut stream)).await?;
+        assert!(trusted, "no greeting begins with G");
         let answer = Hello::new(cluster, me, hello.from);
         if let Err(refusal) = answer.expect(hello) {
             // Our greeting lets the caller tell its operator what is wrong.
             answer.write(&mut stream).await?;
             return Err(refusal);
         }
-        Ok(Offer { stream, answer })
+        Ok(Caller::Node(Offer { stream, answer }))
     }
+}
 
+/// A node that has greeted us properly, and awaits our answer.
+pub struct Offer {
+    stream: Stream,
+    answer: Hello,
+}
+
+impl Offer {
     pub fn caller(&self) -> NodeId {
         self.answer.to
     }

@@ -1,10 +1,10 @@
 //! The turn: every event that has gathered, one tick, and the outbox.
 
-use crate::Security;
-use crate::connection::{GREETING_TIME, Offer};
+use crate::connection::{Caller, GREETING_TIME};
 use crate::link::{Event, Network};
+use crate::{Security, metrics};
 use protocol::message::admin::Admin;
-use protocol::{Context, Fatal, Message, Node, NodeId, Time};
+use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time};
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, Sleep};
 
 /// Callers that have yet to say who they are. Any more wait in the kernel's backlog.
@@ -58,7 +58,14 @@ pub async fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
     }
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
     let context = Context::new(endpoint.me, rand::random(), waker);
-    let mut driver = Driver { node, context, network, events: Vec::new(), started: Instant::now() };
+    let mut driver = Driver {
+        node,
+        context,
+        network,
+        events: Vec::new(),
+        started: Instant::now(),
+        traffic: Traffic::default(),
+    };
     let mut alarm = pin!(tokio::time::sleep(LONGEST_SLEEP));
     poll_fn(|task| driver.poll(task, alarm.as_mut())).await
 }
@@ -70,6 +77,13 @@ struct Driver<N> {
     /// Swapped with the network's, so that neither is allocated again.
     events: Vec<Event>,
     started: Instant,
+    traffic: Traffic,
+}
+
+#[derive(Default)]
+struct Traffic {
+    turns: u64,
+    messages_sent: u64,
 }
 
 impl<N: Node> Driver<N> {
@@ -98,23 +112,27 @@ impl<N: Node> Driver<N> {
     }
 
     fn turn(&mut self) -> Result<Time, Fatal> {
-        let Driver { node, context, network, events, .. } = self;
+        let Driver { node, context, network, events, traffic, .. } = self;
         std::mem::swap(events, &mut network.events.borrow_mut());
         for event in events.drain(..) {
             match event {
                 Event::Received(from, Message::Admin(Admin::Inspect)) => {
                     let (pid, topology_version) = (std::process::id(), node.topology().version);
-                    context.send(from, Admin::Report { report: node.report(), pid, topology_version });
+                    context
+                        .send(from, Admin::Report { report: report(node, traffic), pid, topology_version });
                 }
                 Event::Received(from, Message::Admin(Admin::GetTopology)) => {
                     context.send(from, Admin::Topology(node.topology()));
                 }
                 Event::Received(from, message) => node.receive(from, message, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
+                Event::WantsReport(asker) => drop(asker.send(report(node, traffic))),
             }
         }
         let wanted = node.tick(context)?;
         network.topology.replace(node.topology());
+        traffic.turns += 1;
+        traffic.messages_sent += context.outbox.len() as u64;
         for (to, message) in context.outbox.drain(..) {
             network.send(to, message);
         }
@@ -158,7 +176,24 @@ async fn listen(listener: TcpListener, network: Rc<Network>) {
 }
 
 async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
-    let cluster = network.topology.borrow().cluster;
-    network.offer(Offer::hear(socket, &network.security, cluster, network.me).await?);
+    let (topology, me) = (network.topology.borrow().clone(), network.me);
+    match Caller::hear(socket, &network.security, topology.cluster, me).await? {
+        Caller::Node(offer) => network.offer(offer),
+        Caller::Monitoring(request) => {
+            let (sender, report) = oneshot::channel();
+            network.notify(Event::WantsReport(sender));
+            let role = topology.nodes.get(&me).map(|spec| spec.role.to_string()).unwrap_or_default();
+            let labels = format!(r#"node="{me}",role="{role}""#);
+            request.answer(labels, &report.await.map_err(io::Error::other)?).await?;
+        }
+    }
     Ok(())
+}
+
+fn report(node: &impl Node, traffic: &Traffic) -> Report {
+    let mut report = node.report();
+    report.metrics.extend(metrics::of_process());
+    report.metrics.push(("turns_total".to_owned(), traffic.turns));
+    report.metrics.push(("messages_sent_total".to_owned(), traffic.messages_sent));
+    report
 }

@@ -9,10 +9,12 @@ mod connection;
 mod driver;
 mod frame;
 mod link;
+mod metrics;
 mod security;
 
 pub use call::Call;
 pub use driver::{Endpoint, drive};
+pub use metrics::prometheus;
 pub use security::{Loopback, Security};
 
 /// Runs `future` on this thread, with everything that it starts by `tokio::task::spawn_local`.

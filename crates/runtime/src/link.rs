@@ -5,7 +5,7 @@
 
 use crate::connection::{Connection, Hello, Offer};
 use crate::{Security, frame};
-use protocol::{HashMap, Message, NodeId, Topology};
+use protocol::{HashMap, Message, NodeId, Report, Topology};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
@@ -13,6 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 /// What may wait for one peer, besides room for two of its largest messages. Beyond that the peer
@@ -24,6 +25,7 @@ const MAX_BACK_OFF: Duration = Duration::from_millis(100);
 pub enum Event {
     Received(NodeId, Message),
     Disconnected(NodeId),
+    WantsReport(oneshot::Sender<Report>),
 }
 
 /// What the driver shares with the tasks that tend its links.
@@ -116,7 +118,7 @@ impl Network {
         self.tasks.borrow_mut().abort_all();
     }
 
-    fn notify(&self, event: Event) {
+    pub fn notify(&self, event: Event) {
         self.events.borrow_mut().push(event);
         if let Some(driver) = self.driver.take() {
             driver.wake();

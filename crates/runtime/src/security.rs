@@ -30,8 +30,8 @@ pub struct Loopback {
 }
 
 impl Security {
-    pub fn on_loopback(self, loopback: Option<Loopback>) -> Security {
-        Security { loopback, ..self }
+    pub fn on_loopback(self, loopback: Loopback) -> Security {
+        Security { loopback: Some(loopback), ..self }
     }
 
     /// Where to find the node that has `address` in the topology.
@@ -69,6 +69,10 @@ impl Security {
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(chain, key)?;
         Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())), loopback: None })
+    }
+
+    pub(crate) fn uses_tls(&self) -> bool {
+        self.tls.is_some()
     }
 
     pub(crate) async fn as_caller(&self, socket: TcpStream) -> io::Result<Stream> {

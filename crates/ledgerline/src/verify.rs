@@ -1,0 +1,24 @@
+//! `ledgerline verify`: whether every range's replicas agree at one epoch.
+
+use crate::directory::Directory;
+use crate::status;
+use anyhow::{Result, ensure};
+use protocol::Node;
+use runtime::Endpoint;
+use storage::Verifier;
+
+pub fn run(directory: &Directory) -> Result<()> {
+    let endpoint = Endpoint::visitor(directory.running()?.site.security()?);
+    let verdict = status::observe(directory, async |monitor| {
+        let (sender, verdict) = tokio::sync::oneshot::channel();
+        let verifier =
+            Verifier::new(monitor.topology()).on_verdict(|verdict| drop(sender.send(verdict.clone())));
+        tokio::select! {
+            verdict = verdict => Ok(verdict?),
+            fatal = runtime::drive(verifier, endpoint) => Err(fatal.into()),
+        }
+    })?;
+    println!("{verdict}");
+    ensure!(verdict.agrees(), "the replicas could not be shown to agree");
+    Ok(())
+}
