@@ -75,7 +75,30 @@ pub struct RangeSpec {
     pub joining: Vec<NodeId>,
 }
 
+impl NodeSpec {
+    pub fn new(role: Role, address: impl Into<String>, machine: impl Into<String>) -> NodeSpec {
+        NodeSpec { role, address: address.into(), machine: machine.into(), zone: None, draining: false }
+    }
+}
+
 impl Topology {
+    /// Version 0 with no nodes: one shard, one seat and one range, all unmanned.
+    pub fn empty(cluster: u64) -> Topology {
+        let range = RangeSpec { id: RangeId(0), since: Epoch(0), replicas: Vec::new(), joining: Vec::new() };
+        Topology {
+            cluster,
+            version: 0,
+            since: Epoch(0),
+            generation: Generation(0),
+            nodes: BTreeMap::new(),
+            sequencer: Vec::new(),
+            journals: BTreeMap::new(),
+            shards: RangeMap::even(vec![Vec::new()]),
+            checkers: RangeMap::even(vec![None]),
+            ranges: RangeMap::even(vec![range]),
+        }
+    }
+
     pub fn nodes_in(&self, role: Role) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(move |(_, spec)| spec.role == role).map(|(id, _)| *id)
     }

@@ -1,0 +1,356 @@
+//! One checker, told stories. Transactions are letters, and an earlier letter is older.
+//!
+//! | step | meaning |
+//! |---|---|
+//! | `check a@10 write:x read:y scan:p-t add:c:-2:5:2` | snapshot 10; the delta is −2, `c` was 5, and must be at least 2 |
+//! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
+//! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
+//!
+//! Every attempt's deadline is epoch 100.
+
+use checker::{Checker, Config};
+use protocol::message::check::*;
+use protocol::message::stream::{Batch, FromRouter, ToRouter};
+use protocol::row::{Columns, Delta};
+use protocol::*;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+#[test]
+fn the_first_committer_wins() {
+    check(
+        "
+        check a@10 write:x      => a granted
+        cut 11 a                =>
+        check b@10 write:x      => b changed x
+        check c@11 write:x      => c granted
+    ",
+    );
+}
+
+#[test]
+fn only_the_older_of_two_rivals_waits() {
+    check(
+        "
+        check b@10 write:x      => b granted
+        check c@10 write:x      => c pending x
+        check a@10 write:x      =>
+        abandon b               => a granted
+    ",
+    );
+}
+
+#[test]
+fn an_intent_lasts_until_its_deadline() {
+    check(
+        "
+        check a@10 write:x      => a granted
+        cut 99                  =>
+        claim b@99 x            =>
+        cut 100                 => b turn
+    ",
+    );
+}
+
+#[test]
+fn a_check_waits_for_the_stream_to_reach_its_snapshot() {
+    check(
+        "
+        check a@12 add:c:-1:1:1 =>
+        cut 11                  =>
+        cut 12                  => a granted
+    ",
+    );
+}
+
+#[test]
+fn a_counter_sells_down_to_exactly_its_bound() {
+    check(
+        "
+        check b@10 add:c:-2:4:2 => b granted
+        check c@10 add:c:-2:4:2 => c granted
+        check a@10 add:c:-2:4:2 =>
+        abandon c               => a granted
+        cut 11 a b              =>
+        check d@10 add:c:-2:4:2 => d changed c
+    ",
+    );
+}
+
+#[test]
+fn a_pending_refund_pays_for_nothing_and_a_pending_guard_binds_others() {
+    check(
+        "
+        check a@10 add:c:5:3:0  => a granted
+        check b@10 add:c:-1:3:3 => b granted
+        check c@10 add:c:-1:3:1 => c pending c
+        cut 11 a                =>
+        check d@10 add:c:-1:3:1 => d granted
+    ",
+    );
+}
+
+#[test]
+fn a_reader_holds_off_writers_and_phantoms() {
+    check(
+        "
+        check a@10 scan:p-t read:x write:z  => a granted
+        check b@10 write:q                  => b pending q
+        check c@10 write:x                  => c pending x
+        check d@10 write:t read:x           => d granted
+        cut 11 a d                          =>
+        check e@10 write:q                  => e granted
+        check f@10 scan:s-u                 => f changed t
+    ",
+    );
+}
+
+#[test]
+fn those_who_will_find_the_seat_sold_hear_together() {
+    check(
+        "
+        claim a@10 x            => a turn
+        claim b@10 x            =>
+        claim c@10 x            =>
+        check a@10 write:x      => a granted
+        cut 11 a                => b changed at 11, c changed at 11
+        claim c@11 x            =>
+        release b               => c turn
+    ",
+    );
+}
+
+#[test]
+fn a_claim_holds_back_new_deltas() {
+    check(
+        "
+        check a@10 add:c:-1:9:1 => a granted
+        claim b@10 c            =>
+        check c@10 add:c:-1:9:1 => c claimed c
+        cut 11 a                => b changed at 11
+    ",
+    );
+}
+
+#[test]
+fn sharers_go_together_and_an_upgrade_waits_only_for_them() {
+    check(
+        "
+        share a@10 x            => a turn
+        share b@10 x            => b turn
+        claim c@10 x            =>
+        claim a@10 x            =>
+        release b               => a turn
+    ",
+    );
+}
+
+#[test]
+fn a_silent_gateway_loses_its_claims() {
+    check(
+        "
+        claim a@10 x            => a turn
+        wait 300                =>
+        poll b@10 x             => b blocked by a
+        claim b@10 x            =>
+        wait 200                => b turn
+    ",
+    );
+}
+
+#[test]
+fn forgotten_history_is_refused_not_guessed() {
+    let mut world = World::new(Config { max_history: 1, ..Config::default() });
+    world.tell(
+        "
+        check a@10 write:x      => a granted
+        check b@10 write:y      => b granted
+        cut 11 a                =>
+        cut 12 b                =>
+        check c@10 write:x      => c too old
+        check d@11 write:x      => d granted
+    ",
+    );
+}
+
+fn check(story: &str) {
+    World::new(Config::default()).tell(story);
+}
+
+const CHECKER: NodeId = NodeId(1);
+const ROUTER: NodeId = NodeId(2);
+const GATEWAY: NodeId = NodeId(u64::MAX);
+const GENERATION: Generation = Generation(5);
+
+struct World {
+    checker: Checker,
+    context: Context,
+    session: u64,
+    position: Epoch,
+    footprints: BTreeMap<u64, Footprint>,
+}
+
+impl World {
+    fn new(config: Config) -> World {
+        let router = NodeSpec::new(Role::Router, "", "");
+        let seed = Topology {
+            nodes: BTreeMap::from([(ROUTER, router)]),
+            shards: RangeMap::even(vec![vec![ROUTER]]),
+            ..Topology::empty(0)
+        };
+        let checkers = RangeMap::even(vec![Some(CheckerSeat { node: CHECKER, incarnation: 7 })]);
+        let seated = Topology { version: 1, generation: GENERATION, checkers, ..seed.clone() };
+        let checker = Checker::new(Arc::new(seed), 7, config);
+        let context = Context::new(CHECKER, 0, Waker::noop().clone());
+        let mut world =
+            World { checker, context, session: 0, position: Epoch(0), footprints: BTreeMap::new() };
+        world.checker.receive(ROUTER, FromRouter::Topology(Arc::new(seated)).into(), &mut world.context);
+        world.turn();
+        world.tell("cut 10 =>");
+        world
+    }
+
+    fn tell(&mut self, story: &str) {
+        for (step, expected) in story.lines().filter_map(|line| line.split_once("=>")) {
+            if let Some((from, message)) = self.parse(&step.split_whitespace().collect::<Vec<_>>()) {
+                self.checker.receive(from, message, &mut self.context);
+            }
+            assert_eq!(self.turn().join(", "), expected.trim(), "after: {}", step.trim());
+        }
+    }
+
+    fn parse(&mut self, words: &[&str]) -> Option<(NodeId, Message)> {
+        if words[0] == "wait" {
+            self.context.now = self.context.now + Duration::from_millis(words[1].parse().unwrap());
+            return None;
+        }
+        if words[0] == "cut" {
+            return Some((ROUTER, self.cut(Epoch(words[1].parse().unwrap()), &words[2..]).into()));
+        }
+        let (name, snapshot) = words[1].split_once('@').unwrap_or((words[1], "0"));
+        let (attempt, snapshot) = (attempt(name), Epoch(snapshot.parse().unwrap()));
+        let transaction = TransactionId { began: Epoch(0), number: attempt.number, gateway: GATEWAY };
+        let claim = |mode, wait| {
+            let claim = Claim {
+                transaction,
+                snapshot,
+                mode,
+                keys: words[2..].iter().map(|name| key(name)).collect(),
+            };
+            ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait } }
+        };
+        let message = match words[0] {
+            "claim" => claim(ClaimMode::Exclusive, Patience::UntilChanged),
+            "share" => claim(ClaimMode::Share, Patience::UntilChanged),
+            "poll" => claim(ClaimMode::Exclusive, Patience::None),
+            "release" => ToChecker::Release { transaction, keys: None },
+            "abandon" => ToChecker::Abandon(attempt),
+            _ => {
+                let footprint = footprint(snapshot, &words[2..]);
+                self.footprints.insert(attempt.number, footprint.clone());
+                ToChecker::Check(Check { attempt, transaction, deadline: Epoch(100), footprint })
+            }
+        };
+        Some((GATEWAY, message.into()))
+    }
+
+    fn cut(&mut self, through: Epoch, names: &[&str]) -> FromRouter {
+        let mut entries = Vec::new();
+        for attempt in names.iter().map(|name| attempt(name)) {
+            let footprint = &self.footprints[&attempt.number];
+            for (key, _) in footprint.keys.iter().filter(|(_, access)| access.exclusive) {
+                entries.push(Changes::from_iter([Change { key, attempt, operation: Operation::Delete }]));
+            }
+            for (key, counter) in &footprint.counters {
+                let buffer = &mut Vec::new();
+                let operation = Operation::Add(Delta::encode([(0, counter.amount)], buffer));
+                entries.push(Changes::from_iter([Change { key, attempt, operation }]));
+            }
+        }
+        FromRouter::Batch(Batch {
+            session: self.session,
+            after: std::mem::replace(&mut self.position, through),
+            through,
+            epochs: vec![(through, entries.iter().flat_map(Changes::iter).collect())],
+            topologies: Vec::new(),
+            topology_version: 1,
+            throttled: false,
+        })
+    }
+
+    /// What the gateway hears.
+    fn turn(&mut self) -> Vec<String> {
+        self.checker.tick(&mut self.context).unwrap();
+        let mut heard = Vec::new();
+        for (_, message) in self.context.outbox.drain(..) {
+            match message {
+                Message::ToRouter(ToRouter::Subscribe(subscribe)) => self.session = subscribe.session,
+                Message::FromChecker(message) => heard.push(describe(message)),
+                _ => {}
+            }
+        }
+        heard
+    }
+}
+
+fn attempt(name: &str) -> AttemptId {
+    AttemptId { gateway: GATEWAY, number: name.as_bytes()[0].into() }
+}
+
+fn key(name: &str) -> Key {
+    Key::new(0, TableId::FIRST_FOR_SQL, name.as_bytes())
+}
+
+fn footprint(snapshot: Epoch, uses: &[&str]) -> Footprint {
+    let mut footprint = Footprint { generation: GENERATION, snapshot, ..Footprint::default() };
+    for parts in uses.iter().map(|word| word.split(':').collect::<Vec<_>>()) {
+        let number = |place: usize| parts[place].parse().unwrap();
+        match parts[0] {
+            "write" => footprint.keys.push((key(parts[1]), Access::EXCLUSIVE)),
+            "read" => footprint.keys.push((key(parts[1]), Access::reading(Columns::ALL))),
+            "scan" => footprint
+                .ranges
+                .push((KeyRange { start: key(&parts[1][..1]), end: key(&parts[1][2..]) }, Columns::ALL)),
+            _ => {
+                let (amount, base, low) = (number(2), number(3), number(4));
+                footprint.keys.push((key(parts[1]), Access { adds: Columns::only(0), ..Access::default() }));
+                footprint.counters.push((
+                    key(parts[1]),
+                    Counter { column: 0, amount, base, low, high: 1000, as_of: snapshot },
+                ));
+            }
+        }
+    }
+    footprint
+}
+
+fn describe(message: FromChecker) -> String {
+    let letter = |number: u64| char::from(number as u8);
+    let (number, words) = match message {
+        FromChecker::Checked { attempt, result } => (
+            attempt.number,
+            match result {
+                Ok(()) => "granted".into(),
+                Err(Refusal::Changed(key)) => format!("changed {}", key.columns().escape_ascii()),
+                Err(Refusal::Pending(key)) => format!("pending {}", key.columns().escape_ascii()),
+                Err(Refusal::Claimed(key)) => format!("claimed {}", key.columns().escape_ascii()),
+                Err(Refusal::TooOld) => "too old".into(),
+                Err(Refusal::NotNow) => "not now".into(),
+            },
+        ),
+        FromChecker::Reply { id, reply } => (
+            id,
+            match reply {
+                Reply::Turn => "turn".into(),
+                Reply::Changed(epoch) => format!("changed at {}", epoch.0),
+                Reply::Blocked { chain, .. } => {
+                    format!("blocked by {}", String::from_iter(chain.iter().map(|it| letter(it.number))))
+                }
+                other => format!("{other:?}"),
+            },
+        ),
+    };
+    format!("{} {words}", letter(number))
+}
