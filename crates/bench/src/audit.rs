@@ -29,18 +29,10 @@ const ROWS_PER_PART: i64 = 50_000;
 const WALLETS_PER_GROUP: i64 = 1000;
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
-static WALLETS: Statement = Statement::new(
-    "audit_wallets",
-    "SELECT account_id, balance FROM wallets WHERE account_id BETWEEN $1 AND $2 AND balance <> $3",
-);
-static ORDERS: Statement = Statement::new(
-    "audit_orders",
-    "SELECT order_id, account_id, event_id, quantity, total, status FROM orders WHERE order_id BETWEEN $1 AND $2",
-);
-static SEATS: Statement = Statement::new(
-    "audit_seats",
-    "SELECT order_id, count(*) FROM seats WHERE event_id = $1 GROUP BY order_id",
-);
+const WALLETS: Statement =
+    "SELECT account_id, balance FROM wallets WHERE account_id BETWEEN $1 AND $2 AND balance <> $3";
+const ORDERS: Statement = "SELECT order_id, account_id, event_id, quantity, total, status FROM orders WHERE order_id BETWEEN $1 AND $2";
+const SEATS: Statement = "SELECT order_id, count(*) FROM seats WHERE event_id = $1 GROUP BY order_id";
 
 #[derive(Clone, Default, Debug, Serialize, Deserialize)]
 pub struct Findings {
@@ -125,7 +117,7 @@ impl Books {
                     let [account, balance] = integers(row);
                     books.money.book(group(account), weight(account), balance.wrapping_sub(OPENING_BALANCE));
                 };
-                connection.execute(&WALLETS, &[*ids.start(), *ids.end(), OPENING_BALANCE], each).await?;
+                connection.execute(WALLETS, &[*ids.start(), *ids.end(), OPENING_BALANCE], each).await?;
             }
             Part::Orders(ids) => {
                 let each = |row: Row| {
@@ -135,8 +127,7 @@ impl Books {
                         books.seats.book(event, weight(order), quantity);
                     }
                 };
-                books.findings.orders =
-                    connection.execute(&ORDERS, &[*ids.start(), *ids.end()], each).await?;
+                books.findings.orders = connection.execute(ORDERS, &[*ids.start(), *ids.end()], each).await?;
             }
             Part::Seats(event) => {
                 let each = |row: Row| {
@@ -147,7 +138,7 @@ impl Books {
                         books.seats.book(event.id, weight(order), -held);
                     }
                 };
-                connection.execute(&SEATS, &[event.id], each).await?;
+                connection.execute(SEATS, &[event.id], each).await?;
                 let Findings { seats, seats_sold, .. } = books.findings;
                 if (seats, seats - seats_sold) != (event.capacity, event.remaining) {
                     books.findings.events_whose_inventory_disagrees_with_seats.push(event.id);

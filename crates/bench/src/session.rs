@@ -13,7 +13,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Session<'a> {
     urls: &'a [Url],
-    statements: &'a [&'static Statement],
+    statements: &'a [Statement],
     home: usize,
     /// The URL in use, or the one to try next.
     pub gateway: usize,
@@ -26,7 +26,7 @@ impl<'a> Session<'a> {
     pub async fn open(
         urls: &'a [Url],
         number: usize,
-        statements: &'a [&'static Statement],
+        statements: &'a [Statement],
     ) -> anyhow::Result<Session<'a>> {
         let home = number % urls.len();
         let connected_at = Instant::now();

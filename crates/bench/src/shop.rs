@@ -2,68 +2,41 @@
 
 use client::{Connection, Error, Statement};
 
-pub static BEGIN: Statement = Statement::new("begin", "BEGIN");
-pub static COMMIT: Statement = Statement::new("commit", "COMMIT");
-pub static ROLLBACK: Statement = Statement::new("rollback", "ROLLBACK");
+pub const BEGIN: Statement = "BEGIN";
+pub const COMMIT: Statement = "COMMIT";
+pub const ROLLBACK: Statement = "ROLLBACK";
 
-pub static SEAT_MAP: Statement = Statement::new(
-    "seat_map",
-    "SELECT seat_no, price, order_id IS NULL AS free FROM seats \
-      WHERE event_id = $1 AND seat_no BETWEEN $2 AND $3 ORDER BY seat_no",
-);
-pub static WALLET: Statement = Statement::new("wallet", "SELECT balance FROM wallets WHERE account_id = $1");
-pub static TICKETS_LEFT: Statement =
-    Statement::new("tickets_left", "SELECT remaining FROM inventory WHERE event_id = $1");
-pub static ORDERS: Statement =
-    Statement::new("orders", "SELECT order_id, event_id, total, status FROM orders WHERE account_id = $1");
+pub const SEAT_MAP: Statement = "SELECT seat_no, price, order_id IS NULL AS free FROM seats \
+      WHERE event_id = $1 AND seat_no BETWEEN $2 AND $3 ORDER BY seat_no";
+pub const WALLET: Statement = "SELECT balance FROM wallets WHERE account_id = $1";
+pub const TICKETS_LEFT: Statement = "SELECT remaining FROM inventory WHERE event_id = $1";
+pub const ORDERS: Statement = "SELECT order_id, event_id, total, status FROM orders WHERE account_id = $1";
 
-static TAKE_PAIR: Statement = Statement::new(
-    "take_pair",
-    "UPDATE seats SET order_id = $1 \
-      WHERE event_id = $2 AND seat_no BETWEEN $3 AND $4 AND order_id IS NULL RETURNING price",
-);
-static PAY: Statement =
-    Statement::new("pay", "UPDATE wallets SET balance = balance - $1 WHERE account_id = $2");
-static PLACE_ORDER: Statement = Statement::new(
-    "place_order",
-    "INSERT INTO orders (order_id, account_id, event_id, quantity, total, status) \
-     VALUES ($1, $2, $3, 2, $4, 'paid')",
-);
-static COUNT_DOWN: Statement =
-    Statement::new("count_down", "UPDATE inventory SET remaining = remaining - 2 WHERE event_id = $1");
+const TAKE_PAIR: Statement = "UPDATE seats SET order_id = $1 \
+      WHERE event_id = $2 AND seat_no BETWEEN $3 AND $4 AND order_id IS NULL RETURNING price";
+const PAY: Statement = "UPDATE wallets SET balance = balance - $1 WHERE account_id = $2";
+const PLACE_ORDER: Statement = "INSERT INTO orders (order_id, account_id, event_id, quantity, total, status) \
+     VALUES ($1, $2, $3, 2, $4, 'paid')";
+const COUNT_DOWN: Statement = "UPDATE inventory SET remaining = remaining - 2 WHERE event_id = $1";
 
-static FIND_HOLDER: Statement = Statement::new(
-    "find_holder",
-    "SELECT coalesce(order_id, 0) AS order_id FROM seats WHERE event_id = 0 AND seat_no = $1 FOR UPDATE",
-);
-static FREE_PAIR: Statement = Statement::new(
-    "free_pair",
-    "UPDATE seats SET order_id = NULL WHERE event_id = 0 AND seat_no BETWEEN $1 AND $2",
-);
-static CANCEL_ORDER: Statement = Statement::new(
-    "cancel_order",
-    "UPDATE orders SET status = 'refunded' WHERE order_id = $1 RETURNING account_id, total",
-);
-static PAY_BACK: Statement =
-    Statement::new("pay_back", "UPDATE wallets SET balance = balance + $1 WHERE account_id = $2");
-static COUNT_UP: Statement =
-    Statement::new("count_up", "UPDATE inventory SET remaining = remaining + 2 WHERE event_id = 0");
+const FIND_HOLDER: Statement =
+    "SELECT coalesce(order_id, 0) AS order_id FROM seats WHERE event_id = 0 AND seat_no = $1 FOR UPDATE";
+const FREE_PAIR: Statement =
+    "UPDATE seats SET order_id = NULL WHERE event_id = 0 AND seat_no BETWEEN $1 AND $2";
+const CANCEL_ORDER: Statement =
+    "UPDATE orders SET status = 'refunded' WHERE order_id = $1 RETURNING account_id, total";
+const PAY_BACK: Statement = "UPDATE wallets SET balance = balance + $1 WHERE account_id = $2";
+const COUNT_UP: Statement = "UPDATE inventory SET remaining = remaining + 2 WHERE event_id = 0";
 
-static FIND_BEST: Statement = Statement::new(
-    "find_best",
-    "SELECT seat_no, price FROM seats WHERE event_id = $1 AND order_id IS NULL \
-      ORDER BY seat_no LIMIT 2 FOR UPDATE SKIP LOCKED",
-);
-static TAKE_BEST: Statement =
-    Statement::new("take_best", "UPDATE seats SET order_id = $1 WHERE event_id = $2 AND seat_no IN ($3, $4)");
+const FIND_BEST: Statement = "SELECT seat_no, price FROM seats WHERE event_id = $1 AND order_id IS NULL \
+      ORDER BY seat_no LIMIT 2 FOR UPDATE SKIP LOCKED";
+const TAKE_BEST: Statement = "UPDATE seats SET order_id = $1 WHERE event_id = $2 AND seat_no IN ($3, $4)";
 
-pub static ORDER_STATUS: Statement =
-    Statement::new("order_status", "SELECT status FROM orders WHERE order_id = $1");
+pub const ORDER_STATUS: Statement = "SELECT status FROM orders WHERE order_id = $1";
 
-pub static BROWSING: [&Statement; 4] = [&SEAT_MAP, &WALLET, &TICKETS_LEFT, &ORDERS];
-pub static BUYING: [&Statement; 7] =
-    [&BEGIN, &COMMIT, &ROLLBACK, &TAKE_PAIR, &PAY, &PLACE_ORDER, &COUNT_DOWN];
-pub static REFUNDING: [&Statement; 5] = [&FIND_HOLDER, &FREE_PAIR, &CANCEL_ORDER, &PAY_BACK, &COUNT_UP];
+pub const BROWSING: [Statement; 4] = [SEAT_MAP, WALLET, TICKETS_LEFT, ORDERS];
+pub const BUYING: [Statement; 7] = [BEGIN, COMMIT, ROLLBACK, TAKE_PAIR, PAY, PLACE_ORDER, COUNT_DOWN];
+pub const REFUNDING: [Statement; 5] = [FIND_HOLDER, FREE_PAIR, CANCEL_ORDER, PAY_BACK, COUNT_UP];
 
 #[derive(Clone, Copy)]
 pub struct Purchase {
@@ -112,14 +85,14 @@ impl Request {
     pub async fn send(self, connection: &mut Connection) -> Result<Answer> {
         match self {
             Request::SeatMap { event, first_seat } => {
-                expect(connection, &SEAT_MAP, &[event, first_seat, first_seat + 9], 10).await?;
+                expect(connection, SEAT_MAP, &[event, first_seat, first_seat + 9], 10).await?;
             }
-            Request::Wallet { account } => expect(connection, &WALLET, &[account], 1).await?,
-            Request::Orders { account } => _ = connection.execute(&ORDERS, &[account], |_| {}).await?,
+            Request::Wallet { account } => expect(connection, WALLET, &[account], 1).await?,
+            Request::Orders { account } => _ = connection.execute(ORDERS, &[account], |_| {}).await?,
             Request::TicketsLeft { event } => {
                 let mut left = None;
-                connection.execute(&TICKETS_LEFT, &[event], |row| left = row.integer(0)).await?;
-                if left.ok_or_else(|| wrong(&TICKETS_LEFT, 0))? == 0 {
+                connection.execute(TICKETS_LEFT, &[event], |row| left = row.integer(0)).await?;
+                if left.ok_or_else(|| wrong(TICKETS_LEFT, 0))? == 0 {
                     return Ok(Answer::SoldOut);
                 }
             }
@@ -134,65 +107,65 @@ impl Request {
 }
 
 async fn checkout(connection: &mut Connection, purchase: Purchase, first_seat: i64) -> Result<Answer> {
-    expect(connection, &BEGIN, &[], 0).await?;
+    expect(connection, BEGIN, &[], 0).await?;
     let mut total = 0;
     let parameters = [purchase.order, purchase.event, first_seat, first_seat + 1];
-    match connection.execute(&TAKE_PAIR, &parameters, |row| total += row.integer(0).unwrap_or(0)).await? {
+    match connection.execute(TAKE_PAIR, &parameters, |row| total += row.integer(0).unwrap_or(0)).await? {
         0 => refuse(connection).await,
         2 => pay(connection, purchase, total).await,
-        rows => Err(wrong(&TAKE_PAIR, rows)),
+        rows => Err(wrong(TAKE_PAIR, rows)),
     }
 }
 
 async fn best_available(connection: &mut Connection, purchase: Purchase) -> Result<Answer> {
-    expect(connection, &BEGIN, &[], 0).await?;
+    expect(connection, BEGIN, &[], 0).await?;
     let (mut seats, mut total) = ([0; 2], 0);
     let parameters = [purchase.event];
-    let found = connection.execute(&FIND_BEST, &parameters, |row| {
+    let found = connection.execute(FIND_BEST, &parameters, |row| {
         seats = [seats[1], row.integer(0).unwrap_or(-1)];
         total += row.integer(1).unwrap_or(0);
     });
     if found.await? < 2 {
         return refuse(connection).await;
     }
-    expect(connection, &TAKE_BEST, &[purchase.order, purchase.event, seats[0], seats[1]], 2).await?;
+    expect(connection, TAKE_BEST, &[purchase.order, purchase.event, seats[0], seats[1]], 2).await?;
     pay(connection, purchase, total).await
 }
 
 async fn pay(connection: &mut Connection, purchase: Purchase, total: i64) -> Result<Answer> {
     let Purchase { order, account, event } = purchase;
-    expect(connection, &PAY, &[total, account], 1).await?;
-    expect(connection, &PLACE_ORDER, &[order, account, event, total], 1).await?;
-    expect(connection, &COUNT_DOWN, &[event], 1).await?;
+    expect(connection, PAY, &[total, account], 1).await?;
+    expect(connection, PLACE_ORDER, &[order, account, event, total], 1).await?;
+    expect(connection, COUNT_DOWN, &[event], 1).await?;
     commit(connection).await?;
     Ok(Answer::Bought { order })
 }
 
 async fn refund(connection: &mut Connection, first_seat: i64) -> Result<Answer> {
-    expect(connection, &BEGIN, &[], 0).await?;
+    expect(connection, BEGIN, &[], 0).await?;
     let mut holder = None;
-    connection.execute(&FIND_HOLDER, &[first_seat], |row| holder = row.integer(0)).await?;
-    let order = holder.ok_or_else(|| wrong(&FIND_HOLDER, 0))?;
+    connection.execute(FIND_HOLDER, &[first_seat], |row| holder = row.integer(0)).await?;
+    let order = holder.ok_or_else(|| wrong(FIND_HOLDER, 0))?;
     if order == 0 {
         return refuse(connection).await;
     }
-    expect(connection, &FREE_PAIR, &[first_seat, first_seat + 1], 2).await?;
+    expect(connection, FREE_PAIR, &[first_seat, first_seat + 1], 2).await?;
     let mut payment = None;
-    connection.execute(&CANCEL_ORDER, &[order], |row| payment = row.integer(0).zip(row.integer(1))).await?;
-    let (account, total) = payment.ok_or_else(|| wrong(&CANCEL_ORDER, 0))?;
-    expect(connection, &PAY_BACK, &[total, account], 1).await?;
-    expect(connection, &COUNT_UP, &[], 1).await?;
+    connection.execute(CANCEL_ORDER, &[order], |row| payment = row.integer(0).zip(row.integer(1))).await?;
+    let (account, total) = payment.ok_or_else(|| wrong(CANCEL_ORDER, 0))?;
+    expect(connection, PAY_BACK, &[total, account], 1).await?;
+    expect(connection, COUNT_UP, &[], 1).await?;
     commit(connection).await?;
     Ok(Answer::Refunded { order })
 }
 
 async fn refuse(connection: &mut Connection) -> Result<Answer> {
-    expect(connection, &ROLLBACK, &[], 0).await?;
+    expect(connection, ROLLBACK, &[], 0).await?;
     Ok(Answer::Refused)
 }
 
 async fn commit(connection: &mut Connection) -> Result<()> {
-    match connection.execute(&COMMIT, &[], |_| {}).await {
+    match connection.execute(COMMIT, &[], |_| {}).await {
         Ok(_) => Ok(()),
         Err(error) if error.leaves_doubt() => Err(Failure::InDoubt(error)),
         Err(error) => Err(Failure::Aborted(error)),
@@ -201,7 +174,7 @@ async fn commit(connection: &mut Connection) -> Result<()> {
 
 async fn expect(
     connection: &mut Connection,
-    statement: &Statement,
+    statement: Statement,
     parameters: &[i64],
     rows: u64,
 ) -> Result<()> {
@@ -211,6 +184,6 @@ async fn expect(
     }
 }
 
-fn wrong(statement: &Statement, rows: u64) -> Failure {
-    Failure::Wrong(format!("{rows} rows from: {}", statement.sql()))
+fn wrong(statement: Statement, rows: u64) -> Failure {
+    Failure::Wrong(format!("{rows} rows from: {statement}"))
 }

@@ -45,7 +45,7 @@ pub async fn read_events(connection: &mut Connection) -> client::Result<Vec<Even
 pub async fn count_accounts(connection: &mut Connection) -> client::Result<i64> {
     let mut count = 0;
     for bit in (0..40).rev() {
-        if connection.execute(&shop::WALLET, &[count + (1 << bit) - 1], |_| {}).await? == 1 {
+        if connection.execute(shop::WALLET, &[count + (1 << bit) - 1], |_| {}).await? == 1 {
             count += 1 << bit;
         }
     }

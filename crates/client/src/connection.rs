@@ -13,32 +13,32 @@ const SMALLINT: u32 = 21;
 const INTEGER: u32 = 23;
 const BIGINT: u32 = 20;
 
-/// SQL whose parameters are all integers. Each connection prepares it on first use, under its name.
-pub struct Statement {
-    name: &'static str,
-    sql: &'static str,
-}
+/// SQL whose parameters are all integers. Each connection prepares it on first use.
+pub type Statement = &'static str;
 
-impl Statement {
-    pub const fn new(name: &'static str, sql: &'static str) -> Statement {
-        Statement { name, sql }
-    }
-
-    pub fn sql(&self) -> &'static str {
-        self.sql
-    }
+struct Prepared {
+    statement: Statement,
+    name: String,
+    /// As the server chose them.
+    parameter_types: Vec<u32>,
 }
 
 pub struct Connection {
     wire: Wire,
-    /// Names, with the types that the server chose for the parameters.
-    prepared: Vec<(&'static str, Vec<u32>)>,
+    prepared: Vec<Prepared>,
+    /// A name is never reused, because a statement that failed to be described may still have been parsed.
+    names_used: u64,
     in_transaction: bool,
 }
 
 impl Connection {
     pub async fn open(url: &Url) -> Result<Connection> {
-        Ok(Connection { wire: handshake::open(url).await?, prepared: Vec::new(), in_transaction: false })
+        Ok(Connection {
+            wire: handshake::open(url).await?,
+            prepared: Vec::new(),
+            names_used: 0,
+            in_transaction: false,
+        })
     }
 
     /// Runs SQL text for its effect. Returns the number of rows that its last statement touched.
@@ -55,7 +55,7 @@ impl Connection {
     /// Runs a prepared statement in one round trip. Returns the number of rows that it touched.
     pub async fn execute(
         &mut self,
-        statement: &Statement,
+        statement: Statement,
         parameters: &[i64],
         mut each: impl FnMut(Row),
     ) -> Result<u64> {
@@ -63,19 +63,19 @@ impl Connection {
             Some(place) => place,
             None => Box::pin(self.prepare(statement)).await?,
         };
-        let types = &self.prepared[place].1;
+        let Prepared { name, parameter_types: types, .. } = &self.prepared[place];
         if types.len() != parameters.len() {
-            return Err(Error::protocol(format!("{} takes {} parameters", statement.name, types.len())));
+            return Err(Error::protocol(format!("{statement} takes {} parameters", types.len())));
         }
-        bind(statement.name, types, parameters, &mut self.wire.outgoing)?;
+        bind(name, types, parameters, &mut self.wire.outgoing)?;
         frontend::execute("", 0, &mut self.wire.outgoing)?;
         frontend::sync(&mut self.wire.outgoing);
         self.exchange(b'D', |body| each(Row { body, binary: true })).await
     }
 
     /// Prepares ahead of time, so that no measured statement pays for it.
-    pub async fn prepare_all(&mut self, statements: &[&Statement]) -> Result<()> {
-        for statement in statements {
+    pub async fn prepare_all(&mut self, statements: &[Statement]) -> Result<()> {
+        for &statement in statements {
             if self.place_of(statement).is_none() {
                 self.prepare(statement).await?;
             }
@@ -91,13 +91,15 @@ impl Connection {
         Ok(())
     }
 
-    fn place_of(&self, statement: &Statement) -> Option<usize> {
-        self.prepared.iter().position(|(name, _)| *name == statement.name)
+    fn place_of(&self, statement: Statement) -> Option<usize> {
+        self.prepared.iter().position(|prepared| prepared.statement == statement)
     }
 
-    async fn prepare(&mut self, statement: &Statement) -> Result<usize> {
-        frontend::parse(statement.name, statement.sql, [], &mut self.wire.outgoing)?;
-        frontend::describe(b'S', statement.name, &mut self.wire.outgoing)?;
+    async fn prepare(&mut self, statement: Statement) -> Result<usize> {
+        let name = format!("s{}", self.names_used);
+        self.names_used += 1;
+        frontend::parse(&name, statement, [], &mut self.wire.outgoing)?;
+        frontend::describe(b'S', &name, &mut self.wire.outgoing)?;
         frontend::sync(&mut self.wire.outgoing);
         let mut types = Vec::new();
         self.exchange(b't', |body| {
@@ -105,7 +107,7 @@ impl Connection {
             types.extend(chunks.iter().copied().map(u32::from_be_bytes));
         })
         .await?;
-        self.prepared.push((statement.name, types));
+        self.prepared.push(Prepared { statement, name, parameter_types: types });
         Ok(self.prepared.len() - 1)
     }
 

@@ -46,7 +46,7 @@ struct Worker<'a> {
 
 pub(super) fn work(run: &Run, thread: usize) -> Result<()> {
     let mix = run.plan.scenario.mix();
-    let mut statements: Vec<&Statement> = shop::BUYING.into_iter().chain(shop::BROWSING).collect();
+    let mut statements: Vec<Statement> = shop::BUYING.into_iter().chain(shop::BROWSING).collect();
     statements.extend(shop::REFUNDING.iter().filter(|_| mix.refunds > 0.0));
     let (threads, connections) = (run.records.len(), run.client.connections as usize);
     let numbers = connections * thread / threads..connections * (thread + 1) / threads;
@@ -274,7 +274,7 @@ impl Worker<'_> {
             let look_up = async |connection: &mut client::Connection| {
                 let mut found = false;
                 let check = |row: client::Row| found = !refunded || row.text(0) == Some("refunded");
-                connection.execute(&shop::ORDER_STATUS, &[order], check).await?;
+                connection.execute(shop::ORDER_STATUS, &[order], check).await?;
                 Ok(found)
             };
             match session.persist(look_up).await {
