@@ -1,0 +1,282 @@
+//! Each story is a history that a broken database could produce, often beside its innocent twin.
+
+use super::Promise::*;
+use super::*;
+use crate::transaction::Level;
+use crate::workloads::lists::{Step, item};
+
+const SECOND: u64 = 1_000_000;
+
+/// Operations get the ids 1, 2, 3 … and commit, unless told otherwise.
+struct Story(History);
+
+impl Story {
+    fn new() -> Story {
+        let accounts = (0..bank::ACCOUNTS).map(|account| vec![account, bank::OPENING_BALANCE, 0]).collect();
+        let final_state = Some(Tables::from([("check_accounts".into(), accounts)]));
+        Story(History { final_state, ..History::default() })
+    }
+
+    /// A call that leaves no mark: a read, or a lone statement.
+    fn call(mut self, span: std::ops::Range<u64>, call: Call) -> Story {
+        self.0.operations.push(Operation {
+            id: self.0.operations.len() as i64 + 1,
+            gateway: 0,
+            span,
+            call,
+            outcome: Outcome::Committed,
+            marked: false,
+            status: None,
+            slowest_read: None,
+            probe: false,
+        });
+        self
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut Operation)) -> Story {
+        change(self.0.operations.last_mut().unwrap());
+        self
+    }
+
+    fn failing(self, code: &str) -> Story {
+        self.with(|last| last.outcome = Outcome::Failed { code: code.into(), message: String::new() })
+    }
+
+    fn in_doubt(self) -> Story {
+        self.with(|last| last.outcome = Outcome::InDoubt { code: "40003".into() })
+    }
+
+    fn ending_with<const N: usize>(mut self, table: &str, rows: &[[i64; N]]) -> Story {
+        let tables = self.0.final_state.as_mut().unwrap();
+        tables.entry(table.into()).or_default().extend(rows.iter().map(|row| row.to_vec()));
+        self
+    }
+
+    #[track_caller]
+    fn breaks(self, expected: &[Promise]) {
+        let violations = check(&self.0);
+        let broken: BTreeSet<_> = violations.iter().map(|violation| violation.promise).collect();
+        assert_eq!(broken, expected.iter().copied().collect(), "{violations:#?}");
+    }
+}
+
+fn lists(level: Level, steps: &[Step]) -> Call {
+    Call::Lists(lists::Call { level: Some(level), steps: steps.to_vec() })
+}
+
+fn snapshot(steps: &[Step]) -> Call {
+    lists(Level::RepeatableRead, steps)
+}
+
+fn append(key: i64) -> Step {
+    Step::Append { key }
+}
+
+fn read(key: i64, seen: &[i64]) -> Step {
+    Step::Read { key, seen: Some(seen.to_vec()) }
+}
+
+fn nothing_much() -> Call {
+    Call::Seats(seats::Call::draw(0))
+}
+
+#[test]
+fn an_acknowledged_commit_must_be_there_and_a_refused_one_must_not() {
+    let marked = || Story::new().call(0..1, nothing_much()).with(|last| last.marked = true);
+    marked().ending_with("check_marks", &[[1]]).breaks(&[]);
+    marked().breaks(&[Durable]);
+    marked().failing("40001").breaks(&[]);
+    marked().failing("40001").ending_with("check_marks", &[[1]]).breaks(&[NeverHalfApplied]);
+}
+
+#[test]
+fn a_commit_in_doubt_may_go_either_way_but_whole_and_as_its_status_says() {
+    let doubted = |status| {
+        let story = Story::new().call(0..1, snapshot(&[append(1), append(2)])).in_doubt();
+        story.with(|last| (last.marked, last.status) = (true, Some(status)))
+    };
+    let half = |story: Story| {
+        story.ending_with("check_marks", &[[1]]).ending_with("check_lists", &[[1, item(1, 0)]])
+    };
+    let whole = |story| half(story).ending_with("check_lists", &[[2, item(1, 1)]]);
+    doubted(Status::Aborted).breaks(&[]);
+    whole(doubted(Status::Committed)).breaks(&[]);
+    half(doubted(Status::Committed)).breaks(&[NoLostUpdate]);
+    whole(doubted(Status::Aborted)).breaks(&[DoubtIsSettled]);
+    doubted(Status::Committed).breaks(&[DoubtIsSettled]);
+    doubted(Status::Unanswered { last_reply: "in progress".into() }).breaks(&[DoubtIsSettled]);
+    doubted(Status::Aborted).ending_with("check_lists", &[[1, item(1, 0)]]).breaks(&[NeverHalfApplied]);
+}
+
+#[test]
+fn an_append_that_was_retried_unseen_must_not_land_twice() {
+    let story = Story::new().call(0..1, snapshot(&[append(1)]));
+    story.ending_with("check_lists", &[[1, item(1, 0), item(1, 0)]]).breaks(&[NeverHalfApplied]);
+}
+
+#[test]
+fn a_reader_sees_all_of_a_transaction_or_none_even_if_it_then_fails() {
+    let reader = |steps: &[Step]| {
+        let story = Story::new().call(0..9, snapshot(&[append(1), append(2)])).call(1..2, snapshot(steps));
+        story.failing("40001").ending_with("check_lists", &[[1, item(1, 0)], [2, item(1, 1)]])
+    };
+    reader(&[read(1, &[]), read(2, &[])]).breaks(&[]);
+    reader(&[read(1, &[item(1, 0)]), read(2, &[item(1, 1)])]).breaks(&[]);
+    reader(&[read(1, &[item(1, 0)]), read(2, &[])]).breaks(&[WholeSnapshots]);
+    reader(&[read(1, &[]), read(1, &[item(1, 0)])]).breaks(&[WholeSnapshots]);
+    reader(&[append(1), read(1, &[])]).breaks(&[WholeSnapshots]);
+    reader(&[read(1, &[77])]).breaks(&[OneOrder]);
+}
+
+#[test]
+fn two_writers_of_a_row_cannot_share_a_snapshot() {
+    let writer = snapshot(&[read(1, &[]), append(1)]);
+    let story = Story::new().call(0..9, writer.clone()).call(0..9, writer);
+    story.ending_with("check_lists", &[[1, item(1, 1), item(2, 1)]]).breaks(&[WholeSnapshots]);
+}
+
+#[test]
+fn two_readers_cannot_see_two_commits_in_opposite_orders() {
+    Story::new()
+        .call(0..9, snapshot(&[append(1)]))
+        .call(0..9, snapshot(&[append(2)]))
+        .call(0..9, snapshot(&[read(1, &[item(1, 0)]), read(2, &[])]))
+        .call(0..9, snapshot(&[read(1, &[]), read(2, &[item(2, 0)])]))
+        .ending_with("check_lists", &[[1, item(1, 0)], [2, item(2, 0)]])
+        .breaks(&[WholeSnapshots]);
+}
+
+#[test]
+fn write_skew_is_a_violation_only_at_serializable() {
+    let skew = |level| {
+        Story::new()
+            .call(0..9, lists(level, &[read(1, &[]), append(2)]))
+            .call(0..9, lists(level, &[read(2, &[]), append(1)]))
+            .ending_with("check_lists", &[[1, item(2, 1)], [2, item(1, 1)]])
+    };
+    skew(Level::RepeatableRead).breaks(&[]);
+    skew(Level::Serializable).breaks(&[Serializable]);
+}
+
+#[test]
+fn a_read_may_miss_a_commit_only_if_it_began_before_the_acknowledgement() {
+    let written =
+        || Story::new().call(0..5, snapshot(&[append(1)])).ending_with("check_lists", &[[1, item(1, 0)]]);
+    written().call(4..7, snapshot(&[read(1, &[])])).breaks(&[]);
+    written().in_doubt().call(6..7, snapshot(&[read(1, &[])])).breaks(&[]);
+    written().call(6..7, snapshot(&[read(1, &[])])).breaks(&[FreshReads]);
+}
+
+#[test]
+fn a_tally_counts_each_bump_once_in_all_its_rows() {
+    let bumped = || Story::new().call(0..5, Call::Tallies(tallies::Call::Bump { tally: 0 }));
+    let sees =
+        |totals: [i64; 8]| Call::Tallies(tallies::Call::Read { tally: 0, totals: Some(totals.to_vec()) });
+    bumped().call(1..2, sees([0; 8])).call(1..2, sees([1; 8])).breaks(&[]);
+    bumped().call(6..7, sees([0; 8])).breaks(&[FreshReads]);
+    bumped().call(6..7, sees([2; 8])).breaks(&[NeverHalfApplied]);
+    bumped().call(1..2, sees([1, 1, 1, 1, 0, 0, 0, 0])).breaks(&[WholeSnapshots]);
+    bumped().ending_with("check_tallies", &[[0, 0]; 8]).breaks(&[Durable]);
+    bumped().in_doubt().ending_with("check_tallies", &[[0, 0]; 8]).breaks(&[]);
+}
+
+#[test]
+fn money_neither_appears_nor_vanishes() {
+    let total = |first: [i64; 2]| {
+        let balances =
+            first.into_iter().chain([bank::OPENING_BALANCE; bank::ACCOUNTS as usize - 2]).collect();
+        Call::Bank(bank::Call::Total {
+            level: Level::Default,
+            path: bank::Path::Scan,
+            balances: Some(balances),
+        })
+    };
+    Story::new().call(0..1, total([90, 110])).breaks(&[]);
+    Story::new().call(0..1, total([90, 100])).breaks(&[WholeSnapshots]);
+    Story::new().call(0..1, total([-10, 210])).breaks(&[Constraints]);
+    let transfer =
+        bank::Call::Transfer { level: Level::Default, style: bank::Style::Delta, from: 0, to: 1, amount: 5 };
+    Story::new().call(0..1, Call::Bank(transfer)).breaks(&[NoLostUpdate]);
+}
+
+#[test]
+fn a_counter_sells_down_to_exactly_its_bound() {
+    let sell = |quantity| {
+        Call::Stock(stock::Call::Sell { level: Level::Default, counter: 0, quantity, guarded: false })
+    };
+    let all_but_one = || Story::new().call(0..5, sell(stock::CAPACITY - 1));
+    all_but_one().call(1..2, sell(2)).failing("23514").breaks(&[]);
+    all_but_one().call(6..7, sell(1)).failing("23514").breaks(&[Counters]);
+    // Refused on account of a pending sale that never committed.
+    all_but_one().failing("40001").call(1..2, sell(2)).failing("23514").breaks(&[Counters]);
+    let oversold = all_but_one().call(0..5, sell(2)).ending_with("check_stock", &[[0, -1]]);
+    oversold.ending_with("check_sales", &[[0, 1, stock::CAPACITY - 1], [0, 2, 2]]).breaks(&[Counters]);
+    let count = |seen| Call::Stock(stock::Call::Count { counter: 0, remaining_and_sold: Some(seen) });
+    Story::new().call(0..1, count((-1, stock::CAPACITY + 1))).breaks(&[Counters]);
+    Story::new().call(0..1, count((1, stock::CAPACITY))).breaks(&[WholeSnapshots]);
+}
+
+#[test]
+fn guarded_transactions_run_one_at_a_time() {
+    use guards::Way;
+    let both_join = |way, second_sees, bumps| {
+        let join = |seen| Call::Guards(guards::Call { guard: 0, way, members_seen: Some(seen) });
+        let story = Story::new().call(0..9, join(0)).call(0..9, join(second_sees));
+        story.ending_with("check_members", &[[0, 1], [0, 2]]).ending_with("check_guards", &[[0, bumps]])
+    };
+    both_join(Way::BumpFirst, 1, 2).breaks(&[]);
+    both_join(Way::BumpFirst, 1, 1).breaks(&[NoLostUpdate]);
+    both_join(Way::BumpFirst, 0, 2).breaks(&[Counters]);
+    both_join(Way::ForUpdate, 0, 0).breaks(&[Locks]);
+    both_join(Way::Serializable, 0, 0).breaks(&[Serializable]);
+}
+
+#[test]
+fn no_seat_is_given_twice() {
+    let take = || Call::Seats(seats::Call { hall: 0, taken: vec![7] });
+    let sold = || Story::new().call(0..9, take()).ending_with("check_seats", &[[0, 7, 1]]);
+    sold().call(0..9, take()).failing("40001").breaks(&[]);
+    sold().call(0..9, take()).breaks(&[Locks]);
+}
+
+#[test]
+fn a_name_goes_to_exactly_one() {
+    let register = || Call::Names(names::Call::Register { name: 7 });
+    let look_up =
+        |owners: &[i64]| Call::Names(names::Call::LookUp { name: 7, owners: Some(owners.to_vec()) });
+    let taken = || Story::new().call(0..5, register()).ending_with("check_names", &[[1, 7]]);
+    taken().call(1..6, register()).failing("23505").call(6..7, look_up(&[1])).breaks(&[]);
+    taken()
+        .call(1..6, register())
+        .ending_with("check_names", &[[2, 7]])
+        .breaks(&[Constraints, NeverHalfApplied]);
+    taken().call(6..7, look_up(&[])).breaks(&[FreshReads]);
+    taken().call(6..7, look_up(&[9])).breaks(&[NeverHalfApplied]);
+    Story::new().call(0..1, register()).failing("23505").breaks(&[Constraints]);
+}
+
+#[test]
+fn a_fault_may_only_surface_as_a_retryable_error() {
+    let failing = |code| Story::new().call(0..1, nothing_much()).failing(code);
+    failing("40P01").breaks(&[]);
+    // Doubt is for commits alone.
+    ["40003", "XX000", "23505"].into_iter().for_each(|code| failing(code).breaks(&[HonestErrors]));
+}
+
+#[test]
+fn a_read_is_answered_in_time_unless_its_own_gateway_is_silent() {
+    let waiting = |seconds, silent_gateway| {
+        let mut story = Story::new().call(0..1, nothing_much());
+        story.0.silences.push((silent_gateway, 0..3 * SECOND));
+        story.with(|last| last.slowest_read = Some(0..seconds * SECOND))
+    };
+    waiting(2, 1).breaks(&[]);
+    waiting(3, 1).breaks(&[ReadLimit]);
+    waiting(3, 0).breaks(&[]);
+    waiting(10, 0).breaks(&[ReadLimit]);
+}
+
+#[test]
+fn a_history_without_an_end_does_not_pass() {
+    Story(History::default()).breaks(&[Recovers]);
+}

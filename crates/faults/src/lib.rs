@@ -1,0 +1,69 @@
+//! The fault test. It holds the database to `docs/promises.md`, from the outside.
+//!
+//! Invariant: it knows only what a customer could: PostgreSQL's protocol and the `ledgerline` command. It shares no
+//! code with the database, so it cannot share a misunderstanding with it.
+//!
+//! The `recorder` runs the `workloads` and writes a `history`, while the `nemesis` breaks machines. `check` then
+//! judges the history, and needs nothing else.
+
+mod check;
+mod history;
+mod recorder;
+mod transaction;
+mod workloads;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Parser, Subcommand};
+use client::Url;
+
+use history::{History, Writer};
+
+/// Check the promises, from what clients send and get back while nodes fail
+#[derive(Debug, Parser)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, Subcommand)]
+enum Command {
+    /// Record clients of a running cluster while you break it, then check their history
+    Record {
+        /// End every fault by then. The cluster has a further minute to recover
+        #[arg(long, default_value_t = 60)]
+        seconds: u32,
+        #[arg(long, value_name = "FILE", default_value = "history.jsonl")]
+        history: PathBuf,
+        #[command(flatten)]
+        clients: recorder::Clients,
+        /// One for each gateway. Tables named check_* are replaced
+        #[arg(required = true)]
+        urls: Vec<Url>,
+    },
+    /// Check a history that was recorded earlier
+    Check { history: PathBuf },
+}
+
+/// Blocks until the command is done, so call it outside any async runtime. Fails if a promise was broken.
+pub fn run(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        Command::Record { seconds, history, clients, urls } => {
+            let seconds = Duration::from_secs(seconds.into());
+            let wait = async { tokio::time::sleep(seconds).await };
+            recorder::record(&urls, &clients, seconds, &Writer::create(&history)?, wait)?;
+            judge(&history)
+        }
+        Command::Check { history } => judge(&history),
+    }
+}
+
+fn judge(path: &Path) -> Result<()> {
+    let history = History::read(path)?;
+    let violations = check::check(&history);
+    print!("{}", check::Report { history: &history, violations: &violations });
+    ensure!(violations.is_empty(), "{} violations; the evidence is in {}", violations.len(), path.display());
+    Ok(())
+}

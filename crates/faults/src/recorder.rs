@@ -1,0 +1,259 @@
+//! Clients that run the workloads and write down what happens.
+//!
+//! Invariant: every operation that was begun is in the history, whatever became of it. A client stays with one
+//! gateway, so that what one gateway acknowledges is soon read at another.
+
+use std::cell::{Cell, RefCell};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use client::{Connection, Url, within};
+use futures_util::future::try_join_all;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use crate::check::{Promise, Violation};
+use crate::history::{Event, Operation, Outcome, Status, Tables, Writer};
+use crate::transaction::Transaction;
+use crate::workloads::{self, Call, Sizes, tallies};
+
+const OPERATION_LIMIT: Duration = Duration::from_secs(15);
+const CONNECT_LIMIT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a cluster may take to serve again once its faults have ended.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
+const PROBE_PAUSE: Duration = Duration::from_millis(10);
+const SILENCE_MICROSECONDS: u64 = 200_000;
+/// Besides every transaction in doubt, one in this many has its status asked for.
+const STATUS_SAMPLE: i64 = 50;
+
+#[derive(Debug, clap::Args)]
+pub struct Clients {
+    /// Clients in all, besides two probes for each gateway
+    #[arg(long, default_value_t = 24)]
+    clients: usize,
+    /// The longest pause between two transactions of one client
+    #[arg(long, default_value_t = 10)]
+    pause_ms: u64,
+}
+
+struct Recorder<'a> {
+    urls: &'a [Url],
+    writer: &'a Writer,
+    sizes: Sizes,
+    last_id: Cell<i64>,
+    stopped_at: Cell<Option<Instant>>,
+    random: RefCell<SmallRng>,
+}
+
+struct Client {
+    gateway: usize,
+    probe: bool,
+    connection: Option<Connection>,
+}
+
+/// Creates the tables, runs clients while `meanwhile` lasts, and reads the final state.
+pub fn record(
+    urls: &[Url],
+    clients: &Clients,
+    expected: Duration,
+    writer: &Writer,
+    meanwhile: impl Future<Output = ()>,
+) -> Result<()> {
+    let recorder = Recorder {
+        urls,
+        writer,
+        sizes: Sizes { rounds: (2 * expected.as_secs() as i64).clamp(8, 2000), gateways: urls.len() },
+        last_id: Cell::new(0),
+        stopped_at: Cell::new(None),
+        random: RefCell::new(SmallRng::from_os_rng()),
+    };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        recorder.create_tables().await?;
+        eprintln!("Recording {} clients at {} gateways.", clients.clients, urls.len());
+        let gateways = || 0..urls.len();
+        tokio::try_join!(
+            try_join_all(
+                (0..clients.clients).map(|number| recorder.work(number % urls.len(), clients.pause_ms))
+            ),
+            try_join_all(
+                gateways().map(|gateway| recorder.probe(gateway, tallies::Call::probe_write(gateway)))
+            ),
+            try_join_all(gateways().map(|gateway| {
+                recorder.probe(gateway, tallies::Call::probe_read((gateway + 1) % urls.len()))
+            })),
+            try_join_all(gateways().map(|gateway| recorder.listen(gateway))),
+            async {
+                meanwhile.await;
+                recorder.stopped_at.set(Some(Instant::now()));
+                Ok(())
+            },
+        )?;
+        recorder.read_final_state().await
+    })
+}
+
+impl Recorder<'_> {
+    async fn create_tables(&self) -> Result<()> {
+        let url = &self.urls[0];
+        let mut connection = Connection::open(url).await.with_context(|| format!("connecting to {url}"))?;
+        for statement in workloads::schema(self.sizes) {
+            let began = Instant::now();
+            while let Err(error) = within(RECOVERY_LIMIT, connection.run(&statement)).await {
+                if !error.is_retryable() || began.elapsed() > RECOVERY_LIMIT {
+                    return Err(error).context(statement);
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn work(&self, gateway: usize, pause_ms: u64) -> Result<()> {
+        let mut client = Client { gateway, probe: false, connection: None };
+        while self.stopped_at.get().is_none() {
+            let call = Call::draw(&mut self.random.borrow_mut(), self.last_id.get(), self.sizes);
+            self.perform(&mut client, call).await?;
+            let pause = self.random.borrow_mut().random_range(0..=pause_ms);
+            sleep(Duration::from_millis(pause)).await;
+        }
+        Ok(())
+    }
+
+    /// Repeats one call, and goes on until it has succeeded once after the faults ended.
+    async fn probe(&self, gateway: usize, call: tallies::Call) -> Result<()> {
+        let mut client = Client { gateway, probe: true, connection: None };
+        loop {
+            let after_faults = self.stopped_at.get().is_some();
+            if self.perform(&mut client, Call::Tallies(call.clone())).await? && after_faults {
+                return Ok(());
+            }
+            if self.is_overdue() {
+                let url = &self.urls[gateway];
+                return self.stalled(format!("{call:?} still fails at {url}, a minute after the last fault"));
+            }
+            sleep(PROBE_PAUSE).await;
+        }
+    }
+
+    /// Notes when a gateway answers nothing at all. It cannot be held to the read limit then.
+    async fn listen(&self, gateway: usize) -> Result<()> {
+        let mut client = Client { gateway, probe: true, connection: None };
+        let mut heard_at = self.writer.now();
+        while self.stopped_at.get().is_none() {
+            sleep(RETRY_PAUSE / 2).await;
+            let Some(mut connection) = self.connect(&mut client).await else { continue };
+            if within(CONNECT_LIMIT, connection.run("")).await.is_ok() {
+                client.connection = Some(connection);
+                let span = std::mem::replace(&mut heard_at, self.writer.now())..heard_at;
+                if span.end - span.start > SILENCE_MICROSECONDS {
+                    self.writer.write(&Event::Silence { gateway, span })?;
+                }
+            }
+        }
+        self.writer.write(&Event::Silence { gateway, span: heard_at..self.writer.now() })
+    }
+
+    /// Returns whether the call committed.
+    async fn perform(&self, client: &mut Client, mut call: Call) -> Result<bool> {
+        let Some(mut connection) = self.connect(client).await else { return Ok(false) };
+        let id = self.last_id.get() + 1;
+        self.last_id.set(id);
+        let began = self.writer.now();
+        let mut transaction = Transaction::new(&mut connection, self.writer, id);
+        let result = within(OPERATION_LIMIT, call.run(&mut transaction)).await;
+        let span = began..self.writer.now();
+        let outcome = transaction.conclude(&result);
+        let Transaction { marked, server_id, slowest_read, .. } = transaction;
+        if !result.is_err_and(|error| error.is_disconnection())
+            && within(OPERATION_LIMIT, connection.roll_back()).await.is_ok()
+        {
+            client.connection = Some(connection);
+        }
+
+        let (committed, in_doubt) =
+            (outcome == Outcome::Committed, matches!(outcome, Outcome::InDoubt { .. }));
+        let status = match server_id.filter(|_| in_doubt || id % STATUS_SAMPLE == 0) {
+            Some(server_id) => Some(self.settle(&server_id, client.gateway).await),
+            None => None,
+        };
+        let Client { gateway, probe, .. } = *client;
+        let operation = Operation { id, gateway, span, call, outcome, marked, status, slowest_read, probe };
+        self.writer.write(&Event::Operation(operation))?;
+        Ok(committed)
+    }
+
+    /// Asks the other gateways in turn what became of a transaction, until one knows or says that none will.
+    async fn settle(&self, server_id: &str, mut gateway: usize) -> Status {
+        let question = format!("SELECT pg_xact_status('{server_id}')");
+        loop {
+            gateway = (gateway + 1) % self.urls.len();
+            let mut reply = None;
+            let asking = async {
+                let mut connection = within(CONNECT_LIMIT, Connection::open(&self.urls[gateway])).await?;
+                connection.query(&question, |row| reply = row.text(0).map(String::from)).await
+            };
+            let last_reply = match (within(OPERATION_LIMIT, asking).await, reply.as_deref()) {
+                (Ok(_), Some("committed")) => return Status::Committed,
+                (Ok(_), Some("aborted")) => return Status::Aborted,
+                (Ok(_), Some(other)) => other.to_owned(),
+                (Ok(_), None) => return Status::Unanswered { last_reply: "NULL".into() },
+                (Err(error), _) if error.is_retryable() || error.leaves_doubt() => error.to_string(),
+                (Err(error), _) => return Status::Unanswered { last_reply: error.to_string() },
+            };
+            if self.is_overdue() {
+                return Status::Unanswered { last_reply };
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn read_final_state(&self) -> Result<()> {
+        let (began, mut failure) = (Instant::now(), String::new());
+        for url in self.urls.iter().cycle().take_while(|_| began.elapsed() < RECOVERY_LIMIT) {
+            match within(RECOVERY_LIMIT, read_tables(url)).await {
+                Ok(tables) => return self.writer.write(&Event::FinalState(tables)),
+                Err(error) => failure = error.to_string(),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        self.stalled(format!("the final state could not be read: {failure}"))
+    }
+
+    /// Takes the client's connection, or makes one.
+    async fn connect(&self, client: &mut Client) -> Option<Connection> {
+        if client.connection.is_none() {
+            client.connection =
+                within(CONNECT_LIMIT, Connection::open(&self.urls[client.gateway])).await.ok();
+        }
+        if client.connection.is_none() {
+            sleep(RETRY_PAUSE).await;
+        }
+        client.connection.take()
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.stopped_at.get().is_some_and(|stopped_at| stopped_at.elapsed() > RECOVERY_LIMIT)
+    }
+
+    fn stalled(&self, evidence: String) -> Result<()> {
+        self.writer.write(&Event::Violation(Violation { promise: Promise::Recovers, evidence }))
+    }
+}
+
+async fn read_tables(url: &Url) -> client::Result<Tables> {
+    let mut connection = Connection::open(url).await?;
+    connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
+    let mut tables = Tables::new();
+    for table in workloads::TABLES {
+        let rows = tables.entry(table.to_owned()).or_default();
+        let keep = |row: client::Row| {
+            let cells = (0..row.columns()).map(|column| row.text(column).unwrap_or("0"));
+            rows.push(cells.flat_map(workloads::numbers).collect());
+        };
+        connection.query(&format!("SELECT * FROM {table}"), keep).await?;
+        rows.sort();
+    }
+    Ok(tables)
+}

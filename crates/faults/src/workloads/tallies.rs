@@ -1,0 +1,106 @@
+//! One statement adds one to eight rows in different partitions, and another reads them, at any gateway.
+//!
+//! The rows must always be equal. They must count every bump that was acknowledged before the read began, and none
+//! twice, although a gateway may retry such a statement unseen. Tally 0 is shared and hot. Each gateway's probe has
+//! one to itself, and so never waits for a rival.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+
+use super::{Sizes, series};
+use crate::check::{Case, Fate, Judge, Promise, Timeline};
+use crate::transaction::{Transaction, integer};
+
+pub const ROWS: usize = 8;
+const BUMP: &str = "UPDATE check_tallies SET total = total + 1 WHERE id IN ($1, $2, $3, $4, $5, $6, $7, $8)";
+const READ: &str = "SELECT total FROM check_tallies WHERE id IN ($1, $2, $3, $4, $5, $6, $7, $8)";
+
+pub fn schema(sizes: Sizes) -> Vec<String> {
+    vec![
+        "CREATE TABLE check_tallies (id int PRIMARY KEY, total bigint NOT NULL)".into(),
+        format!(
+            "INSERT INTO check_tallies SELECT n, 0 FROM {}",
+            series(((sizes.gateways + 1) * ROWS) as i64)
+        ),
+    ]
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    Bump { tally: usize },
+    Read { tally: usize, totals: Option<Vec<i64>> },
+}
+
+impl Call {
+    pub fn draw(random: &mut SmallRng, sizes: Sizes) -> Call {
+        match random.random() {
+            true => Call::Bump { tally: 0 },
+            false => Call::Read { tally: random.random_range(0..=sizes.gateways), totals: None },
+        }
+    }
+
+    pub fn probe_write(gateway: usize) -> Call {
+        Call::Bump { tally: gateway + 1 }
+    }
+
+    /// Reads what the probe at `gateway` writes.
+    pub fn probe_read(gateway: usize) -> Call {
+        Call::Read { tally: gateway + 1, totals: None }
+    }
+
+    pub async fn run(&mut self, transaction: &mut Transaction<'_>) -> client::Result<()> {
+        let rows = |tally: usize| std::array::from_fn::<_, ROWS, _>(|row| (tally * ROWS + row) as i64);
+        match self {
+            Call::Bump { tally } => transaction.write_alone(BUMP, &rows(*tally)).await,
+            Call::Read { tally, totals } => {
+                *totals = Some(transaction.read(READ, &rows(*tally), integer).await?);
+                Ok(())
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Bumps {
+    acknowledged: Timeline,
+    sent: Timeline,
+}
+
+pub fn check(cases: &[Case<Call>], judge: &mut Judge) {
+    let mut tallies = BTreeMap::<usize, Bumps>::new();
+    for case in cases.iter().filter(|case| case.fate != Fate::Void) {
+        if let Call::Bump { tally } = *case.call {
+            let bumps = tallies.entry(tally).or_default();
+            bumps.acknowledged.add(case.acknowledged_at(), i64::from(case.fate == Fate::Applied));
+            bumps.sent.add(case.span.start, 1);
+        }
+    }
+    let mut fault_in = |tally: usize, totals: &[i64], span: std::ops::Range<u64>, when_short: Promise| {
+        let bumps = tallies.entry(tally).or_default();
+        let (least, most) = (bumps.acknowledged.before(span.start), bumps.sent.before(span.end));
+        if totals.len() != ROWS || totals.iter().any(|total| *total != totals[0]) {
+            Some((Promise::WholeSnapshots, "the rows differ".to_owned()))
+        } else if totals[0] < least {
+            Some((when_short, format!("{least} bumps had been acknowledged")))
+        } else {
+            (totals[0] > most)
+                .then(|| (Promise::NeverHalfApplied, format!("only {most} bumps may have committed")))
+        }
+    };
+    for case in cases {
+        if let Call::Read { tally, totals: Some(totals) } = case.call
+            && let Some((promise, fault)) = fault_in(*tally, totals, case.span.clone(), Promise::FreshReads)
+        {
+            judge.accuse(promise, format!("{fault}: {case}"));
+        }
+    }
+    let totals: Vec<_> = judge.rows("check_tallies").map(|[_, total]| total).collect();
+    for (tally, totals) in totals.chunks(ROWS).enumerate() {
+        if let Some((promise, fault)) = fault_in(tally, totals, u64::MAX..u64::MAX, Promise::Durable) {
+            judge.accuse(promise, format!("{fault}: tally {tally} ended as {totals:?}"));
+        }
+    }
+}
