@@ -244,6 +244,13 @@ impl Group {
         Ok(Some(Event::Commit { position, data }))
     }
 
+    /// For an owner that keeps no state: counts all that is committed as applied, without reading it.
+    pub fn skip_events(&mut self) {
+        let index = self.committed();
+        self.applied = Position { index, term: self.term_at(index).expect("the commit index is in the log") };
+        self.unapplied.clear();
+    }
+
     /// Appends a command, unless this replica does not lead or is handing over. It is committed if
     /// an [`Event::Commit`] names the same position.
     pub fn propose(&mut self, data: Bytes) -> Option<Position> {

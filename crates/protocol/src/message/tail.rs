@@ -4,7 +4,7 @@
 //! or from a twin. Either way it gets only committed entries, cut down to the keys that it names.
 
 use super::append::Entry;
-use crate::{JournalId, KeyRange, NodeId, Position, Topology};
+use crate::{Epoch, JournalId, KeyRange, NodeId, Position, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -72,6 +72,8 @@ pub enum ToJournal {
     Notice {
         topology_version: u64,
         trim: Trim,
+        /// An epoch that has been cut. An entry whose deadline is no later can never commit now.
+        epoch: Epoch,
     },
     Topology(Arc<Topology>),
 }

@@ -1,0 +1,215 @@
+//! A journal makes entries durable, and serves slices of them.
+//!
+//! Invariant: an append enters the log at most once, and a router sees it only when it is durable
+//! on a quorum. A journal never learns whether an entry committed: that is up to the cut that
+//! covers it. It talks only to gateways, routers and its own replicas, and waits for none of the
+//! first two.
+
+mod batch;
+mod intake;
+mod outlet;
+
+use bytes::Bytes;
+use consensus::{Disk, Group, Timing};
+use intake::Intake;
+use outlet::Outlet;
+use protocol::message::append::Entry;
+use protocol::message::tail::{FromJournal, ToJournal, Trim};
+use protocol::{Context, Fatal, JournalId, Message, Node, NodeId, Position, Report, Role, Time, Topology};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its cluster and node are filled in by [`Journal::open`].
+    pub group: consensus::Config,
+    /// With more log than this, a journal stops keeping entries for laggards. If that is not
+    /// enough, it refuses appends.
+    pub disk_budget_bytes: u64,
+    /// With more than this taken and not yet durable, a journal refuses appends.
+    pub backlog_bytes: u64,
+    /// While this many batches are on their way to a quorum, appends gather into the next.
+    pub batches_in_flight: u64,
+    /// The most log that is put in one batch, or read for one slice.
+    pub batch_bytes: u64,
+    /// How fast a replica reads old log for laggards.
+    pub replay_bytes_per_second: u64,
+    /// A tail that is not renewed for this long is dropped.
+    pub tail_lifetime: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        let group = consensus::Config::new(0, NodeId::default(), Timing::RELAXED);
+        Config {
+            group: consensus::Config { return_leadership_after: Some(Duration::from_secs(5)), ..group },
+            disk_budget_bytes: 2 << 30,
+            backlog_bytes: 32 << 20,
+            batches_in_flight: 2,
+            batch_bytes: 512 << 10,
+            replay_bytes_per_second: 256 << 20,
+            tail_lifetime: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Founds the journal of which `me` is a replica in `topology`. See [`consensus::format`].
+pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<(), Fatal> {
+    let id =
+        journal_of(me, topology).ok_or_else(|| Fatal(format!("{me} is not a replica of any journal")))?;
+    consensus::format(disk, topology.cluster, me, &topology.journals[&id].replicas, Bytes::new())
+}
+
+/// The entries that a replica would find if it started on `disk`, for checks from outside.
+pub fn inspect(disk: Box<dyn Disk>, cluster: u64, me: NodeId) -> Result<Vec<(Position, Entry)>, Fatal> {
+    batch::unpack_all(consensus::inspect(disk, cluster, me)?)
+}
+
+fn journal_of(node: NodeId, topology: &Topology) -> Option<JournalId> {
+    topology.journals.iter().find(|(_, spec)| spec.replicas.contains(&node)).map(|(id, _)| *id)
+}
+
+pub struct Journal {
+    config: Config,
+    topology: Arc<Topology>,
+    /// A node that joined after its seed topology was written learns this from a router.
+    id: Option<JournalId>,
+    group: Group,
+    /// The term in which the intake and the outlet last saw this replica lead.
+    leading: Option<u64>,
+    intake: Intake,
+    outlet: Outlet,
+    trim: Trim,
+}
+
+impl Journal {
+    pub fn open(
+        me: NodeId,
+        seed: Arc<Topology>,
+        disk: Box<dyn Disk>,
+        config: Config,
+    ) -> Result<Journal, Fatal> {
+        let group =
+            Group::open(consensus::Config { cluster: seed.cluster, me, ..config.group.clone() }, disk)?;
+        let mut journal = Journal {
+            topology: seed.clone(),
+            id: None,
+            group,
+            leading: None,
+            intake: Intake::new(&config),
+            outlet: Outlet::new(&config),
+            trim: Trim::default(),
+            config,
+        };
+        journal.adopt(me, seed);
+        Ok(journal)
+    }
+
+    fn adopt(&mut self, me: NodeId, topology: Arc<Topology>) {
+        self.id = self.id.or_else(|| journal_of(me, &topology));
+        if let Some(spec) = self.id.and_then(|id| topology.journals.get(&id)) {
+            self.group.want(topology.version, &spec.replicas);
+        }
+        self.topology = topology;
+    }
+
+    fn receive_from_router(&mut self, router: NodeId, message: ToJournal, context: &mut Context) {
+        match (message, self.id) {
+            (ToJournal::Tail(tail), Some(_)) if self.leading.is_some() => {
+                self.outlet.tail(router, tail, context.now)
+            }
+            (ToJournal::Tail(_), Some(journal)) => {
+                // A leader that is not ready yet will announce itself when it is.
+                let leader = self.group.leader().filter(|leader| *leader != context.me);
+                context.send(router, FromJournal::Leader { journal, leader, term: self.group.term() });
+            }
+            (ToJournal::Tail(_), None) => context.send(router, FromJournal::GetTopology),
+            (ToJournal::Fetch(fetch), id) => self.outlet.fetch(router, fetch, id, context),
+            (ToJournal::Notice { topology_version, trim, epoch }, _) => {
+                self.trim.unwanted = self.trim.unwanted.max(trim.unwanted);
+                self.trim.unneeded = self.trim.unneeded.max(trim.unneeded);
+                self.intake.forget_through(epoch);
+                if topology_version > self.topology.version {
+                    context.send(router, FromJournal::GetTopology);
+                }
+            }
+            (ToJournal::Topology(topology), _) => {
+                if topology.version > self.topology.version && topology.cluster == self.topology.cluster {
+                    self.adopt(context.me, topology);
+                }
+            }
+        }
+    }
+
+    fn follow_leadership(&mut self, context: &mut Context) {
+        // Until it knows which journal it leads, it cannot serve.
+        let leading = self.group.leading().filter(|_| self.id.is_some());
+        if leading == self.leading {
+            return;
+        }
+        self.leading = leading;
+        self.intake.reset(&self.group, context);
+        self.outlet.drop_tails();
+        if let (Some(term), Some(journal)) = (leading, self.id) {
+            for router in self.topology.nodes_in(Role::Router) {
+                context.send(router, FromJournal::Leader { journal, leader: Some(context.me), term });
+            }
+        }
+    }
+
+    fn is_over_budget(&self) -> bool {
+        self.group.bytes_after(0) > self.config.disk_budget_bytes
+    }
+
+    fn trim(&mut self) {
+        let index = if self.is_over_budget() { self.trim.unneeded } else { self.trim.unwanted };
+        self.group.trim(index.min(self.group.applied().index), Bytes::new());
+    }
+}
+
+impl Node for Journal {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        match message {
+            Message::Append(append) => {
+                let term = self.leading.filter(|_| !self.is_over_budget());
+                self.intake.receive(from, append, term, &self.group, context);
+            }
+            Message::Replication(message) => self.group.receive(from, message, context),
+            Message::ToJournal(message) => self.receive_from_router(from, message, context),
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        self.group.poll(context)?;
+        // The log is all the state there is, so applying an entry takes no work.
+        self.group.skip_events();
+        self.follow_leadership(context);
+        self.trim();
+        self.intake.propose(&mut self.group, context);
+        let next = self.group.flush(context);
+        if let Some(id) = self.id {
+            self.outlet.serve(id, &self.group, context)?;
+        }
+        Ok(next)
+    }
+
+    fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        self.group.disconnected(peer, context);
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.topology.clone()
+    }
+
+    fn report(&self) -> Report {
+        let own = self.intake.metrics().into_iter().chain(self.outlet.metrics());
+        let own = own.chain([("journal_log_bytes", self.group.bytes_after(0))]);
+        Report {
+            ready: self.group.is_ready() && self.id.is_some(),
+            leader: self.leading.is_some(),
+            epoch: None,
+            metrics: own.map(|(name, value)| (name.to_owned(), value)).chain(self.group.metrics()).collect(),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Serves slices of the log to routers.
+//!
+//! Invariant: nothing is queued for a router. A tail is a cursor into the log with some credit, and
+//! a fetch is answered or refused in the turn in which it arrives.
+
+use crate::{Config, batch};
+use consensus::Group;
+use protocol::message::append::Entry;
+use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail};
+use protocol::{Context, Fatal, JournalId, KeyRange, NodeId, Position, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Any more in one turn are refused.
+const FETCHES_PER_TURN: usize = 64;
+/// How far replay may run ahead of its quota.
+const REPLAY_BURST: Duration = Duration::from_millis(20);
+
+pub struct Outlet {
+    config: Config,
+    cursors: BTreeMap<NodeId, Cursor>,
+    fetches: Vec<(NodeId, Fetch)>,
+    /// When the old log that has been read so far will have been paid for at the allowed rate.
+    replay_paid_at: Time,
+    counters: Counters,
+}
+
+struct Cursor {
+    /// As last renewed, except that `after` moves on.
+    tail: Tail,
+    sent_bytes: u64,
+    is_owed_answer: bool,
+    expires: Time,
+}
+
+#[derive(Default)]
+struct Counters {
+    slices: u64,
+    fetches: u64,
+    fetches_refused: u64,
+}
+
+/// A run of the log, read once for all who are at the same place.
+struct Stretch {
+    after: u64,
+    through: Position,
+    entries: Vec<(Position, Entry)>,
+}
+
+impl Stretch {
+    fn read(group: &Group, after: u64, through: u64, limit_bytes: u64) -> Result<Stretch, Fatal> {
+        let batches = group.read_through(after + 1, through, limit_bytes)?;
+        let here =
+            || Position { index: after, term: group.term_at(after).expect("the cursor is in the log") };
+        let through = batches.last().map_or_else(here, |(position, _)| *position);
+        Ok(Stretch { after, through, entries: batch::unpack_all(batches)? })
+    }
+
+    fn slice(&self, journal: JournalId, range: &KeyRange) -> Slice {
+        let cut_down = |(position, entry): &(Position, Entry)| {
+            let changes = entry.changes.slice(range);
+            (!changes.is_empty()).then_some((position.index, Entry { changes, ..*entry }))
+        };
+        let entries = self.entries.iter().filter_map(cut_down).collect();
+        Slice { journal, after: self.after, through: self.through, entries }
+    }
+}
+
+impl Cursor {
+    fn has_credit(&self) -> bool {
+        self.sent_bytes < self.tail.consumed_bytes.saturating_add(self.tail.window_bytes)
+    }
+}
+
+impl Outlet {
+    pub fn new(config: &Config) -> Outlet {
+        Outlet {
+            config: config.clone(),
+            cursors: BTreeMap::new(),
+            fetches: Vec::new(),
+            replay_paid_at: Time::ZERO,
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn tail(&mut self, router: NodeId, mut tail: Tail, now: Time) {
+        let mut sent_bytes = tail.consumed_bytes;
+        if let Some(old) = self.cursors.get(&router).filter(|old| old.tail.session == tail.session) {
+            (tail.after, sent_bytes) = (old.tail.after, old.sent_bytes);
+            tail.consumed_bytes = tail.consumed_bytes.max(old.tail.consumed_bytes);
+        }
+        let expires = now + self.config.tail_lifetime;
+        self.cursors.insert(router, Cursor { tail, sent_bytes, is_owed_answer: true, expires });
+    }
+
+    pub fn drop_tails(&mut self) {
+        self.cursors.clear();
+    }
+
+    pub fn fetch(&mut self, router: NodeId, fetch: Fetch, journal: Option<JournalId>, context: &mut Context) {
+        if journal == Some(fetch.journal) && self.fetches.len() < FETCHES_PER_TURN {
+            self.fetches.push((router, fetch));
+        } else {
+            context.send(router, FromJournal::Fetched { id: fetch.id, slice: Err(Missing::Unavailable) });
+        }
+    }
+
+    pub fn serve(&mut self, journal: JournalId, group: &Group, context: &mut Context) -> Result<(), Fatal> {
+        self.push(journal, group, context)?;
+        for (router, fetch) in std::mem::take(&mut self.fetches) {
+            let slice = self.answer(&fetch, group, context.now)?;
+            self.counters.fetches += 1;
+            self.counters.fetches_refused += u64::from(slice.is_err());
+            context.send(router, FromJournal::Fetched { id: fetch.id, slice });
+        }
+        Ok(())
+    }
+
+    /// At most one slice for each router in a turn, so that one far behind does not hold up appends.
+    fn push(&mut self, journal: JournalId, group: &Group, context: &mut Context) -> Result<(), Fatal> {
+        let committed = group.committed();
+        self.cursors.retain(|router, Cursor { tail, expires, .. }| {
+            let is_trimmed = tail.after < group.base().index;
+            if is_trimmed {
+                context.send(*router, FromJournal::Trimmed { journal, session: tail.session });
+            }
+            // A router that is ahead of a leader's commit index has heard from a newer leader.
+            !is_trimmed && tail.after <= committed && context.now < *expires
+        });
+        let mut shared: Option<Stretch> = None;
+        for (router, cursor) in &mut self.cursors {
+            let after = cursor.tail.after;
+            let through = if cursor.has_credit() { committed } else { after };
+            if !std::mem::take(&mut cursor.is_owed_answer) && through == after {
+                continue;
+            }
+            let stretch =
+                match shared.take_if(|shared| (shared.after, shared.through.index) == (after, through)) {
+                    Some(stretch) => stretch,
+                    None => Stretch::read(group, after, through, self.config.batch_bytes)?,
+                };
+            let slice = shared.insert(stretch).slice(journal, &cursor.tail.range);
+            cursor.tail.after = slice.through.index;
+            cursor.sent_bytes = cursor.sent_bytes.saturating_add(slice.cost_bytes());
+            if cursor.tail.after < committed && cursor.has_credit() {
+                context.waker.wake_by_ref();
+            }
+            self.counters.slices += 1;
+            context.send(*router, FromJournal::Slice { session: cursor.tail.session, slice });
+        }
+        Ok(())
+    }
+
+    /// Needs no leader, and no word from the peers after a restart: `through` is known to be
+    /// committed, and a log that matches it there matches it everywhere before.
+    fn answer(&mut self, fetch: &Fetch, group: &Group, now: Time) -> Result<Result<Slice, Missing>, Fatal> {
+        let Fetch { after, through, .. } = *fetch;
+        if after < group.base().index {
+            return Ok(Err(Missing::Trimmed));
+        }
+        let holds = through.index <= group.committed() || group.term_at(through.index) == Some(through.term);
+        // The quota is for laggards. A router that lacks recent entries is holding up everyone.
+        let is_old = group.bytes_after(after) > self.config.group.cache_bytes;
+        if !holds || after >= through.index || (is_old && self.replay_paid_at > now + REPLAY_BURST) {
+            return Ok(Err(Missing::Unavailable));
+        }
+        let stretch =
+            Stretch::read(group, after, through.index, self.config.batch_bytes.min(fetch.limit_bytes))?;
+        if is_old {
+            let bytes = group.bytes_after(after) - group.bytes_after(stretch.through.index);
+            let cost = Duration::from_secs_f64(bytes as f64 / self.config.replay_bytes_per_second as f64);
+            self.replay_paid_at = self.replay_paid_at.max(now) + cost;
+        }
+        Ok(Ok(stretch.slice(fetch.journal, &fetch.range)))
+    }
+
+    pub fn metrics(&self) -> [(&'static str, u64); 4] {
+        [
+            ("journal_tails", self.cursors.len() as u64),
+            ("journal_slices_total", self.counters.slices),
+            ("journal_fetches_total", self.counters.fetches),
+            ("journal_fetches_refused_total", self.counters.fetches_refused),
+        ]
+    }
+}
