@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod append;
 pub mod check;
+pub mod cut;
 pub mod load;
 pub mod probe;
 pub mod read;
@@ -48,6 +49,9 @@ messages! {
 
     ToJournal(tail::ToJournal),
     FromJournal(tail::FromJournal),
+
+    ToSequencer(cut::ToSequencer),
+    FromSequencer(cut::FromSequencer),
 
     ToRouter(stream::ToRouter),
     FromRouter(stream::FromRouter),

@@ -4,6 +4,7 @@ use crate::{Epoch, Generation, JournalId, NodeId, RangeId, RangeMap};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 /// A cluster is born with version 0, which every process is given as a seed from which to find the
 /// current one.
@@ -97,6 +98,12 @@ impl Topology {
             checkers: RangeMap::even(vec![None]),
             ranges: RangeMap::even(vec![range]),
         }
+    }
+
+    /// The least time between cuts. Each cut costs a message to every subscriber, so it grows with
+    /// the cluster: from 1 ms for a few dozen nodes to 4 ms for five hundred.
+    pub fn tick(&self) -> Duration {
+        Duration::from_micros((self.nodes.len() as u64 * 8).clamp(1000, 5000))
     }
 
     pub fn nodes_in(&self, role: Role) -> impl Iterator<Item = NodeId> {

@@ -20,6 +20,7 @@ struct Session {
     /// What the router was last told that we have consumed.
     acknowledged_bytes: u64,
     renew_at: Time,
+    may_replay: bool,
     /// Something was lost, so its credit cannot be trusted and it must be replaced.
     broken: bool,
 }
@@ -33,6 +34,7 @@ impl Session {
             received_bytes: 0,
             acknowledged_bytes: 0,
             renew_at: Time::ZERO,
+            may_replay: true,
             broken: false,
         }
     }
@@ -172,6 +174,7 @@ impl Feed {
                     // Or each fresh session would add a window to what the owner has not polled.
                     window_bytes: window_bytes
                         .saturating_sub(self.buffered_bytes.saturating_sub(session.received_bytes)),
+                    may_replay: session.may_replay,
                     topology_version: routers.topology.version,
                 };
                 context.send(session.router, ToRouter::Subscribe(subscribe));
@@ -192,10 +195,12 @@ impl Feed {
         let start = shard.iter().position(|router| Some(*router) == last).map_or(0, |index| index + 1);
         let next = shard.iter().cycle().skip(start).take(shard.len()).find(|router| Some(**router) != home);
         let next = next.copied();
-        if self.alarms > 0 || self.backup.is_some() || next.is_none() {
+        let is_first = self.alarms == 0 && self.backup.is_none();
+        if !is_first || next.is_none() {
             replace(&mut self.home, home, routers, context);
         }
         replace(&mut self.backup, next, routers, context);
+        self.backup.iter_mut().for_each(|backup| backup.may_replay = !is_first);
         self.alarms += 1;
         self.alarm_at = context.now + routers.config.most_patience;
     }

@@ -16,6 +16,9 @@ pub struct Subscribe {
     pub consumed_bytes: u64,
     /// The router stops once it has sent this much more.
     pub window_bytes: u64,
+    /// If not, the router serves it only from its ring. That spares a backup session the work of
+    /// a replay that the first is already getting.
+    pub may_replay: bool,
     /// If the router's topology is newer, it sends that before any batch.
     pub topology_version: u64,
 }

@@ -1,0 +1,90 @@
+//! Between a router and the sequencer.
+
+use super::stream::Progress;
+use super::tail::Trim;
+use crate::{Epoch, Generation, JournalId, KeyRange, NodeId, Position, Topology};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// One entry of the sequencer's log. It orders every journal entry that it is the first to cover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The epoch of the cut before.
+    pub previous: Epoch,
+    pub epoch: Epoch,
+    pub generation: Generation,
+    /// By journal. None ever moves back.
+    pub positions: Vec<(JournalId, Position)>,
+    /// The topology that comes into force with this cut, if any.
+    pub topology: Option<Arc<Topology>>,
+    /// Storage is falling behind, so new commits should be refused.
+    pub throttled: bool,
+    /// Nobody is expected to ask for the epochs up to here.
+    pub unwanted: Epoch,
+}
+
+impl Cut {
+    pub fn position(&self, journal: JournalId) -> Position {
+        let found = self.positions.binary_search_by_key(&journal, |(id, _)| *id);
+        found.map_or(Position::default(), |index| self.positions[index].1)
+    }
+}
+
+/// Sent when a router comes to hold more, and as a heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    pub shard: KeyRange,
+    /// The newest epoch that it has merged.
+    pub merged: Epoch,
+    /// It has its shard's slice of these journals, from its last merged cut up to here.
+    pub positions: Vec<(JournalId, Position)>,
+    /// What its subscribers have said since the last time.
+    pub progress: Vec<(NodeId, Progress)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToSequencer {
+    /// Asks where to start.
+    Join,
+    Holdings(Holdings),
+    GetSnapshot {
+        request: u64,
+    },
+    /// Any replica answers this.
+    GetCuts {
+        request: u64,
+        after: Epoch,
+    },
+    Propose(Arc<Topology>),
+    /// Every journal has spoken since the roll was called for this epoch.
+    AllPresent(Epoch),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromSequencer {
+    /// Whom to talk to. A follower's answer, and a new leader's greeting.
+    Leader {
+        leader: NodeId,
+        term: u64,
+    },
+    /// The newest cut, and the topology in force at it.
+    Start {
+        cut: Arc<Cut>,
+        topology: Arc<Topology>,
+    },
+    /// Pushed as soon as it is committed.
+    Cut(Arc<Cut>),
+    Snapshot {
+        request: u64,
+        epoch: Epoch,
+    },
+    /// The last cut at or before `after`, then some that follow. If that one is gone, they begin
+    /// with the oldest that is kept.
+    Cuts {
+        request: u64,
+        cuts: Vec<Arc<Cut>>,
+    },
+    /// For one router to pass on to every journal replica.
+    Trim(Vec<(JournalId, Trim)>),
+    CallRoll(Epoch),
+}

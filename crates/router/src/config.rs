@@ -1,0 +1,74 @@
+//! A router's settings.
+
+use protocol::Topology;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A quarter is for the ring, under a fifth for entries around their cut, and an eighth for
+    /// replay. The rest leaves room for sockets and the allocator. Only a single transaction that
+    /// is larger than its share can exceed it, and only while it passes through.
+    pub memory_bytes: u64,
+    /// The ring holds no more than this much history, however small it is.
+    pub ring_time: Duration,
+    /// A router that is further behind the cuts starts again from the newest.
+    pub most_lag: Duration,
+    pub replay_bytes_per_second: u64,
+    /// About how many journal entries one chunk of a replay covers.
+    pub chunk_entries: u64,
+    /// The least time between reports to the sequencer. `None` is half of the topology's tick.
+    pub report_spacing: Option<Duration>,
+    pub heartbeat_interval: Duration,
+    /// While one request for a snapshot is in flight, the next waits this long for company.
+    pub snapshot_spacing: Duration,
+    pub renew_interval: Duration,
+    pub session_lease: Duration,
+    /// How long a covered entry may be late before it is fetched.
+    pub repair_delay: Duration,
+    /// How long to wait for an answer before asking another: for a slice…
+    pub fetch_patience: Duration,
+    /// …and for a leader.
+    pub tail_patience: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            memory_bytes: 256 << 20,
+            ring_time: Duration::from_secs(20),
+            most_lag: Duration::from_secs(3),
+            replay_bytes_per_second: 64 << 20,
+            chunk_entries: 20_000,
+            report_spacing: None,
+            heartbeat_interval: Duration::from_millis(50),
+            snapshot_spacing: Duration::from_micros(500),
+            renew_interval: Duration::from_secs(1),
+            session_lease: Duration::from_secs(4),
+            repair_delay: Duration::from_millis(5),
+            fetch_patience: Duration::from_millis(25),
+            tail_patience: Duration::from_millis(250),
+        }
+    }
+}
+
+impl Config {
+    pub(crate) fn ring_bytes(&self) -> u64 {
+        self.memory_bytes / 4
+    }
+
+    pub(crate) fn replay_bytes(&self) -> u64 {
+        self.memory_bytes / 8
+    }
+
+    pub(crate) fn tail_window_bytes(&self, journals: usize) -> u64 {
+        (self.memory_bytes / 8 / journals.max(1) as u64).clamp(1, 2 << 20)
+    }
+
+    pub(crate) fn fetch_bytes(&self, journals: usize) -> u64 {
+        (self.replay_bytes() / 8 / journals.max(1) as u64).clamp(1, 512 << 10)
+    }
+
+    pub(crate) fn report_spacing(&self, topology: &Topology) -> Duration {
+        self.report_spacing.unwrap_or_else(|| topology.tick() / 2)
+    }
+}

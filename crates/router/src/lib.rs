@@ -1,0 +1,324 @@
+//! Merges the journals by the sequencer's cuts, and streams key ranges to subscribers.
+//!
+//! Invariant: every router of a shard yields the same stream, because that depends only on the
+//! cuts and on the entries that they cover. So a router needs no disk, and may forget everything
+//! at any time. Its memory is fixed, whatever its subscribers do.
+//!
+//! ```text
+//! journals' leaders ── tails ──▶ merger ──▶ ring ────┐
+//!       twin, replicas ── fetch ──┘ ▲                ├──▶ sessions ──▶ subscribers
+//!             sequencer ◀─ uplink ─▶ cuts            │
+//! old cuts, journals' followers ──▶ replay's chunks ─┘
+//! ```
+
+mod config;
+mod fetch;
+mod live;
+mod merge;
+mod replay;
+mod roll_call;
+mod run;
+mod sessions;
+mod snapshots;
+mod tails;
+mod uplink;
+
+pub use config::Config;
+
+use live::{Live, MISSED_CUTS, TooFarBehind};
+use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
+use protocol::message::stream::{FromRouter, ToRouter};
+use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
+use protocol::{Context, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Time, Topology};
+use replay::{Replay, Sources};
+use roll_call::RollCall;
+use sessions::Sessions;
+use snapshots::Snapshots;
+use std::sync::Arc;
+use tails::Tails;
+use uplink::Uplink;
+
+pub struct Router {
+    me: NodeId,
+    config: Config,
+    /// At least as new as the one in force at any cut that we have.
+    topology: Arc<Topology>,
+    uplink: Uplink,
+    snapshots: Snapshots,
+    tails: Tails,
+    /// `None` until the sequencer has told us where to start, and while we have no shard.
+    live: Option<Live>,
+    replay: Replay,
+    sessions: Sessions,
+    /// Some session may have something to be sent.
+    stirred: bool,
+    roll_call: Option<RollCall>,
+    restarts: u64,
+}
+
+impl Router {
+    pub fn new(me: NodeId, seed: Arc<Topology>, config: Config) -> Router {
+        Router {
+            me,
+            config,
+            topology: seed,
+            uplink: Uplink::default(),
+            snapshots: Snapshots::default(),
+            tails: Tails::default(),
+            live: None,
+            replay: Replay::new(),
+            sessions: Sessions::default(),
+            stirred: false,
+            roll_call: None,
+            restarts: 0,
+        }
+    }
+
+    fn shard(&self) -> Option<&KeyRange> {
+        let mut shards = self.topology.shards.pieces().iter();
+        shards.find(|(_, routers)| routers.contains(&self.me)).map(|(range, _)| range)
+    }
+
+    fn learn(&mut self, topology: &Arc<Topology>) {
+        if topology.version <= self.topology.version {
+            return;
+        }
+        self.topology = topology.clone();
+        self.stirred = true;
+        self.tails.review();
+        if self.live.as_ref().is_some_and(|live| Some(&live.ring.range) != self.shard()) {
+            self.restart();
+        }
+    }
+
+    /// Forgets the live stream, and joins again. Subscribers go to the twin or are replayed.
+    fn restart(&mut self) {
+        self.live = None;
+        self.restarts += 1;
+        self.tails.close_all();
+        self.uplink.note_news();
+    }
+
+    fn hear_sequencer(&mut self, from: NodeId, message: FromSequencer, context: &mut Context) {
+        match message {
+            FromSequencer::Leader { leader, term } => {
+                if self.uplink.follow(leader, term) {
+                    self.snapshots.ask_again();
+                }
+            }
+            FromSequencer::Start { cut, topology } => {
+                self.learn(&topology);
+                if self.live.is_none() {
+                    self.live = self.shard().map(|shard| Live::after(cut, shard.clone()));
+                    self.uplink.note_news();
+                }
+            }
+            FromSequencer::Cut(cut) => {
+                if self.uplink.leader == Some(from) {
+                    self.uplink.heard(context.now);
+                }
+                self.add_cut(from, cut, context);
+            }
+            FromSequencer::Snapshot { request, epoch } => self.snapshots.answer(request, epoch, context),
+            FromSequencer::Cuts { request: MISSED_CUTS, cuts } => {
+                cuts.into_iter().for_each(|cut| self.add_cut(from, cut, context));
+            }
+            FromSequencer::Cuts { request, cuts } => {
+                if let Some(live) = &self.live {
+                    self.replay.receive_cuts(
+                        request,
+                        cuts,
+                        &mut self.sessions,
+                        &live.ring,
+                        &self.config,
+                        context,
+                    );
+                }
+            }
+            FromSequencer::Trim(trims) => self.notify_journals(&trims, context),
+            FromSequencer::CallRoll(epoch) => {
+                if self.roll_call.as_ref().is_none_or(|call| call.epoch != epoch || call.is_over()) {
+                    self.roll_call = Some(RollCall::new(from, epoch, &self.topology));
+                    self.tails.renew_all();
+                }
+            }
+        }
+    }
+
+    fn add_cut(&mut self, from: NodeId, cut: Arc<Cut>, context: &mut Context) {
+        cut.topology.iter().for_each(|topology| self.learn(topology));
+        let Some(live) = &mut self.live else { return };
+        if let Err(TooFarBehind) = live.add_cut(from, cut, &self.config, context) {
+            self.restart();
+        }
+    }
+
+    fn notify_journals(&self, trims: &[(JournalId, Trim)], context: &mut Context) {
+        for &(journal, trim) in trims {
+            for &replica in self.topology.journals.get(&journal).into_iter().flat_map(|spec| &spec.replicas) {
+                context.send(replica, ToJournal::Notice { topology_version: self.topology.version, trim });
+            }
+        }
+    }
+
+    fn hear_journal(&mut self, from: NodeId, message: FromJournal, context: &mut Context) {
+        match (message, &mut self.live) {
+            (FromJournal::GetTopology, _) => context.send(from, ToJournal::Topology(self.topology.clone())),
+            (FromJournal::Slice { session, slice }, Some(live)) => {
+                let (journal, before) = (slice.journal, live.merger.held(slice.journal));
+                self.roll_call.iter_mut().for_each(|call| call.heard(journal, context));
+                self.tails.receive(session, slice, &mut live.merger, context);
+                if live.merger.held(journal) > before {
+                    self.uplink.note_news();
+                }
+            }
+            (FromJournal::Leader { journal, leader: Some(leader), term }, _) => {
+                self.tails.redirect(journal, leader, term, context)
+            }
+            (FromJournal::Trimmed { journal, session }, _) if self.tails.has_session(journal, session) => {
+                self.restart()
+            }
+            (FromJournal::Fetched { id, slice }, Some(live)) => {
+                if let Some(slice) = live.fetcher.receive(id, slice, &mut live.merger) {
+                    self.replay.receive_slice(id, slice);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_subscriber(&mut self, from: NodeId, message: ToRouter, context: &mut Context) {
+        match message {
+            ToRouter::Subscribe(subscribe) => {
+                self.sessions.subscribe(from, subscribe, &self.config, context.now);
+                self.stirred = true;
+            }
+            ToRouter::Unsubscribe { session } => self.sessions.unsubscribe(from, session),
+            ToRouter::GetSnapshot { request } => self.snapshots.ask(from, request),
+            ToRouter::Progress(progress) if self.topology.nodes.contains_key(&from) => {
+                self.uplink.relay(from, progress)
+            }
+            ToRouter::GetTopology { known } if known < self.topology.version => {
+                context.send(from, FromRouter::Topology(self.topology.clone()));
+            }
+            ToRouter::Propose(topology) => {
+                self.uplink
+                    .leader
+                    .into_iter()
+                    .for_each(|leader| context.send(leader, ToSequencer::Propose(topology.clone())));
+            }
+            ToRouter::Progress(_) | ToRouter::GetTopology { .. } => {}
+        }
+    }
+
+    fn answer_twin(&self, twin: NodeId, fetch: Fetch, context: &mut Context) {
+        let merger = self.live.as_ref().map(|live| &live.merger).filter(|merger| merger.range == fetch.range);
+        let slice = merger.and_then(|merger| merger.slice_for_twin(fetch.journal, fetch.after));
+        context.send(twin, FromJournal::Fetched { id: fetch.id, slice: slice.ok_or(Missing::Unavailable) });
+    }
+
+    fn stream(&mut self, context: &mut Context) -> Result<Time, TooFarBehind> {
+        let Router { me, config, topology, uplink, tails, live, replay, sessions, stirred, .. } = self;
+        let Some(live) = live else {
+            // Whoever still comes to us must at least learn where to go instead.
+            if std::mem::take(stirred) {
+                sessions.serve(std::iter::empty(), topology, context);
+            }
+            return Ok(Time::NEVER);
+        };
+        if live.merge(config) {
+            *stirred = true;
+            tails.review();
+        }
+        let tailing = tails.tick(&live.merger, topology, config, context);
+
+        let replicas = |journal| {
+            let replicas = topology.journals.get(&journal).map_or(&[][..], |spec| &spec.replicas);
+            followers_first(replicas, tails.leader(journal))
+        };
+        let shard = live.ring.range.start.clone();
+        let twins = topology.shards.get(&shard).1.iter().copied().filter(|router| router != me);
+        let repairing =
+            live.repair(|journal| twins.clone().chain(replicas(journal)).collect(), config, context)?;
+
+        let mut replaying = Time::NEVER;
+        if *stirred || replay.is_busy() {
+            let sequencers = followers_first(&topology.sequencer, uplink.leader);
+            replaying = replay.tick(
+                sessions,
+                &live.ring,
+                &Sources { sequencers, replicas: &replicas },
+                config,
+                context,
+            );
+            sessions.serve(std::iter::once(&live.ring).chain(replay.chunks()), topology, context);
+            *stirred = false;
+        }
+        Ok(tailing.min(repairing).min(replaying))
+    }
+}
+
+/// Leaders have the commit path to look after.
+fn followers_first(replicas: &[NodeId], leader: Option<NodeId>) -> Vec<NodeId> {
+    let mut replicas = replicas.to_vec();
+    replicas.sort_by_key(|replica| Some(*replica) == leader);
+    replicas
+}
+
+impl Node for Router {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        match message {
+            Message::FromSequencer(message) => self.hear_sequencer(from, message, context),
+            Message::FromJournal(message) => self.hear_journal(from, message, context),
+            Message::ToRouter(message) => self.hear_subscriber(from, message, context),
+            Message::ToJournal(ToJournal::Fetch(fetch)) => self.answer_twin(from, fetch, context),
+            Message::FromRouter(FromRouter::Topology(topology)) => self.learn(&topology),
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        let snapshots = self.snapshots.tick(self.uplink.leader, &self.config, context);
+        let streaming = self.stream(context).unwrap_or_else(|TooFarBehind| {
+            self.restart();
+            Time::NEVER
+        });
+        let merger = self.live.as_ref().map(|live| &live.merger);
+        Ok(snapshots.min(streaming).min(self.uplink.tick(merger, &self.topology, &self.config, context)))
+    }
+
+    fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        self.sessions.drop_node(peer);
+        self.tails.lost(peer, &self.config, context.now);
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.topology.clone()
+    }
+
+    fn report(&self) -> Report {
+        let live = self.live.as_ref();
+        let of_live = |measure: fn(&Live) -> u64| live.map_or(0, measure);
+        let metrics = [
+            ("router_sessions", self.sessions.len() as u64),
+            ("router_laggards", live.map_or(0, |live| self.sessions.laggards(&live.ring).count() as u64)),
+            ("router_ring_bytes", of_live(|live| live.ring.size_bytes)),
+            ("router_waiting_cuts", of_live(|live| live.merger.waiting().len() as u64)),
+            ("router_void_entries_total", of_live(|live| live.merger.void_entries)),
+            ("router_repairs_total", of_live(|live| live.fetcher.slices)),
+            ("router_batches_total", self.sessions.batches),
+            ("router_sent_bytes_total", self.sessions.sent_bytes),
+            ("router_trimmed_sessions_total", self.sessions.trimmed),
+            ("router_replay_chunks_total", self.replay.chunks_built),
+            ("router_replay_bytes_total", self.replay.replayed_bytes),
+            ("router_snapshot_requests_total", self.snapshots.requests),
+            ("router_restarts_total", self.restarts),
+        ];
+        Report {
+            ready: live.is_some(),
+            leader: false,
+            epoch: live.map(|live| live.ring.through()),
+            metrics: metrics.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
+        }
+    }
+}

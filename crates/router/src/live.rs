@@ -1,0 +1,102 @@
+//! The live stream: cuts as they are committed, entries as they are pushed, and the ring.
+
+use crate::Config;
+use crate::fetch::Fetcher;
+use crate::merge::Merger;
+use crate::run::Run;
+use protocol::message::cut::{Cut, ToSequencer};
+use protocol::{Context, JournalId, KeyRange, NodeId, Time};
+use std::sync::Arc;
+
+/// Merging more than this in one turn would keep our subscribers and the sequencer waiting.
+const TURN_BYTES: u64 = 1 << 20;
+
+/// Marks our requests for cuts that we missed. A replay's are numbered at random.
+pub const MISSED_CUTS: u64 = 0;
+
+pub struct Live {
+    pub merger: Merger,
+    pub ring: Run,
+    pub fetcher: Fetcher,
+    /// When to stop waiting for the tails to bring what the next cut covers, and fetch it.
+    fetch_at: Time,
+    ask_for_cuts_at: Time,
+}
+
+/// Catching up would take longer than starting again from the newest cut, or cannot be done.
+pub struct TooFarBehind;
+
+impl Live {
+    pub fn after(cut: Arc<Cut>, shard: KeyRange) -> Live {
+        Live {
+            ring: Run::new(shard.clone(), cut.epoch),
+            merger: Merger::after(cut, shard),
+            fetcher: Fetcher::default(),
+            fetch_at: Time::NEVER,
+            ask_for_cuts_at: Time::ZERO,
+        }
+    }
+
+    /// Takes the next cut. For a later one, asks `from` for those in between.
+    pub fn add_cut(
+        &mut self,
+        from: NodeId,
+        cut: Arc<Cut>,
+        config: &Config,
+        context: &mut Context,
+    ) -> Result<(), TooFarBehind> {
+        if cut.previous.since(self.merger.merged().epoch) > config.most_lag {
+            return Err(TooFarBehind);
+        }
+        let after = self.merger.newest().epoch;
+        if cut.previous > after && context.now >= self.ask_for_cuts_at {
+            context.send(from, ToSequencer::GetCuts { request: MISSED_CUTS, after });
+            self.ask_for_cuts_at = context.now + config.fetch_patience;
+        }
+        self.merger.add_cut(cut);
+        Ok(())
+    }
+
+    /// The ring is shrunk before it grows, so that even an epoch larger than the ring is offered
+    /// to subscribers once. Returns whether it grew.
+    pub fn merge(&mut self, config: &Config) -> bool {
+        if !self.merger.can_merge() {
+            return false;
+        }
+        self.ring.shrink(config.ring_bytes(), self.ring.through().before(config.ring_time));
+        let enough_bytes = self.ring.size_bytes + TURN_BYTES;
+        let spare_bytes = config.tail_window_bytes(self.merger.newest().positions.len()) / 2;
+        while self.ring.size_bytes < enough_bytes
+            && let Some(merged) = self.merger.merge_next(spare_bytes)
+        {
+            self.ring.push(merged);
+        }
+        self.fetch_at = Time::NEVER;
+        true
+    }
+
+    /// A cut needs only one router of a shard to hold an entry, so ours may never come: its journal
+    /// may have frozen after pushing it to our twin.
+    pub fn repair(
+        &mut self,
+        sources: impl Fn(JournalId) -> Vec<NodeId>,
+        config: &Config,
+        context: &mut Context,
+    ) -> Result<Time, TooFarBehind> {
+        if self.merger.can_merge() {
+            return Ok(context.now);
+        }
+        if self.merger.waiting().is_empty() {
+            self.fetcher.cancel();
+            return Ok(Time::NEVER);
+        }
+        self.fetch_at = self.fetch_at.min(context.now + config.repair_delay);
+        if context.now < self.fetch_at {
+            return Ok(self.fetch_at);
+        }
+        self.fetcher.want(self.merger.newest(), &self.merger, context);
+        self.fetcher
+            .tick(self.merger.newest(), &self.merger, sources, config, context)
+            .map_err(|_| TooFarBehind)
+    }
+}

@@ -1,0 +1,219 @@
+//! Merges old epochs again, for subscribers that have fallen off the ring.
+//!
+//! One *chunk* is built at a time, from the sequencer's old cuts and the journals' followers, under
+//! a quota. A chunk serves every laggard that is passing through it, so when hundreds restart
+//! together the journals are read about once for each router, and not once for each of them.
+//! Chunks share a fixed amount of memory, and the oldest makes way for the newest.
+
+use crate::Config;
+use crate::fetch::{Fetcher, Gone};
+use crate::merge::Merger;
+use crate::run::Run;
+use crate::sessions::{Cursor, Sessions};
+use protocol::message::cut::{Cut, ToSequencer};
+use protocol::message::tail::{Missing, Slice};
+use protocol::{Context, Epoch, JournalId, KeyRange, NodeId, Time};
+use rand::Rng;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Merging more than this in one turn would hold up the live stream.
+const TURN_BYTES: u64 = 128 << 10;
+
+enum State {
+    Idle,
+    Resting { until: Time },
+    AwaitingCuts { request: u64, after: Epoch, give_up_at: Time },
+    Building { merger: Box<Merger>, chunk: Run },
+}
+
+pub struct Replay {
+    state: State,
+    fetcher: Fetcher,
+    chunks: VecDeque<Run>,
+    /// The furthest behind and the least behind take turns. The first gathers the others as it
+    /// goes, and the second keeps a short lapse from waiting for a long one.
+    oldest_next: bool,
+    /// Which of the sequencers to ask. It moves on when one fails us.
+    sequencer: usize,
+    pub chunks_built: u64,
+    pub replayed_bytes: u64,
+}
+
+/// Whom a replay may ask.
+pub struct Sources<'a> {
+    pub sequencers: Vec<NodeId>,
+    pub replicas: &'a dyn Fn(JournalId) -> Vec<NodeId>,
+}
+
+impl Replay {
+    pub fn new() -> Replay {
+        Replay {
+            state: State::Idle,
+            fetcher: Fetcher::default(),
+            chunks: VecDeque::new(),
+            oldest_next: true,
+            sequencer: 0,
+            chunks_built: 0,
+            replayed_bytes: 0,
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !matches!(self.state, State::Idle)
+    }
+
+    pub fn chunks(&self) -> impl Iterator<Item = &Run> + Clone {
+        self.chunks.iter()
+    }
+
+    pub fn receive_cuts(
+        &mut self,
+        answers: u64,
+        cuts: Vec<Arc<Cut>>,
+        sessions: &mut Sessions,
+        ring: &Run,
+        config: &Config,
+        context: &mut Context,
+    ) {
+        let State::AwaitingCuts { request, after, .. } = self.state else { return };
+        let Some(base) = cuts.first().filter(|_| answers == request).cloned() else { return };
+        if base.epoch > after {
+            sessions.end_before(base.epoch, ring, context);
+            self.state = State::Resting { until: context.now };
+            return;
+        }
+        let entries = |cut: &Cut| cut.positions.iter().map(|(_, position)| position.index).sum::<u64>();
+        let fits = |cut: &&Arc<Cut>| {
+            cut.epoch <= ring.after && entries(cut) <= entries(&base) + config.chunk_entries
+        };
+        // A replica that has nothing after `after` is behind, and another is asked when patience runs out.
+        let Some(cuts) = cuts.get(1..2 + cuts.iter().skip(2).take_while(fits).count()) else { return };
+        let passing = sessions
+            .laggards(ring)
+            .filter(|cursor| (base.epoch..cuts[cuts.len() - 1].epoch).contains(&cursor.after));
+        let hull = |hull: KeyRange, span: KeyRange| KeyRange {
+            start: hull.start.min(span.start),
+            end: hull.end.max(span.end),
+        };
+        self.state = match passing.map(|cursor| cursor.span.clone()).reduce(hull) {
+            None => State::Resting { until: context.now },
+            Some(range) => {
+                let chunk = Run::new(range.clone(), base.epoch);
+                let mut merger = Box::new(Merger::after(base, range));
+                cuts.iter().for_each(|cut| _ = merger.add_cut(cut.clone()));
+                self.fetcher.want(merger.newest(), &merger, context);
+                State::Building { merger, chunk }
+            }
+        };
+    }
+
+    pub fn receive_slice(&mut self, id: u64, answer: Result<Slice, Missing>) {
+        if let State::Building { merger, .. } = &mut self.state {
+            self.fetcher.receive(id, answer, merger);
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        sessions: &mut Sessions,
+        ring: &Run,
+        sources: &Sources,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
+        match &self.state {
+            State::Resting { until: due } | State::AwaitingCuts { give_up_at: due, .. }
+                if context.now < *due =>
+            {
+                *due
+            }
+            State::Idle | State::Resting { .. } | State::AwaitingCuts { .. } => {
+                self.begin(sessions, ring, sources, config, context)
+            }
+            State::Building { .. } => self.build(sources, config, context).unwrap_or_else(|oldest| {
+                sessions.end_before(oldest, ring, context);
+                self.fetcher.cancel();
+                self.state = State::Resting { until: context.now };
+                context.now
+            }),
+        }
+    }
+
+    fn begin(
+        &mut self,
+        sessions: &Sessions,
+        ring: &Run,
+        sources: &Sources,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
+        self.chunks.retain(|chunk| sessions.laggards(ring).any(|cursor| cursor.after < chunk.through()));
+        let is_served =
+            |cursor: &Cursor| self.chunks.iter().any(|chunk| chunk.has_next(cursor.after, &cursor.span));
+        let hungry = sessions
+            .laggards(ring)
+            .filter(|cursor| cursor.has_credit() && !is_served(cursor))
+            .map(|cursor| cursor.after);
+        let Some(after) = (if self.oldest_next { hungry.min() } else { hungry.max() }) else {
+            self.state = State::Idle;
+            return Time::NEVER;
+        };
+        self.oldest_next = !self.oldest_next;
+        self.sequencer += usize::from(matches!(self.state, State::AwaitingCuts { .. }));
+        let (request, give_up_at) = (context.random.random(), context.now + config.tail_patience);
+        if let Some(&sequencer) = sources.sequencers.get(self.sequencer % sources.sequencers.len().max(1)) {
+            context.send(sequencer, ToSequencer::GetCuts { request, after });
+        }
+        self.state = State::AwaitingCuts { request, after, give_up_at };
+        give_up_at
+    }
+
+    /// The chunk ends where the first round of fetches fell short, which bounds its size. Fails
+    /// with the first epoch after the history that is gone.
+    fn build(&mut self, sources: &Sources, config: &Config, context: &mut Context) -> Result<Time, Epoch> {
+        let State::Building { merger, chunk } = &mut self.state else { return Ok(Time::NEVER) };
+        let enough_bytes = chunk.size_bytes + TURN_BYTES;
+        while let Some(merged) = merger.merge_next(0) {
+            chunk.push(merged);
+            if chunk.size_bytes >= enough_bytes {
+                return Ok(context.now);
+            }
+        }
+        if let Some(next) = merger.waiting().front() {
+            if chunk.size_bytes == 0 {
+                self.fetcher.want(next, merger, context);
+            }
+            let wake = self
+                .fetcher
+                .tick(merger.newest(), merger, sources.replicas, config, context)
+                .map_err(|Gone(journal)| {
+                    let needs_it = |cut: &&Arc<Cut>| cut.position(journal).index > merger.held(journal).index;
+                    merger.waiting().iter().find(needs_it).unwrap_or(next).epoch
+                })?;
+            if merger.lacking(next).all(|(journal, _)| self.fetcher.is_fetching(journal)) {
+                return Ok(wake);
+            }
+        }
+        let rest = Duration::from_secs_f64(chunk.size_bytes as f64 / config.replay_bytes_per_second as f64);
+        if let State::Building { chunk, .. } =
+            std::mem::replace(&mut self.state, State::Resting { until: context.now + rest })
+        {
+            self.keep(chunk, config);
+        }
+        self.fetcher.cancel();
+        Ok(context.now + rest)
+    }
+
+    fn keep(&mut self, chunk: Run, config: &Config) {
+        self.chunks_built += 1;
+        self.replayed_bytes += chunk.size_bytes;
+        let room_bytes = config.replay_bytes().saturating_sub(chunk.size_bytes);
+        while self.chunks.iter().map(|chunk| chunk.size_bytes).sum::<u64>() > room_bytes {
+            self.chunks.pop_front();
+        }
+        self.chunks.push_back(chunk);
+    }
+}

@@ -1,0 +1,133 @@
+//! Subscribers, each a cursor with credit and nothing more.
+//!
+//! Invariant: nothing is queued for a subscriber. One that has no credit is simply not sent to, and
+//! when it has some again it is served from wherever its next epoch is by then.
+
+use crate::Config;
+use crate::run::Run;
+use protocol::message::stream::{Batch, FromRouter, Subscribe};
+use protocol::{Context, Epoch, KeyRange, NodeId, Time, Topology};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Beyond this many, new sessions are ignored, and their subscribers try the twin.
+const MOST_SESSIONS: usize = 1 << 16;
+
+pub struct Cursor {
+    ranges: Vec<KeyRange>,
+    /// From the first key of `ranges` to the last.
+    pub span: KeyRange,
+    pub after: Epoch,
+    sent_bytes: u64,
+    limit_bytes: u64,
+    may_replay: bool,
+    topology_version: u64,
+    expires: Time,
+}
+
+impl Cursor {
+    pub fn has_credit(&self) -> bool {
+        self.sent_bytes < self.limit_bytes
+    }
+}
+
+#[derive(Default)]
+pub struct Sessions {
+    cursors: BTreeMap<(NodeId, u64), Cursor>,
+    pub batches: u64,
+    pub sent_bytes: u64,
+    pub trimmed: u64,
+}
+
+impl Sessions {
+    pub fn len(&self) -> usize {
+        self.cursors.len()
+    }
+
+    pub fn subscribe(&mut self, node: NodeId, subscribe: Subscribe, config: &Config, now: Time) {
+        let Subscribe { session, ranges, after, consumed_bytes, window_bytes, may_replay, topology_version } =
+            subscribe;
+        let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return };
+        let is_full = self.len() >= MOST_SESSIONS && !self.cursors.contains_key(&(node, session));
+        if is_full || !ranges.iter().flat_map(|range| [&range.start, &range.end]).is_sorted() {
+            return;
+        }
+        let span = KeyRange { start: first.start.clone(), end: last.end.clone() };
+        let cursor = self.cursors.entry((node, session)).or_insert(Cursor {
+            ranges,
+            span,
+            after,
+            sent_bytes: consumed_bytes,
+            limit_bytes: 0,
+            may_replay,
+            topology_version,
+            expires: now,
+        });
+        cursor.after = cursor.after.max(after);
+        cursor.limit_bytes = consumed_bytes.saturating_add(window_bytes.min(config.memory_bytes / 64));
+        cursor.topology_version = topology_version;
+        cursor.expires = now + config.session_lease;
+    }
+
+    pub fn unsubscribe(&mut self, node: NodeId, session: u64) {
+        self.cursors.remove(&(node, session));
+    }
+
+    pub fn drop_node(&mut self, node: NodeId) {
+        self.cursors.retain(|(owner, _), _| *owner != node);
+    }
+
+    /// Those that have fallen off the ring.
+    pub fn laggards<'a>(&'a self, ring: &'a Run) -> impl Iterator<Item = &'a Cursor> {
+        self.cursors.values().filter(|cursor| {
+            cursor.may_replay && cursor.after < ring.after && ring.range.covers(&cursor.span)
+        })
+    }
+
+    /// Ends the laggards that need history from before `oldest`.
+    pub fn end_before(&mut self, oldest: Epoch, ring: &Run, context: &mut Context) {
+        let is_lost = |cursor: &Cursor| cursor.may_replay && cursor.after < oldest.min(ring.after);
+        for ((node, session), cursor) in self.cursors.extract_if(.., |_, cursor| is_lost(cursor)) {
+            self.trimmed += 1;
+            context.send(node, FromRouter::Trimmed { session, after: cursor.after });
+        }
+    }
+
+    /// Sends every subscriber as much as `runs` have for it and its credit allows.
+    pub fn serve<'a>(
+        &mut self,
+        runs: impl Iterator<Item = &'a Run> + Clone,
+        topology: &Arc<Topology>,
+        context: &mut Context,
+    ) {
+        self.cursors.retain(|_, cursor| context.now < cursor.expires);
+        let mut informed = None;
+        for (&(node, session), cursor) in &mut self.cursors {
+            if cursor.topology_version < topology.version && cursor.has_credit() {
+                cursor.topology_version = topology.version;
+                if informed.replace(node) != Some(node) {
+                    context.send(node, FromRouter::Topology(topology.clone()));
+                }
+            }
+            while cursor.has_credit()
+                && let Some(run) = runs.clone().find(|run| run.has_next(cursor.after, &cursor.span))
+            {
+                let mut batch = Batch {
+                    session,
+                    after: cursor.after,
+                    through: cursor.after,
+                    epochs: Vec::new(),
+                    topologies: Vec::new(),
+                    topology_version: topology.version,
+                    throttled: false,
+                };
+                run.fill(&mut batch, &cursor.ranges, cursor.limit_bytes - cursor.sent_bytes);
+                cursor.after = batch.through;
+                cursor.sent_bytes = cursor.sent_bytes.saturating_add(batch.cost_bytes());
+                self.batches += 1;
+                self.sent_bytes += batch.cost_bytes();
+                context.send(node, FromRouter::Batch(batch));
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Keeps a tail open at the leader of every journal.
+//!
+//! Credit is given back as entries are merged, so what waits for a cut is bounded. When it runs out
+//! the journal stops pushing, we report nothing new, and the cuts wait for us or for our twin.
+
+use crate::Config;
+use crate::merge::Merger;
+use protocol::message::tail::{Slice, Tail, ToJournal};
+use protocol::{Context, JournalId, NodeId, Time, Topology};
+use rand::Rng;
+use std::collections::BTreeMap;
+
+struct Session {
+    replica: NodeId,
+    number: u64,
+    received_bytes: u64,
+    acknowledged_bytes: u64,
+    renew_at: Time,
+    /// When to try the next replica, if this one has not answered.
+    give_up_at: Time,
+}
+
+impl Session {
+    fn open(replica: NodeId, context: &mut Context) -> Session {
+        let number = context.random.random::<u64>() >> 32;
+        let (renew_at, give_up_at) = (Time::ZERO, Time::NEVER);
+        Session { replica, number, received_bytes: 0, acknowledged_bytes: 0, renew_at, give_up_at }
+    }
+}
+
+#[derive(Default)]
+pub struct Tails {
+    sessions: BTreeMap<JournalId, Session>,
+    /// The newest leader heard of for each journal, with its term.
+    leaders: BTreeMap<JournalId, (u64, NodeId)>,
+    /// Nothing needs doing before this, unless a message or a merge says otherwise.
+    due: Time,
+}
+
+impl Tails {
+    pub fn leader(&self, journal: JournalId) -> Option<NodeId> {
+        self.leaders.get(&journal).map(|(_, leader)| *leader)
+    }
+
+    pub fn has_session(&self, journal: JournalId, number: u64) -> bool {
+        self.sessions.get(&journal).is_some_and(|session| session.number == number)
+    }
+
+    pub fn close_all(&mut self) {
+        self.sessions.clear();
+        self.review();
+    }
+
+    /// Has the next tick look at every tail: credit may be due, or the journals have changed.
+    pub fn review(&mut self) {
+        self.due = Time::ZERO;
+    }
+
+    pub fn renew_all(&mut self) {
+        self.sessions.values_mut().for_each(|session| session.renew_at = Time::ZERO);
+        self.review();
+    }
+
+    pub fn receive(&mut self, number: u64, slice: Slice, merger: &mut Merger, context: &mut Context) {
+        let session = self.sessions.get_mut(&slice.journal).filter(|session| session.number == number);
+        let Some(session) = session else { return };
+        session.received_bytes += slice.cost_bytes();
+        session.give_up_at = Time::NEVER;
+        if !merger.add_slice(slice) {
+            *session = Session::open(session.replica, context);
+            self.review();
+        }
+    }
+
+    pub fn redirect(&mut self, journal: JournalId, leader: NodeId, term: u64, context: &mut Context) {
+        let known = self.leaders.get(&journal).map_or(0, |(term, _)| *term);
+        let Some(session) = self.sessions.get_mut(&journal).filter(|_| term >= known) else { return };
+        self.leaders.insert(journal, (term, leader));
+        if term > known || session.replica != leader {
+            *session = Session::open(leader, context);
+            self.review();
+        }
+    }
+
+    pub fn lost(&mut self, replica: NodeId, config: &Config, now: Time) {
+        for session in self.sessions.values_mut().filter(|session| session.replica == replica) {
+            session.give_up_at = session.give_up_at.min(now + config.tail_patience / 4);
+            self.due = self.due.min(session.give_up_at);
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        merger: &Merger,
+        topology: &Topology,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
+        if context.now < self.due {
+            return self.due;
+        }
+        self.due = Time::NEVER;
+        self.sessions.retain(|journal, _| topology.journals.contains_key(journal));
+        let window_bytes = config.tail_window_bytes(topology.journals.len());
+        for (&journal, spec) in &topology.journals {
+            let Some(&first) = spec.replicas.first() else { continue };
+            let leader = self.leader(journal).unwrap_or(first);
+            let session = self.sessions.entry(journal).or_insert_with(|| Session::open(leader, context));
+            if context.now >= session.give_up_at {
+                let next = spec.replicas.iter().skip_while(|replica| **replica != session.replica).nth(1);
+                *session = Session::open(next.copied().unwrap_or(first), context);
+            }
+            let unmerged_bytes = merger.unmerged_bytes(journal);
+            let consumed_bytes = session.received_bytes.saturating_sub(unmerged_bytes);
+            if context.now >= session.renew_at
+                || consumed_bytes > session.acknowledged_bytes + window_bytes / 4
+            {
+                let tail = Tail {
+                    session: session.number,
+                    range: merger.range.clone(),
+                    after: merger.held(journal).index,
+                    consumed_bytes,
+                    // Or each fresh session would add a window to what is waiting.
+                    window_bytes: window_bytes
+                        .saturating_sub(unmerged_bytes.saturating_sub(session.received_bytes)),
+                };
+                context.send(session.replica, ToJournal::Tail(tail));
+                session.acknowledged_bytes = consumed_bytes;
+                session.renew_at = context.now + config.renew_interval;
+                session.give_up_at = session.give_up_at.min(context.now + config.tail_patience);
+            }
+            self.due = self.due.min(session.renew_at).min(session.give_up_at);
+        }
+        self.due
+    }
+}

@@ -1,0 +1,90 @@
+//! Finds the sequencer's leader, and tells it what we hold and what our subscribers say.
+
+use crate::Config;
+use crate::merge::Merger;
+use protocol::message::cut::{Holdings, ToSequencer};
+use protocol::message::stream::{Progress, ToRouter};
+use protocol::{Context, NodeId, Role, Time, Topology};
+use rand::seq::IteratorRandom;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Uplink {
+    pub leader: Option<NodeId>,
+    term: u64,
+    heard_at: Time,
+    reported_at: Time,
+    has_news: bool,
+    /// The latest from each member, so it cannot outgrow the topology.
+    progress: BTreeMap<NodeId, Progress>,
+    next_search: Time,
+}
+
+impl Uplink {
+    /// Returns whether this is a new leader.
+    pub fn follow(&mut self, leader: NodeId, term: u64) -> bool {
+        let is_new = term > self.term;
+        if is_new {
+            (self.leader, self.term, self.has_news) = (Some(leader), term, true);
+        }
+        is_new
+    }
+
+    pub fn heard(&mut self, now: Time) {
+        self.heard_at = now;
+    }
+
+    pub fn note_news(&mut self) {
+        self.has_news = true;
+    }
+
+    /// Storage's word can wait for the next heartbeat. A checker's seat may depend on its own.
+    pub fn relay(&mut self, node: NodeId, progress: Progress) {
+        self.has_news |= matches!(progress, Progress::Checker { .. });
+        self.progress.insert(node, progress);
+    }
+
+    /// With no merger, we have yet to be told where to start.
+    pub fn tick(
+        &mut self,
+        merger: Option<&Merger>,
+        topology: &Topology,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
+        let spacing = if self.has_news { config.report_spacing(topology) } else { config.heartbeat_interval };
+        if context.now < self.reported_at + spacing {
+            return self.reported_at + spacing;
+        }
+        let message = merger.map_or(ToSequencer::Join, |merger| {
+            ToSequencer::Holdings(Holdings {
+                shard: merger.range.clone(),
+                merged: merger.merged().epoch,
+                positions: merger.uncovered().collect(),
+                progress: std::mem::take(&mut self.progress).into_iter().collect(),
+            })
+        });
+        self.leader.into_iter().for_each(|leader| context.send(leader, message.clone()));
+        if self.leader.is_none() || context.now - self.heard_at > config.tail_patience {
+            self.search(topology, config, context);
+        }
+        (self.reported_at, self.has_news) = (context.now, false);
+        context.now + config.heartbeat_interval
+    }
+
+    /// Any replica will name the leader. If they have all been replaced since our topology was
+    /// current, another router knows their successors.
+    fn search(&mut self, topology: &Topology, config: &Config, context: &mut Context) {
+        if context.now < self.next_search {
+            return;
+        }
+        self.next_search = context.now + config.heartbeat_interval * 2;
+        topology.sequencer.iter().for_each(|replica| context.send(*replica, ToSequencer::Join));
+        let me = context.me;
+        if let Some(router) =
+            topology.nodes_in(Role::Router).filter(|router| *router != me).choose(&mut context.random)
+        {
+            context.send(router, ToRouter::GetTopology { known: topology.version });
+        }
+    }
+}
