@@ -1,0 +1,51 @@
+//! The sequencer's settings. Except for Raft's, its times are counted only while it runs.
+
+use consensus::Timing;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub timing: Timing,
+    pub segment_bytes: u64,
+    /// The least time between cuts. `None` is the topology's tick.
+    pub tick: Option<Duration>,
+    /// The time between cuts when there is nothing new.
+    pub idle_interval: Duration,
+    /// The textbook rule, kept to measure what it costs: no cut until every journal has reported.
+    pub wait_for_all: bool,
+    /// Cuts do not wait for a router that has been silent for this long.
+    pub router_patience: Duration,
+    /// A checker whose stream has not moved for this long loses its seats.
+    pub checker_patience: Duration,
+    /// How long such a checker must do well before it gets seats back.
+    pub checker_probation: Duration,
+    /// Commits are throttled while the second fastest replica of a range is further behind.
+    pub most_storage_lag: Duration,
+    /// History is kept this long even if no storage wants it, for checkers and gateways that pause.
+    pub least_retention: Duration,
+    /// History is kept no longer than this for a lone laggard, which must then copy a checkpoint.
+    pub most_retention: Duration,
+    pub trim_interval: Duration,
+    /// The size of one answer to a request for old cuts.
+    pub cuts_bytes: u64,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            timing: Timing::URGENT,
+            segment_bytes: 4 << 20,
+            tick: None,
+            idle_interval: Duration::from_millis(100),
+            wait_for_all: true,
+            router_patience: Duration::from_millis(150),
+            checker_patience: Duration::from_millis(400),
+            checker_probation: Duration::from_secs(2),
+            most_storage_lag: Duration::from_secs(1),
+            least_retention: Duration::from_secs(10),
+            most_retention: Duration::from_secs(60),
+            trim_interval: Duration::from_secs(1),
+            cuts_bytes: 256 << 10,
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The committed cuts. They stay in the Raft log, and only an index of them is kept here.
+//!
+//! Invariant: every cut from the oldest on can be read, and the oldest is no later than any epoch
+//! that a cut has declared unwanted.
+
+use consensus::Group;
+use protocol::message::cut::Cut;
+use protocol::{Epoch, Fatal, Topology, codec};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// All that the sequencer knows as of one cut, and so what stands in for a trimmed log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct State {
+    pub cut: Arc<Cut>,
+    pub topology: Arc<Topology>,
+}
+
+impl State {
+    pub fn after(&self, cut: Arc<Cut>) -> State {
+        State { topology: cut.topology.as_ref().unwrap_or(&self.topology).clone(), cut }
+    }
+}
+
+pub struct History {
+    pub oldest: State,
+    pub newest: State,
+    /// The epoch and log index of each cut after the oldest.
+    indexes: VecDeque<(Epoch, u64)>,
+    /// Those that came in after the oldest cut.
+    topologies: VecDeque<Arc<Topology>>,
+}
+
+impl History {
+    pub fn beginning_with(state: State) -> History {
+        History {
+            oldest: state.clone(),
+            newest: state,
+            indexes: VecDeque::new(),
+            topologies: VecDeque::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        1 + self.indexes.len()
+    }
+
+    pub fn push(&mut self, cut: Arc<Cut>, index: u64) {
+        assert_eq!(cut.previous, self.newest.cut.epoch, "the cut at index {index} does not follow the last");
+        self.indexes.push_back((cut.epoch, index));
+        self.topologies.extend(cut.topology.clone());
+        self.newest = self.newest.after(cut);
+    }
+
+    /// How many cuts after the oldest are at or before `epoch`.
+    fn count_through(&self, epoch: Epoch) -> usize {
+        self.indexes.partition_point(|(cut, _)| *cut <= epoch)
+    }
+
+    /// The last cut at or before `epoch`, or else the oldest.
+    pub fn at(&self, epoch: Epoch, group: &Group) -> Result<Arc<Cut>, Fatal> {
+        let Some(last) = self.count_through(epoch).checked_sub(1) else { return Ok(self.oldest.cut.clone()) };
+        let read = group.read(self.indexes[last].1, 0)?;
+        decode(&read.first().expect("the log holds every cut that is indexed").1)
+    }
+
+    /// [`Self::at`], and about `limit_bytes` of the cuts that follow it.
+    pub fn since(&self, epoch: Epoch, limit_bytes: u64, group: &Group) -> Result<Vec<Arc<Cut>>, Fatal> {
+        let mut cuts = vec![self.at(epoch, group)?];
+        if let Some(&(_, next)) = self.indexes.get(self.count_through(epoch)) {
+            for (_, data) in group.read_through(next, group.applied().index, limit_bytes)? {
+                if !data.is_empty() {
+                    cuts.push(decode(&data)?);
+                }
+            }
+        }
+        Ok(cuts)
+    }
+
+    /// Drops the cuts that are no longer wanted, from here and from the log.
+    pub fn trim(&mut self, group: &mut Group) -> Result<(), Fatal> {
+        let unwanted = self.newest.cut.unwanted;
+        let cut = self.at(unwanted, group)?;
+        let Some((_, index)) = self.indexes.drain(..self.count_through(unwanted)).next_back() else {
+            return Ok(());
+        };
+        while let Some(topology) = self.topologies.pop_front_if(|topology| topology.since <= cut.epoch) {
+            self.oldest.topology = topology;
+        }
+        self.oldest.cut = cut;
+        group.trim(index, codec::encode(&self.oldest).into());
+        Ok(())
+    }
+}
+
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Fatal> {
+    codec::decode(bytes).map_err(|_| Fatal("the sequencer's log is of another format".into()))
+}

@@ -1,0 +1,244 @@
+//! What the leader does: it listens to routers, and decides the next cut.
+//!
+//! Nothing here is replicated, and a new leader learns it all again from the routers' next reports.
+
+use crate::clock::Clock;
+use crate::history::{History, State};
+use crate::retention::{Retention, Verdict};
+use crate::roll_call::RollCall;
+use crate::seating::Seating;
+use crate::watermark::Watermark;
+use crate::{Config, proposal};
+use consensus::{Group, ReadTicket};
+use protocol::message::cut::{Cut, FromSequencer, Holdings};
+use protocol::message::stream::Progress;
+use protocol::message::tail::Trim;
+use protocol::{CheckerSeat, Context, Epoch, Fatal, JournalId, NodeId, Position, Time, Topology, codec};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// With this many cuts uncommitted, the next waits, and the clock with it.
+const MOST_CUTS_IN_FLIGHT: u64 = 3;
+/// Beyond this many, requests for snapshots are dropped, and routers ask again.
+const MOST_READS: usize = 1 << 14;
+/// A router that has been silent for longer is sent no cuts, so that none pile up for it.
+const PUSH_TIME: Duration = Duration::from_secs(1);
+/// The longest sleep while commits are flowing, which is how much of a pause can go unnoticed.
+const BUSY_SLEEP: Duration = Duration::from_millis(10);
+
+pub struct Leader {
+    pub term: u64,
+    config: Config,
+    pub clock: Clock,
+    /// The epoch at which the clock started.
+    first_epoch: Epoch,
+    /// As of the last cut that we proposed, which may not be committed yet.
+    proposed: State,
+    proposed_at: Time,
+    covered_at: Option<Time>,
+    /// Routers have spoken since we last looked for something to cover.
+    has_news: bool,
+    watermark: Watermark,
+    seating: Seating,
+    retention: Retention,
+    verdict: Verdict,
+    /// What the next cut brings in.
+    next_topology: Option<Topology>,
+    review_at: Time,
+    notify_at: Time,
+    notices: usize,
+    reads: VecDeque<(ReadTicket, NodeId, u64)>,
+    pub roll_call: RollCall,
+}
+
+impl Leader {
+    pub fn new(term: u64, state: State, config: &Config, context: &mut Context) -> Leader {
+        for &router in state.topology.shards.values().flatten() {
+            context.send(router, FromSequencer::Leader { leader: context.me, term });
+        }
+        let Cut { epoch, throttled, unwanted, .. } = *state.cut;
+        Leader {
+            term,
+            config: config.clone(),
+            clock: Clock::start(context.now),
+            first_epoch: epoch,
+            proposed_at: Time::ZERO,
+            covered_at: None,
+            has_news: false,
+            watermark: Watermark::new(&state.topology, config.router_patience),
+            seating: Seating::new(&state.topology),
+            retention: Retention::new(epoch),
+            verdict: Verdict { throttled, unwanted, unneeded: unwanted },
+            next_topology: None,
+            review_at: Time::ZERO,
+            notify_at: Time::ZERO,
+            notices: 0,
+            reads: VecDeque::new(),
+            roll_call: RollCall::default(),
+            proposed: state,
+        }
+    }
+
+    pub fn join(&mut self, router: NodeId, committed: &State, context: &mut Context) {
+        self.watermark.joined(router, &self.proposed.topology, self.clock.now);
+        context.send(router, FromSequencer::Leader { leader: context.me, term: self.term });
+        context.send(
+            router,
+            FromSequencer::Start { cut: committed.cut.clone(), topology: committed.topology.clone() },
+        );
+    }
+
+    pub fn hear(&mut self, router: NodeId, mut holdings: Holdings) {
+        let (now, topology) = (self.clock.now, &self.proposed.topology);
+        for (node, progress) in std::mem::take(&mut holdings.progress) {
+            match progress {
+                Progress::Storage(ranges) => self.retention.hear(node, ranges, self.proposed.cut.epoch),
+                Progress::Checker { incarnation, epoch } => {
+                    let streamed = self.watermark.streamed(topology, now).unwrap_or_default();
+                    self.seating.hear(CheckerSeat { node, incarnation }, epoch, streamed, &self.config, now);
+                }
+            }
+        }
+        self.has_news |= !holdings.positions.is_empty();
+        self.watermark.hear(router, holdings, topology, now);
+    }
+
+    pub fn consider(&mut self, topology: Arc<Topology>, oldest: &Cut) {
+        match proposal::check(&topology, &self.proposed.topology, oldest, &self.proposed.cut) {
+            Ok(()) => _ = self.next_topology.get_or_insert_with(|| Arc::unwrap_or_clone(topology)),
+            Err(reason) => tracing::debug!(version = topology.version, "refused a topology: {reason}"),
+        }
+    }
+
+    pub fn begin_read(&mut self, router: NodeId, request: u64, group: &mut Group) {
+        if self.reads.len() < MOST_READS {
+            self.reads.extend(group.begin_read().map(|ticket| (ticket, router, request)));
+        }
+    }
+
+    /// A majority has confirmed, since these reads began, that nobody else has made a cut.
+    pub fn finish_reads(&mut self, confirmed: ReadTicket, epoch: Epoch, context: &mut Context) {
+        while let Some((_, router, request)) = self.reads.pop_front_if(|(ticket, ..)| *ticket <= confirmed) {
+            context.send(router, FromSequencer::Snapshot { request, epoch });
+        }
+    }
+
+    pub fn publish(&mut self, cut: &Arc<Cut>, context: &mut Context) {
+        for router in self.watermark.heard_within(PUSH_TIME, self.clock.now) {
+            context.send(router, FromSequencer::Cut(cut.clone()));
+        }
+        if cut.topology.is_some() {
+            self.notify_at = Time::ZERO;
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        group: &mut Group,
+        history: &History,
+        context: &mut Context,
+    ) -> Result<Time, Fatal> {
+        let now = self.clock.now;
+        if now >= self.review_at {
+            self.review();
+        }
+        if now >= self.notify_at {
+            self.notify_journals(group, history, context)?;
+        }
+        if group.last().index - group.applied().index >= MOST_CUTS_IN_FLIGHT || group.is_handing_over() {
+            self.clock.stop();
+            return Ok(Time::NEVER);
+        }
+        let next_cut = self.cut_if_due(group, context);
+        let is_busy = self.covered_at.is_some_and(|at| now - at < self.config.idle_interval);
+        Ok(self.clock.run_until(if is_busy { next_cut.min(now + BUSY_SLEEP) } else { next_cut }))
+    }
+
+    fn review(&mut self) {
+        let (now, State { cut, topology }) = (self.clock.now, &self.proposed);
+        self.review_at = now + self.config.idle_interval / 4;
+        let verdict = self.retention.judge(topology, &self.config, cut.epoch);
+        // What was once durable stays trimmable, even if a replica has since lost its disk.
+        let unwanted = verdict.unwanted.max(self.verdict.unwanted);
+        self.verdict = Verdict { unwanted, unneeded: verdict.unneeded.max(unwanted), ..verdict };
+        if self.watermark.streamed(topology, now).is_none() {
+            self.seating.excuse_the_healthy(&self.config, now);
+        }
+        if let Some(seats) =
+            self.seating.review(self.next_topology.as_ref().unwrap_or(topology), &self.config, now)
+        {
+            self.next_topology.get_or_insert_with(|| Topology::clone(topology)).checkers = seats;
+        }
+    }
+
+    /// The routers take turns at telling the journals, so one that is cut off delays nothing for long.
+    fn notify_journals(
+        &mut self,
+        group: &Group,
+        history: &History,
+        context: &mut Context,
+    ) -> Result<(), Fatal> {
+        self.notify_at = self.clock.now + self.config.trim_interval;
+        let routers: Vec<_> = self.watermark.live_routers(self.clock.now).collect();
+        let Some(turn) = self.notices.checked_rem(routers.len()) else { return Ok(()) };
+        self.notices += 1;
+        let unwanted = history.at(self.verdict.unwanted, group)?;
+        let unneeded = history.at(self.verdict.unneeded, group)?;
+        let trim = |journal| Trim {
+            unwanted: unwanted.position(journal).index,
+            unneeded: unneeded.position(journal).index,
+        };
+        let trims = history.newest.topology.journals.keys().map(|&journal| (journal, trim(journal)));
+        context.send(routers[turn], FromSequencer::Trim(trims.collect()));
+        Ok(())
+    }
+
+    /// Returns when to look again.
+    fn cut_if_due(&mut self, group: &mut Group, context: &mut Context) -> Time {
+        let (now, State { cut: last, topology }) = (self.clock.now, &self.proposed);
+        let router = self.watermark.live_routers(now).next();
+        if self.config.wait_for_all && !self.roll_call.is_complete(last.epoch, router, context) {
+            return now + BUSY_SLEEP;
+        }
+        let earliest = self.proposed_at + self.config.tick.unwrap_or_else(|| topology.tick());
+        let latest = self.proposed_at + self.config.idle_interval;
+        let must_cut = now >= latest || self.next_topology.is_some();
+        if !must_cut && !self.has_news {
+            return latest;
+        }
+        if now < earliest {
+            return earliest;
+        }
+        self.has_news = false;
+        let positions = self.watermark.positions(last, topology, now);
+        let covers_more = positions != last.positions;
+        if covers_more {
+            self.covered_at = Some(now);
+        }
+        if must_cut || covers_more {
+            self.cut(positions, group);
+        }
+        self.proposed_at + self.config.idle_interval
+    }
+
+    fn cut(&mut self, mut positions: Vec<(JournalId, Position)>, group: &mut Group) {
+        let State { cut: last, topology: current } = &self.proposed;
+        let epoch = self.first_epoch.after(self.clock.now - Time::ZERO).max(Epoch(last.epoch.0 + 1));
+        let topology = self.next_topology.take().map(|mut next| {
+            proposal::stamp(&mut next, current, epoch);
+            positions.retain(|(journal, _)| next.journals.contains_key(journal));
+            if next.shards != current.shards {
+                self.watermark.shards_changed();
+            }
+            Arc::new(next)
+        });
+        let generation = topology.as_ref().unwrap_or(current).generation;
+        let Verdict { throttled, unwanted, .. } = self.verdict;
+        let cut = Cut { previous: last.epoch, epoch, generation, positions, topology, throttled, unwanted };
+        if group.propose(codec::encode(&cut).into()).is_some() {
+            self.proposed = self.proposed.after(Arc::new(cut));
+        }
+        self.proposed_at = self.clock.now;
+    }
+}

@@ -1,0 +1,217 @@
+//! The Raft group that puts everything in one order, without ever seeing a row.
+//!
+//! Its log is a chain of *cuts*, each a position in every journal. Invariant: cuts never move
+//! back, and a snapshot is the epoch of a cut no older than any that was committed before it was
+//! asked for. The topology changes only with a cut, so everyone sees it change at the same epoch.
+//!
+//! It talks only to routers, so its load does not grow with journals, gateways or storage.
+
+mod clock;
+mod config;
+mod history;
+mod leader;
+mod proposal;
+mod retention;
+mod roll_call;
+mod seating;
+mod watermark;
+
+pub use config::Config;
+
+use consensus::{Disk, Event, Group};
+use history::{History, State, decode};
+use leader::Leader;
+use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
+use protocol::message::stream::{FromRouter, ToRouter};
+use protocol::{Context, Epoch, Fatal, Message, Node, NodeId, Position, Report, Time, Topology, codec};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Beyond this many, requests for old cuts are dropped, and routers ask another replica.
+const MOST_QUESTIONS: usize = 256;
+
+/// Prepares the disk of one of a new cluster's first replicas. One that joins later starts empty.
+pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<(), Fatal> {
+    let genesis = Cut {
+        previous: topology.since,
+        epoch: topology.since,
+        generation: topology.generation,
+        positions: topology.journals.keys().map(|journal| (*journal, Position::default())).collect(),
+        topology: Some(Arc::new(topology.clone())),
+        throttled: false,
+        unwanted: Epoch(0),
+    };
+    consensus::format(disk, topology.cluster, me, &topology.sequencer, codec::encode(&genesis).into())
+}
+
+pub struct Sequencer {
+    config: Config,
+    group: Group,
+    /// The newest that is committed, or the seed if that is newer.
+    topology: Arc<Topology>,
+    /// `None` until the log has been read or copied.
+    history: Option<History>,
+    leader: Option<Leader>,
+    /// Requests for old cuts. One is answered in each turn, so that they hold up no new cut.
+    questions: VecDeque<(NodeId, u64, Epoch)>,
+    trim_at: Time,
+    cuts: u64,
+    generations: u64,
+}
+
+impl Sequencer {
+    pub fn open(
+        me: NodeId,
+        seed: Arc<Topology>,
+        disk: Box<dyn Disk>,
+        config: Config,
+    ) -> Result<Sequencer, Fatal> {
+        let defaults = consensus::Config::new(seed.cluster, me, config.timing);
+        let mut group =
+            Group::open(consensus::Config { segment_bytes: config.segment_bytes, ..defaults }, disk)?;
+        group.want(seed.version, &seed.sequencer);
+        let questions = VecDeque::new();
+        Ok(Sequencer {
+            config,
+            group,
+            topology: seed,
+            history: None,
+            leader: None,
+            questions,
+            trim_at: Time::ZERO,
+            cuts: 0,
+            generations: 0,
+        })
+    }
+
+    /// Prepares for this process to stop.
+    pub fn hand_over(&mut self) {
+        self.group.hand_over();
+    }
+
+    fn hear_router(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
+        if let ToSequencer::GetCuts { request, after } = message {
+            if self.questions.len() < MOST_QUESTIONS {
+                self.questions.push_back((from, request, after));
+            }
+            return;
+        }
+        let (Some(leader), Some(history)) = (&mut self.leader, &self.history) else {
+            if let Some(leader) = self.group.leader().filter(|leader| *leader != context.me) {
+                context.send(from, FromSequencer::Leader { leader, term: self.group.term() });
+            }
+            return;
+        };
+        leader.clock.advance(context.now);
+        match message {
+            ToSequencer::Join => leader.join(from, &history.newest, context),
+            ToSequencer::Holdings(holdings) => leader.hear(from, holdings),
+            ToSequencer::GetSnapshot { request } => leader.begin_read(from, request, &mut self.group),
+            ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
+            ToSequencer::AllPresent(epoch) => leader.roll_call.all_present(epoch),
+            ToSequencer::GetCuts { .. } => {}
+        }
+    }
+
+    fn apply(&mut self, event: Event, context: &mut Context) -> Result<(), Fatal> {
+        match event {
+            Event::Restore { state, .. } => self.history = Some(History::beginning_with(decode(&state)?)),
+            Event::Commit { data, .. } if data.is_empty() => {}
+            Event::Commit { position, data } => self.commit(decode(&data)?, position.index, context),
+            Event::ReadsConfirmed(ticket) => {
+                if let (Some(leader), Some(history)) = (&mut self.leader, &self.history) {
+                    leader.finish_reads(ticket, history.newest.cut.epoch, context);
+                }
+            }
+        }
+        let committed = self.history.as_ref().map(|history| &history.newest.topology);
+        if let Some(topology) = committed.filter(|topology| topology.version > self.topology.version) {
+            self.group.want(topology.version, &topology.sequencer);
+            self.topology = topology.clone();
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, cut: Arc<Cut>, index: u64, context: &mut Context) {
+        let Some(history) = &mut self.history else {
+            let topology = cut.topology.clone().expect("the first cut brings the first topology");
+            self.history = Some(History::beginning_with(State { cut, topology }));
+            return;
+        };
+        if let Some(leader) = &mut self.leader {
+            leader.publish(&cut, context);
+            self.cuts += 1;
+            if cut.generation != history.newest.cut.generation {
+                tracing::info!(generation = %cut.generation, "the checkers' seats have changed");
+                self.generations += 1;
+            }
+        }
+        history.push(cut, index);
+    }
+}
+
+impl Node for Sequencer {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        match message {
+            Message::Replication(message) => self.group.receive(from, message, context),
+            Message::ToSequencer(message) => self.hear_router(from, message, context),
+            Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology.version => {
+                context.send(from, FromRouter::Topology(self.topology.clone()));
+            }
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        self.group.poll(context)?;
+        self.leader.take_if(|leader| Some(leader.term) != self.group.leading());
+        while let Some(event) = self.group.next_event()? {
+            self.apply(event, context)?;
+        }
+        let Some(history) = &mut self.history else { return Ok(self.group.flush(context)) };
+        let mut wake = Time::NEVER;
+        if let Some(term) = self.group.leading() {
+            let leader = self
+                .leader
+                .get_or_insert_with(|| Leader::new(term, history.newest.clone(), &self.config, context));
+            leader.clock.advance(context.now);
+            wake = leader.tick(&mut self.group, history, context)?;
+        }
+        if let Some((router, request, after)) = self.questions.pop_front() {
+            let cuts = history.since(after, self.config.cuts_bytes, &self.group)?;
+            context.send(router, FromSequencer::Cuts { request, cuts });
+            wake = context.now;
+        }
+        if context.now >= self.trim_at {
+            history.trim(&mut self.group)?;
+            self.trim_at = context.now + self.config.trim_interval * 4;
+        }
+        Ok(wake.min(self.group.flush(context)))
+    }
+
+    fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        self.group.disconnected(peer, context);
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.topology.clone()
+    }
+
+    fn report(&self) -> Report {
+        let newest = self.history.as_ref().map(|history| &history.newest.cut);
+        let metrics = [
+            ("sequencer_cuts_total", self.cuts),
+            ("sequencer_generations_total", self.generations),
+            ("sequencer_kept_cuts", self.history.as_ref().map_or(0, History::len) as u64),
+            ("sequencer_throttled", newest.is_some_and(|cut| cut.throttled).into()),
+            ("sequencer_unwanted_epoch", newest.map_or(0, |cut| cut.unwanted.0)),
+        ];
+        let metrics = metrics.into_iter().map(|(name, value)| (name.to_owned(), value));
+        Report {
+            ready: self.group.is_ready(),
+            leader: self.leader.is_some(),
+            epoch: newest.map(|cut| cut.epoch),
+            metrics: metrics.chain(self.group.metrics()).collect(),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What storage's progress means for trimming and for throttling.
+//!
+//! Invariant: history is unneeded only once two replicas of every range have made it durable. Both
+//! rules look at a range's second best replica, so no single laggard holds anybody back.
+
+use crate::Config;
+use protocol::message::stream::RangeReport;
+use protocol::{Epoch, KeyRange, NodeId, Topology};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    pub throttled: bool,
+    pub unwanted: Epoch,
+    pub unneeded: Epoch,
+}
+
+#[derive(Clone, Copy)]
+struct Replica {
+    lag: Duration,
+    durable: Epoch,
+}
+
+pub struct Retention {
+    /// When this leader began to listen.
+    since: Epoch,
+    /// Each node's ranges in key order, and when they were heard.
+    reports: BTreeMap<NodeId, (Epoch, Vec<RangeReport>)>,
+}
+
+impl Retention {
+    pub fn new(since: Epoch) -> Retention {
+        Retention { since, reports: BTreeMap::new() }
+    }
+
+    pub fn hear(&mut self, node: NodeId, mut ranges: Vec<RangeReport>, now: Epoch) {
+        ranges.sort_by(|left, right| left.keys.cmp(&right.keys));
+        self.reports.insert(node, (now, ranges));
+    }
+
+    pub fn judge(&self, topology: &Topology, config: &Config, now: Epoch) -> Verdict {
+        let (mut worst_lag, mut unneeded, mut slowest) = (Duration::ZERO, now, now);
+        for (keys, spec) in topology.ranges.pieces().iter().filter(|(_, spec)| !spec.replicas.is_empty()) {
+            let mut replicas: Vec<_> =
+                spec.replicas.iter().map(|node| self.replica(*node, keys, config, now)).collect();
+            let last = replicas.len() - 1;
+            replicas.sort_by_key(|replica| replica.lag);
+            // Of only two replicas, the second best is the lone laggard.
+            worst_lag = worst_lag.max(replicas[(last / 2).min(1)].lag);
+            replicas.sort_by_key(|replica| Reverse(replica.durable));
+            unneeded = unneeded.min(replicas[last.min(1)].durable);
+            slowest = slowest.min(replicas[last].durable);
+        }
+        let wanted = slowest.max(now.before(config.most_retention)).min(now.before(config.least_retention));
+        Verdict { throttled: worst_lag > config.most_storage_lag, unwanted: wanted.min(unneeded), unneeded }
+    }
+
+    fn replica(&self, node: NodeId, keys: &KeyRange, config: &Config, now: Epoch) -> Replica {
+        // Reports are rare, so some silence is not yet lag.
+        let overdue = |heard: Epoch| now.since(heard).saturating_sub(config.most_storage_lag);
+        let known = self.reports.get(&node).and_then(|(heard, ranges)| {
+            let (applied, durable) = least_progress(ranges, keys)?;
+            Some(Replica { lag: heard.since(applied) + overdue(*heard), durable })
+        });
+        known.unwrap_or(Replica { lag: overdue(self.since), durable: Epoch(0) })
+    }
+}
+
+/// The epochs that are applied and durable for all of `keys`, whose bounds may have changed since
+/// the report was made. `None` if part of them is missing.
+fn least_progress(ranges: &[RangeReport], keys: &KeyRange) -> Option<(Epoch, Epoch)> {
+    let (mut next, mut applied, mut durable) = (&keys.start, Epoch(u64::MAX), Epoch(u64::MAX));
+    for range in &ranges[ranges.partition_point(|range| range.keys.end <= keys.start)..] {
+        if !range.keys.contains(next) {
+            break;
+        }
+        (next, applied, durable) = (&range.keys.end, applied.min(range.applied), durable.min(range.durable));
+        if *next >= keys.end {
+            return Some((applied, durable));
+        }
+    }
+    None
+}

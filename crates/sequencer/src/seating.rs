@@ -1,0 +1,117 @@
+//! Which checker guards which keys.
+//!
+//! Any change here starts a generation, which voids every attempt in flight. That is always safe,
+//! so a wrong suspicion costs only time. Still, a seat is left alone unless there is a reason.
+
+use crate::Config;
+use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Time, Topology};
+use std::collections::BTreeMap;
+
+struct Checker {
+    incarnation: u64,
+    epoch: Option<Epoch>,
+    /// When it was last seen to keep up.
+    healthy_at: Time,
+    /// From when it may take seats off others who are doing well.
+    trusted_at: Time,
+}
+
+pub struct Seating {
+    checkers: BTreeMap<NodeId, Checker>,
+}
+
+impl Seating {
+    /// Whoever is seated starts with the benefit of the doubt.
+    pub fn new(topology: &Topology) -> Seating {
+        let checker = |seat: &CheckerSeat| Checker {
+            incarnation: seat.incarnation,
+            epoch: None,
+            healthy_at: Time::ZERO,
+            trusted_at: Time::ZERO,
+        };
+        Seating {
+            checkers: topology.checkers.values().flatten().map(|seat| (seat.node, checker(seat))).collect(),
+        }
+    }
+
+    /// `streamed` is as far as the routers could have taken it.
+    pub fn hear(
+        &mut self,
+        seat: CheckerSeat,
+        epoch: Option<Epoch>,
+        streamed: Epoch,
+        config: &Config,
+        now: Time,
+    ) {
+        // Newcomers tend to arrive together, and one generation can seat them all.
+        let trusted_at = now + config.idle_interval;
+        let newcomer = || Checker { incarnation: seat.incarnation, epoch: None, healthy_at: now, trusted_at };
+        let checker = self.checkers.entry(seat.node).or_insert_with(newcomer);
+        if checker.incarnation != seat.incarnation {
+            *checker = newcomer();
+        }
+        if epoch.is_none_or(|epoch| epoch >= streamed) || epoch > checker.epoch {
+            if now - checker.healthy_at > config.checker_patience {
+                checker.trusted_at = now + config.checker_probation;
+            }
+            checker.healthy_at = now;
+        }
+        checker.epoch = epoch;
+    }
+
+    /// Nobody is to blame for a stream that the routers cannot carry.
+    pub fn excuse_the_healthy(&mut self, config: &Config, now: Time) {
+        for checker in
+            self.checkers.values_mut().filter(|checker| now - checker.healthy_at <= config.checker_patience)
+        {
+            checker.healthy_at = now;
+        }
+    }
+
+    /// The seats as they should be, if that is not as they are.
+    pub fn review(
+        &self,
+        topology: &Topology,
+        config: &Config,
+        now: Time,
+    ) -> Option<RangeMap<Option<CheckerSeat>>> {
+        let is_fit = |node: &NodeId| {
+            let is_wanted =
+                topology.nodes.get(node).is_some_and(|spec| spec.role == Role::Checker && !spec.draining);
+            is_wanted && now - self.checkers[node].healthy_at <= config.checker_patience
+        };
+        let mut loads: BTreeMap<NodeId, usize> =
+            self.checkers.keys().copied().filter(is_fit).map(|node| (node, 0)).collect();
+        let mut owners: Vec<_> = topology.checkers.values().map(|seat| seat.map(|seat| seat.node)).collect();
+        owners.iter().flatten().for_each(|owner| _ = loads.entry(*owner).and_modify(|load| *load += 1));
+
+        for owner in &mut owners {
+            if owner.is_none_or(|owner| !loads.contains_key(&owner))
+                && let Some((idlest, load)) = loads.iter_mut().min_by_key(|(_, load)| **load)
+            {
+                *load += 1;
+                *owner = Some(*idlest);
+            }
+        }
+        while let Some((busiest, idlest)) = self.imbalance(&loads, now) {
+            *owners.iter_mut().rfind(|owner| **owner == Some(busiest))? = Some(idlest);
+            loads.entry(busiest).and_modify(|load| *load -= 1);
+            loads.entry(idlest).and_modify(|load| *load += 1);
+        }
+
+        let mut seats = topology.checkers.clone();
+        for (seat, owner) in seats.values_mut().zip(owners) {
+            if let Some((&node, checker)) = owner.and_then(|owner| self.checkers.get_key_value(&owner)) {
+                *seat = Some(CheckerSeat { node, incarnation: checker.incarnation });
+            }
+        }
+        (seats != topology.checkers).then_some(seats)
+    }
+
+    fn imbalance(&self, loads: &BTreeMap<NodeId, usize>, now: Time) -> Option<(NodeId, NodeId)> {
+        let (busiest, most) = loads.iter().max_by_key(|(_, load)| **load)?;
+        let trusted = loads.iter().filter(|(node, _)| now >= self.checkers[*node].trusted_at);
+        let (idlest, least) = trusted.min_by_key(|(_, load)| **load)?;
+        (*most > least + 1).then_some((*busiest, *idlest))
+    }
+}

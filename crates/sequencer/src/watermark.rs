@@ -1,0 +1,92 @@
+//! How far the next cut may go.
+//!
+//! Invariant: a cut covers an entry only once some router of every live shard holds its slice. So
+//! nothing that a journal does afterwards, even freezing whole, can hold up the merge.
+
+use protocol::message::cut::{Cut, Holdings};
+use protocol::{Epoch, JournalId, NodeId, Position, Time, Topology};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Default)]
+struct Router {
+    heard: Time,
+    merged: Epoch,
+    /// By journal. Those that are left out are no further than the cut that it last had.
+    positions: Vec<(JournalId, Position)>,
+}
+
+impl Router {
+    fn position(&self, journal: JournalId) -> Position {
+        let found = self.positions.binary_search_by_key(&journal, |(id, _)| *id);
+        found.map_or(Position::default(), |index| self.positions[index].1)
+    }
+}
+
+pub struct Watermark {
+    routers: BTreeMap<NodeId, Router>,
+    patience: Duration,
+}
+
+impl Watermark {
+    /// Every router starts with the benefit of the doubt.
+    pub fn new(topology: &Topology, patience: Duration) -> Watermark {
+        let routers = topology.shards.values().flatten().map(|router| (*router, Router::default()));
+        Watermark { routers: routers.collect(), patience }
+    }
+
+    /// A router that has just joined holds nothing yet, but is to be sent cuts.
+    pub fn joined(&mut self, router: NodeId, topology: &Topology, now: Time) {
+        if topology.shards.values().any(|routers| routers.contains(&router)) {
+            self.routers.entry(router).or_default().heard = now;
+        }
+    }
+
+    pub fn hear(&mut self, router: NodeId, holdings: Holdings, topology: &Topology, now: Time) {
+        let (shard, routers) = topology.shards.get(&holdings.shard.start);
+        if *shard == holdings.shard && routers.contains(&router) {
+            self.routers.insert(
+                router,
+                Router { heard: now, merged: holdings.merged, positions: holdings.positions },
+            );
+        }
+    }
+
+    /// What they held may have been of other keys.
+    pub fn shards_changed(&mut self) {
+        self.routers.values_mut().for_each(|router| router.positions.clear());
+    }
+
+    pub fn heard_within(&self, time: Duration, now: Time) -> impl Iterator<Item = NodeId> {
+        self.routers.iter().filter(move |(_, router)| now - router.heard <= time).map(|(id, _)| *id)
+    }
+
+    pub fn live_routers(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.heard_within(self.patience, now)
+    }
+
+    /// The live routers of each shard.
+    fn shards<'a>(&'a self, topology: &'a Topology, now: Time) -> impl Iterator<Item = Vec<&'a Router>> {
+        topology.shards.values().map(move |routers| {
+            let known = routers.iter().filter_map(|router| self.routers.get(router));
+            known.filter(|router| now - router.heard <= self.patience).collect()
+        })
+    }
+
+    /// The positions for the cut after `last`. A closed journal stays where it is, so that it can
+    /// be trimmed away: whatever still reaches it goes void.
+    pub fn positions(&self, last: &Cut, topology: &Topology, now: Time) -> Vec<(JournalId, Position)> {
+        let shards: Vec<_> = self.shards(topology, now).filter(|routers| !routers.is_empty()).collect();
+        let position = |journal: JournalId, open: bool| {
+            let best = |routers: &Vec<&Router>| routers.iter().map(|router| router.position(journal)).max();
+            let everywhere = shards.iter().filter_map(best).min().filter(|_| open);
+            last.position(journal).max(everywhere.unwrap_or_default())
+        };
+        topology.journals.iter().map(|(&journal, spec)| (journal, position(journal, spec.open))).collect()
+    }
+
+    /// The epoch that every shard can stream. `None` if some shard has no live router.
+    pub fn streamed(&self, topology: &Topology, now: Time) -> Option<Epoch> {
+        self.shards(topology, now).map(|routers| routers.iter().map(|router| router.merged).max()).min()?
+    }
+}
