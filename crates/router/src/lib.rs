@@ -29,7 +29,7 @@ use live::{Live, MISSED_CUTS, TooFarBehind};
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
-use protocol::{Context, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Time, Topology};
+use protocol::{Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Time, Topology};
 use replay::{Replay, Sources};
 use roll_call::RollCall;
 use sessions::Sessions;
@@ -154,9 +154,13 @@ impl Router {
     }
 
     fn notify_journals(&self, trims: &[(JournalId, Trim)], context: &mut Context) {
+        let epoch = self.live.as_ref().map_or(Epoch(0), |live| live.merger.newest().epoch);
         for &(journal, trim) in trims {
             for &replica in self.topology.journals.get(&journal).into_iter().flat_map(|spec| &spec.replicas) {
-                context.send(replica, ToJournal::Notice { topology_version: self.topology.version, trim });
+                context.send(
+                    replica,
+                    ToJournal::Notice { topology_version: self.topology.version, trim, epoch },
+                );
             }
         }
     }
