@@ -131,7 +131,7 @@ impl Engine for Rocks {
     }
 
     fn is_congested(&self) -> bool {
-        let files = self.database().property_value(&properties::num_files_at_level(0));
+        let files = self.database().property_value(properties::num_files_at_level(0));
         let files = files.ok().flatten().and_then(|files| files.parse().ok()).unwrap_or(0);
         let unflushed = self.property(properties::NUM_IMMUTABLE_MEM_TABLE).unwrap_or(0);
         // After an error nothing would relieve it, and the next commit has to report that.

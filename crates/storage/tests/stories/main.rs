@@ -1,0 +1,296 @@
+//! What a storage node promises, seen from its messages.
+
+mod world;
+
+use protocol::message::read::{Answer, Lookup, Read, Scan};
+use protocol::row::{Filter, Test};
+use protocol::{Epoch, KeyRange, Message};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use storage::memory::Disk;
+use world::Write::{Add, Delete, Put, Touch};
+use world::{World, Write, key, row};
+
+/// Nodes 0 to 2 keep a hundred rows, and node 3 is spare.
+fn stocked() -> (World, [Disk; 4]) {
+    let (mut world, disks) = (World::new(&[(0, &[0, 1, 2], &[])]), <[Disk; 4]>::default());
+    (0..).zip(&disks).for_each(|(number, disk)| world.start(number, disk.open()));
+    world.commit((0..100).map(|number| (number, Put(1000))));
+    world.run_millis(50);
+    (world, disks)
+}
+
+fn scan(start: u16, end: u16) -> Scan {
+    Scan {
+        range: KeyRange { start: key(start), end: key(end) },
+        reverse: false,
+        limit: 1000,
+        filters: Vec::new(),
+    }
+}
+
+fn random_writes(random: &mut SmallRng) -> Vec<(u16, Write)> {
+    let write = |random: &mut SmallRng| {
+        *[Put(random.random_range(0..9)), Add(1), Add(-2), Delete, Touch].choose(random).unwrap()
+    };
+    (0..random.random_range(0..8)).map(|_| (random.random_range(0..100), write(random))).collect()
+}
+
+#[test]
+fn each_snapshot_sees_its_own_epoch_whole() {
+    let (mut world, _) = stocked();
+    let before = world.epoch;
+    let after = world.commit([(1, Add(-2)), (1, Add(-3)), (2, Delete), (3, Touch), (4, Put(7)), (4, Add(1))]);
+    assert_eq!([1, 2, 3, 4].map(|at| world.get(0, after, at)), ["995", "none", "1000", "8"]);
+    assert_eq!([1, 2, 3, 4].map(|at| world.get(0, before, at)), ["1000"; 4]);
+    assert_eq!(world.get(0, Epoch(0), 1), "none");
+}
+
+#[test]
+fn a_read_waits_a_little_for_its_epoch_and_no_longer() {
+    let (mut world, _) = stocked();
+    assert_eq!(world.get(0, Epoch(world.epoch.0 + 100), 1), "1000");
+    let asked = world.epoch;
+    assert_eq!(world.get(0, Epoch(asked.0 + 1000), 1), "Elsewhere");
+    assert!(world.epoch.0 <= asked.0 + 10, "a replica that is far behind says so at once");
+    world.starved = vec![0];
+    assert_eq!(world.get(0, Epoch(world.epoch.0 + 100), 1), "Elsewhere");
+}
+
+#[test]
+fn versions_are_dropped_after_the_retention() {
+    let (mut world, _) = stocked();
+    let old = world.commit([(1, Put(1))]);
+    world.commit([(1, Put(2))]);
+    world.run_millis(9_000);
+    assert_eq!(world.get(0, old, 1), "1");
+    world.run_millis(2_000);
+    assert_eq!(world.get(0, old, 1), "TooOld");
+    assert_eq!(world.metric(0, "storage_versions"), 1);
+}
+
+#[test]
+fn a_point_read_overtakes_a_long_scan() {
+    let (mut world, _) = stocked();
+    world.send(0, Read { id: 1, snapshot: world.epoch, lookup: Lookup::Scan(scan(0, 100)) });
+    assert_eq!(world.get(0, world.epoch, 1), "1000");
+    let Message::ReadReply(reply) = world.reply() else { panic!("not a reply to a read") };
+    assert!(matches!(reply.answer, Answer::Page(page) if page.rows.len() == 8));
+}
+
+#[test]
+fn a_filter_leaves_rows_out() {
+    let (mut world, _) = stocked();
+    let epoch = world.commit([(50, Put(5))]);
+    let filters = vec![Filter { column: 0, test: Test::Between { low: 0, high: 9, scale: 0 } }];
+    assert_eq!(world.scan(0, epoch, Scan { filters, ..scan(0, 100) }), Some(vec![(key(50), row(5))]));
+}
+
+#[test]
+fn a_crash_is_made_good_by_replay() {
+    let (mut world, disks) = stocked();
+    world.run_millis(1_100);
+    let epoch = world.commit([(1, Add(1))]);
+    world.run_millis(10);
+    world.start(0, disks[0].copy().open());
+    assert!(world.verify().agrees());
+    assert_eq!(world.get(0, epoch, 1), "1001");
+    assert_eq!(world.metric(0, "storage_copied_pages_total"), 0);
+}
+
+#[test]
+fn an_empty_disk_is_not_mistaken_for_an_empty_range() {
+    let (mut world, _) = stocked();
+    world.trimmed = Epoch(10);
+    world.start(0, Disk::default().open());
+    assert_eq!(world.get(0, world.epoch, 99), "Elsewhere");
+    assert!(world.verify().agrees());
+    assert_eq!(world.get(0, world.epoch, 99), "1000");
+}
+
+#[test]
+fn a_range_moves_while_it_is_written_and_the_copy_survives_a_crash() {
+    let (mut world, disks) = stocked();
+    let random = &mut SmallRng::seed_from_u64(1);
+    world.config.copy_bytes_per_second = 150;
+    world.start(3, disks[3].open());
+    world.run_millis(50);
+    world.rearrange(&[(0, &[0, 1, 2], &[3])]);
+    for _ in 0..300 {
+        world.commit(random_writes(random));
+        world.run_millis(5);
+    }
+    assert!(!world.load(3, 0).ranges[0].is_safe);
+    world.start(3, disks[3].copy().open());
+    world.run_millis(20);
+    assert_ne!(world.get(3, world.epoch, 0), "Elsewhere", "the first page was flushed");
+    while !world.load(3, 0).ranges[0].is_safe {
+        world.commit(random_writes(random));
+    }
+    world.rearrange(&[(0, &[1, 2, 3], &[])]);
+    assert!(world.verify().agrees());
+    assert_eq!(world.get(0, world.epoch, 1), "Elsewhere");
+    assert_eq!(world.metric(0, "storage_disk_bytes"), 0);
+}
+
+#[test]
+fn a_copy_is_not_called_safe_before_it_is_flushed() {
+    let (mut world, disks) = stocked();
+    disks[3].hold_flushes(true);
+    world.rearrange(&[(0, &[0, 1, 2], &[3])]);
+    world.run_millis(1_000);
+    assert_eq!(world.get(3, world.epoch, 99), "1000");
+    assert!(!world.load(3, 0).ranges[0].is_safe);
+    disks[3].hold_flushes(false);
+    world.run_millis(50);
+    assert!(world.load(3, 0).ranges[0].is_safe);
+}
+
+#[test]
+fn a_split_and_a_merge_copy_nothing() {
+    let (mut world, _) = stocked();
+    let middle = world.load(0, 0).ranges[0].middle.clone().unwrap();
+    assert!(key(39) < middle && middle < key(60), "{middle:?}");
+    for layout in [&[(0, &[0, 1, 2][..], &[][..]), (50, &[0, 1, 2], &[])][..], &[(0, &[0, 1, 2], &[])]] {
+        world.rearrange(layout);
+        world.commit([(1, Add(1)), (99, Add(1))]);
+        assert!(world.verify().agrees());
+    }
+    assert_eq!(world.metric(0, "storage_copied_pages_total"), 0);
+}
+
+#[test]
+fn a_bad_block_is_never_served_and_gets_repaired() {
+    let (mut world, disks) = stocked();
+    world.trimmed = Epoch(10);
+    (0..20).for_each(|seed| disks[0].corrupt(&mut SmallRng::seed_from_u64(seed)));
+    assert!(world.verify().agrees());
+    assert_eq!(world.metric(0, "storage_corruptions_total"), 1);
+}
+
+#[test]
+fn a_full_disk_or_another_nodes_stops_the_process() {
+    let (mut world, disks) = stocked();
+    disks[0].set_full(true);
+    world.run_millis(1_100);
+    world.start(2, disks[1].copy().open());
+    world.run_millis(5);
+    assert!(
+        world.failures[0].contains("no space") && world.failures[1].contains("n1"),
+        "{:?}",
+        world.failures
+    );
+}
+
+#[test]
+fn verify_notices_another_order_even_when_the_rows_agree() {
+    let (mut world, _) = stocked();
+    world.mislead(0, &[(1, Add(1)), (1, Add(2))], &[(1, Add(2)), (1, Add(1))]);
+    assert!(world.verify().ranges[0].differs());
+}
+
+#[test]
+fn verify_notices_other_rows_even_when_the_order_agrees() {
+    let (mut world, _) = stocked();
+    world.mislead(0, &[(1, Put(1))], &[(1, Put(2))]);
+    world.run_millis(50);
+    world.rearrange(&[(0, &[0, 1, 2], &[]), (50, &[0, 1, 2], &[])]);
+    assert_eq!(world.verify().ranges.iter().map(|range| range.agrees()).collect::<Vec<_>>(), [false, true]);
+}
+
+#[test]
+fn verify_does_not_pass_a_silent_replica() {
+    let (mut world, _) = stocked();
+    world.stop(2);
+    assert!(!world.verify().agrees());
+}
+
+/// Random scans at random epochs, while node 0 is restarted by `restart` and node 3 comes and goes.
+fn scans_match_the_model(world: &mut World, seed: u64, mut restart: impl FnMut(&mut World, &mut SmallRng)) {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let (mut past, mut answered) = (Vec::new(), 0);
+    for _ in 0..300 {
+        match random.random_range(0..50) {
+            0 => restart(world, random),
+            1 => world.rearrange(&[(0, &[0, 1, 2], &[]), (random.random_range(1..99), &[0, 1, 2], &[3])]),
+            2 => world.trimmed = world.epoch.before(std::time::Duration::from_millis(100)),
+            _ => past.push((world.commit(random_writes(random)), world.rows.clone())),
+        }
+        let Some((epoch, rows)) = past[past.len().saturating_sub(5)..].choose(random) else { continue };
+        let (start, length) = (random.random_range(0..10) * 10, random.random_range(0..30));
+        let scan = Scan {
+            reverse: random.random(),
+            limit: random.random_range(1..20),
+            ..scan(start, start + length)
+        };
+        let Some(mut found) = world.scan(*[0, 3].choose(random).unwrap(), *epoch, scan.clone()) else {
+            continue;
+        };
+        if scan.reverse {
+            found.reverse();
+        }
+        let expected =
+            rows.range(scan.range.start..scan.range.end).map(|(key, row)| (key.clone(), row.clone()));
+        assert_eq!(found, expected.collect::<Vec<_>>(), "seed {seed}");
+        answered += 1;
+    }
+    assert!(answered > 50, "seed {seed}: only {answered} scans were answered");
+    world.rearrange(&[(0, &[0, 1, 2], &[3])]);
+    world.run_millis(1_000);
+    world.rearrange(&[(0, &[0, 1, 2, 3], &[])]);
+    let verdict = world.verify();
+    assert!(verdict.agrees(), "seed {seed}: {verdict}");
+}
+
+#[test]
+fn scans_match_the_model_through_crashes_and_moves() {
+    for seed in 0..40 {
+        let (mut world, disks) = stocked();
+        scans_match_the_model(&mut world, seed, |world, random| {
+            disks[0].crash(random);
+            world.start(0, disks[0].open());
+        });
+    }
+}
+
+#[cfg(feature = "rocksdb")]
+mod on_rocksdb {
+    use super::*;
+    use std::path::Path;
+    use storage::rocks::Rocks;
+
+    fn restart(world: &mut World, directory: &Path) {
+        world.stop(0);
+        world.start(0, Rocks::open(directory, 32 << 20).unwrap());
+    }
+
+    #[test]
+    fn scans_match_the_model_through_restarts() {
+        let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());
+        restart(&mut world, directory.path());
+        scans_match_the_model(&mut world, 0, |world, _| restart(world, directory.path()));
+    }
+
+    #[test]
+    fn a_flipped_bit_in_any_file_is_repaired() {
+        for name in [".sst", "MANIFEST", "CURRENT"] {
+            let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());
+            restart(&mut world, directory.path());
+            world.run_millis(50);
+            world.stop(0);
+            let files =
+                std::fs::read_dir(directory.path().join("rows")).unwrap().map(|file| file.unwrap().path());
+            for path in files.filter(|path| path.to_string_lossy().contains(name)) {
+                let mut bytes = std::fs::read(&path).unwrap();
+                let place = bytes.len() / 8;
+                bytes[place] ^= 1;
+                std::fs::write(&path, bytes).unwrap();
+            }
+            world.trimmed = Epoch(10);
+            restart(&mut world, directory.path());
+            assert!(world.verify().agrees(), "{name}");
+            assert!(world.metric(0, "storage_copied_pages_total") > 0, "{name}");
+        }
+    }
+}

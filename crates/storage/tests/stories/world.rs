@@ -1,0 +1,330 @@
+//! Storage nodes around a scripted router, with a model of what they should hold.
+
+use bytes::Bytes;
+use protocol::message::load::{GetLoad, Load};
+use protocol::message::read::{Answer, Lookup, Read, Scan};
+use protocol::message::stream::{Batch, FromRouter, Subscribe, ToRouter};
+use protocol::row::{Cell, Delta, from_cells};
+use protocol::*;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+use storage::engine::Engine;
+use storage::{Config, Storage, Verdict, Verifier};
+
+const ROUTER: NodeId = NodeId(100);
+const CLIENT: NodeId = NodeId(1 << 63);
+const TURN: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy)]
+pub enum Write {
+    Put(i64),
+    Add(i64),
+    Delete,
+    Touch,
+}
+
+pub fn key(number: u16) -> Key {
+    Key::from(&number.to_be_bytes()[..])
+}
+
+pub fn row(value: i64) -> Bytes {
+    from_cells([Cell::integer(value)])
+}
+
+/// Small enough that a few dozen rows take every path.
+pub fn tiny() -> Config {
+    Config {
+        retention: Duration::from_secs(10),
+        apply_bytes_per_turn: 2000,
+        flush_interval: Duration::from_secs(1),
+        short_scan_rows: 2,
+        long_scan_rows_per_turn: 3,
+        page_rows: 8,
+        ..Config::default()
+    }
+}
+
+pub struct World {
+    pub config: Config,
+    pub epoch: Epoch,
+    pub rows: BTreeMap<Key, Bytes>,
+    /// The router says that what follows any earlier epoch is gone.
+    pub trimmed: Epoch,
+    /// Nodes that get no stream.
+    pub starved: Vec<u64>,
+    pub failures: Vec<String>,
+    seed: Arc<Topology>,
+    topology: Arc<Topology>,
+    history: Vec<(Epoch, Changes)>,
+    sessions: BTreeMap<(NodeId, u64), Subscribe>,
+    nodes: BTreeMap<NodeId, (Box<dyn Node>, Context)>,
+    in_flight: Vec<(NodeId, NodeId, Message)>,
+    replies: Vec<Message>,
+    now: Time,
+}
+
+/// Each range by its first key, with its replicas and those that are joining.
+pub type Layout<'a> = &'a [(u16, &'a [u64], &'a [u64])];
+
+fn ranges(layout: Layout, since: impl Fn(&KeyRange) -> Epoch) -> RangeMap<RangeSpec> {
+    let ids = |numbers: &[u64]| numbers.iter().copied().map(NodeId).collect();
+    let piece = |(index, (start, replicas, joining)): (usize, &(u16, _, _))| {
+        let start = if index == 0 { Key::start() } else { key(*start) };
+        let keys = KeyRange { start, end: layout.get(index + 1).map_or(Key::end(), |next| key(next.0)) };
+        let (id, since) = (RangeId(index as u64), since(&keys));
+        (keys, RangeSpec { id, since, replicas: ids(*replicas), joining: ids(*joining) })
+    };
+    layout.iter().enumerate().map(piece).collect::<Vec<_>>().try_into().unwrap()
+}
+
+impl World {
+    pub fn new(layout: Layout) -> World {
+        let router = NodeSpec {
+            role: Role::Router,
+            address: "".into(),
+            machine: "".into(),
+            zone: None,
+            draining: false,
+        };
+        let seed = Arc::new(Topology {
+            cluster: 1,
+            version: 0,
+            since: Epoch(0),
+            generation: Generation(0),
+            nodes: [(ROUTER, router)].into(),
+            sequencer: Vec::new(),
+            journals: BTreeMap::new(),
+            shards: RangeMap::even(vec![vec![ROUTER]]),
+            checkers: RangeMap::even(vec![None]),
+            ranges: ranges(layout, |_| Epoch(0)),
+        });
+        let (epoch, rows, trimmed, starved, failures, history, sessions, nodes, in_flight, replies, now) =
+            Default::default();
+        let (config, topology) = (tiny(), seed.clone());
+        World {
+            config,
+            epoch,
+            rows,
+            trimmed,
+            starved,
+            failures,
+            seed,
+            topology,
+            history,
+            sessions,
+            nodes,
+            in_flight,
+            replies,
+            now,
+        }
+    }
+
+    pub fn start(&mut self, number: u64, engine: impl Engine + 'static) {
+        self.host(
+            NodeId(number),
+            Storage::new(NodeId(number), self.seed.clone(), engine, self.config.clone()),
+        );
+    }
+
+    fn host(&mut self, id: NodeId, node: impl Node + 'static) {
+        self.nodes.insert(
+            id,
+            (Box::new(node), Context::new(id, id.0 ^ self.now.micros << 8, Waker::noop().clone())),
+        );
+    }
+
+    pub fn stop(&mut self, number: u64) {
+        self.nodes.remove(&NodeId(number));
+        self.sessions.retain(|(node, _), _| node.0 != number);
+    }
+
+    pub fn rearrange(&mut self, layout: Layout) {
+        self.epoch.0 += 1;
+        let old = &self.topology;
+        let unchanged =
+            |keys: &KeyRange| Some(old.ranges.get(&keys.start)).filter(|(known, _)| known == keys);
+        let ranges = ranges(layout, |keys| unchanged(keys).map_or(self.epoch, |(_, spec)| spec.since));
+        self.topology =
+            Arc::new(Topology { version: old.version + 1, since: self.epoch, ranges, ..(**old).clone() });
+    }
+
+    /// Makes an epoch of these writes. A delta to a row that is not there is left out.
+    pub fn commit(&mut self, writes: impl IntoIterator<Item = (u16, Write)>) -> Epoch {
+        let mut writes: Vec<_> = writes.into_iter().collect();
+        writes.sort_by_key(|(number, _)| *number);
+        let (mut changes, buffer) = (ChangesBuilder::default(), &mut Vec::new());
+        for (number, write) in writes {
+            let key = key(number);
+            let operation = match (write, self.rows.get_mut(&key)) {
+                (Write::Put(value), _) => {
+                    self.rows.insert(key.clone(), row(value));
+                    Operation::Put(&self.rows[&key])
+                }
+                (Write::Add(amount), Some(row)) => {
+                    let delta = Delta::encode([(0, amount.into())], buffer);
+                    *row = delta.apply(row).unwrap().into();
+                    Operation::Add(delta)
+                }
+                (Write::Delete, _) => {
+                    self.rows.remove(&key);
+                    Operation::Delete
+                }
+                (Write::Touch | Write::Add(_), _) => Operation::Touch,
+            };
+            changes.push(Change { key: &key, attempt: AttemptId::default(), operation });
+        }
+        self.epoch.0 += 1;
+        self.history.push((self.epoch, changes.finish()));
+        self.epoch
+    }
+
+    /// Like [`Self::commit`], but only `victim` will ever get it as written here.
+    pub fn mislead(&mut self, victim: u64, told: &[(u16, Write)], truth: &[(u16, Write)]) {
+        self.starved = self.nodes.keys().map(|id| id.0).filter(|number| *number != victim).collect();
+        let (epoch, rows) = (self.commit(told.to_vec()), self.rows.clone());
+        self.run_millis(20);
+        let now = std::mem::replace(&mut self.epoch, Epoch(epoch.0 - 1));
+        self.history.pop();
+        self.commit(truth.to_vec());
+        (self.epoch, self.rows, self.starved) = (now, rows, Vec::new());
+    }
+
+    pub fn run_millis(&mut self, millis: u64) {
+        (0..millis.div_ceil(TURN.as_millis() as u64)).for_each(|_| self.turn());
+    }
+
+    fn turn(&mut self) {
+        (self.now, self.epoch) = (self.now + TURN, self.epoch.after(TURN));
+        self.stream();
+        for (from, to, message) in std::mem::take(&mut self.in_flight) {
+            match (to, message, self.nodes.get_mut(&to)) {
+                (ROUTER, Message::ToRouter(message), _) => self.route(from, message),
+                (CLIENT, message, _) => self.replies.push(message),
+                (_, message, Some((node, context))) => node.receive(from, message, context),
+                _ => {}
+            }
+        }
+        self.nodes.retain(|id, (node, context)| {
+            context.now = self.now;
+            let outcome = node.tick(context).map_err(|fatal| self.failures.push(fatal.0));
+            self.in_flight.extend(context.outbox.drain(..).map(|(to, message)| (*id, to, message)));
+            outcome.is_ok()
+        });
+    }
+
+    fn route(&mut self, from: NodeId, message: ToRouter) {
+        match message {
+            ToRouter::Subscribe(it) => _ = self.sessions.entry((from, it.session)).or_insert(it),
+            ToRouter::Unsubscribe { session } => _ = self.sessions.remove(&(from, session)),
+            ToRouter::GetSnapshot { request } => {
+                self.in_flight.push((
+                    ROUTER,
+                    from,
+                    FromRouter::Snapshot { request, epoch: self.epoch }.into(),
+                ));
+            }
+            _ => {}
+        }
+    }
+
+    fn stream(&mut self) {
+        for (&(to, session), cursor) in
+            self.sessions.iter_mut().filter(|(it, _)| !self.starved.contains(&it.0.0))
+        {
+            let mut send = |message: FromRouter| self.in_flight.push((ROUTER, to, message.into()));
+            let (after, through, topology_version) = (cursor.after, self.epoch, self.topology.version);
+            if after < self.trimmed {
+                send(FromRouter::Trimmed { session, after });
+                continue;
+            }
+            let slices = |changes: &Changes| {
+                Changes::concatenate(cursor.ranges.iter().map(|keys| changes.slice(keys)))
+            };
+            let news = self.history[self.history.partition_point(|(epoch, _)| *epoch <= after)..].iter();
+            let epochs = news
+                .map(|(epoch, changes)| (*epoch, slices(changes)))
+                .filter(|it| !it.1.is_empty())
+                .collect();
+            send(FromRouter::Topology(self.topology.clone()));
+            let topologies = Vec::new();
+            send(FromRouter::Batch(Batch {
+                session,
+                after,
+                through,
+                epochs,
+                topologies,
+                topology_version,
+                throttled: false,
+            }));
+            cursor.after = through;
+        }
+    }
+
+    pub fn send(&mut self, number: u64, message: impl Into<Message>) {
+        self.in_flight.push((CLIENT, NodeId(number), message.into()));
+    }
+
+    pub fn reply(&mut self) -> Message {
+        let deadline = self.now + Duration::from_secs(2);
+        while self.replies.is_empty() {
+            assert!(self.now < deadline, "no reply");
+            self.turn();
+        }
+        self.replies.remove(0)
+    }
+
+    pub fn read(&mut self, number: u64, snapshot: Epoch, lookup: Lookup) -> Answer {
+        self.send(number, Read { id: 0, snapshot, lookup });
+        let Message::ReadReply(reply) = self.reply() else { panic!("not a reply to a read") };
+        reply.answer
+    }
+
+    /// The answer in words: a value, "none", "Elsewhere" or "TooOld".
+    pub fn get(&mut self, number: u64, snapshot: Epoch, at: u16) -> String {
+        match self.read(number, snapshot, Lookup::Key(key(at))) {
+            Answer::Row(None) => "none".into(),
+            Answer::Row(Some(row)) => match Cell::take(&mut &row[..]).unwrap() {
+                Cell::Number { mantissa, .. } => mantissa.to_string(),
+                other => format!("{other:?}"),
+            },
+            refusal => format!("{refusal:?}"),
+        }
+    }
+
+    /// Every page of a scan. `None` if any is refused.
+    pub fn scan(&mut self, number: u64, snapshot: Epoch, mut scan: Scan) -> Option<Vec<(Key, Bytes)>> {
+        let mut rows = Vec::new();
+        loop {
+            let Answer::Page(page) = self.read(number, snapshot, Lookup::Scan(scan.clone())) else {
+                return None;
+            };
+            assert!(page.rows.len() <= scan.limit as usize);
+            rows.extend(page.rows);
+            let Some(rest) = page.rest else { return Some(rows) };
+            assert!(scan.range.covers(&rest) && scan.range != rest, "the scan did not move on");
+            scan.range = rest;
+        }
+    }
+
+    pub fn load(&mut self, number: u64, large_bytes: u64) -> Load {
+        self.send(number, GetLoad { large_bytes });
+        let Message::Load(load) = self.reply() else { panic!("not a load") };
+        load
+    }
+
+    pub fn metric(&self, number: u64, name: &str) -> u64 {
+        self.nodes[&NodeId(number)].0.report().metrics.iter().find(|metric| metric.0 == name).unwrap().1
+    }
+
+    pub fn verify(&mut self) -> Verdict {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let verifier =
+            Verifier::new(self.seed.clone()).on_verdict(move |verdict| sender.send(verdict).unwrap());
+        self.host(NodeId::visitor(1), verifier);
+        let verdict = std::iter::repeat_with(|| self.turn()).find_map(|()| receiver.try_recv().ok());
+        self.stop(NodeId::visitor(1).0);
+        verdict.unwrap()
+    }
+}
