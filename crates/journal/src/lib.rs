@@ -86,9 +86,13 @@ impl Journal {
     pub fn open(
         me: NodeId,
         seed: Arc<Topology>,
-        disk: Box<dyn Disk>,
+        mut disk: Box<dyn Disk>,
         config: Config,
     ) -> Result<Journal, Fatal> {
+        // If the seed is stale, this is no worse than a disk restored from the day of the founding.
+        if journal_of(me, &seed).is_some_and(|id| seed.journals[&id].founding) && disk.files()?.is_empty() {
+            format(&mut *disk, &seed, me)?;
+        }
         let group =
             Group::open(consensus::Config { cluster: seed.cluster, me, ..config.group.clone() }, disk)?;
         let mut journal = Journal {

@@ -112,7 +112,7 @@ impl ClusterFile {
         self.check()?;
         let nodes = self.nodes();
         let groups = |role, size| group(&nodes, role, size);
-        let journal = |(id, replicas)| (JournalId(id), JournalSpec { replicas, open: true });
+        let journal = |(id, replicas)| (JournalId(id), JournalSpec { replicas, open: true, founding: false });
         let range =
             |(id, replicas)| RangeSpec { id: RangeId(id), since: Epoch(0), replicas, joining: Vec::new() };
         let ranges = (0..).zip(groups(Role::Storage, REPLICAS)?).map(range).take(MAX_PIECES);
@@ -121,6 +121,7 @@ impl ClusterFile {
             version: 0,
             since: Epoch(0),
             generation: Generation(0),
+            spent: Default::default(),
             sequencer: groups(Role::Sequencer, REPLICAS)?.concat(),
             journals: (0..).zip(groups(Role::Journal, REPLICAS)?).map(journal).collect(),
             shards: RangeMap::even(groups(Role::Router, ROUTERS_PER_SHARD)?),

@@ -19,7 +19,7 @@ pub use key::{Key, KeyRange, TableId};
 pub use message::Message;
 pub use node::{Context, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
-pub use topology::{CheckerSeat, JournalSpec, NodeSpec, RangeSpec, Role, Topology};
+pub use topology::{CheckerSeat, Join, JournalSpec, NodeSpec, RangeSpec, Role, Topology};
 
 /// A hash map that iterates in the same order in every run, so that a simulation replays.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

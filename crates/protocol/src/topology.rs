@@ -27,6 +27,8 @@ pub struct Topology {
     pub checkers: RangeMap<Option<CheckerSeat>>,
     /// A storage node may keep any number of ranges.
     pub ranges: RangeMap<RangeSpec>,
+    /// The highest ids of all earlier versions, so that none is used again.
+    pub spent: (NodeId, JournalId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +59,8 @@ pub struct JournalSpec {
     pub replicas: Vec<NodeId>,
     /// Gateways append only to open journals. A closed one is kept until it has been trimmed away.
     pub open: bool,
+    /// It has never been open, so a replica with an empty disk has lost nothing and may format it.
+    pub founding: bool,
 }
 
 /// One life of one checker. Its intents die with it, so a restart needs a new generation.
@@ -73,7 +77,21 @@ pub struct RangeSpec {
     pub since: Epoch,
     pub replicas: Vec<NodeId>,
     /// Replicas to be, which are still copying the range. Nobody reads from them or counts on them.
-    pub joining: Vec<NodeId>,
+    pub joining: Vec<Join>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub node: NodeId,
+    /// The replica whose place it will take, unless it is to be one more.
+    pub replaces: Option<NodeId>,
+}
+
+impl RangeSpec {
+    /// The replicas, and those that are joining.
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().copied().chain(self.joining.iter().map(|join| join.node))
+    }
 }
 
 impl NodeSpec {
@@ -97,6 +115,7 @@ impl Topology {
             shards: RangeMap::even(vec![Vec::new()]),
             checkers: RangeMap::even(vec![None]),
             ranges: RangeMap::even(vec![range]),
+            spent: Default::default(),
         }
     }
 
@@ -104,6 +123,30 @@ impl Topology {
     /// the cluster: from 1 ms for a few dozen nodes to 4 ms for five hundred.
     pub fn tick(&self) -> Duration {
         Duration::from_micros((self.nodes.len() as u64 * 8).clamp(1000, 5000))
+    }
+
+    /// The highest ids of this version and all before it.
+    pub fn highest_ids(&self) -> (NodeId, JournalId) {
+        let (node, journal) = self.spent;
+        (
+            self.nodes.keys().copied().fold(node, Ord::max),
+            self.journals.keys().copied().fold(journal, Ord::max),
+        )
+    }
+
+    /// Adds a node, which is spare until it is given a place.
+    pub fn add_node(&mut self, spec: NodeSpec) -> NodeId {
+        let id = NodeId(self.highest_ids().0.0 + 1);
+        self.nodes.insert(id, spec);
+        id
+    }
+
+    /// Adds a journal, which placement opens once it is ready. Its replicas must be new in this
+    /// version, so that they start up knowing that they found it.
+    pub fn found_journal(&mut self, replicas: Vec<NodeId>) -> JournalId {
+        let id = JournalId(self.highest_ids().1.0 + 1);
+        self.journals.insert(id, JournalSpec { replicas, open: false, founding: true });
+        id
     }
 
     pub fn nodes_in(&self, role: Role) -> impl Iterator<Item = NodeId> {

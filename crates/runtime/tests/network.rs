@@ -95,6 +95,7 @@ fn two_nodes() -> (Arc<Topology>, [TcpListener; 2]) {
         version: 0,
         since: Epoch(0),
         generation: Generation(0),
+        spent: Default::default(),
         nodes: [A, B].into_iter().zip(listeners.iter().map(spec)).collect(),
         sequencer: vec![],
         journals: [].into(),

@@ -38,6 +38,7 @@ pub fn check(
 pub fn stamp(next: &mut Topology, current: &Topology, epoch: Epoch) {
     next.version = current.version + 1;
     next.since = epoch;
+    next.spent = current.highest_ids();
     next.generation =
         if next.checkers == current.checkers { current.generation } else { Generation(epoch.0) };
     let since = |keys: &protocol::KeyRange| {

@@ -234,7 +234,7 @@ impl<E: Engine> Store<E> {
         let (me, before) = (self.owner.node, std::mem::take(&mut self.replicas));
         before.iter().for_each(|replica| self.engine.delete(&Record::Replica.key(&replica.keys.start)));
         for (keys, spec) in topology.ranges.pieces() {
-            if spec.replicas.contains(&me) || spec.joining.contains(&me) {
+            if spec.keepers().any(|node| node == me) {
                 let known = before.iter().find(|old| old.keys == *keys && old.since == spec.since);
                 let digest = known.map_or((self.applied <= spec.since).then_some(0), |old| old.digest);
                 let replica = Replica { keys: keys.clone(), since: spec.since, digest };

@@ -70,11 +70,19 @@ pub type Layout<'a> = &'a [(u16, &'a [u64], &'a [u64])];
 
 fn ranges(layout: Layout, since: impl Fn(&KeyRange) -> Epoch) -> RangeMap<RangeSpec> {
     let ids = |numbers: &[u64]| numbers.iter().copied().map(NodeId).collect();
-    let piece = |(index, (start, replicas, joining)): (usize, &(u16, _, _))| {
+    let piece = |(index, (start, replicas, joining)): (usize, &(u16, _, &[u64]))| {
         let start = if index == 0 { Key::start() } else { key(*start) };
         let keys = KeyRange { start, end: layout.get(index + 1).map_or(Key::end(), |next| key(next.0)) };
         let (id, since) = (RangeId(index as u64), since(&keys));
-        (keys, RangeSpec { id, since, replicas: ids(*replicas), joining: ids(*joining) })
+        (
+            keys,
+            RangeSpec {
+                id,
+                since,
+                replicas: ids(*replicas),
+                joining: joining.iter().map(|node| Join { node: NodeId(*node), replaces: None }).collect(),
+            },
+        )
     };
     layout.iter().enumerate().map(piece).collect::<Vec<_>>().try_into().unwrap()
 }
@@ -93,6 +101,7 @@ impl World {
             version: 0,
             since: Epoch(0),
             generation: Generation(0),
+            spent: Default::default(),
             nodes: [(ROUTER, router)].into(),
             sequencer: Vec::new(),
             journals: BTreeMap::new(),
