@@ -3,18 +3,29 @@
 //! A body gets `arguments`, already of the declared types, and the `call` that it serves.
 
 mod aggregates;
+mod arrays;
+mod inquiries;
+mod json;
 mod numbers;
+mod patterns;
+mod strings;
+mod templates;
+mod time;
 
 use crate::function::{Call, Table};
-use crate::{Result, Rows, Type, Value, to_text};
+use crate::{Error, Result, Rows, Type, Value, code, to_text};
 
 pub(crate) fn define(table: &mut Table) {
     comparisons(table);
     aggregates::define(table);
     numbers::define(table);
-    table.scalar("now() timestamptz stable", |_, call| {
-        Ok((call.environment.transaction_time() + crate::calendar::UNIX_EPOCH).into())
-    });
+    arrays::define(table);
+    inquiries::define(table);
+    json::define(table);
+    patterns::define(table);
+    strings::define(table);
+    templates::define(table);
+    time::define(table);
 }
 
 fn comparisons(table: &mut Table) {
@@ -61,10 +72,20 @@ fn series(
     next: impl Fn(&Value) -> Option<Value> + 'static,
 ) -> Result<Rows> {
     if direction == 0 {
-        return Err(crate::Error::invalid_parameter("step size cannot equal zero"));
+        return Err(Error::invalid_parameter("step size cannot equal zero"));
     }
     let within = move |value: &Value| if direction > 0 { *value <= stop } else { *value >= stop };
     rows(std::iter::successors(Some(start), next).take_while(within))
+}
+
+/// The largest string or array that a function may build.
+const MAX_RESULT_BYTES: usize = 256 << 20;
+
+fn check_size(count: usize, bytes_each: usize) -> Result<()> {
+    if count.saturating_mul(bytes_each) > MAX_RESULT_BYTES {
+        return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "requested length too large"));
+    }
+    Ok(())
 }
 
 impl Call<'_> {

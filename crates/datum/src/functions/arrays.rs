@@ -1,0 +1,143 @@
+//! Functions on arrays.
+
+use super::{check_size, count, rows};
+use crate::array::{dimensions, lower_bound, map};
+use crate::function::{Call, Table};
+use crate::{Error, Result, Value, code, to_text};
+
+pub(super) fn define(table: &mut Table) {
+    building(table);
+    searching(table);
+    table.scalar("cardinality(anyarray) int4", |array, _| Ok(count(array[0].elements().len())));
+    table.scalar("array_ndims(anyarray) int4", |array, _| {
+        Ok(Some(dimensions(&array[0]).len()).filter(|&rank| rank > 0).map(count).into())
+    });
+    table.scalar("array_length(anyarray, int4) int4", |all, call| {
+        Ok(bounds(all, call).map(|(low, high)| high - low + 1).into())
+    });
+    table.scalar("array_lower(anyarray, int4) int4", |all, call| {
+        Ok(bounds(all, call).map(|(low, _)| low).into())
+    });
+    table.scalar("array_upper(anyarray, int4) int4", |all, call| {
+        Ok(bounds(all, call).map(|(_, high)| high).into())
+    });
+    table.scalar("array_dims(anyarray) text", |array, _| {
+        let text: String = dimensions(&array[0]).iter().map(|length| format!("[1:{length}]")).collect();
+        Ok((!text.is_empty()).then_some(text).into())
+    });
+    table.set("generate_subscripts(anyarray, int4) int4", |all, call| {
+        rows(bounds(all, call).into_iter().flat_map(|(low, high)| low..=high).map(Value::Int))
+    });
+    table.set("unnest(anyarray) anyelement", |array, _| rows(array[0].elements()));
+    table.scalar("array_to_string(anyarray, text, text?) text lax stable", |all, call| {
+        if all[..2].contains(&Value::Null) { Ok(Value::Null) } else { join(all, call) }
+    });
+}
+
+fn bounds(arguments: &[Value], call: &Call) -> Option<(i64, i64)> {
+    let length = *dimensions(&arguments[0]).get((arguments[1].int() - 1) as usize)?;
+    let low = lower_bound(call.argument(0));
+    Some((low, low + length as i64 - 1))
+}
+
+fn join(arguments: &[Value], call: &Call) -> Result<Value> {
+    let ty = call.argument(0).element().expect("an array's type");
+    let text = |element: &Value| match element {
+        Value::Null => arguments.get(2)?.non_null().map(|null| Ok(null.text().to_owned())),
+        _ => Some(to_text(element, ty, call.environment)),
+    };
+    let texts = arguments[0].elements().iter().filter_map(text).collect::<Result<Vec<_>>>()?;
+    Ok(texts.join(arguments[1].text()).into())
+}
+
+/// The elements of an array that must have one dimension. NULL counts as empty.
+fn list(array: &Value, code: &'static str) -> Result<Vec<Value>> {
+    if dimensions(array).len() > 1 {
+        return Err(Error::new(code, "argument must be empty or one-dimensional array"));
+    }
+    Ok(array.non_null().map(Value::elements).unwrap_or_default())
+}
+
+fn building(table: &mut Table) {
+    table.scalar("||,array_append(anycompatiblearray, anycompatible) anycompatiblearray lax", |sides, _| {
+        Ok([&list(&sides[0], code::DATA_EXCEPTION)?, &sides[1..]].concat().into())
+    });
+    table.scalar("||,array_prepend(anycompatible, anycompatiblearray) anycompatiblearray lax", |sides, _| {
+        Ok([&sides[..1], &list(&sides[1], code::DATA_EXCEPTION)?].concat().into())
+    });
+    table.scalar(
+        "||,array_cat(anycompatiblearray, anycompatiblearray) anycompatiblearray lax",
+        |sides, _| {
+            let [left, right] = [0, 1].map(|side| dimensions(&sides[side]).len());
+            match (left, right) {
+                (_, 0) if !sides[0].is_null() => Ok(sides[0].clone()),
+                (0, _) => Ok(sides[1].clone()),
+                _ if left < right => Value::new_array([&sides[..1], sides[1].array()].concat()),
+                _ if left > right => Value::new_array([sides[0].array(), &sides[1..]].concat()),
+                _ => Value::new_array([sides[0].array(), sides[1].array()].concat()),
+            }
+        },
+    );
+    table.scalar("array_remove(anycompatiblearray, anycompatible) anycompatiblearray lax", |all, _| {
+        let kept =
+            list(&all[0], code::FEATURE_NOT_SUPPORTED)?.into_iter().filter(|element| *element != all[1]);
+        Ok(if all[0].is_null() { Value::Null } else { kept.collect() })
+    });
+    table.scalar(
+        "array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray lax",
+        |all, _| {
+            let mut replace =
+                |element: &Value| Ok(if *element == all[1] { &all[2] } else { element }.clone());
+            all[0].non_null().map_or(Ok(Value::Null), |array| map(array, &mut replace))
+        },
+    );
+    table.scalar("array_fill(anynonarray, _int4) anyarray lax", |all, _| {
+        let lengths = all[1].non_null().map_or(vec![Value::Null], Value::elements);
+        let mut size = size_of::<Value>();
+        lengths
+            .iter()
+            .rev()
+            .try_fold(None, |inner: Option<Value>, length| {
+                let null = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "dimension values cannot be null");
+                let length = length.non_null().ok_or_else(null)?.int() as usize;
+                check_size(length, size)?;
+                size *= length;
+                Value::new_array(vec![inner.unwrap_or_else(|| all[0].clone()); length]).map(Some)
+            })
+            .map(|filled| filled.unwrap_or_else(|| Vec::<Value>::new().into()))
+    });
+}
+
+/// For each element of `wanted`, whether `array` has it. NULL is never had.
+fn has(array: &Value, wanted: &Value) -> impl Iterator<Item = bool> {
+    let mut elements = array.elements();
+    elements.sort_unstable();
+    wanted
+        .elements()
+        .into_iter()
+        .map(move |wanted| !wanted.is_null() && elements.binary_search(&wanted).is_ok())
+}
+
+fn positions(arguments: &[Value]) -> Result<impl Iterator<Item = i64>> {
+    let elements = list(&arguments[0], code::FEATURE_NOT_SUPPORTED)?;
+    Ok((1..).zip(elements).filter(|(_, element)| *element == arguments[1]).map(|(position, _)| position))
+}
+
+fn searching(table: &mut Table) {
+    table.scalar("@>(anyarray, anyarray) bool", |sides, _| {
+        Ok(has(&sides[0], &sides[1]).all(|had| had).into())
+    });
+    table.scalar("<@(anyarray, anyarray) bool", |sides, _| {
+        Ok(has(&sides[1], &sides[0]).all(|had| had).into())
+    });
+    table.scalar("&&(anyarray, anyarray) bool", |sides, _| {
+        Ok(has(&sides[0], &sides[1]).any(|had| had).into())
+    });
+    table.scalar("array_position(anycompatiblearray, anycompatible, int4?) int4 lax", |all, _| {
+        let start = all.get(2).and_then(Value::non_null).map_or(1, Value::int);
+        Ok(positions(all)?.find(|&position| position >= start).into())
+    });
+    table.scalar("array_positions(anycompatiblearray, anycompatible) _int4 lax", |all, _| {
+        Ok(if all[0].is_null() { Value::Null } else { positions(all)?.collect() })
+    });
+}
