@@ -1,0 +1,55 @@
+//! Checkers' seats and generations.
+
+use crate::cluster::*;
+
+/// How many seats each checker has.
+fn seats(cluster: &Cluster) -> [usize; 2] {
+    let topology = cluster.topology();
+    CHECKERS.map(|checker| topology.checkers.values().flatten().filter(|seat| seat.node == checker).count())
+}
+
+#[test]
+fn a_checker_that_restarts_keeps_its_seats_in_a_new_generation() {
+    let mut cluster = Cluster::start();
+    let before = cluster.topology().generation;
+    cluster.boot(CHECKERS[0]);
+    assert!(cluster.run_until(|cluster| cluster.topology().generation != before) < 50);
+    assert_eq!(seats(&cluster), [2, 2]);
+    assert_eq!(cluster.topology().generation.first_epoch(), cluster.topology().since);
+}
+
+#[test]
+fn short_pauses_start_no_generation() {
+    let mut cluster = Cluster::start();
+    let before = cluster.topology().generation;
+    for paused in [CHECKERS[0], SHARDS[0][0], cluster.leader(&SEQUENCERS)] {
+        cluster.frozen.insert(paused);
+        cluster.run_for(100);
+        cluster.frozen.clear();
+        cluster.run_for(50);
+    }
+    cluster.run_for(1000);
+    assert_eq!(cluster.topology().generation, before);
+}
+
+#[test]
+fn a_stalled_checker_loses_its_seats_and_earns_them_back() {
+    let mut cluster = Cluster::start();
+    cluster.listener(CHECKERS[0]).polls = false;
+    assert!((300..600).contains(&cluster.run_until(|cluster| seats(cluster) == [0, 4])));
+    cluster.listener(CHECKERS[0]).polls = true;
+    assert!((2000..2500).contains(&cluster.run_until(|cluster| seats(cluster) == [2, 2])));
+}
+
+#[test]
+fn checkers_are_not_blamed_for_a_dead_shard_or_a_new_sequencer() {
+    let mut cluster = Cluster::start();
+    let before = cluster.topology().generation;
+    for frozen in [SHARDS[0].to_vec(), vec![cluster.leader(&SEQUENCERS)]] {
+        cluster.frozen.extend(frozen);
+        cluster.run_for(2000);
+        cluster.frozen.clear();
+        cluster.run_for(1000);
+    }
+    assert_eq!(cluster.topology().generation, before);
+}

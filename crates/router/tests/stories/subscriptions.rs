@@ -1,0 +1,135 @@
+//! The ring, replay, trimming and throttling.
+
+use crate::cluster::*;
+use protocol::{JournalId, RangeMap, Topology};
+
+const MEMORY_BYTES: u64 = 1 << 20;
+
+fn with_small_routers() -> Cluster {
+    Cluster::with(router::Config { memory_bytes: MEMORY_BYTES, ..Default::default() })
+}
+
+fn wait_until_storage_agrees(cluster: &mut Cluster, sold: usize) {
+    cluster.run_until(|cluster| STORAGE.iter().all(|node| cluster.listener(*node).keys.len() == sold));
+    let [first, second, third] = STORAGE.map(|node| cluster.listener(node).keys.clone());
+    assert!(first == second && second == third);
+}
+
+fn propose(cluster: &mut Cluster, change: impl FnOnce(&mut Topology)) -> bool {
+    let mut topology = Topology::clone(&cluster.topology());
+    topology.version += 1;
+    change(&mut topology);
+    let version = topology.version;
+    cluster.listener(GATEWAY).subscriber.propose(topology);
+    cluster.run_for(20);
+    cluster.topology().version == version
+}
+
+#[test]
+fn a_laggard_falls_off_the_ring_and_is_replayed() {
+    let mut cluster = with_small_routers();
+    cluster.listener(STORAGE[0]).polls = false;
+    cluster.sell_for(2000);
+    assert!(cluster.metric(SHARDS[0][0], "router_ring_bytes") < MEMORY_BYTES / 3);
+    assert!(!cluster.listener(GATEWAY).subscriber.throttled());
+    cluster.listener(STORAGE[0]).polls = true;
+    cluster.sell_for(200);
+    wait_until_storage_agrees(&mut cluster, 2200);
+    assert!(cluster.metric(SHARDS[0][0], "router_replay_chunks_total") > 0);
+}
+
+#[test]
+fn laggards_that_restart_together_share_one_replay() {
+    let replayed_for = |restarted: &[_]| {
+        let mut cluster = Cluster::start();
+        cluster.frozen.insert(STORAGE[1]);
+        cluster.sell_for(1000);
+        SHARDS.as_flattened().iter().chain(restarted).for_each(|node| cluster.boot(*node));
+        cluster.run_for(1000);
+        assert_eq!(cluster.listener(STORAGE[0]).keys.len(), 1000);
+        cluster.metric(SHARDS[0][0], "router_replay_bytes_total")
+    };
+    assert_eq!(replayed_for(&[STORAGE[0]]), replayed_for(&[STORAGE[0], STORAGE[2]]));
+}
+
+#[test]
+fn a_dead_subscriber_does_not_stop_trimming_and_is_told_so() {
+    let mut cluster = with_small_routers();
+    cluster.frozen.insert(STORAGE[0]);
+    cluster.sell_for(1000);
+    let log_bytes = cluster.metric(JOURNALS[0][0], "journal_log_bytes");
+    cluster.run_for(15_000);
+    assert!(cluster.metric(JOURNALS[0][0], "journal_log_bytes") < log_bytes / 10);
+    cluster.frozen.clear();
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).trimmed);
+}
+
+#[test]
+fn with_two_replicas_behind_commits_are_throttled_and_nothing_is_trimmed() {
+    let mut cluster = with_small_routers();
+    cluster.frozen.extend(&STORAGE[..2]);
+    cluster.sell_for(1000);
+    cluster.run_for(15_000);
+    assert!(cluster.listener(GATEWAY).subscriber.throttled());
+    cluster.frozen.clear();
+    wait_until_storage_agrees(&mut cluster, 1000);
+    cluster.run_until(|cluster| !cluster.listener(GATEWAY).subscriber.throttled());
+}
+
+#[test]
+fn a_frozen_router_costs_its_subscribers_little_and_gets_them_back() {
+    let mut cluster = Cluster::start();
+    cluster.sell_for(200);
+    cluster.frozen.insert(SHARDS[0][0]);
+    cluster.write(0, &[b"during"]);
+    assert!(cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"during")) < 15);
+    cluster.sell_for(5000);
+    cluster.frozen.clear();
+    cluster.sell_for(2000);
+    assert_eq!(cluster.metric(SHARDS[0][0], "router_sessions"), 4);
+    assert_eq!(cluster.metric(SHARDS[0][1], "router_sessions"), 2);
+    wait_until_storage_agrees(&mut cluster, 7201);
+}
+
+#[test]
+fn lost_messages_leave_no_gap() {
+    let mut cluster = Cluster::start();
+    let router = SHARDS[0][0];
+    for from in [cluster.leader(&SEQUENCERS), cluster.leader(&JOURNALS[0])] {
+        cluster.severed.extend([(from, router), (router, STORAGE[0]), (SHARDS[0][1], STORAGE[0])]);
+        cluster.sell_for(100);
+        cluster.severed.clear();
+        cluster.sell_for(100);
+    }
+    wait_until_storage_agrees(&mut cluster, 400);
+    assert_eq!(cluster.metric(router, "router_restarts_total"), 0);
+}
+
+#[test]
+fn shards_are_redrawn_in_mid_stream_and_a_stale_seed_still_finds_them() {
+    let mut cluster = Cluster::start();
+    cluster.frozen.insert(STORAGE[1]);
+    cluster.sell_for(100);
+    assert!(propose(&mut cluster, |topology| topology.shards = RangeMap::even(vec![SHARDS[1].to_vec()])));
+    cluster.frozen = SHARDS[0].into();
+    cluster.boot(STORAGE[2]);
+    cluster.sell_for(100);
+    wait_until_storage_agrees(&mut cluster, 200);
+    let versions: Vec<_> = (1..=cluster.topology().version).collect();
+    assert_eq!(cluster.listener(STORAGE[2]).boundaries, versions);
+}
+
+#[test]
+fn a_journal_can_go_only_once_it_is_closed_and_trimmed() {
+    let mut cluster = Cluster::start();
+    cluster.sell_for(100);
+    let remove = |topology: &mut Topology| _ = topology.journals.remove(&JournalId(1));
+    assert!(!propose(&mut cluster, remove));
+    assert!(propose(&mut cluster, |topology| topology.journals.get_mut(&JournalId(1)).unwrap().open = false));
+    assert!(!propose(&mut cluster, remove));
+    cluster.write(1, &[b"too late"]);
+    cluster.run_for(10_000);
+    assert!(propose(&mut cluster, remove));
+    cluster.write(0, &[b"after"]);
+    wait_until_storage_agrees(&mut cluster, 101);
+}

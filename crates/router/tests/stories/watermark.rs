@@ -1,0 +1,109 @@
+//! Cuts, verdicts and snapshots.
+
+use crate::cluster::*;
+use protocol::{Epoch, Generation};
+
+#[test]
+fn an_entry_that_spans_shards_arrives_in_one_epoch() {
+    let mut cluster = Cluster::start();
+    cluster.write(0, &[b"a", b"\xf0"]);
+    assert!(cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"a")) < 5);
+    let keys = &cluster.listener(STORAGE[0]).keys;
+    assert_eq!((keys.len(), keys[0].0), (2, keys[1].0));
+}
+
+#[test]
+fn an_entry_that_is_late_or_of_another_generation_is_void() {
+    let mut cluster = Cluster::start();
+    let (mut late, mut stale) = (cluster.entry(&[b"late"]), cluster.entry(&[b"stale"]));
+    late.deadline = Epoch(cluster.epoch().0 + 1);
+    stale.generation = Generation(1);
+    cluster.append(0, late);
+    cluster.append(0, stale);
+    cluster.write(0, &[b"good"]);
+    cluster.run_for(200);
+    assert_eq!(cluster.listener(STORAGE[0]).keys.len(), 1);
+    assert!(cluster.listener(STORAGE[0]).has(b"good"));
+}
+
+#[test]
+fn what_a_frozen_journal_holds_lands_in_a_later_epoch() {
+    let mut cluster = Cluster::start();
+    cluster.write(0, &[b"first"]);
+    cluster.frozen.extend(JOURNALS[0]);
+    cluster.write(1, &[b"second"]);
+    assert!(cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"second")) < 5);
+    cluster.run_for(500);
+    assert!(!cluster.listener(STORAGE[0]).has(b"first"));
+    cluster.frozen.clear();
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"first"));
+}
+
+#[test]
+fn no_cut_covers_what_a_shard_cannot_get() {
+    let mut cluster = Cluster::start();
+    for replica in JOURNALS[0] {
+        cluster.severed.extend(SHARDS[1].map(|router| (replica, router)));
+    }
+    cluster.write(0, &[b"stuck", b"\xf0"]);
+    cluster.run_for(50);
+    cluster.write(1, &[b"free"]);
+    assert!(cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"free")) < 5);
+    assert!(!cluster.listener(STORAGE[0]).has(b"stuck"));
+}
+
+#[test]
+fn a_router_gets_from_its_twin_what_the_journal_never_sent_it() {
+    let mut cluster = Cluster::start();
+    cluster.severed.extend(JOURNALS[0].map(|replica| (replica, SHARDS[0][0])));
+    cluster.severed.insert((SHARDS[0][1], STORAGE[0]));
+    cluster.write(0, &[b"a"]);
+    assert!(cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"a")) < 15);
+    assert_eq!(cluster.metric(SHARDS[0][0], "router_repairs_total"), 1);
+}
+
+#[test]
+fn a_pause_of_the_sequencer_voids_nothing() {
+    let mut cluster = Cluster::start();
+    cluster.sell_for(20);
+    let mut entry = cluster.entry(&[b"patient"]);
+    entry.deadline = Epoch(cluster.epoch().0 + 40);
+    cluster.append(0, entry);
+    cluster.frozen.insert(cluster.leader(&SEQUENCERS));
+    cluster.run_for(100);
+    cluster.frozen.clear();
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"patient"));
+}
+
+#[test]
+fn a_deposed_sequencer_hands_out_no_stale_snapshot() {
+    let mut cluster = Cluster::start();
+    let deposed = cluster.leader(&SEQUENCERS);
+    // The gateway's own router goes on believing in the old leader.
+    for other in SEQUENCERS.into_iter().filter(|node| *node != deposed) {
+        cluster.severed.extend([(deposed, other), (other, deposed), (other, SHARDS[0][0])]);
+    }
+    cluster.frozen.insert(deposed);
+    cluster.run_for(1000);
+    cluster.write(0, &[b"acknowledged"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[1]).has(b"acknowledged"));
+    let committed = cluster.listener(STORAGE[1]).keys[0].0;
+    cluster.frozen.clear();
+    cluster.listener(GATEWAY).subscriber.request_snapshot();
+    cluster.run_until(|cluster| cluster.listener(GATEWAY).snapshot.is_some());
+    assert!(cluster.listener(GATEWAY).snapshot.unwrap().1 >= committed);
+}
+
+#[test]
+fn a_ticket_never_joins_a_request_in_flight() {
+    let mut cluster = Cluster::start();
+    let first = cluster.listener(GATEWAY).subscriber.request_snapshot();
+    let start = cluster.now;
+    cluster.run_until(|cluster| cluster.now > start);
+    let second = cluster.listener(GATEWAY).subscriber.request_snapshot();
+    for ticket in [first, second] {
+        let before = cluster.listener(GATEWAY).snapshot;
+        cluster.run_until(|cluster| cluster.listener(GATEWAY).snapshot != before);
+        assert_eq!(cluster.listener(GATEWAY).snapshot.unwrap().0, ticket);
+    }
+}
