@@ -19,7 +19,7 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::load::OPENING_BALANCE;
-use crate::session::Session;
+use crate::session::{CONNECT_LIMIT, Session};
 use crate::stock::{Event, count_accounts, read_events};
 use crate::traffic::ORDER_ID_MAX;
 
@@ -172,7 +172,7 @@ fn integers<const N: usize>(row: Row) -> [i64; N] {
 
 /// May run during a sale.
 pub async fn audit(urls: &[Url], connections: usize) -> Result<Findings> {
-    let mut first = Session::open(urls, 0, &[]).await?;
+    let mut first = Session::new(urls, 0, &[]);
     first
         .persist(async |connection| audit_once(connection, urls, connections).await)
         .await
@@ -201,7 +201,9 @@ async fn audit_once(first: &mut Connection, urls: &[Url], connections: usize) ->
         client::Result::Ok(())
     };
     let helpers = (1..connections).map(async |number| {
-        let mut connection = Connection::open(&urls[number % urls.len()]).await?;
+        // The others do the share of a gateway that is away.
+        let opening = client::within(CONNECT_LIMIT, Connection::open(&urls[number % urls.len()]));
+        let Ok(mut connection) = opening.await else { return Ok(()) };
         connection.run(BEGIN).await?;
         connection.run(&format!("SET TRANSACTION SNAPSHOT '{snapshot}'")).await?;
         work(&mut connection).await

@@ -43,6 +43,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Rush(rush) => sell(Plan::rush(&rush), &rush.client),
         Command::BestAvailable(best) => sell(Plan::best_available(&best), &best.client),
         Command::Audit(audit) => {
+            block_on(session::Session::open(&audit.urls, 0, &[]))?;
             let findings = block_on(audit::audit(&audit.urls, audit.connections.get()))?;
             println!("{}", if audit.json { serde_json::to_string(&findings)? } else { findings.to_string() });
             ensure!(findings.is_clean(), "the audit failed");

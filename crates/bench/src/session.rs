@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use client::{Connection, Statement, Url, within};
 
-const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+pub const CONNECT_LIMIT: Duration = Duration::from_secs(10);
 const CONNECT_PAUSE: Duration = Duration::from_millis(50);
 const HOMESICK_AFTER: Duration = Duration::from_secs(2);
 /// How long work that is not measured keeps trying: enough for a whole cluster to restart.
@@ -15,34 +15,35 @@ pub struct Session<'a> {
     urls: &'a [Url],
     statements: &'a [Statement],
     home: usize,
-    /// The URL in use, or the one to try next.
+    /// The URL in use, or last tried.
     pub gateway: usize,
     connection: Option<Connection>,
     connected_at: Instant,
 }
 
 impl<'a> Session<'a> {
-    /// Connects at once, so that a wrong URL or password is an error and not a wait.
+    /// Connects on first use.
+    pub fn new(urls: &'a [Url], number: usize, statements: &'a [Statement]) -> Session<'a> {
+        let home = number % urls.len();
+        let gateway = (home + urls.len() - 1) % urls.len();
+        Session { urls, statements, home, gateway, connection: None, connected_at: Instant::now() }
+    }
+
+    /// Connects at once, so that URLs of which none works are an error and not a wait.
     pub async fn open(
         urls: &'a [Url],
         number: usize,
         statements: &'a [Statement],
     ) -> anyhow::Result<Session<'a>> {
-        let home = number % urls.len();
-        let connected_at = Instant::now();
-        let mut session = Session { urls, statements, home, gateway: home, connection: None, connected_at };
-        loop {
-            match within(PATIENCE, session.dial(home)).await {
-                Err(error) if error.is_retryable() && connected_at.elapsed() < PATIENCE => {
-                    tokio::time::sleep(CONNECT_PAUSE).await;
-                }
-                result => {
-                    session.connection =
-                        Some(result.with_context(|| format!("connecting to {}", urls[home]))?);
-                    return Ok(session);
-                }
+        let mut session = Session::new(urls, number, statements);
+        let mut failures = 0;
+        while let Err(error) = session.reconnect().await {
+            failures += usize::from(!error.is_retryable());
+            if failures == urls.len() || session.connected_at.elapsed() > PATIENCE {
+                return Err(error).context(format!("connecting to {}", urls[session.gateway]));
             }
         }
+        Ok(session)
     }
 
     pub async fn connection(&mut self) -> client::Result<&mut Connection> {

@@ -102,7 +102,7 @@ impl Catalogue {
     }
 
     pub async fn seats_sold(&self, urls: &[Url]) -> Result<i64> {
-        let events = Session::open(urls, 0, &[]).await?.persist(read_events).await?;
+        let events = Session::new(urls, 0, &[]).persist(read_events).await?;
         let event = events.iter().find(|event| event.id == self.event_on_sale);
         event.map(|event| event.capacity - event.remaining).context("the stadium has vanished")
     }

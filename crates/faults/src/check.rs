@@ -40,6 +40,9 @@ pub enum Promise {
     Locks,
     Constraints,
     Recovers,
+    NoPanic,
+    /// The on-sale, or another program that ran alongside, found something wrong.
+    Outside,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@
 
 mod check;
 mod history;
+mod nemesis;
 mod recorder;
 mod transaction;
 mod workloads;
@@ -30,6 +31,8 @@ pub struct Arguments {
 
 #[derive(Debug, Subcommand)]
 enum Command {
+    /// Run a cluster in network namespaces, break it under load in every way, and check the history
+    Run(nemesis::Arguments),
     /// Record clients of a running cluster while you break it, then check their history
     Record {
         /// End every fault by then. The cluster has a further minute to recover
@@ -50,9 +53,16 @@ enum Command {
 /// Blocks until the command is done, so call it outside any async runtime. Fails if a promise was broken.
 pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
+        Command::Run(arguments) => {
+            nemesis::run(&arguments)?;
+            judge(&arguments.history())
+        }
         Command::Record { seconds, history, clients, urls } => {
             let seconds = Duration::from_secs(seconds.into());
-            let wait = async { tokio::time::sleep(seconds).await };
+            let wait = || {
+                std::thread::sleep(seconds);
+                Ok(())
+            };
             recorder::record(&urls, &clients, seconds, &Writer::create(&history)?, wait)?;
             judge(&history)
         }

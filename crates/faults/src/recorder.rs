@@ -59,7 +59,7 @@ pub fn record(
     clients: &Clients,
     expected: Duration,
     writer: &Writer,
-    meanwhile: impl Future<Output = ()>,
+    meanwhile: impl FnOnce() -> Result<()> + Send,
 ) -> Result<()> {
     let recorder = Recorder {
         urls,
@@ -69,32 +69,36 @@ pub fn record(
         stopped_at: Cell::new(None),
         random: RefCell::new(SmallRng::from_os_rng()),
     };
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        recorder.create_tables().await?;
-        eprintln!("Recording {} clients at {} gateways.", clients.clients, urls.len());
-        let gateways = || 0..urls.len();
-        tokio::try_join!(
-            try_join_all(
-                (0..clients.clients).map(|number| recorder.work(number % urls.len(), clients.pause_ms))
-            ),
-            try_join_all(
-                gateways().map(|gateway| recorder.probe(gateway, tallies::Call::probe_write(gateway)))
-            ),
-            try_join_all(gateways().map(|gateway| {
-                recorder.probe(gateway, tallies::Call::probe_read((gateway + 1) % urls.len()))
-            })),
-            try_join_all(gateways().map(|gateway| recorder.listen(gateway))),
-            async {
-                meanwhile.await;
-                recorder.stopped_at.set(Some(Instant::now()));
-                Ok(())
-            },
-        )?;
-        recorder.read_final_state().await
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(recorder.create_tables())?;
+    eprintln!("Recording {} clients at {} gateways.", clients.clients, urls.len());
+    std::thread::scope(|scope| {
+        let meanwhile = scope.spawn(meanwhile);
+        runtime.block_on(recorder.run(clients, || meanwhile.is_finished()))?;
+        meanwhile.join().expect("it does not panic")
     })
 }
 
 impl Recorder<'_> {
+    async fn run(&self, clients: &Clients, is_over: impl Fn() -> bool) -> Result<()> {
+        let count = self.urls.len();
+        let reader = |gateway| tallies::Call::probe_read((gateway + 1) % count);
+        tokio::try_join!(
+            try_join_all((0..clients.clients).map(|number| self.work(number % count, clients.pause_ms))),
+            try_join_all((0..count).map(|gateway| self.probe(gateway, tallies::Call::probe_write(gateway)))),
+            try_join_all((0..count).map(|gateway| self.probe(gateway, reader(gateway)))),
+            try_join_all((0..count).map(|gateway| self.listen(gateway))),
+            async {
+                while !is_over() {
+                    sleep(RETRY_PAUSE).await;
+                }
+                self.stopped_at.set(Some(Instant::now()));
+                Ok(())
+            },
+        )?;
+        self.read_final_state().await
+    }
+
     async fn create_tables(&self) -> Result<()> {
         let url = &self.urls[0];
         let mut connection = Connection::open(url).await.with_context(|| format!("connecting to {url}"))?;

@@ -46,6 +46,8 @@ enum Command {
     Run(machine::Arguments),
     /// Load, run and audit the on-sale benchmark, on any server that speaks PostgreSQL's protocol
     Bench(Box<bench::Arguments>),
+    /// Check the promises, from what clients send and get back while nodes fail
+    Faults(Box<faults::Arguments>),
     #[command(hide = true)]
     Node(node::Arguments),
 }
@@ -64,6 +66,7 @@ fn main() -> ExitCode {
         Command::Init(arguments) => machine::init(arguments),
         Command::Run(arguments) => machine::run(arguments),
         Command::Bench(arguments) => bench::run(*arguments),
+        Command::Faults(arguments) => faults::run(*arguments),
         Command::Node(arguments) => node::run(arguments),
     };
     match outcome {
