@@ -7,6 +7,7 @@ use super::Group;
 use super::library::{node_id, raft_id};
 use protocol::NodeId;
 use protocol::message::replication::{Content, Members};
+use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
 #[derive(Default)]
@@ -78,6 +79,10 @@ impl Group {
                 ConfChangeSingle { change_type, node_id: raft_id(id), ..ConfChangeSingle::default() };
             let change = ConfChangeV2 { changes: vec![change].into(), ..ConfChangeV2::default() };
             self.raft.apply_conf_change(&change).expect("each step changes at most one voter");
+        }
+        // A leader may have inherited its own removal, and the library would lead on and panic.
+        if !self.raft.promotable() && self.raft.state != StateRole::Follower {
+            self.raft.become_follower(self.term(), raft::INVALID_ID);
         }
         self.adopted = members;
     }

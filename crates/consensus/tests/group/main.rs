@@ -1,0 +1,197 @@
+//! Stories of one group, told in simulated time.
+
+mod storm;
+mod world;
+
+use bytes::Bytes;
+use consensus::{Disk, FileDisk, Group, MemoryDisk};
+use protocol::NodeId;
+use protocol::message::replication::{Body, Raft};
+use world::{CLUSTER, World, ids, tiny};
+
+/// Replica 0 leads.
+fn running() -> World {
+    let mut world = World::new(0);
+    world.commit("first");
+    world.run(50);
+    assert_eq!(world.leader(), Some(0));
+    world
+}
+
+/// "paid" is committed on replicas 0 and 1 only. Then 1 gets `disk`, and 0 is cut off.
+fn with_the_only_other_copy_lost(disk: impl FnOnce(&World) -> MemoryDisk) {
+    let mut world = running();
+    let disk = disk(&world);
+    world.isolate(2);
+    let paid = world.commit("paid");
+    world.cut.clear();
+    world.isolate(0);
+    world.restart_on(1, disk);
+
+    world.run(3000);
+    assert_eq!(world.leader(), None, "1 and 2 are a majority, but must not elect a leader without the entry");
+
+    world.cut.clear();
+    world.commit("later");
+    world.run_until(|world| (0..3).all(|node| world.is_ready(node)));
+    assert_eq!(world.group(1).read(paid.index, 0).unwrap(), [(paid, Bytes::from("paid"))]);
+}
+
+#[test]
+fn an_empty_disk_does_not_vote_a_commit_away() {
+    with_the_only_other_copy_lost(|_| MemoryDisk::default());
+}
+
+#[test]
+fn an_old_disk_does_not_vote_a_commit_away() {
+    with_the_only_other_copy_lost(|world| world.disks[1].copy());
+}
+
+#[test]
+fn an_acknowledgement_from_an_earlier_life_is_not_believed() {
+    let mut world = running();
+    world.isolate(2);
+    world.group(0).propose("unsafe".into());
+    let is_acknowledgement = |body: &Body| matches!(body, Body::Raft { message: Raft::Accepted { .. }, .. });
+    world.run_until(|world| world.network.iter().any(|packet| is_acknowledgement(&packet.message.body)));
+    world.network.iter_mut().for_each(|packet| packet.due += 100);
+    let committed = world.group(0).committed();
+
+    world.restart_on(1, MemoryDisk::default());
+    world.run(200);
+    assert_eq!(world.group(0).committed(), committed, "only one disk has the entry");
+}
+
+#[test]
+fn a_group_that_restarts_all_at_once_recovers_by_itself() {
+    let mut world = running();
+    world.isolate(1);
+    let paid = world.commit("paid");
+    world.cut.clear();
+    world.restart_on(0, MemoryDisk::default());
+    (1..3).for_each(|node| world.restart_on(node, world.disks[node].clone()));
+    world.commit("later");
+    assert_eq!(world.group(0).read(paid.index, 0).unwrap(), [(paid, Bytes::from("paid"))]);
+}
+
+#[test]
+fn empty_disks_never_found_a_group() {
+    let mut world = running();
+    (0..2).for_each(|node| world.restart_on(node, MemoryDisk::default()));
+    world.run(3000);
+    assert_eq!(world.leader(), None, "what only those two had is gone, and an operator has to know");
+
+    world.restart_on(2, MemoryDisk::default());
+    (0..3).for_each(|node| world.group(node).stop_waiting_for_peers());
+    world.run(3000);
+    assert_eq!(world.leader(), None);
+}
+
+#[test]
+fn an_operator_can_give_up_on_a_dead_peer() {
+    let mut world = running();
+    world.kill(2);
+    world.restart_on(1, world.disks[1].clone());
+    world.run(3000);
+    assert_eq!(world.leader(), None);
+    world.group(1).stop_waiting_for_peers();
+    world.commit("later");
+}
+
+#[test]
+fn a_dead_replica_is_replaced_and_then_another_may_die() {
+    let mut world = running();
+    let trimmed = world.commit("trimmed");
+    world.trim(0, trimmed.index);
+    world.kill(2);
+    let new = world.add_machine();
+    world.start(new);
+    world.wanted = (1, ids(&[0, 1, new]));
+    world.run_until(|world| world.is_ready(new));
+    world.kill(0);
+    world.commit("later");
+    assert_eq!(world.group(new).voters(), ids(&[0, 1, new]));
+}
+
+#[test]
+fn a_stale_list_does_not_undo_a_replacement() {
+    let mut world = running();
+    let new = world.add_machine();
+    world.start(new);
+    world.wanted = (1, ids(&[new, 1, 2]));
+    world.run_until(|world| world.is_ready(new));
+
+    world.wanted = (0, ids(&[0, 1, 2]));
+    (0..4).for_each(|node| world.restart_on(node, world.disks[node].clone()));
+    world.commit("later");
+    world.run(3000);
+    assert_eq!(world.group(1).voters(), ids(&[1, 2, new]));
+}
+
+#[test]
+fn a_stall_costs_no_election_and_a_freeze_or_a_death_costs_one() {
+    let mut world = running();
+    let term = world.group(0).term();
+    for node in 0..3 {
+        world.process(node).paused = true;
+        world.run(120);
+        world.process(node).paused = false;
+        world.run(50);
+    }
+    assert_eq!(world.group(0).leading(), Some(term));
+
+    world.process(0).paused = true;
+    assert!(world.run_until(|world| world.leader().is_some()) < 250);
+    world.process(0).paused = false;
+    world.run(100);
+
+    let leader = world.leader().unwrap();
+    world.kill(leader);
+    assert!(world.run_until(|world| world.leader().is_some()) < 30);
+}
+
+#[test]
+fn a_leader_that_is_about_to_stop_hands_over() {
+    let mut world = running();
+    world.group(0).hand_over();
+    assert!(world.run_until(|world| world.leader() == Some(1)) < 10);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_confirms_no_read() {
+    let mut world = running();
+    world.begin_read(0);
+    world.run(5);
+    assert_eq!(world.reads_confirmed, 1);
+    world.isolate(0);
+    world.begin_read(0);
+    world.run(1000);
+    assert_eq!((world.reads_confirmed, world.group(0).leading()), (1, None));
+}
+
+#[test]
+fn a_trimmed_log_reuses_its_files() {
+    let mut world = running();
+    for round in 0..500 {
+        let position = world.commit(&format!("round {round}"));
+        world.trim(0, position.index - 1);
+    }
+    let files = world.disks[0].files().unwrap();
+    assert!(files.len() <= 3 && files.iter().all(|(id, _)| id.0 < 6), "{files:?}");
+}
+
+#[test]
+fn a_real_directory_keeps_its_log_and_its_identity() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = || FileDisk::open(directory.path().join("log"));
+    let mut disk = open().unwrap();
+    consensus::format(&mut disk, CLUSTER, NodeId(0), &ids(&[0]), "genesis".into()).unwrap();
+    assert!(consensus::format(&mut disk, CLUSTER, NodeId(0), &ids(&[0]), Bytes::new()).is_err());
+    assert!(open().is_err(), "the directory is locked");
+    drop(disk);
+
+    let refusal = Group::open(tiny(1), Box::new(open().unwrap())).err().unwrap();
+    assert_eq!(refusal.0, "this disk belongs to n0 of cluster 7, not to n1 of cluster 7");
+    let group = Group::open(tiny(0), Box::new(open().unwrap())).unwrap();
+    assert_eq!(group.read(2, 0).unwrap()[0].1, "genesis");
+}

@@ -1,0 +1,126 @@
+//! Every fault at once, from a seed. `STORM_SEEDS=1000..2000` runs others than the usual ones.
+
+use crate::world::World;
+use consensus::MemoryDisk;
+use protocol::NodeId;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+struct Storm {
+    world: World,
+    old_disks: Vec<(usize, MemoryDisk)>,
+    /// The one replica whose disk may have lost something, until it is ready again.
+    damaged: Option<usize>,
+}
+
+impl Storm {
+    fn work(&mut self) {
+        let world = &mut self.world;
+        for node in 0..world.processes.len() {
+            if world.processes[node].as_ref().is_none_or(|process| process.paused) {
+                continue;
+            }
+            let (roll, millis) = (world.random.random_range(0..1000), world.millis);
+            match roll {
+                0..60 if world.group(node).backlog_bytes() < 2000 => {
+                    world.group(node).propose(format!("{node} at {millis}").into());
+                }
+                60..100 => world.begin_read(node),
+                100..102 => {
+                    let applied = world.group(node).applied().index;
+                    world.trim(node, applied.saturating_sub(millis % 20));
+                }
+                _ => {}
+            }
+        }
+        self.damaged.take_if(|node| world.is_ready(*node));
+    }
+
+    fn fault(&mut self) {
+        let world = &mut self.world;
+        let count = world.processes.len();
+        let any = world.random.random_range(0..count);
+        let node = world.leader().filter(|_| world.random.random_bool(0.4)).unwrap_or(any);
+        let is_up = world.processes[node].is_some();
+        match world.random.random_range(0..16) {
+            0 => world.crash(node),
+            1 => world.kill(node),
+            2 if is_up => world.process(node).paused = true,
+            3 => world.isolate(node),
+            4 => _ = world.cut.insert((node, any)),
+            5 if self.damaged != Some(node) => self.old_disks.push((node, world.disks[node].copy())),
+            6 | 7 if self.damaged.is_none() => self.damage(node),
+            8 => (0..count).for_each(|node| world.restart_on(node, world.disks[node].clone())),
+            9 => world.disks[node].fail_next_sync(),
+            10 if count < 6 => {
+                let (new, place) = (world.add_machine(), world.random.random_range(0..3));
+                world.wanted.0 += 1;
+                world.wanted.1[place] = NodeId(new as u64);
+            }
+            11.. => self.heal(),
+            _ => {}
+        }
+    }
+
+    fn damage(&mut self, node: usize) {
+        let world = &mut self.world;
+        world.crash(node);
+        let old: Vec<_> = self.old_disks.iter().filter(|(owner, _)| *owner == node).collect();
+        let disk = match (world.random.random_range(0..3), old.choose(&mut world.random)) {
+            (0, _) => MemoryDisk::default(),
+            (1, Some((_, old))) => old.copy(),
+            _ => world.disks[node].clone(),
+        };
+        if world.random.random_bool(0.5) {
+            disk.corrupt(&mut world.random);
+        }
+        world.restart_on(node, disk);
+        self.damaged = Some(node);
+    }
+
+    fn heal(&mut self) {
+        self.world.cut.clear();
+        for node in 0..self.world.processes.len() {
+            match &mut self.world.processes[node] {
+                Some(process) => process.paused = false,
+                None => self.world.start(node),
+            }
+        }
+    }
+}
+
+fn check(seed: u64) {
+    let mut storm = Storm { world: World::new(seed), old_disks: Vec::new(), damaged: None };
+    storm.world.mischief = *[0.0, 0.01, 0.1].choose(&mut storm.world.random).unwrap();
+    storm.world.disk_speed = *[1.0, 0.3, 0.03].choose(&mut storm.world.random).unwrap();
+    let fault_chance = *[0.003, 0.01, 0.03].choose(&mut storm.world.random).unwrap();
+    for _ in 0..10_000 {
+        storm.work();
+        if storm.world.random.random_bool(fault_chance) {
+            storm.fault();
+        }
+        storm.world.step();
+    }
+
+    storm.world.mischief = 0.0;
+    // Healing goes on, because a sync that is yet to fail stops its process once more.
+    let mut is_serving = || {
+        storm.heal();
+        let world = &mut storm.world;
+        let proposed = world.leader().and_then(|leader| world.group(leader).propose("calm".into()));
+        world.run(500);
+        let wanted: Vec<_> = world.wanted.1.iter().map(|id| id.0 as usize).collect();
+        let has_it = |node| world.is_ready(node) && Some(world.group(node).applied()) == proposed;
+        wanted.into_iter().all(has_it)
+    };
+    assert!((0..60).any(|_| is_serving()), "the group did not recover");
+}
+
+#[test]
+fn no_storm_loses_a_commit_and_the_group_recovers_from_each() {
+    let seeds = std::env::var("STORM_SEEDS").unwrap_or("0..300".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let failed = |seed: &u64| std::panic::catch_unwind(|| check(*seed)).is_err();
+    let failures: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).filter(failed).take(10).collect();
+    assert_eq!(failures, [], "these seeds failed");
+}

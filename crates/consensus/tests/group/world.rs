@@ -1,0 +1,255 @@
+//! A few replicas on a network and disks that a test controls, in steps of a millisecond.
+//!
+//! Every step checks that no two replicas ever commit different things at one index, that no term
+//! has two leaders, and that no read is confirmed on stale state.
+
+use bytes::Bytes;
+use consensus::{Config, Event, Group, MemoryDisk, ReadTicket, Timing};
+use protocol::message::replication::Replication;
+use protocol::{Context, Message, NodeId, Position, Time};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Waker;
+use std::time::Duration;
+
+pub const CLUSTER: u64 = 7;
+
+pub struct Process {
+    pub group: Group,
+    context: Context,
+    /// Each with the newest index that anyone had committed when it began.
+    reads: Vec<(ReadTicket, u64)>,
+    pub paused: bool,
+}
+
+pub struct Packet {
+    pub due: u64,
+    pub from: usize,
+    pub to: usize,
+    pub message: Replication,
+}
+
+pub struct World {
+    pub random: SmallRng,
+    pub millis: u64,
+    pub disks: Vec<MemoryDisk>,
+    pub processes: Vec<Option<Process>>,
+    pub network: Vec<Packet>,
+    /// Directed links that lose everything.
+    pub cut: BTreeSet<(usize, usize)>,
+    /// The chance that a message is lost, and again that it is repeated much later.
+    pub mischief: f64,
+    /// The chance that a sync finishes in a step.
+    pub disk_speed: f64,
+    pub wanted: (u64, Vec<NodeId>),
+    pub committed: BTreeMap<u64, (Position, Bytes)>,
+    pub reads_confirmed: u64,
+    leaders: BTreeMap<u64, usize>,
+}
+
+pub fn ids(nodes: &[usize]) -> Vec<NodeId> {
+    nodes.iter().map(|node| NodeId(*node as u64)).collect()
+}
+
+pub fn tiny(node: usize) -> Config {
+    Config {
+        segment_bytes: 600,
+        cache_bytes: 200,
+        message_bytes: 100,
+        messages_in_flight: 4,
+        ..Config::new(CLUSTER, NodeId(node as u64), Timing::URGENT)
+    }
+}
+
+impl World {
+    /// Replicas 0, 1 and 2, formatted and running.
+    pub fn new(seed: u64) -> World {
+        let mut world = World {
+            random: SmallRng::seed_from_u64(seed),
+            millis: 0,
+            disks: Vec::new(),
+            processes: Vec::new(),
+            network: Vec::new(),
+            cut: BTreeSet::new(),
+            mischief: 0.0,
+            disk_speed: 1.0,
+            wanted: (0, ids(&[0, 1, 2])),
+            committed: BTreeMap::new(),
+            reads_confirmed: 0,
+            leaders: BTreeMap::new(),
+        };
+        for _ in 0..3 {
+            let node = world.add_machine();
+            consensus::format(&mut world.disks[node], CLUSTER, NodeId(node as u64), &world.wanted.1, Bytes::new())
+                .unwrap();
+            world.start(node);
+        }
+        world
+    }
+
+    pub fn add_machine(&mut self) -> usize {
+        self.disks.push(MemoryDisk::default());
+        self.processes.push(None);
+        self.disks.len() - 1
+    }
+
+    pub fn start(&mut self, node: usize) {
+        self.disks[node].hold_syncs(true);
+        let group = Group::open(tiny(node), Box::new(self.disks[node].clone())).unwrap();
+        let context = Context::new(NodeId(node as u64), self.random.random(), Waker::noop().clone());
+        self.processes[node] = Some(Process { group, context, reads: Vec::new(), paused: false });
+    }
+
+    pub fn crash(&mut self, node: usize) {
+        self.processes[node] = None;
+        self.disks[node].crash(&mut self.random);
+    }
+
+    /// A crash that closes its connections.
+    pub fn kill(&mut self, node: usize) {
+        self.crash(node);
+        for Process { group, context, .. } in self.processes.iter_mut().flatten() {
+            group.disconnected(NodeId(node as u64), context);
+        }
+    }
+
+    pub fn restart_on(&mut self, node: usize, disk: MemoryDisk) {
+        self.crash(node);
+        self.disks[node] = disk;
+        self.start(node);
+    }
+
+    pub fn isolate(&mut self, node: usize) {
+        self.cut.extend((0..self.disks.len()).flat_map(|other| [(node, other), (other, node)]));
+    }
+
+    pub fn process(&mut self, node: usize) -> &mut Process {
+        self.processes[node].as_mut().expect("the replica is running")
+    }
+
+    pub fn group(&mut self, node: usize) -> &mut Group {
+        &mut self.process(node).group
+    }
+
+    pub fn is_ready(&self, node: usize) -> bool {
+        self.processes[node].as_ref().is_some_and(|process| process.group.is_ready())
+    }
+
+    /// The leader of the newest term.
+    pub fn leader(&self) -> Option<usize> {
+        let term = |node: usize| self.processes[node].as_ref().filter(|process| !process.paused)?.group.leading();
+        (0..self.processes.len()).filter(|node| term(*node).is_some()).max_by_key(|node| term(*node))
+    }
+
+    pub fn begin_read(&mut self, node: usize) {
+        let newest = self.committed.last_key_value().map_or(0, |(index, _)| *index);
+        let process = self.process(node);
+        process.reads.extend(process.group.begin_read().map(|ticket| (ticket, newest)));
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        (0..millis).for_each(|_| self.step());
+    }
+
+    /// Returns how many milliseconds it took.
+    #[track_caller]
+    pub fn run_until(&mut self, mut done: impl FnMut(&mut World) -> bool) -> u64 {
+        let start = self.millis;
+        while !done(self) {
+            assert!(self.millis < start + 20_000, "no progress");
+            self.step();
+        }
+        self.millis - start
+    }
+
+    /// Proposes `data` until it is committed.
+    #[track_caller]
+    pub fn commit(&mut self, data: &str) -> Position {
+        let data = Bytes::copy_from_slice(data.as_bytes());
+        let mut proposed: Option<(Position, u64)> = None;
+        self.run_until(|world| match proposed {
+            Some((position, _)) if world.committed.get(&position.index) == Some(&(position, data.clone())) => true,
+            Some((_, at)) if world.millis < at + 1000 => false,
+            _ => {
+                let position = world.leader().and_then(|leader| world.group(leader).propose(data.clone()));
+                proposed = position.map(|position| (position, world.millis));
+                false
+            }
+        });
+        proposed.unwrap().0
+    }
+
+    pub fn step(&mut self) {
+        self.millis += 1;
+        (0..self.processes.len()).for_each(|node| self.turn(node));
+    }
+
+    fn turn(&mut self, node: usize) {
+        if self.random.random_bool(self.disk_speed) {
+            self.disks[node].complete_sync();
+        }
+        if self.processes[node].as_ref().is_some_and(|process| process.paused) {
+            return;
+        }
+        let arrived: Vec<_> = self.network.extract_if(.., |packet| packet.to == node && packet.due <= self.millis).collect();
+        let Some(mut process) = self.processes[node].take() else { return };
+        let Process { group, context, .. } = &mut process;
+        context.now = Time::ZERO + Duration::from_millis(self.millis);
+        group.want(self.wanted.0, &self.wanted.1);
+        for packet in arrived {
+            group.receive(NodeId(packet.from as u64), packet.message, context);
+        }
+        if self.apply(node, &mut process).is_err() {
+            return self.crash(node);
+        }
+        process.group.flush(&mut process.context);
+        for (to, message) in process.context.outbox.drain(..) {
+            let Message::Replication(message) = message else { panic!("a group sent {message:?}") };
+            self.send(node, to.0 as usize, message);
+        }
+        self.processes[node] = Some(process);
+    }
+
+    fn apply(&mut self, node: usize, process: &mut Process) -> Result<(), protocol::Fatal> {
+        let Process { group, context, reads, .. } = process;
+        group.poll(context)?;
+        while let Some(event) = group.next_event()? {
+            match event {
+                Event::Commit { position, data } => {
+                    let first = self.committed.entry(position.index).or_insert((position, data.clone()));
+                    assert_eq!(*first, (position, data), "replica {node} committed something else");
+                }
+                Event::Restore { position, state } => {
+                    assert_eq!(position, self.committed[&position.index].0);
+                    assert_eq!(state, position.index.to_string());
+                }
+                Event::ReadsConfirmed(confirmed) => {
+                    for (_, newest) in reads.extract_if(.., |(ticket, _)| *ticket <= confirmed) {
+                        assert!(group.applied().index >= newest, "replica {node} confirmed a stale read");
+                        self.reads_confirmed += 1;
+                    }
+                }
+            }
+        }
+        if let Some(term) = group.leading() {
+            assert_eq!(*self.leaders.entry(term).or_insert(node), node, "term {term} has two leaders");
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, from: usize, to: usize, message: Replication) {
+        if self.cut.contains(&(from, to)) || self.random.random_bool(self.mischief) {
+            return;
+        }
+        if self.random.random_bool(self.mischief) {
+            let due = self.millis + self.random.random_range(1..1500);
+            self.network.push(Packet { due, from, to, message: message.clone() });
+        }
+        self.network.push(Packet { due: self.millis + 1, from, to, message });
+    }
+
+    pub fn trim(&mut self, node: usize, index: u64) {
+        self.group(node).trim(index, index.to_string().into());
+    }
+}
