@@ -73,7 +73,7 @@ impl Timing {
 }
 
 /// Founds a group: called once for each of its first `voters`, with the same `genesis`, which is
-/// its first command. This is the only way for a group to begin. A replica that is opened on an
+/// its first command. A group begins only when it is told to. A replica that is opened on an
 /// empty disk waits for its peers, and a replica that joins later must not be formatted.
 pub fn format(
     disk: &mut dyn Disk,
@@ -85,10 +85,13 @@ pub fn format(
     if !disk.files()?.is_empty() {
         return Err(Fatal(format!("the disk of {me} already holds a log")));
     }
-    let members = Members { version: 0, voters: voters.to_vec(), learners: Vec::new() };
-    let entries = [Content::Members(members), Content::Command(genesis)];
     let config = Config::new(cluster, me, Timing::RELAXED);
-    Ok(disk.execute(log::first_segment(&config, entries.map(|content| LogEntry { term: 1, content })))?)
+    Ok(disk.execute(log::first_segment(&config, first_entries(voters, genesis)))?)
+}
+
+fn first_entries(voters: &[NodeId], genesis: Bytes) -> [LogEntry; 2] {
+    let members = Members { version: 0, voters: voters.to_vec(), learners: Vec::new() };
+    [Content::Members(members), Content::Command(genesis)].map(|content| LogEntry { term: 1, content })
 }
 
 /// The commands that a replica would find if it started on `disk`, for checks from outside.

@@ -4,7 +4,7 @@
 //! assuming that it has forgotten votes and acknowledgements. It takes no part in Raft until:
 //!
 //! 1. Every other voter has told it, in this life, its term and the end of its log.
-//! 2. Its own log is as up to date as the best of those. It copies from that peer, leader or not.
+//! 2. Its own disk is as up to date as the best of those. It copies from that peer, leader or not.
 //! 3. It has taken the highest term as one in which it has voted.
 //!
 //! Every quorum that it was ever part of had another member, so (1) reveals whatever it has
@@ -140,7 +140,8 @@ impl Group {
         let own = status_of(self.raft.store());
         let has_heard_enough = recovery.has_heard_enough(me, &own);
         let (source, best) = recovery.best(me, &own);
-        if has_heard_enough && best.last == own.last {
+        let is_behind = best.last != own.last;
+        if has_heard_enough && !is_behind && self.raft.store().unsynced_bytes() == 0 {
             let term = recovery.highest_term.max(own.term);
             return self.rejoin(term, context);
         }
@@ -148,10 +149,13 @@ impl Group {
         let is_due = context.now >= recovery.ask_at;
         let mut asked: BTreeSet<NodeId> = BTreeSet::new();
         if is_due {
-            asked.extend(best.electorates.iter().flatten().chain(&self.wanted.replicas));
+            // With an empty disk, whoever has spoken to us may be the only lead we have.
+            asked.extend(
+                best.electorates.iter().flatten().chain(&self.wanted.replicas).chain(self.peers.keys()),
+            );
             recovery.ask_at = context.now + self.config.timing.heartbeat;
         }
-        let copies = has_heard_enough && !disk_is_behind && (is_due || recovery.wants_piece);
+        let copies = has_heard_enough && is_behind && !disk_is_behind && (is_due || recovery.wants_piece);
         let copy_after = recovery.copied.max(own.commit);
         if copies {
             asked.insert(source);

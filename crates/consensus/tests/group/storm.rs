@@ -113,7 +113,7 @@ fn check(seed: u64) {
         let has_it = |node| world.is_ready(node) && Some(world.group(node).applied()) == proposed;
         wanted.into_iter().all(has_it)
     };
-    assert!((0..60).any(|_| is_serving()), "the group did not recover");
+    assert!((0..60).any(|_| is_serving()), "the group did not recover:\n{}", storm.world.describe());
 }
 
 #[test]

@@ -81,8 +81,14 @@ impl World {
         };
         for _ in 0..3 {
             let node = world.add_machine();
-            consensus::format(&mut world.disks[node], CLUSTER, NodeId(node as u64), &world.wanted.1, Bytes::new())
-                .unwrap();
+            consensus::format(
+                &mut world.disks[node],
+                CLUSTER,
+                NodeId(node as u64),
+                &world.wanted.1,
+                Bytes::new(),
+            )
+            .unwrap();
             world.start(node);
         }
         world
@@ -138,7 +144,8 @@ impl World {
 
     /// The leader of the newest term.
     pub fn leader(&self) -> Option<usize> {
-        let term = |node: usize| self.processes[node].as_ref().filter(|process| !process.paused)?.group.leading();
+        let term =
+            |node: usize| self.processes[node].as_ref().filter(|process| !process.paused)?.group.leading();
         (0..self.processes.len()).filter(|node| term(*node).is_some()).max_by_key(|node| term(*node))
     }
 
@@ -169,7 +176,11 @@ impl World {
         let data = Bytes::copy_from_slice(data.as_bytes());
         let mut proposed: Option<(Position, u64)> = None;
         self.run_until(|world| match proposed {
-            Some((position, _)) if world.committed.get(&position.index) == Some(&(position, data.clone())) => true,
+            Some((position, _))
+                if world.committed.get(&position.index) == Some(&(position, data.clone())) =>
+            {
+                true
+            }
             Some((_, at)) if world.millis < at + 1000 => false,
             _ => {
                 let position = world.leader().and_then(|leader| world.group(leader).propose(data.clone()));
@@ -192,7 +203,8 @@ impl World {
         if self.processes[node].as_ref().is_some_and(|process| process.paused) {
             return;
         }
-        let arrived: Vec<_> = self.network.extract_if(.., |packet| packet.to == node && packet.due <= self.millis).collect();
+        let arrived: Vec<_> =
+            self.network.extract_if(.., |packet| packet.to == node && packet.due <= self.millis).collect();
         let Some(mut process) = self.processes[node].take() else { return };
         let Process { group, context, .. } = &mut process;
         context.now = Time::ZERO + Duration::from_millis(self.millis);
@@ -247,6 +259,14 @@ impl World {
             self.network.push(Packet { due, from, to, message: message.clone() });
         }
         self.network.push(Packet { due: self.millis + 1, from, to, message });
+    }
+
+    pub fn describe(&self) -> String {
+        let groups = self.processes.iter().flatten().map(|Process { group, context, .. }| {
+            let (leader, voters, last) = (group.leader(), group.voters(), group.last());
+            format!("{}: {leader:?} leads {voters:?}, {last:?}, {:?}\n", context.me, &group.metrics()[..6])
+        });
+        format!("wanted: {:?}\n{}", self.wanted, groups.collect::<String>())
     }
 
     pub fn trim(&mut self, node: usize, index: u64) {
