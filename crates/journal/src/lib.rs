@@ -9,6 +9,8 @@ mod batch;
 mod intake;
 mod outlet;
 
+pub use batch::unpack_all;
+
 use bytes::Bytes;
 use consensus::{Disk, Group, Timing};
 use intake::Intake;

@@ -121,6 +121,11 @@ impl Transaction {
         self.state().tracking_stopped = true;
     }
 
+    /// Known once the transaction has a snapshot.
+    pub fn id(&self) -> TransactionId {
+        self.state().id
+    }
+
     pub fn has_snapshot(&self) -> bool {
         self.state().snapshot.is_some()
     }

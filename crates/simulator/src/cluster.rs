@@ -1,0 +1,177 @@
+//! A whole cluster in one thread: every role's production code, its disks, and the oracle.
+
+use crate::clock::Clock;
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::gateway::Gateway;
+use crate::oracle::Oracle;
+use crate::plan::Plan;
+use crate::trace::Trace;
+use crate::world::{Device, World};
+use futures_util::future::LocalBoxFuture;
+use protocol::{Fatal, Node, NodeId, Report, Role, Time, Topology};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Poll, Wake, Waker};
+use std::time::Duration;
+use transaction::Database;
+
+/// Left alone it has no faults, so other crates test against it:
+///
+/// ```
+/// let mut cluster = simulator::Cluster::start();
+/// let transaction = cluster.add_gateway().begin(Default::default());
+/// assert_eq!(cluster.block_on(transaction.commit()), Ok(None));
+/// ```
+pub struct Cluster {
+    pub(crate) world: World,
+    pub(crate) plan: Plan,
+    pub(crate) oracle: Rc<RefCell<Oracle>>,
+    pub(crate) disks: BTreeMap<NodeId, Disk>,
+    pub(crate) dice: Dice,
+}
+
+struct Flag(AtomicBool);
+
+impl Wake for Flag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Cluster {
+    /// An ordinary cluster, ready for work.
+    pub fn start() -> Cluster {
+        let mut cluster = Cluster::found(Plan::ordinary(), Dice::new(0), Trace::default());
+        while cluster.unready().next().is_some() {
+            assert!(cluster.world.now() < Time::ZERO + Duration::from_secs(10), "the cluster does not start");
+            cluster.block_on(cluster.clock().sleep(Duration::from_millis(10)));
+        }
+        cluster
+    }
+
+    pub fn add_gateway(&mut self) -> Database {
+        self.start_gateway(|_| Vec::new()).1
+    }
+
+    /// Simulated time, which passes only inside [`Self::block_on`].
+    pub fn clock(&self) -> Clock {
+        self.world.clock.clone()
+    }
+
+    /// Runs the cluster until `future` is ready. Panics if nothing wakes it for ten simulated minutes.
+    pub fn block_on<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let (mut future, woken) = (pin!(future), Arc::new(Flag(AtomicBool::new(false))));
+        let waker = Waker::from(woken.clone());
+        loop {
+            if let Poll::Ready(output) = future.as_mut().poll(&mut std::task::Context::from_waker(&waker)) {
+                return output;
+            }
+            let limit = self.world.now() + Duration::from_secs(600);
+            while !woken.0.swap(false, Ordering::Relaxed) {
+                assert!(self.world.now() < limit, "the future is stuck");
+                assert_eq!(self.world.stopped, [], "a node has stopped");
+                self.world.step(limit);
+            }
+        }
+    }
+
+    pub(crate) fn found(plan: Plan, mut dice: Dice, trace: Trace) -> Cluster {
+        let seed = plan.topology.clone();
+        let oracle = Rc::new(RefCell::new(Oracle::new(seed.clone(), trace.clone())));
+        let listener = oracle.clone();
+        let wiretap = Box::new(move |from, to, message: &_| listener.borrow_mut().hear(from, to, message));
+        let world = World::new(dice.fork(), plan.latency_micros, plan.sync_micros, trace, wiretap);
+        let mut cluster = Cluster { world, plan, oracle, disks: BTreeMap::new(), dice };
+        for &id in seed.nodes.keys() {
+            cluster.format(id, &seed);
+            cluster.start_node(id);
+        }
+        cluster
+    }
+
+    /// Gives a founding member of a Raft group its first log.
+    pub(crate) fn format(&mut self, id: NodeId, topology: &Topology) {
+        let mut disk = Disk::empty_log();
+        let formatted = match topology.nodes[&id].role {
+            Role::Sequencer => sequencer::format(&mut disk, topology, id),
+            Role::Journal => journal::format(&mut disk, topology, id),
+            _ => return,
+        };
+        formatted.expect("the disk is empty");
+        self.disks.insert(id, Disk::Log(disk));
+    }
+
+    pub(crate) fn topology(&self) -> Arc<Topology> {
+        self.oracle.borrow().topology().clone()
+    }
+
+    pub(crate) fn start_node(&mut self, id: NodeId) {
+        // A founder has only the topology that the cluster was born with, however stale.
+        let founding = &self.plan.topology;
+        let seed = if founding.nodes.contains_key(&id) { founding.clone() } else { self.topology() };
+        match self.open(id, seed) {
+            Ok(node) => {
+                let log = self.disks.get(&id).and_then(Disk::log);
+                self.world.start(id, node, log.map(|disk| Rc::new(disk.clone()) as Rc<dyn Device>));
+            }
+            Err(fatal) => self.world.stopped.push((id, fatal.0)),
+        }
+    }
+
+    fn open(&mut self, id: NodeId, seed: Arc<Topology>) -> Result<Box<dyn Node>, Fatal> {
+        let settings = self.plan.settings.clone();
+        let role = seed.nodes[&id].role;
+        let mut log = || {
+            let disk = self.disks.entry(id).or_insert_with(|| Disk::Log(Disk::empty_log()));
+            Box::new(disk.log().expect("a node keeps its role").clone())
+        };
+        Ok(match role {
+            Role::Sequencer => Box::new(sequencer::Sequencer::open(id, seed, log(), settings.sequencer)?),
+            Role::Journal => Box::new(journal::Journal::open(id, seed, log(), settings.journal)?),
+            Role::Router => Box::new(router::Router::new(id, seed, settings.router)),
+            Role::Checker => Box::new(checker::Checker::new(seed, self.dice.number(), settings.checker)),
+            Role::Storage => {
+                let disk = self.disks.entry(id).or_insert_with(|| Disk::Rows(Default::default()));
+                let engine = disk.rows().expect("a node keeps its role").open();
+                Box::new(storage::Storage::new(id, seed, engine, settings.storage))
+            }
+            Role::Gateway => unreachable!("gateways are simulated as visitors"),
+        })
+    }
+
+    pub(crate) fn start_gateway(
+        &mut self,
+        tasks: impl FnOnce(&Database) -> Vec<LocalBoxFuture<'static, ()>>,
+    ) -> (NodeId, Database) {
+        let id = self.visitor_id();
+        let database = Database::new(id, self.plan.topology.clone(), self.plan.settings.gateway.clone());
+        self.world.start(id, Box::new(Gateway::new(database.clone(), tasks(&database))), None);
+        (id, database)
+    }
+
+    pub(crate) fn visitor_id(&mut self) -> NodeId {
+        NodeId::visitor(self.dice.number())
+    }
+
+    /// Ends a process, and loses what it had not synced.
+    pub(crate) fn crash(&mut self, id: NodeId, machine_lives: bool) {
+        self.world.kill(id, machine_lives);
+        self.disks.get(&id).iter().for_each(|disk| disk.lose_power(&mut self.dice));
+    }
+
+    /// The members that are not running, or do not call themselves ready.
+    pub(crate) fn unready(&self) -> impl Iterator<Item = NodeId> {
+        let members: Vec<NodeId> = self.topology().nodes.keys().copied().collect();
+        members.into_iter().filter(|id| !self.world.report(*id).is_some_and(|report| report.ready))
+    }
+}
+
+pub fn metric(report: &Report, name: &str) -> u64 {
+    let found = report.metrics.iter().find(|(other, _)| other == name);
+    found.unwrap_or_else(|| panic!("there is no metric {name}")).1
+}

@@ -1,0 +1,81 @@
+//! The two kinds of disk, under one set of misfortunes.
+
+use crate::dice::Dice;
+use crate::world::Device;
+use consensus::MemoryDisk;
+
+/// A handle, which outlives the processes that use the disk.
+#[derive(Clone)]
+pub enum Disk {
+    Log(MemoryDisk),
+    Rows(storage::memory::Disk),
+}
+
+impl Disk {
+    pub fn empty_log() -> MemoryDisk {
+        let disk = MemoryDisk::default();
+        disk.hold_syncs(true);
+        disk
+    }
+
+    pub fn log(&self) -> Option<&MemoryDisk> {
+        if let Disk::Log(disk) = self { Some(disk) } else { None }
+    }
+
+    pub fn rows(&self) -> Option<&storage::memory::Disk> {
+        if let Disk::Rows(disk) = self { Some(disk) } else { None }
+    }
+
+    pub fn emptied(&self) -> Disk {
+        match self {
+            Disk::Log(_) => Disk::Log(Disk::empty_log()),
+            Disk::Rows(_) => Disk::Rows(Default::default()),
+        }
+    }
+
+    /// Another disk, with what is durable on this one.
+    pub fn copy(&self) -> Disk {
+        let copy = match self {
+            Disk::Log(disk) => Disk::Log(disk.copy()),
+            Disk::Rows(disk) => Disk::Rows(disk.copy()),
+        };
+        copy.set_failing(false);
+        copy
+    }
+
+    /// Drops or tears what has not been synced.
+    pub fn lose_power(&self, dice: &mut Dice) {
+        match self {
+            Disk::Log(disk) => disk.crash(&mut dice.0),
+            Disk::Rows(disk) => disk.crash(&mut dice.0),
+        }
+    }
+
+    pub fn corrupt(&self, dice: &mut Dice) {
+        match self {
+            Disk::Log(disk) => disk.corrupt(&mut dice.0),
+            Disk::Rows(disk) => disk.corrupt(&mut dice.0),
+        }
+    }
+
+    /// A failing disk is full. One that is mended also finishes any flush that was held up.
+    pub fn set_failing(&self, failing: bool) {
+        match self {
+            Disk::Log(disk) => disk.set_full(failing),
+            Disk::Rows(disk) => {
+                disk.set_full(failing);
+                disk.hold_flushes(false);
+            }
+        }
+    }
+}
+
+impl Device for MemoryDisk {
+    fn is_syncing(&self) -> bool {
+        self.has_pending_sync()
+    }
+
+    fn finish_sync(&self) {
+        self.complete_sync();
+    }
+}

@@ -1,0 +1,77 @@
+//! A visitor that reads from particular replicas. It ignores what they say: the oracle hears it too.
+
+use crate::dice::Dice;
+use crate::oracle::Oracle;
+use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
+use protocol::{Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, Report, Role, Time, Topology};
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct Inspector {
+    oracle: Rc<RefCell<Oracle>>,
+    dice: Dice,
+    /// What is still to be read of each replica. `None` for one that asks at random, for ever.
+    unread: Option<Vec<(NodeId, KeyRange)>>,
+    asked: u64,
+    ask_at: Time,
+}
+
+impl Inspector {
+    /// Asks any storage node about any keys at any epoch, kept or not, cut or not.
+    pub fn idle(oracle: Rc<RefCell<Oracle>>, dice: Dice) -> Inspector {
+        Inspector { oracle, dice, unread: None, asked: 0, ask_at: Time::ZERO }
+    }
+
+    /// Reads all of every replica, and is then ready.
+    pub fn thorough(oracle: Rc<RefCell<Oracle>>, dice: Dice) -> Inspector {
+        let topology = oracle.borrow().topology().clone();
+        let ranges = topology.ranges.pieces().iter();
+        let unread = ranges.flat_map(|(keys, spec)| spec.replicas.iter().map(|node| (*node, keys.clone())));
+        Inspector { unread: Some(unread.collect()), ..Inspector::idle(oracle, dice) }
+    }
+
+    fn question(&mut self) -> Option<(NodeId, Epoch, Scan)> {
+        let (topology, newest) = (self.topology(), self.oracle.borrow().newest_epoch());
+        let scan = |range, reverse, limit| Scan { range, reverse, limit, filters: Vec::new() };
+        if let Some(unread) = &self.unread {
+            return unread.last().map(|(node, range)| (*node, newest, scan(range.clone(), false, u32::MAX)));
+        }
+        let dice = &mut self.dice;
+        let node = dice.pick(&topology.nodes_in(Role::Storage).collect::<Vec<_>>());
+        let range = if dice.percent(20) { KeyRange::all() } else { dice.pick(topology.ranges.pieces()).0 };
+        let epoch = Epoch((newest.0 + 8).saturating_sub(dice.spread(1..=4_000)));
+        Some((node, epoch, scan(range, dice.percent(50), dice.between(1..=20))))
+    }
+}
+
+impl Node for Inspector {
+    fn receive(&mut self, _: NodeId, message: Message, _: &mut Context) {
+        if let Message::ReadReply(ReadReply { id, answer: Answer::Page(page) }) = message
+            && id == self.asked
+            && let Some(unread) = &mut self.unread
+            && let Some((node, _)) = unread.pop()
+        {
+            unread.extend(page.rest.map(|rest| (node, rest)));
+            (self.asked, self.ask_at) = (id + 1, Time::ZERO);
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        if context.now >= self.ask_at {
+            let Some((node, snapshot, scan)) = self.question() else { return Ok(Time::NEVER) };
+            (self.asked, self.ask_at) = (self.asked + 1, context.now + Duration::from_millis(50));
+            context.send(node, Read { id: self.asked, snapshot, lookup: Lookup::Scan(scan) });
+        }
+        Ok(self.ask_at)
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.oracle.borrow().topology().clone()
+    }
+
+    fn report(&self) -> Report {
+        Report { ready: self.unread.as_ref().is_some_and(Vec::is_empty), ..Report::default() }
+    }
+}

@@ -1,0 +1,32 @@
+//! Drives the production code of every role in one thread, from a seed, with faults.
+//!
+//! Invariant: a seed decides everything, so a run replays exactly. Nothing here reads a real clock
+//! or a real source of randomness.
+//!
+//! ```text
+//! seed ──▶ plan ──▶ Cluster ─── World: nodes, disks, network, time ◀── nemesis
+//!            │                      │ every message
+//!            └────▶ workload ──▶ oracle: the one true order
+//! ```
+//!
+//! [`simulate`] runs a seed. [`Cluster`] alone is a database without faults, for other crates' tests.
+
+mod clock;
+mod cluster;
+mod dice;
+mod disk;
+mod gateway;
+mod inspector;
+mod nemesis;
+mod network;
+mod oracle;
+mod plan;
+mod run;
+mod trace;
+mod workload;
+mod world;
+
+pub use clock::Clock;
+pub use cluster::Cluster;
+pub use run::{Summary, simulate};
+pub use trace::Verbosity;

@@ -1,0 +1,397 @@
+//! Strikes the cluster, within the fault model that the promises assume.
+//!
+//! Anything may crash, pause, be cut off or have a wrong clock, in any number and all at once. The
+//! one limit is on forgetting what was synced: only one machine at a time may have a disk that is
+//! empty, old or corrupt, until it has caught up again ([`Damage`]).
+
+use crate::cluster::metric;
+use crate::disk::Disk;
+use crate::network::{Disturbance, Effect};
+use crate::run::Run;
+use protocol::{Epoch, NodeId, Role, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PowerLoss,
+    Pause,
+    Partition,
+    BadNetwork,
+    BrokenConnections,
+    WrongClock,
+    StalledDisk,
+    FailingDisk,
+    LostDisk,
+}
+
+const FAULTS: &[Fault] = {
+    use Fault::*;
+    &[
+        Kill,
+        PowerLoss,
+        Pause,
+        Partition,
+        Partition,
+        BadNetwork,
+        BrokenConnections,
+        WrongClock,
+        StalledDisk,
+        FailingDisk,
+        LostDisk,
+        LostDisk,
+    ]
+};
+
+#[derive(Clone, Debug)]
+pub enum Repair {
+    Restart(NodeId),
+    NewGateway {
+        machine: String,
+    },
+    MendDisk(NodeId),
+    MendClock(NodeId),
+    Resume(NodeId),
+    /// Only brings on a rush, so that clients are busy when a fault ends by itself.
+    Rush,
+}
+
+/// The disks that have forgotten something, all of them on one machine.
+#[derive(Default)]
+pub struct Damage {
+    machine: String,
+    wounds: BTreeMap<NodeId, Wound>,
+    backups: BTreeMap<NodeId, Disk>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Wound {
+    /// A log that is corrupt may not know it until it is next opened.
+    Hidden,
+    Open,
+    /// It was ready at this epoch. It has healed once that is durable.
+    Closing(Epoch),
+}
+
+impl Damage {
+    pub fn afflicts(&self, id: NodeId) -> bool {
+        self.wounds.contains_key(&id)
+    }
+}
+
+impl Run {
+    /// Each seed has a few kinds of fault, and most have only a handful of faults, which overlap.
+    pub fn storm(&mut self) {
+        let faults: Vec<Fault> = (0..self.dice.between(1..=5)).map(|_| self.dice.pick(FAULTS)).collect();
+        let count = if self.dice.percent(3) { self.dice.between(20..=60) } else { self.dice.between(2..=10) };
+        let longest_gap = self.dice.pick(&[100, 400, 1_500]);
+        // Sometimes the first fault comes while the cluster is being born.
+        let opening = self.dice.millis(20..=600);
+        self.pass(opening);
+        for _ in 0..count {
+            let (lead, gap) = (self.dice.millis(1..=20), self.dice.millis(5..=longest_gap));
+            self.rush();
+            self.pass(lead);
+            let fault = self.dice.pick(&faults);
+            let longest = if self.dice.percent(5) { 8_000 } else { 1_500 };
+            let length = self.dice.millis(if fault.is_felt_at_once() { 5 } else { 40 }..=longest);
+            self.strike(fault, self.now() + length);
+            self.pass(gap);
+        }
+        let last_repair = self.repairs.iter().map(|(time, _)| *time).max().unwrap_or_default();
+        self.pass(last_repair - self.now() + Duration::from_millis(30));
+    }
+
+    fn rush(&mut self) {
+        self.stage.rush_until.set(self.now() + self.dice.millis(20..=60));
+    }
+
+    fn strike(&mut self, fault: Fault, until: Time) {
+        let victims = self.victims();
+        self.note(format_args!("FAULT {fault:?} of {victims:?} until {} ms", until.micros / 1000));
+        self.stage.count("faults_total");
+        self.repairs.push((until, Repair::Rush));
+        self.review_damage();
+        match fault {
+            Fault::Kill => self.kill(&victims, true, until),
+            Fault::PowerLoss => self.kill(&victims, false, until),
+            Fault::Pause => self.pause(&victims, until),
+            Fault::Partition => self.partition(victims, until),
+            Fault::BadNetwork => self.spoil_network(victims, until),
+            Fault::BrokenConnections => self.break_connections(victims),
+            Fault::WrongClock => victims.into_iter().for_each(|id| self.upset_clock(id, until)),
+            Fault::StalledDisk => victims.into_iter().for_each(|id| self.stall_disk(id, until)),
+            Fault::FailingDisk => victims.into_iter().for_each(|id| self.fail_disk(id, until)),
+            Fault::LostDisk => self.lose_disks(&victims, until),
+        }
+    }
+
+    fn victims(&mut self) -> Vec<NodeId> {
+        let (topology, everyone) = (self.cluster.topology(), self.everyone());
+        let leader = |run: &Run, group: &[NodeId]| {
+            let leads = |id: &NodeId| run.cluster.world.report(*id).is_some_and(|report| report.leader);
+            group.iter().copied().find(leads).unwrap_or(group[0])
+        };
+        let journals: Vec<_> = topology.journals.values().map(|spec| spec.replicas.clone()).collect();
+        let checkers: Vec<_> = topology.nodes_in(Role::Checker).collect();
+        let group = match self.dice.between(0..=11) {
+            0..=2 => topology.sequencer.clone(),
+            3..=5 => self.dice.pick(&journals),
+            6 | 7 => self.dice.pick(topology.shards.pieces()).1,
+            8 => checkers,
+            9 => self.dice.pick(topology.ranges.pieces()).1.replicas,
+            10 if !self.gateways.is_empty() => self.gateways.keys().copied().collect(),
+            _ => everyone,
+        };
+        match self.dice.between(0..=9) {
+            0..=2 => vec![leader(self, &group)],
+            3 | 4 => vec![self.dice.pick(&group)],
+            5..=7 => self.on_machine(&self.machine_of(leader(self, &group))),
+            8 => self.dice.subset(&group),
+            _ => group,
+        }
+    }
+
+    fn everyone(&self) -> Vec<NodeId> {
+        self.cluster.topology().nodes.keys().chain(self.gateways.keys()).copied().collect()
+    }
+
+    fn machine_of(&self, id: NodeId) -> String {
+        let of_gateway = self.gateways.get(&id).map(|gateway| gateway.machine.clone());
+        of_gateway.unwrap_or_else(|| self.cluster.topology().nodes[&id].machine.clone())
+    }
+
+    fn on_machine(&self, machine: &str) -> Vec<NodeId> {
+        self.everyone().into_iter().filter(|id| self.machine_of(*id) == machine).collect()
+    }
+
+    fn kill(&mut self, victims: &[NodeId], machine_lives: bool, until: Time) {
+        for &id in victims {
+            self.cluster.crash(id, machine_lives);
+            let repair = match self.gateways.remove(&id) {
+                Some(gateway) => Repair::NewGateway { machine: gateway.machine },
+                None => Repair::Restart(id),
+            };
+            self.repairs.push((until + self.dice.micros(1..=20_000), repair));
+        }
+    }
+
+    fn pause(&mut self, victims: &[NodeId], until: Time) {
+        for &id in victims {
+            self.cluster.world.pause(id, true);
+            self.repairs.push((until, Repair::Resume(id)));
+            self.stand_still(id, until);
+        }
+    }
+
+    fn stand_still(&self, id: NodeId, until: Time) {
+        if let Some(gateway) = self.gateways.get(&id) {
+            gateway.still_until.set(gateway.still_until.get().max(until));
+        }
+    }
+
+    /// From all the others or from some, and in one direction or in both.
+    fn partition(&mut self, victims: Vec<NodeId>, until: Time) {
+        let others: Vec<_> = self.everyone().into_iter().filter(|id| !victims.contains(id)).collect();
+        let others = match others.is_empty() {
+            true => victims.clone(),
+            false if self.dice.percent(30) => self.dice.subset(&others),
+            false => others,
+        };
+        let effect = self.dice.pick(&[Effect::Cut, Effect::Cut, Effect::Hold]);
+        let (outward, inward) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        if outward {
+            self.disturb(victims.clone(), others.clone(), effect, until);
+        }
+        if inward {
+            self.disturb(others, victims, effect, until);
+        }
+    }
+
+    fn spoil_network(&mut self, victims: Vec<NodeId>, until: Time) {
+        let victims = if self.dice.percent(40) { self.everyone() } else { victims };
+        let (percent, within) = (self.dice.spread(2..=50) as u32, self.dice.millis(2..=500));
+        let effects = [
+            Effect::Lose { percent },
+            Effect::Repeat { percent, within },
+            Effect::Reorder { percent, within },
+            Effect::Slow { by: within / 4 },
+        ];
+        for effect in self.dice.subset(&effects) {
+            self.disturb(victims.clone(), self.everyone(), effect, until);
+            self.disturb(self.everyone(), victims.clone(), effect, until);
+        }
+    }
+
+    fn disturb(&mut self, from: Vec<NodeId>, to: Vec<NodeId>, effect: Effect, until: Time) {
+        self.note(format_args!("  {effect:?} from {from:?} to {to:?}"));
+        self.cluster.world.network.disturb(Disturbance { from, to, effect, until });
+    }
+
+    fn break_connections(&mut self, victims: Vec<NodeId>) {
+        let (peers, now) = (self.dice.subset(&self.everyone()), self.now());
+        for (&victim, &peer) in victims.iter().flat_map(|victim| peers.iter().map(move |peer| (victim, peer)))
+        {
+            if victim != peer {
+                self.cluster.world.reset(victim, peer);
+            }
+        }
+        self.disturb(victims.clone(), peers.clone(), Effect::Cut, now + Duration::from_millis(2));
+        self.disturb(peers, victims, Effect::Cut, now + Duration::from_millis(2));
+    }
+
+    fn upset_clock(&mut self, id: NodeId, until: Time) {
+        let leap = if self.dice.percent(60) { self.dice.millis(10..=100_000_000) } else { Duration::ZERO };
+        let rate_percent = self.dice.pick(&[0, 10, 50, 100, 100, 200, 500]);
+        self.note(format_args!("  the clock of {id} leaps {leap:?} and runs at {rate_percent}%"));
+        self.cluster.world.adjust_clock(id, leap, rate_percent);
+        self.repairs.push((until, Repair::MendClock(id)));
+        self.stand_still(id, until);
+    }
+
+    fn stall_disk(&mut self, id: NodeId, until: Time) {
+        self.watch_disks_until = self.watch_disks_until.max(until);
+        match self.cluster.disks.get(&id) {
+            Some(Disk::Log(_)) => self.cluster.world.stall_disk(id, until),
+            Some(Disk::Rows(disk)) => {
+                disk.hold_flushes(true);
+                self.repairs.push((until, Repair::MendDisk(id)));
+            }
+            None => {}
+        }
+    }
+
+    fn fail_disk(&mut self, id: NodeId, until: Time) {
+        match self.cluster.disks.get(&id) {
+            Some(Disk::Log(disk)) if self.dice.percent(60) => disk.fail_next_sync(),
+            Some(disk) => disk.set_failing(true),
+            None => return,
+        }
+        self.excused.insert(id);
+        self.repairs.push((until, Repair::MendDisk(id)));
+    }
+
+    /// Empties, rolls back or corrupts the victims' disks on one machine, if the fault model allows.
+    fn lose_disks(&mut self, victims: &[NodeId], until: Time) {
+        if self.damage.wounds.is_empty() {
+            self.damage.machine = self.machine_of(victims[0]);
+        }
+        for id in self.on_machine(&self.damage.machine).into_iter().filter(|id| victims.contains(id)) {
+            let Some(disk) = self.cluster.disks.get(&id).cloned() else { continue };
+            let (replacement, name) = match (self.dice.between(0..=2), self.damage.backups.get(&id)) {
+                (0, _) => (None, "disks_corrupted_total"),
+                (1, Some(backup)) => (Some(backup.copy()), "disks_rolled_back_total"),
+                _ => (Some(disk.emptied()), "disks_emptied_total"),
+            };
+            self.note(format_args!("  {id}: {name}"));
+            self.stage.count(name);
+            self.excused.insert(id);
+            self.damage.wounds.insert(id, Wound::Hidden);
+            if replacement.is_none() {
+                disk.corrupt(&mut self.dice);
+            }
+            if replacement.is_some() || self.dice.percent(50) {
+                let machine_lives = self.dice.percent(50);
+                self.kill(&[id], machine_lives, until);
+            }
+            self.cluster.disks.extend(replacement.map(|disk| (id, disk)));
+        }
+    }
+
+    /// Notices the disks that have caught up, and takes the backups that may later be restored.
+    fn review_damage(&mut self) {
+        let cluster = &self.cluster;
+        self.damage.wounds.retain(|id, wound| {
+            let Some(report) = cluster.world.report(*id).filter(|report| report.ready) else {
+                if let Wound::Closing(_) = wound {
+                    *wound = Wound::Open;
+                }
+                return true;
+            };
+            match (&cluster.disks[id], *wound) {
+                (Disk::Log(disk), wound) => wound == Wound::Hidden || disk.has_pending_sync(),
+                (Disk::Rows(disk), _) if disk.is_corrupt() => {
+                    *wound = Wound::Open;
+                    true
+                }
+                (Disk::Rows(_), Wound::Closing(epoch)) => metric(&report, "storage_durable_epoch") <= epoch.0,
+                (Disk::Rows(_), _) => {
+                    *wound = Wound::Closing(cluster.oracle.borrow().newest_epoch());
+                    true
+                }
+            }
+        });
+        if self.dice.percent(25) {
+            self.damage.backups = cluster.disks.iter().map(|(id, disk)| (*id, disk.copy())).collect();
+        }
+    }
+
+    /// Takes one machine away until the next [`Self::mend_everything`], and returns its name.
+    pub fn lose_a_machine(&mut self) -> String {
+        self.review_damage();
+        // With a disk that may yet forget, any other machine would be a second failure.
+        let any = self.dice.pick(&self.cluster.plan.machines);
+        let machine = if self.damage.wounds.is_empty() { any } else { self.damage.machine.clone() };
+        let (victims, way) = (self.on_machine(&machine), self.dice.between(0..=3));
+        self.rush();
+        self.pass(Duration::from_millis(20));
+        self.note(format_args!("FAULT {machine} is lost in way {way}: {victims:?}"));
+        self.stage.count("machines_lost_total");
+        match way {
+            0 | 1 => self.kill(&victims, way == 0, Time::NEVER),
+            2 => self.pause(&victims, Time::NEVER),
+            _ => {
+                let others: Vec<_> = self.everyone().into_iter().filter(|id| !victims.contains(id)).collect();
+                self.disturb(victims.clone(), others.clone(), Effect::Cut, Time::NEVER);
+                self.disturb(others, victims, Effect::Cut, Time::NEVER);
+            }
+        }
+        machine
+    }
+
+    pub fn mend_everything(&mut self) {
+        let now = self.now();
+        self.cluster.world.network.mend();
+        self.repairs.iter_mut().for_each(|(time, _)| *time = now);
+        self.supervise();
+    }
+
+    /// Restarts whoever has stopped, as the supervisor would, and makes the repairs that are due.
+    pub fn supervise(&mut self) {
+        for (id, reason) in std::mem::take(&mut self.cluster.world.stopped) {
+            assert!(self.excused.contains(&id), "needless stop: {id} says {reason}");
+            self.stage.count("nodes_stopped_by_their_disks_total");
+            let restart = self.now() + self.dice.millis(20..=300);
+            self.kill(&[id], true, restart);
+        }
+        let now = self.now();
+        for (_, repair) in self.repairs.extract_if(.., |(time, _)| *time <= now).collect::<Vec<_>>() {
+            self.repair(repair);
+        }
+    }
+
+    fn repair(&mut self, repair: Repair) {
+        match repair {
+            Repair::Restart(id) if self.cluster.world.is_running(id) => {}
+            Repair::Restart(id) => {
+                self.note(format_args!("{id} restarts"));
+                self.damage.wounds.entry(id).and_modify(|wound| *wound = Wound::Open);
+                self.cluster.start_node(id);
+            }
+            Repair::NewGateway { .. } if self.stage.closing.get() => {}
+            Repair::NewGateway { machine } => self.start_gateway(machine),
+            Repair::MendDisk(id) => self.cluster.disks[&id].set_failing(false),
+            Repair::MendClock(id) => self.cluster.world.adjust_clock(id, Duration::ZERO, 100),
+            Repair::Resume(id) => self.cluster.world.pause(id, false),
+            Repair::Rush => self.rush(),
+        }
+    }
+}
+
+impl Fault {
+    /// The others must outlast a timeout or two to matter.
+    fn is_felt_at_once(self) -> bool {
+        matches!(self, Fault::Kill | Fault::PowerLoss | Fault::LostDisk | Fault::Pause)
+    }
+}

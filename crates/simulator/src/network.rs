@@ -1,0 +1,110 @@
+//! Decides what becomes of each write from one process to another.
+//!
+//! Left alone, a link delivers everything once and in order, like a connection. Each
+//! [`Disturbance`] makes some links worse until it is lifted.
+
+use crate::dice::Dice;
+use protocol::{HashMap, NodeId, Time};
+use smallvec::{SmallVec, smallvec};
+use std::time::Duration;
+
+/// Afflicts whatever a node in `from` sends to a node in `to`.
+#[derive(Clone, Debug)]
+pub struct Disturbance {
+    pub from: Vec<NodeId>,
+    pub to: Vec<NodeId>,
+    pub effect: Effect,
+    pub until: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Effect {
+    /// Nothing gets through, and nobody is told.
+    Cut,
+    /// Everything arrives in order once the disturbance is over, as when a connection outlives it.
+    Hold,
+    Lose {
+        percent: u32,
+    },
+    /// A copy arrives up to `within` later.
+    Repeat {
+        percent: u32,
+        within: Duration,
+    },
+    /// Later messages pass this one.
+    Reorder {
+        percent: u32,
+        within: Duration,
+    },
+    Slow {
+        by: Duration,
+    },
+}
+
+pub struct Network {
+    dice: Dice,
+    latency_micros: u64,
+    disturbances: Vec<Disturbance>,
+    last_arrival: HashMap<(NodeId, NodeId), Time>,
+}
+
+impl Network {
+    pub fn new(dice: Dice, latency_micros: u64) -> Network {
+        Network { dice, latency_micros, disturbances: Vec::new(), last_arrival: HashMap::default() }
+    }
+
+    pub fn disturb(&mut self, disturbance: Disturbance) {
+        self.disturbances.push(disturbance);
+    }
+
+    pub fn mend(&mut self) {
+        self.disturbances.clear();
+    }
+
+    /// Whether messages on this link meet their fates one by one, instead of a write at a time.
+    pub fn is_disturbed(&mut self, now: Time, from: NodeId, to: NodeId) -> bool {
+        self.disturbances.retain(|disturbance| disturbance.until > now);
+        self.disturbances.iter().any(|disturbance| disturbance.afflicts(from, to))
+    }
+
+    /// When something that is sent now arrives: never, once or several times.
+    pub fn arrivals(&mut self, now: Time, from: NodeId, to: NodeId) -> SmallVec<[Time; 2]> {
+        let dice = &mut self.dice;
+        let mut arrival =
+            now + Duration::from_micros(dice.between(self.latency_micros..=2 * self.latency_micros));
+        let (mut arrivals, mut in_order) = (smallvec![], true);
+        for disturbance in self.disturbances.iter().filter(|it| it.until > now && it.afflicts(from, to)) {
+            let mut delay = |within: Duration| dice.micros(100..=within.as_micros() as u64);
+            match disturbance.effect {
+                Effect::Cut => return smallvec![],
+                Effect::Hold => arrival = arrival.max(disturbance.until),
+                Effect::Slow { by } => arrival = arrival + by,
+                Effect::Repeat { percent, within } => {
+                    let later = arrival + delay(within);
+                    arrivals.extend(dice.percent(percent).then_some(later));
+                }
+                Effect::Reorder { percent, within } => {
+                    let later = arrival + delay(within);
+                    if dice.percent(percent) {
+                        (arrival, in_order) = (later, false);
+                    }
+                }
+                Effect::Lose { percent } if dice.percent(percent) => return smallvec![],
+                Effect::Lose { .. } => {}
+            }
+        }
+        if in_order {
+            let last = self.last_arrival.entry((from, to)).or_default();
+            arrival = arrival.max(*last);
+            *last = arrival;
+        }
+        arrivals.push(arrival);
+        arrivals
+    }
+}
+
+impl Disturbance {
+    fn afflicts(&self, from: NodeId, to: NodeId) -> bool {
+        self.from.contains(&from) && self.to.contains(&to)
+    }
+}

@@ -1,0 +1,217 @@
+//! Knows the one true order, and holds every node and every client to it.
+//!
+//! The oracle listens to the network. From the Raft groups' own messages it learns what each journal
+//! holds and which cuts were made, and it applies the verdict rule itself. So it always knows an
+//! epoch before any router can stream it, and a broken promise panics at the moment it is broken:
+//!
+//! 1. An acknowledged commit is in the order, and synced on a quorum of disks ([`Oracle::to_find`]).
+//! 2. Every read is of one epoch, and no commit overwrites what it has not seen ([`conduct`]).
+//! 3. A snapshot is no older than anything that a client has seen, and comes within two seconds.
+//! 4. Every batch of a stream, and every answer of a replica, is the truth.
+//! 5. What was reported aborted never commits, and nothing commits twice or in part.
+
+pub mod conduct;
+pub mod history;
+mod order;
+
+use crate::trace::Trace;
+use conduct::Conduct;
+use history::{History, check_page, covered};
+use order::{Order, Ordered};
+use protocol::message::check::{Check, ToChecker};
+use protocol::message::read::{Answer, Lookup, Read};
+use protocol::message::stream::{Batch, FromRouter, ToRouter};
+use protocol::{
+    AttemptId, Changes, Epoch, HashMap, HashSet, JournalId, Key, KeyRange, Message, NodeId, Operation,
+    Position, Topology, TransactionId,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub struct Oracle {
+    pub history: History,
+    /// The newest epoch that a client has been given, as a snapshot or as its commit's.
+    pub seen_by_clients: Epoch,
+    /// Entries that were just acknowledged, for whoever has the disks to look for.
+    pub to_find: Vec<(JournalId, Position)>,
+    order: Order,
+    trace: Trace,
+    /// The committed changes of each epoch that has any, as a stream of all keys would have them.
+    epochs: BTreeMap<Epoch, Changes>,
+    /// The transaction and the snapshot of each attempt.
+    attempts: HashMap<AttemptId, (TransactionId, Epoch)>,
+    commits: HashMap<TransactionId, (Epoch, JournalId, Position)>,
+    conduct: HashMap<TransactionId, Conduct>,
+    acknowledged: HashSet<TransactionId>,
+    aborted: HashSet<TransactionId>,
+    sessions: HashMap<(NodeId, u64), Vec<KeyRange>>,
+    reads: HashMap<(NodeId, u64), Read>,
+}
+
+impl Oracle {
+    pub fn new(seed: Arc<Topology>, trace: Trace) -> Oracle {
+        Oracle {
+            history: History::default(),
+            seen_by_clients: Epoch(0),
+            to_find: Vec::new(),
+            order: Order::new(seed),
+            trace,
+            epochs: BTreeMap::new(),
+            attempts: HashMap::default(),
+            commits: HashMap::default(),
+            conduct: HashMap::default(),
+            acknowledged: HashSet::default(),
+            aborted: HashSet::default(),
+            sessions: HashMap::default(),
+            reads: HashMap::default(),
+        }
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.order.topology
+    }
+
+    pub fn newest_epoch(&self) -> Epoch {
+        self.order.newest_epoch()
+    }
+
+    /// Every node that is or was a replica of the journal.
+    pub fn replicas_ever(&self, journal: JournalId) -> Vec<NodeId> {
+        self.order.journal_of.iter().filter(|(_, of)| **of == journal).map(|(node, _)| *node).collect()
+    }
+
+    pub fn hear(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        match message {
+            Message::Replication(replication) => self.order.hear_replica(from, replication),
+            Message::FromSequencer(message) => {
+                self.order.hear_sequencer(message);
+                while let Some((epoch, entries)) = self.order.next_epoch(&self.trace) {
+                    self.apply(epoch, &entries);
+                }
+            }
+            Message::ToChecker(ToChecker::Check(Check { attempt, transaction, footprint, .. })) => {
+                self.attempts.insert(*attempt, (*transaction, footprint.snapshot));
+            }
+            Message::ToRouter(ToRouter::Subscribe(subscribe)) => {
+                self.sessions.entry((from, subscribe.session)).or_insert_with(|| subscribe.ranges.clone());
+            }
+            Message::FromRouter(FromRouter::Batch(batch)) => self.check_batch(from, to, batch),
+            Message::Read(read) => _ = self.reads.insert((from, read.id), read.clone()),
+            Message::ReadReply(reply) => self.check_answer(from, &self.reads[&(to, reply.id)], &reply.answer),
+            _ => {}
+        }
+    }
+
+    fn apply(&mut self, epoch: Epoch, entries: &[Ordered]) {
+        for Ordered { journal, position, changes } in entries {
+            let attempt = changes.iter().next().expect("an entry has a receipt").attempt;
+            let &(id, snapshot) =
+                self.attempts.get(&attempt).expect("unchecked commit: no checker was asked");
+            self.trace.note(format_args!("{epoch} commits {id:?} from {journal} {position:?}"));
+            assert!(!self.aborted.contains(&id), "reported aborted, yet committed: {id:?} at {epoch}");
+            if let Some((first, ..)) = self.commits.insert(id, (epoch, *journal, *position)) {
+                panic!("committed twice: {id:?} at {first} and at {epoch}");
+            }
+            let verdict = match self.conduct.remove(&id) {
+                Some(conduct) => conduct.check_commit(&self.history, changes),
+                None => self.check_stranger(snapshot, changes),
+            };
+            verdict.unwrap_or_else(|fault| panic!("{fault}, by {id:?} at {epoch}"));
+            self.history.apply(epoch, changes);
+        }
+        if !entries.is_empty() {
+            self.epochs.insert(epoch, entries.iter().flat_map(|entry| entry.changes.iter()).collect());
+        }
+    }
+
+    /// Of a transaction that SQL or the gateway itself made, we know only the snapshot and the entry.
+    fn check_stranger(&self, snapshot: Epoch, changes: &Changes) -> Result<(), String> {
+        for change in changes.iter().filter(|change| change.operation != Operation::Mark) {
+            let is_delta = matches!(change.operation, Operation::Add(_));
+            if self
+                .history
+                .versions_after(change.key, snapshot)
+                .iter()
+                .any(|lost| !(is_delta && lost.is_delta))
+            {
+                return Err(format!("lost update: {:?} was written after {snapshot}", Key::from(change.key)));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_batch(&self, router: NodeId, subscriber: NodeId, batch: &Batch) {
+        let Batch { after, through, .. } = *batch;
+        assert!(
+            through <= self.newest_epoch(),
+            "wrong stream: {router} streams {through}, which has not been cut"
+        );
+        let ranges = &self.sessions[&(subscriber, batch.session)];
+        let truth = self.epochs.range(Epoch(after.0 + 1)..).take_while(|(epoch, _)| **epoch <= through);
+        let wanted = |key: &[u8]| ranges.iter().any(|range| range.contains(key));
+        let truth = truth.flat_map(flatten).filter(|(_, change)| wanted(change.key));
+        let given = batch.epochs.iter().flat_map(|(epoch, changes)| flatten((epoch, changes)));
+        if !truth.clone().eq(given) {
+            let truth: Vec<_> = truth.collect();
+            panic!(
+                "wrong stream: {router} sends {subscriber} {batch:?} for {ranges:?}, and the truth is {truth:?}"
+            );
+        }
+    }
+
+    fn check_answer(&self, replica: NodeId, read: &Read, answer: &Answer) {
+        let at = read.snapshot;
+        let verdict = match (&read.lookup, answer) {
+            (_, Answer::Elsewhere | Answer::TooOld) => return,
+            _ if at > self.newest_epoch() => Err("that epoch has not been cut".into()),
+            (Lookup::Key(key), Answer::Row(row)) if row.as_ref() == self.history.row(key, at) => Ok(()),
+            (Lookup::Key(key), _) => Err(format!("the truth is {:?}", self.history.row(key, at))),
+            (Lookup::Scan(scan), Answer::Page(page)) => {
+                let covered = covered(scan, page);
+                let truth = self.history.rows(&covered, at).map(|(key, row)| (key.clone(), row.clone()));
+                check_page(scan, page, truth.collect())
+            }
+            (Lookup::Scan(_), _) => Err("that is no page".into()),
+        };
+        verdict
+            .unwrap_or_else(|fault| panic!("wrong answer: {replica} gives {answer:?} for {read:?}: {fault}"));
+    }
+
+    /// A client has been told about `epoch`, so no later snapshot may be older.
+    pub fn show(&mut self, epoch: Epoch) {
+        self.seen_by_clients = self.seen_by_clients.max(epoch);
+    }
+
+    /// A client is about to commit this.
+    pub fn expect(&mut self, id: TransactionId, conduct: Conduct) {
+        self.conduct.insert(id, conduct);
+    }
+
+    pub fn check_refresh(&self, conduct: &Conduct) {
+        if let Some(key) = conduct.stale_read(&self.history, conduct.snapshot, true) {
+            panic!("torn snapshot: {key:?} was read, and differs after a refresh to {}", conduct.snapshot);
+        }
+    }
+
+    pub fn acknowledged(&mut self, id: TransactionId, claimed: Option<Epoch>) {
+        let &(epoch, journal, position) =
+            self.commits.get(&id).unwrap_or_else(|| panic!("acknowledged, not committed: {id:?}"));
+        assert!(claimed.is_none_or(|claimed| claimed == epoch), "wrong epoch: {id:?} committed at {epoch}");
+        self.acknowledged.insert(id);
+        self.to_find.push((journal, position));
+        self.show(epoch);
+    }
+
+    pub fn was_acknowledged(&self, id: TransactionId) -> bool {
+        self.acknowledged.contains(&id)
+    }
+
+    pub fn reported_aborted(&mut self, id: TransactionId) {
+        assert!(!self.commits.contains_key(&id), "reported aborted, yet committed: {id:?}");
+        self.aborted.insert(id);
+    }
+}
+
+fn flatten<'a>((epoch, changes): (&'a Epoch, &'a Changes)) -> Vec<(Epoch, protocol::Change<'a>)> {
+    changes.iter().map(|change| (*epoch, change)).collect()
+}

@@ -1,0 +1,143 @@
+//! What a client did in one transaction, and whether that entitles it to commit at a given moment.
+//!
+//! This is the definition of our isolation levels. It is kept from the client's side, so it owes
+//! nothing to what the gateway tells the checkers.
+
+use super::history::{History, NOW};
+use bytes::Bytes;
+use protocol::row::{self, Cell, Columns};
+use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+#[derive(Clone, Debug, Default)]
+pub struct Conduct {
+    pub serializable: bool,
+    pub snapshot: Epoch,
+    pub reads: Vec<Read>,
+    pub writes: BTreeMap<Key, Write>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub range: KeyRange,
+    pub columns: Columns,
+    pub at: Epoch,
+    /// It must still hold at commit, whatever the isolation level.
+    pub required: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// The snapshot under which the key was first written.
+    pub at: Epoch,
+    /// The row, or its absence, that was put there whole.
+    pub replacement: Option<Option<Bytes>>,
+    pub steps: Vec<Step>,
+    pub locked: bool,
+}
+
+/// An amount added to a column, and the values to which the client would have added it.
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub column: u16,
+    pub amount: i128,
+    pub allowed: RangeInclusive<i128>,
+}
+
+impl Write {
+    /// The row that this write makes of `stored`.
+    pub fn over(&self, stored: Option<&Bytes>) -> Option<Bytes> {
+        let mut row = self.replacement.clone().unwrap_or_else(|| stored.cloned())?;
+        for Step { column, amount, allowed } in &self.steps {
+            let value = number(&row, *column);
+            assert!(
+                allowed.contains(&value),
+                "counter out of bounds: {amount} added to {value}, not in {allowed:?}"
+            );
+            row = row::add(&row, [(*column, *amount)].into_iter()).expect("the column is a number").into();
+        }
+        Some(row)
+    }
+
+    fn is_exclusive(&self) -> bool {
+        self.locked || self.replacement.is_some()
+    }
+}
+
+pub fn number(row: &[u8], column: u16) -> i128 {
+    match row::cells(row).nth(column.into()) {
+        Some(Ok(Cell::Number { mantissa, .. })) => mantissa,
+        other => panic!("column {column} holds {other:?}"),
+    }
+}
+
+impl Conduct {
+    pub fn write(&mut self, key: &Key) -> &mut Write {
+        let blank = Write { at: self.snapshot, replacement: None, steps: Vec::new(), locked: false };
+        self.writes.entry(key.clone()).or_insert(blank)
+    }
+
+    /// The rows that the transaction should see in `range`.
+    pub fn view(&self, history: &History, range: &KeyRange) -> Vec<(Key, Bytes)> {
+        let mut rows: BTreeMap<Key, Bytes> =
+            history.rows(range, self.snapshot).map(|(key, row)| (key.clone(), row.clone())).collect();
+        for (key, write) in self.writes.range::<Key, _>(&range.start..&range.end) {
+            let stored = rows.remove(key);
+            // The transaction's own bounds are checked at commit, against the value there.
+            let steps =
+                write.steps.iter().map(|step| Step { allowed: i128::MIN..=i128::MAX, ..*step }).collect();
+            rows.extend(Write { steps, ..write.clone() }.over(stored.as_ref()).map(|row| (key.clone(), row)));
+        }
+        rows.into_iter().collect()
+    }
+
+    /// The first read, among those chosen, that would have gone differently at `epoch`.
+    pub fn stale_read<'a>(&self, history: &'a History, epoch: Epoch, all: bool) -> Option<&'a Key> {
+        let mut reads = self.reads.iter().filter(|read| all || read.required);
+        reads.find_map(|read| history.difference(&read.range, read.columns, read.at, epoch))
+    }
+
+    /// `history` holds everything that is ordered before the entry.
+    pub fn check_commit(&self, history: &History, entry: &Changes) -> Result<(), String> {
+        let mut passes_a_delta = false;
+        for (key, write) in &self.writes {
+            let mut unseen = history.versions_after(key, write.at).iter();
+            if let Some(lost) = unseen.find(|version| write.is_exclusive() || !version.is_delta) {
+                return Err(format!(
+                    "lost update: {key:?} was written at {} and unseen at {}",
+                    lost.epoch, write.at
+                ));
+            }
+            passes_a_delta |= !history.versions_after(key, self.snapshot).is_empty();
+        }
+        if let Some(key) = self.stale_read(history, NOW, self.serializable || passes_a_delta) {
+            return Err(format!("stale read: {key:?} changed before the commit"));
+        }
+        self.check_write_set(history, entry)
+    }
+
+    /// The entry must do to the database what the client did, no more and no less.
+    fn check_write_set(&self, history: &History, entry: &Changes) -> Result<(), String> {
+        let is_the_clients = |key: &[u8]| Key::from(key).table() != Some(TableId::OUTCOMES);
+        let mut changes =
+            entry.iter().filter(|change| change.operation != Operation::Mark && is_the_clients(change.key));
+        for (key, write) in &self.writes {
+            let stored = history.row(key, NOW);
+            let made =
+                match changes.next().filter(|change| change.key == &key[..]).map(|change| change.operation) {
+                    Some(Operation::Put(row)) => Some(Bytes::copy_from_slice(row)),
+                    Some(Operation::Add(delta)) => {
+                        stored.and_then(|row| delta.apply(row).ok()).map(Bytes::from)
+                    }
+                    Some(Operation::Touch) => stored.cloned(),
+                    Some(_) => None,
+                    None => return Err(format!("half a transaction: the entry lacks {key:?}")),
+                };
+            if made != write.over(stored) {
+                return Err(format!("half a transaction: the entry makes {key:?} {made:?}, not {write:?}"));
+            }
+        }
+        changes.next().map_or(Ok(()), |extra| Err(format!("half a transaction: nobody wrote {extra:?}")))
+    }
+}

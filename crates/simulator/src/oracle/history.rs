@@ -1,0 +1,102 @@
+//! Every version that each key has had, in the one true order. Nothing is ever forgotten.
+
+use bytes::Bytes;
+use protocol::message::read::{Page, Scan};
+use protocol::row::{self, Columns};
+use protocol::{Changes, Epoch, Key, KeyRange, Operation};
+use std::collections::BTreeMap;
+
+/// Later than any epoch: the state after everything that has been ordered so far.
+pub const NOW: Epoch = Epoch(u64::MAX);
+
+pub struct Version {
+    pub epoch: Epoch,
+    pub is_delta: bool,
+    row: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub struct History {
+    keys: BTreeMap<Key, Vec<Version>>,
+}
+
+impl History {
+    pub fn apply(&mut self, epoch: Epoch, changes: &Changes) {
+        for change in changes.iter() {
+            let before = self.row(change.key, NOW);
+            let row = match change.operation {
+                Operation::Mark => continue,
+                Operation::Put(row) => Some(Bytes::copy_from_slice(row)),
+                Operation::Delete => None,
+                Operation::Touch => before.cloned(),
+                Operation::Add(delta) => match before.map(|row| delta.apply(row)) {
+                    Some(Ok(sum)) => Some(sum.into()),
+                    _ => panic!("lost update: a delta to {:?} found no number", Key::from(change.key)),
+                },
+            };
+            let is_delta = matches!(change.operation, Operation::Add(_));
+            self.keys.entry(change.key.into()).or_default().push(Version { epoch, is_delta, row });
+        }
+    }
+
+    pub fn row(&self, key: &[u8], at: Epoch) -> Option<&Bytes> {
+        visible(self.keys.get(key)?, at)
+    }
+
+    pub fn rows(&self, range: &KeyRange, at: Epoch) -> impl Iterator<Item = (&Key, &Bytes)> {
+        self.within(range).filter_map(move |(key, versions)| Some((key, visible(versions, at)?)))
+    }
+
+    pub fn versions_after(&self, key: &[u8], epoch: Epoch) -> &[Version] {
+        let versions = self.keys.get(key).map_or(&[][..], Vec::as_slice);
+        &versions[versions.partition_point(|version| version.epoch <= epoch)..]
+    }
+
+    /// A key in `range` that a reader of `columns` would see differently at the two epochs.
+    pub fn difference(&self, range: &KeyRange, columns: Columns, one: Epoch, other: Epoch) -> Option<&Key> {
+        let differs = |versions: &[Version]| match (visible(versions, one), visible(versions, other)) {
+            (Some(one), Some(other)) => one != other && !project(one, columns).eq(project(other, columns)),
+            (one, other) => one != other,
+        };
+        self.within(range).find(|(_, versions)| differs(versions)).map(|(key, _)| key)
+    }
+
+    fn within(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &Vec<Version>)> {
+        self.keys.range::<Key, _>(&range.start..(&range.end).max(&range.start))
+    }
+}
+
+fn visible(versions: &[Version], at: Epoch) -> Option<&Bytes> {
+    versions[..versions.partition_point(|version| version.epoch <= at)].last()?.row.as_ref()
+}
+
+fn project(row: &[u8], columns: Columns) -> impl Iterator<Item = row::Cell<'_>> {
+    let wanted = move |(place, cell)| columns.overlaps(Columns::only(place)).then_some(cell);
+    (0..).zip(row::cells(row).flatten()).filter_map(wanted)
+}
+
+/// The part of a scan that a page accounts for.
+pub fn covered(scan: &Scan, page: &Page) -> KeyRange {
+    let Some(rest) = &page.rest else { return scan.range.clone() };
+    let KeyRange { start, end } = scan.range.clone();
+    let (covered, keeps_far_end) = match scan.reverse {
+        false => (KeyRange { start, end: rest.start.clone() }, rest.end == end),
+        true => (KeyRange { start: rest.end.clone(), end }, rest.start == start),
+    };
+    assert!(keeps_far_end && !covered.is_empty(), "wrong read: {scan:?} leaves {rest:?} to be scanned");
+    covered
+}
+
+/// A page must hold, in order, the true rows that pass the filters, and may hold other true rows.
+pub fn check_page(scan: &Scan, page: &Page, mut truth: Vec<(Key, Bytes)>) -> Result<(), String> {
+    if scan.reverse {
+        truth.reverse();
+    }
+    let mut given = page.rows.iter().peekable();
+    for row in &truth {
+        if given.next_if_eq(&row).is_none() && scan.filters.iter().all(|filter| filter.may_pass(&row.1)) {
+            return Err(format!("{row:?} is missing, and in its place is {:?}", given.peek()));
+        }
+    }
+    given.next().map_or(Ok(()), |row| Err(format!("{row:?} should not be there")))
+}

@@ -1,0 +1,173 @@
+//! Rebuilds the order of commits from what Raft replicas say to one another, and from the cuts.
+//! It shares no code with the routers.
+
+use crate::trace::Trace;
+use bytes::Bytes;
+use protocol::message::append::Entry;
+use protocol::message::cut::{Cut, FromSequencer};
+use protocol::message::replication::{Body, Content, Raft, Replication, Transfer};
+use protocol::{Changes, Epoch, HashMap, JournalId, NodeId, Position, Topology, codec};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Every log is born with this many entries, which no replica needs to be sent.
+const FOUNDING_ENTRIES: u64 = 2;
+
+/// A committed entry.
+pub struct Ordered {
+    pub journal: JournalId,
+    pub position: Position,
+    pub changes: Changes,
+}
+
+pub struct Order {
+    pub topology: Arc<Topology>,
+    pub journal_of: HashMap<NodeId, JournalId>,
+    /// Every entry that any replica has sent another, with the position before it. Those of
+    /// deposed leaders branch off, so this is a tree, in which a cut picks a path.
+    logs: HashMap<(Option<JournalId>, Position), (Position, Content)>,
+    /// Every cut that the sequencer's replicas have sent one another, committed or not.
+    proposed: HashMap<Epoch, Vec<(Position, Arc<Cut>)>>,
+    /// Every cut that has been made public, and those before them, by the epoch before.
+    cuts: BTreeMap<Epoch, Arc<Cut>>,
+    newest: Epoch,
+    covered: BTreeMap<JournalId, Position>,
+}
+
+impl Order {
+    pub fn new(seed: Arc<Topology>) -> Order {
+        let mut order = Order {
+            topology: seed.clone(),
+            journal_of: HashMap::default(),
+            logs: HashMap::default(),
+            proposed: HashMap::default(),
+            cuts: BTreeMap::new(),
+            newest: Epoch(0),
+            covered: BTreeMap::new(),
+        };
+        order.adopt(seed);
+        order
+    }
+
+    pub fn newest_epoch(&self) -> Epoch {
+        self.newest
+    }
+
+    fn adopt(&mut self, topology: Arc<Topology>) {
+        for (journal, spec) in &topology.journals {
+            self.journal_of.extend(spec.replicas.iter().map(|replica| (*replica, *journal)));
+        }
+        self.topology = topology;
+    }
+
+    pub fn hear_replica(&mut self, from: NodeId, message: &Replication) {
+        let (Body::Raft { message: Raft::Transfer(transfer), .. }
+        | Body::Status { copy: Some(transfer), .. }) = &message.body
+        else {
+            return;
+        };
+        let Transfer::Entries { after, entries, .. } = transfer else { return };
+        let (journal, mut previous) = (self.journal_of.get(&from).copied(), *after);
+        for entry in entries {
+            let position = Position { index: previous.index + 1, term: entry.term };
+            let link = (previous, entry.content.clone());
+            match self.logs.insert((journal, position), link.clone()) {
+                Some(known) => {
+                    assert_eq!(known, link, "forked log: {from} has another entry at {position:?}")
+                }
+                None if journal.is_none() => {
+                    if let Some(cut) = cut_in(&entry.content) {
+                        self.proposed.entry(cut.epoch).or_default().push((position, cut));
+                    }
+                }
+                None => {}
+            }
+            previous = position;
+        }
+    }
+
+    pub fn hear_sequencer(&mut self, message: &FromSequencer) {
+        match message {
+            FromSequencer::Cut(cut) | FromSequencer::Start { cut, .. } => self.publish(cut),
+            FromSequencer::Cuts { cuts, .. } => cuts.iter().for_each(|cut| self.publish(cut)),
+            _ => {}
+        }
+    }
+
+    /// A cut that is told to a router is committed, and so is all that leads up to it in the log.
+    fn publish(&mut self, cut: &Arc<Cut>) {
+        if cut.epoch == Epoch(0) || self.record(cut) {
+            return;
+        }
+        let mut candidates = self.proposed.get(&cut.epoch).into_iter().flatten();
+        let found = candidates.rfind(|(_, candidate)| candidate == cut);
+        let mut position = found.unwrap_or_else(|| panic!("unreplicated cut: {cut:?}")).0;
+        while let Some((previous, _)) = self.logs.get(&(None, position)) {
+            position = *previous;
+            let earlier = self.logs.get(&(None, position)).and_then(|(_, content)| cut_in(content));
+            if earlier.is_some_and(|cut| cut.epoch == Epoch(0) || self.record(&cut)) {
+                return;
+            }
+        }
+    }
+
+    /// Says whether it was known already.
+    fn record(&mut self, cut: &Arc<Cut>) -> bool {
+        let known = self.cuts.insert(cut.previous, cut.clone());
+        known
+            .inspect(|known| assert_eq!(known, cut, "forked order: two cuts follow {}", cut.previous))
+            .is_some()
+    }
+
+    /// The entries that the next cut commits, in order.
+    pub fn next_epoch(&mut self, trace: &Trace) -> Option<(Epoch, Vec<Ordered>)> {
+        let cut = self.cuts.get(&self.newest)?.clone();
+        assert!(cut.epoch > self.newest, "forked order: {cut:?} goes back");
+        self.newest = cut.epoch;
+        if let Some(topology) = &cut.topology {
+            trace.note(format_args!("{} brings in {}", cut.epoch, describe(topology)));
+            self.adopt(topology.clone());
+        }
+        let mut committed = Vec::new();
+        for &(journal, through) in &cut.positions {
+            let entries =
+                journal::unpack_all(self.newly_covered(journal, through)).expect("a journal holds entries");
+            for (position, Entry { deadline, generation, changes }) in entries {
+                if cut.epoch <= deadline && generation == cut.generation {
+                    committed.push(Ordered { journal, position, changes });
+                } else {
+                    trace.note(format_args!("{} voids {journal} {position:?}", cut.epoch));
+                }
+            }
+        }
+        Some((cut.epoch, committed))
+    }
+
+    fn newly_covered(&mut self, journal: JournalId, through: Position) -> Vec<(Position, Bytes)> {
+        let before = self.covered.insert(journal, through).unwrap_or_default();
+        let (mut position, mut entries) = (through, Vec::new());
+        while position.index > before.index.max(FOUNDING_ENTRIES) {
+            let Some((previous, content)) = self.logs.get(&(Some(journal), position)) else {
+                panic!("unreplicated entry: a cut covers {journal} {position:?}");
+            };
+            if let Content::Command(data) = content {
+                entries.push((position, data.clone()));
+            }
+            position = *previous;
+        }
+        let continues = position == before || before.index < FOUNDING_ENTRIES;
+        assert!(continues, "forked log: {journal} was cut at {before:?}, which {through:?} does not follow");
+        entries.reverse();
+        entries
+    }
+}
+
+fn cut_in(content: &Content) -> Option<Arc<Cut>> {
+    let Content::Command(data) = content else { return None };
+    codec::decode(data).ok()
+}
+
+fn describe(topology: &Topology) -> String {
+    let Topology { version, generation, sequencer, journals, shards, checkers, ranges, .. } = topology;
+    format!("topology {version}, {generation}: {sequencer:?} {journals:?} {shards:?} {checkers:?} {ranges:?}")
+}

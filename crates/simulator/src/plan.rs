@@ -1,0 +1,287 @@
+//! The shape and the settings of one seed's cluster.
+//!
+//! Rare paths are made common by shrinking things: a ring that holds three epochs overflows in
+//! every run. Each setting shrinks on a throw of its own, so that no two always go together.
+
+use crate::dice::Dice;
+use crate::workload::awkward_boundaries;
+use consensus::Timing;
+use protocol::{
+    Epoch, JournalId, JournalSpec, Key, KeyRange, NodeId, NodeSpec, RangeId, RangeMap, RangeSpec, Role,
+    Topology,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub topology: Arc<Topology>,
+    pub machines: Vec<String>,
+    pub latency_micros: u64,
+    pub sync_micros: u64,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    pub sequencer: sequencer::Config,
+    pub journal: journal::Config,
+    pub router: router::Config,
+    pub checker: checker::Config,
+    pub storage: storage::Config,
+    pub gateway: transaction::Config,
+}
+
+/// How many there are of each thing.
+struct Shape {
+    machines: usize,
+    journals: u32,
+    shards: usize,
+    seats: usize,
+    checkers: usize,
+    ranges: usize,
+    storage: usize,
+}
+
+impl Plan {
+    /// Two of most things, as shipped, on a fast network.
+    pub fn ordinary() -> Plan {
+        let shape =
+            Shape { machines: 3, journals: 2, shards: 2, seats: 2, checkers: 3, ranges: 2, storage: 3 };
+        let mut settings = Settings::default();
+        settings.gateway.first_committer_wins = false;
+        settings.sequencer.wait_for_all = false;
+        Plan::new(&shape, &mut Dice::new(0), (50, 100), settings)
+    }
+
+    pub fn draw(dice: &mut Dice) -> Plan {
+        let machines = dice.pick(&[3, 3, 3, 4, 5]);
+        let shape = Shape {
+            machines,
+            journals: dice.pick(&[1, 2, 2, 3]),
+            shards: dice.pick(&[1, 1, 2, 2, 3]),
+            seats: dice.between(1..=3),
+            checkers: dice.between(2..=3),
+            ranges: dice.between(1..=4),
+            storage: dice.between(3..=machines),
+        };
+        let pace = (dice.spread(100..=2_000), dice.spread(100..=2_000));
+        let shrink_percent = dice.pick(&[0, 10, 30, 60]);
+        let settings = Shrinker { dice: dice.fork(), percent: shrink_percent }.settings();
+        Plan::new(&shape, dice, pace, settings)
+    }
+
+    fn new(
+        shape: &Shape,
+        dice: &mut Dice,
+        (latency_micros, sync_micros): (u64, u64),
+        settings: Settings,
+    ) -> Plan {
+        let machines: Vec<String> = (0..shape.machines).map(|number| format!("machine{number}")).collect();
+        let (mut nodes, mut placing) = (BTreeMap::new(), dice.fork());
+        let mut group = |role, count| {
+            let mut machines = machines.clone();
+            placing.shuffle(&mut machines);
+            let add = |machine| {
+                let id = NodeId(nodes.len() as u64 + 1);
+                let address = format!("{machine}:{}", 7000 + id.0);
+                nodes.insert(id, NodeSpec { role, address, machine, zone: None, draining: false });
+                id
+            };
+            machines.into_iter().take(count).map(add).collect::<Vec<_>>()
+        };
+        let sequencer = group(Role::Sequencer, 3);
+        let journal = |id| {
+            (JournalId(id), JournalSpec { replicas: group(Role::Journal, 3), open: true, founding: false })
+        };
+        let journals = (0..shape.journals).map(journal).collect();
+        let shards = (0..shape.shards).map(|_| group(Role::Router, 2)).collect();
+        group(Role::Checker, shape.checkers);
+        let mut storage = group(Role::Storage, shape.storage);
+        let range = |id| {
+            dice.shuffle(&mut storage);
+            RangeSpec {
+                id: RangeId(id),
+                since: Epoch(0),
+                replicas: storage[..3].to_vec(),
+                joining: Vec::new(),
+            }
+        };
+        let ranges = (0..shape.ranges as u64).map(range).collect();
+        let topology = Topology {
+            nodes,
+            sequencer,
+            journals,
+            shards: divide(shards, dice),
+            checkers: divide(vec![None; shape.seats], dice),
+            ranges: divide(ranges, dice),
+            ..Topology::empty(dice.number())
+        };
+        Plan { topology: Arc::new(topology), machines, latency_micros, sync_micros, settings }
+    }
+}
+
+/// Shares the keys among `values`, at the edges of buckets or inside them.
+fn divide<T>(values: Vec<T>, dice: &mut Dice) -> RangeMap<T> {
+    let mut boundaries = vec![Key::start(), Key::end()];
+    while boundaries.len() <= values.len() {
+        let between_buckets = Key::from(&[dice.between(30..=230)][..]);
+        boundaries.push(if dice.percent(25) { dice.pick(&awkward_boundaries()) } else { between_buckets });
+        boundaries.sort();
+        boundaries.dedup();
+    }
+    let ranges = boundaries.windows(2).map(|pair| KeyRange { start: pair[0].clone(), end: pair[1].clone() });
+    RangeMap::try_from(ranges.zip(values).collect::<Vec<_>>()).expect("the ranges are adjacent")
+}
+
+struct Shrinker {
+    dice: Dice,
+    percent: u32,
+}
+
+/// Gives each of these settings a chance to take a value from its range.
+macro_rules! shrink {
+    ($shrinker:expr, $config:expr; $($($field:ident).+: $unit:ident $range:expr,)*) => {{
+        let mut config = $config;
+        $(if $shrinker.dice.percent($shrinker.percent) {
+            config.$($field).+ = shrink!(@draw $shrinker.dice, $unit, $range);
+        })*
+        config
+    }};
+    (@draw $dice:expr, millis, $range:expr) => { $dice.millis($range) };
+    (@draw $dice:expr, count, $range:expr) => { $dice.spread($range) as _ };
+}
+
+impl Shrinker {
+    fn settings(&mut self) -> Settings {
+        Settings {
+            sequencer: self.sequencer(),
+            journal: self.journal(),
+            router: self.router(),
+            checker: self.checker(),
+            storage: self.storage(),
+            gateway: self.gateway(),
+        }
+    }
+
+    fn timing(&mut self, usual: Timing) -> Timing {
+        let heartbeat = self.dice.millis(20..=60);
+        let other = Timing { heartbeat, election: heartbeat * self.dice.between(4..=8) };
+        if self.dice.percent(self.percent) { other } else { usual }
+    }
+
+    fn group(&mut self, mut group: consensus::Config) -> consensus::Config {
+        group.timing = self.timing(group.timing);
+        if self.dice.percent(self.percent) {
+            group.return_leadership_after = Some(self.dice.millis(50..=1_000));
+        }
+        shrink! { self, group;
+            segment_bytes: count 256..=16_384,
+            cache_bytes: count 1..=2_048,
+            message_bytes: count 64..=2_048,
+            messages_in_flight: count 1..=4,
+        }
+    }
+
+    fn subscriber(&mut self) -> subscriber::Config {
+        shrink! { self, subscriber::Config::default();
+            window_bytes: count 512..=8_192,
+            renew_interval: millis 100..=500,
+            least_patience: millis 1..=10,
+            storage_report_interval: millis 40..=200,
+        }
+    }
+
+    fn sequencer(&mut self) -> sequencer::Config {
+        // As shipped, nothing would be trimmed within a run.
+        let least_retention = self.dice.millis(100..=4_000);
+        let brisk = sequencer::Config {
+            timing: self.timing(Timing::URGENT),
+            tick: Some(self.dice.millis(1..=4)),
+            wait_for_all: false,
+            least_retention,
+            most_retention: least_retention * self.dice.between(1..=4),
+            trim_interval: self.dice.millis(50..=500),
+            ..Default::default()
+        };
+        shrink! { self, brisk;
+            segment_bytes: count 512..=16_384,
+            router_patience: millis 70..=150,
+            checker_patience: millis 250..=400,
+            checker_probation: millis 50..=500,
+            most_storage_lag: millis 700..=1_000,
+            cuts_bytes: count 64..=1_024,
+        }
+    }
+
+    fn journal(&mut self) -> journal::Config {
+        let usual = journal::Config::default();
+        shrink! { self, journal::Config { group: self.group(usual.group.clone()), ..usual };
+            disk_budget_bytes: count 1_024..=32_768,
+            backlog_bytes: count 256..=4_096,
+            batches_in_flight: count 1..=8,
+            batch_bytes: count 1..=1_024,
+            replay_bytes_per_second: count 50_000..=500_000,
+        }
+    }
+
+    fn router(&mut self) -> router::Config {
+        shrink! { self, router::Config::default();
+            memory_bytes: count 8_192..=262_144,
+            ring_time: millis 5..=500,
+            most_lag: millis 200..=1_000,
+            replay_bytes_per_second: count 100_000..=1_000_000,
+            chunk_entries: count 1..=16,
+            renew_interval: millis 100..=500,
+            repair_delay: millis 1..=3,
+        }
+    }
+
+    fn checker(&mut self) -> checker::Config {
+        shrink! { self, checker::Config { subscriber: self.subscriber(), ..Default::default() };
+            history_time: millis 10..=500,
+            small_history: count 1..=32,
+            max_history: count 8..=256,
+            takeover_history: millis 1..=200,
+            max_pending: count 2..=8,
+            lease: millis 20..=200,
+        }
+    }
+
+    fn storage(&mut self) -> storage::Config {
+        // Nothing is trimmed until storage flushes, which as shipped it would not do within a run.
+        let flush_interval = self.dice.millis(20..=2_000);
+        let (subscriber, idle_flush_interval) = (self.subscriber(), flush_interval * 2);
+        let brisk = storage::Config { subscriber, flush_interval, idle_flush_interval, ..Default::default() };
+        shrink! { self, brisk;
+            retention: millis 300..=2_000,
+            apply_bytes_per_turn: count 1..=256,
+            most_lag: millis 20..=200,
+            most_waiting_reads: count 1..=4,
+            short_scan_rows: count 1..=4,
+            long_scan_rows_per_turn: count 1..=8,
+            most_long_scans: count 1..=2,
+            page_rows: count 4..=32,
+            page_bytes: count 256..=2_048,
+            copy_bytes_per_second: count 50_000..=500_000,
+            copy_patience: millis 50..=300,
+            copy_buffer_bytes: count 256..=4_096,
+        }
+    }
+
+    fn gateway(&mut self) -> transaction::Config {
+        let usual = transaction::Config {
+            subscriber: self.subscriber(),
+            first_committer_wins: self.dice.percent(5),
+            ..Default::default()
+        };
+        shrink! { self, usual;
+            read_patience: millis 200..=1_000,
+            hedge_after: millis 2..=10,
+            ask_again_after: millis 20..=60,
+            least_deadline: millis 1..=16,
+            commit_patience: millis 200..=1_000,
+            idle_claims_lapse_after: millis 20..=500,
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! One seed, from founding to audit.
+//!
+//! 1. Clients work while the [`crate::nemesis`] strikes.
+//! 2. The faults stop, and every node must become ready again.
+//! 3. Perhaps one machine is then lost, as the promises allow. Every client must finish all the
+//!    same, and every gateway must commit all over the key space.
+//! 4. Every replica is read in full, and `verify` must pass.
+
+use crate::cluster::{Cluster, metric};
+use crate::dice::Dice;
+use crate::inspector::Inspector;
+use crate::nemesis::{Damage, Repair};
+use crate::plan::Plan;
+use crate::trace::{Trace, Verbosity};
+use crate::workload::{Client, Mix, Stage};
+use futures_util::FutureExt;
+use protocol::{JournalId, NodeId, Position, Time};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::ManuallyDrop;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// How long anything may take once the faults have stopped.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a run that kept every promise went through.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub fingerprint: u64,
+    /// How often each path was taken.
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// Returns the broken promise, or the node's own panic, with the simulated time at which it came.
+pub fn simulate(seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
+    let trace = Trace::new(verbosity);
+    catch_unwind(AssertUnwindSafe(|| {
+        // After a panic its parts are in no state to be dropped.
+        let mut run = ManuallyDrop::new(Run::new(seed, trace.clone()));
+        run.play();
+        ManuallyDrop::into_inner(run).summary()
+    }))
+    .map_err(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        format!("{} (at {} ms)", text.unwrap_or("a panic"), trace.clock.now().micros / 1000)
+    })
+}
+
+pub struct Run {
+    pub cluster: Cluster,
+    pub stage: Rc<Stage>,
+    pub dice: Dice,
+    pub gateways: BTreeMap<NodeId, GatewayProcess>,
+    pub repairs: Vec<(Time, Repair)>,
+    pub damage: Damage,
+    /// Nodes whose disks have given them a reason to stop.
+    pub excused: BTreeSet<NodeId>,
+    /// Until then a sync may be stalled, so every acknowledgement is worth following to the disks.
+    pub watch_disks_until: Time,
+    gateways_started: u64,
+}
+
+pub struct GatewayProcess {
+    pub machine: String,
+    pub still_until: Rc<Cell<Time>>,
+}
+
+impl Run {
+    fn new(seed: u64, trace: Trace) -> Run {
+        let mut dice = Dice::new(seed);
+        let (plan, mix) = (Plan::draw(&mut dice.fork()), Mix::draw(&mut dice.fork()));
+        trace.note(format_args!("{plan:?}\n{mix:?}"));
+        let cluster = Cluster::found(plan, dice.fork(), trace.clone());
+        Run {
+            stage: Rc::new(Stage::new(cluster.oracle.clone(), trace, mix)),
+            cluster,
+            dice,
+            gateways: BTreeMap::new(),
+            repairs: Vec::new(),
+            damage: Damage::default(),
+            excused: BTreeSet::new(),
+            watch_disks_until: Time::ZERO,
+            gateways_started: 0,
+        }
+    }
+
+    fn play(&mut self) {
+        for machine in self.cluster.plan.machines.clone().into_iter().take(self.dice.between(2..=3)) {
+            self.start_gateway(machine);
+        }
+        let inspector = Inspector::idle(self.cluster.oracle.clone(), self.dice.fork());
+        let inspector = self.visit(Box::new(inspector));
+        self.storm();
+        self.cluster.world.kill(inspector, true);
+        self.recover();
+        let lost = self.dice.percent(40).then(|| self.lose_a_machine());
+        self.close(lost.as_deref());
+        if lost.is_some() {
+            self.recover();
+        }
+        self.audit();
+    }
+
+    fn recover(&mut self) {
+        self.note(format_args!("the faults stop"));
+        self.mend_everything();
+        self.await_none("these never become ready", |run| run.cluster.unready().collect());
+    }
+
+    fn close(&mut self, lost_machine: Option<&str>) {
+        self.note(format_args!("the clients finish"));
+        self.stage.closing.set(true);
+        let working = |run: &Run| {
+            let has_clients = |id| run.cluster.world.report(id).is_some_and(|it| metric(&it, "clients") > 0);
+            let gateways = run.gateways.iter().filter(|(_, it)| Some(it.machine.as_str()) != lost_machine);
+            gateways.map(|(id, _)| *id).filter(|id| has_clients(*id)).collect()
+        };
+        self.await_none("the clients of these gateways never finish", working);
+    }
+
+    fn audit(&mut self) {
+        self.note(format_args!("the audit begins"));
+        let verdict = Arc::new(OnceLock::new());
+        let told = verdict.clone();
+        let verifier = storage::Verifier::new(self.cluster.topology()).on_verdict(move |it| _ = told.set(it));
+        let inspector = Inspector::thorough(self.cluster.oracle.clone(), self.dice.fork());
+        let auditors = [self.visit(Box::new(verifier)), self.visit(Box::new(inspector))];
+        let is_done = |run: &Run, id| run.cluster.world.report(id).is_some_and(|report| report.ready);
+        self.await_none("the audit never ends", |run| {
+            auditors.into_iter().filter(|id| !is_done(run, *id)).collect()
+        });
+        let verdict = verdict.get().expect("the verifier is done");
+        assert!(verdict.agrees(), "replicas differ: {verdict}");
+    }
+
+    fn await_none(&mut self, complaint: &str, laggards: impl Fn(&Run) -> Vec<NodeId>) {
+        let limit = self.now() + PATIENCE;
+        while let laggards @ [first, ..] = &laggards(self)[..] {
+            assert!(
+                self.now() < limit,
+                "no progress: {complaint}: {laggards:?}; {:?}",
+                self.cluster.world.report(*first)
+            );
+            self.pass(Duration::from_millis(25));
+        }
+    }
+
+    /// Lets time pass, making the repairs that fall due.
+    pub fn pass(&mut self, duration: Duration) {
+        let end = self.now() + duration;
+        while self.now() < end {
+            let next_repair = self.repairs.iter().map(|(time, _)| *time).min().unwrap_or(Time::NEVER);
+            while self.now() < end.min(next_repair) && self.cluster.world.stopped.is_empty() {
+                self.cluster.world.step(end.min(next_repair));
+                let acknowledged = std::mem::take(&mut self.cluster.oracle.borrow_mut().to_find);
+                acknowledged
+                    .into_iter()
+                    .for_each(|(journal, position)| self.find_on_disks(journal, position));
+            }
+            self.supervise();
+        }
+    }
+
+    /// The first promise. Reading three logs is slow, so most acknowledgements are taken on trust
+    /// here, and left for a loss of power to expose.
+    fn find_on_disks(&mut self, journal: JournalId, position: Position) {
+        if !self.dice.percent(if self.now() < self.watch_disks_until { 30 } else { 1 }) {
+            return;
+        }
+        let holds = |replica: &NodeId| {
+            let Some(disk) = self.cluster.disks.get(replica).and_then(|disk| disk.log()) else {
+                return false;
+            };
+            let config = consensus::Config::new(
+                self.cluster.plan.topology.cluster,
+                *replica,
+                consensus::Timing::RELAXED,
+            );
+            let log = consensus::Group::open(config, Box::new(disk.clone()));
+            log.is_ok_and(|log| {
+                position.index <= log.base().index || log.term_at(position.index) == Some(position.term)
+            })
+        };
+        let replicas = self.cluster.oracle.borrow().replicas_ever(journal);
+        let holders: Vec<_> = replicas.iter().filter(|it| self.damage.afflicts(**it) || holds(it)).collect();
+        assert!(
+            holders.len() >= 2,
+            "not durable: {journal} {position:?} is acknowledged, and synced on {holders:?}"
+        );
+        self.stage.count("acknowledgements_found_on_disks_total");
+    }
+
+    pub fn start_gateway(&mut self, machine: String) {
+        self.gateways_started += 1;
+        let (gateway, clients) = (self.gateways_started, self.dice.between(1..=4));
+        let still_until = Rc::new(Cell::new(Time::ZERO));
+        let (id, _) = self.cluster.start_gateway(|database| {
+            let client = |number| Client {
+                gateway,
+                number,
+                database: database.clone(),
+                stage: self.stage.clone(),
+                dice: RefCell::new(self.dice.fork()),
+                still_until: still_until.clone(),
+            };
+            (0..clients).map(client).map(|client| client.run().boxed_local()).collect()
+        });
+        self.note(format_args!("gateway {gateway} starts on {machine} as {id}"));
+        self.gateways.insert(id, GatewayProcess { machine, still_until });
+    }
+
+    fn visit(&mut self, node: Box<dyn protocol::Node>) -> NodeId {
+        let id = self.cluster.visitor_id();
+        self.cluster.world.start(id, node, None);
+        id
+    }
+
+    pub fn now(&self) -> Time {
+        self.cluster.world.now()
+    }
+
+    pub fn note(&self, line: std::fmt::Arguments<'_>) {
+        self.stage.trace.note(line);
+    }
+
+    fn summary(mut self) -> Summary {
+        let world = &mut self.cluster.world;
+        world.running().into_iter().for_each(|id| world.kill(id, false));
+        let mut counters = std::mem::take(&mut world.counters);
+        counters.extend(self.stage.tally.take().into_iter().map(|(name, count)| (name.into(), count)));
+        counters.insert("simulated_turns_total".into(), world.turns);
+        counters.insert("simulated_milliseconds_total".into(), world.now().micros / 1000);
+        Summary { fingerprint: world.trace.fingerprint(), counters }
+    }
+}

@@ -1,0 +1,235 @@
+//! A transaction whose every answer is checked against the oracle as it is given.
+
+use super::Client;
+use crate::oracle::conduct::{Conduct, Read, Step, Write, number};
+use crate::oracle::history::{check_page, covered};
+use bytes::Bytes;
+use protocol::message::read::{Page, Scan};
+use protocol::row::Columns;
+use protocol::{Epoch, Key, KeyRange, TableId, Time};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use transaction::{Addition, Error, Isolation, LockMode, Reading, Result, Transaction, Wait};
+
+pub struct Audited<'a> {
+    client: &'a Client,
+    inner: Transaction,
+    conduct: RefCell<Conduct>,
+}
+
+pub struct Savepoint(transaction::Savepoint, BTreeMap<Key, Write>);
+
+impl<'a> Audited<'a> {
+    /// Takes the snapshot at once, and checks that it is fresh.
+    pub async fn begin(client: &'a Client, isolation: Isolation) -> Result<Audited<'a>> {
+        let (floor, began) = (client.oracle().seen_by_clients, client.now());
+        let inner = client.database.begin(isolation);
+        let snapshot = inner.snapshot().await;
+        client.check_patience(began);
+        let snapshot = snapshot?;
+        assert!(snapshot >= floor, "stale snapshot: {snapshot} was given after a client had seen {floor}");
+        client.oracle().show(snapshot);
+        client.note(format_args!("begins {:?} at {snapshot}, {isolation:?}", inner.id()));
+        let conduct =
+            Conduct { serializable: isolation == Isolation::Serializable, snapshot, ..Conduct::default() };
+        Ok(Audited { client, inner, conduct: RefCell::new(conduct) })
+    }
+
+    /// Runs a statement as SQL would: again, for as long as the snapshot moves under it.
+    pub async fn statement<T>(&self, mut body: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+        self.inner.begin_statement();
+        let mut before = self.conduct.borrow().clone();
+        loop {
+            match body().await {
+                Err(Error::Rerun) => before.snapshot = self.inner.snapshot().await?,
+                result => {
+                    self.inner.end_statement();
+                    return result;
+                }
+            }
+            self.client.note(format_args!("refreshes to {}", before.snapshot));
+            self.client.oracle().check_refresh(&before);
+            self.conduct.replace(before.clone());
+        }
+    }
+
+    pub async fn get(&self, key: &Key, reading: impl Into<Reading>) -> Result<Option<Bytes>> {
+        let (reading, began) = (reading.into(), self.client.now());
+        let row = self.inner.get(std::slice::from_ref(key), reading).await;
+        self.client.check_patience(began);
+        let (row, range) = (row?.remove(0), KeyRange::only(key.clone()));
+        self.client.note(format_args!("reads {key:?} = {row:?}"));
+        let expected = self.view(&range).pop().map(|(_, row)| row);
+        assert_eq!(row, expected, "wrong read: {key:?} at {}", self.snapshot());
+        self.note_read(range, reading);
+        Ok(row)
+    }
+
+    /// Stops at the first page that brings the rows up to the scan's limit.
+    pub async fn scan(&self, mut scan: Scan, reading: impl Into<Reading>) -> Result<Vec<(Key, Bytes)>> {
+        let (reading, mut rows) = (reading.into(), Vec::new());
+        loop {
+            let page = self.page(&scan, reading).await?;
+            rows.extend(page.rows);
+            match page.rest {
+                Some(rest) if rows.len() < scan.limit as usize => scan.range = rest,
+                _ => return Ok(rows),
+            }
+        }
+    }
+
+    async fn page(&self, scan: &Scan, reading: Reading) -> Result<Page> {
+        let began = self.client.now();
+        let page = self.inner.scan(std::slice::from_ref(scan), reading).await;
+        self.client.check_patience(began);
+        let page = page?.remove(0);
+        let covered = covered(scan, &page);
+        self.client.note(format_args!("scans {covered:?}: {} rows", page.rows.len()));
+        if let Err(fault) = check_page(scan, &page, self.view(&covered)) {
+            panic!("wrong read: {scan:?} at {}: {fault}", self.snapshot());
+        }
+        self.note_read(covered, reading);
+        Ok(page)
+    }
+
+    pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        self.client.note(format_args!("locks {keys:?}, {mode:?}, {wait:?}"));
+        self.inner.lock(keys, mode, wait).await?;
+        keys.iter().for_each(|key| self.note_locked(key, mode));
+        Ok(())
+    }
+
+    pub async fn lock_some(&self, candidates: &[Key], want: usize, mode: LockMode) -> Result<Vec<Key>> {
+        let taken = self.inner.lock_some(candidates, want, mode).await?;
+        assert!(taken.len() <= want, "{want} rows were wanted and {taken:?} locked");
+        let taken: Vec<Key> = taken.into_iter().map(|index| candidates[index].clone()).collect();
+        self.client.note(format_args!("picks {taken:?}"));
+        for key in &taken {
+            self.note_read(KeyRange::only(key.clone()), Columns::ALL.into());
+            self.note_locked(key, mode);
+        }
+        Ok(taken)
+    }
+
+    /// Puts the row, or deletes it.
+    pub fn set(&self, key: &Key, row: Option<Bytes>) -> Result<()> {
+        self.client.note(format_args!("sets {key:?} = {row:?}"));
+        let mut conduct = self.conduct.borrow_mut();
+        let write = conduct.write(key);
+        (write.replacement, write.steps) = (Some(row.clone()), Vec::new());
+        match row {
+            Some(row) => self.inner.put(key.clone(), row),
+            None => self.inner.delete(key.clone()),
+        }
+    }
+
+    /// `SET column = column + amount WHERE column BETWEEN allowed`. Says whether it found the row.
+    pub async fn add(
+        &self,
+        key: &Key,
+        column: u16,
+        amount: i128,
+        allowed: RangeInclusive<i128>,
+    ) -> Result<bool> {
+        let Some(row) = self.get(key, Columns::NONE).await? else { return Ok(false) };
+        let seen = number(&row, column);
+        if !allowed.contains(&seen) {
+            self.get(key, Columns::only(column)).await?;
+            return Ok(false);
+        }
+        self.client.note(format_args!("adds {amount} to column {column} of {key:?}, if in {allowed:?}"));
+        self.inner.add(key.clone(), &[Addition { column, amount, seen, allowed: allowed.clone() }])?;
+        self.conduct.borrow_mut().write(key).steps.push(Step { column, amount, allowed });
+        Ok(true)
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint(self.inner.savepoint(), self.conduct.borrow().writes.clone())
+    }
+
+    pub fn rollback_to(&self, savepoint: Savepoint) {
+        self.client.note(format_args!("rolls back to a savepoint"));
+        self.inner.rollback_to(savepoint.0);
+        self.conduct.borrow_mut().writes = savepoint.1;
+    }
+
+    /// `definition` is the key that every change of the table's schema rewrites.
+    pub fn guard_schema(&self, table: TableId, definition: Key) {
+        self.inner.guard_schema(table);
+        self.note_read(KeyRange::only(definition), Reading::Required(Columns::ALL));
+    }
+
+    pub fn change_schema(&self, table: TableId) {
+        self.inner.change_schema(table);
+        for bucket in 0..=u8::MAX {
+            let guard = Key::new(bucket, TableId::SCHEMA, &table.0.to_be_bytes());
+            self.conduct.borrow_mut().write(&guard).locked = true;
+        }
+    }
+
+    pub async fn schema_version(&self) -> Result<Epoch> {
+        self.inner.schema_version().await
+    }
+
+    /// Tells the other clients the id, so that they can ask what became of this transaction.
+    pub async fn publish_id(&self) -> Result<()> {
+        let public_id = self.inner.public_id().await?;
+        self.client.note(format_args!("has the public id {public_id}"));
+        self.client.publish(public_id, self.inner.id());
+        Ok(())
+    }
+
+    pub async fn commit(&self) -> Result<()> {
+        let (id, conduct) = (self.inner.id(), self.conduct.take());
+        let must_write =
+            conduct.writes.values().any(|write| write.replacement.is_some() || !write.steps.is_empty());
+        self.client.oracle().expect(id, conduct);
+        self.client.note(format_args!("commits"));
+        let result = self.inner.commit().await;
+        match result {
+            Ok(Some(epoch)) => self.client.oracle().acknowledged(id, Some(epoch)),
+            Ok(None) => assert!(!must_write, "acknowledged, not committed: {id:?} has writes and no epoch"),
+            Err(Error::OutcomeUnknown) => {}
+            Err(_) => self.client.oracle().reported_aborted(id),
+        }
+        result.map(drop)
+    }
+
+    pub fn snapshot(&self) -> Epoch {
+        self.conduct.borrow().snapshot
+    }
+
+    fn view(&self, range: &KeyRange) -> Vec<(Key, Bytes)> {
+        self.conduct.borrow().view(&self.client.oracle().history, range)
+    }
+
+    fn note_read(&self, range: KeyRange, reading: Reading) {
+        let mut conduct = self.conduct.borrow_mut();
+        let (columns, required) = match reading {
+            Reading::Columns(columns) => (columns, false),
+            Reading::Required(columns) => (columns, true),
+            Reading::Untracked if conduct.serializable => (Columns::ALL, false),
+            Reading::Untracked => return,
+        };
+        let at = conduct.snapshot;
+        conduct.reads.push(Read { range, columns, at, required });
+    }
+
+    fn note_locked(&self, key: &Key, mode: LockMode) {
+        match mode {
+            LockMode::Write => {}
+            LockMode::Update => self.conduct.borrow_mut().write(key).locked = true,
+            LockMode::Share => self.note_read(KeyRange::only(key.clone()), Reading::Required(Columns::ALL)),
+        }
+    }
+}
+
+impl Client {
+    /// The third promise: an answer or an error within two seconds, unless the gateway itself stood still.
+    fn check_patience(&self, began: Time) {
+        const LIMIT: std::time::Duration = std::time::Duration::from_millis(2_005);
+        let waited = self.now() - began;
+        assert!(waited <= LIMIT || self.still_until.get() >= began, "slow read: no answer for {waited:?}");
+    }
+}

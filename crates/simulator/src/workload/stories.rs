@@ -1,0 +1,357 @@
+//! The transactions that clients run. The oracle checks every step, so a story has only to provoke.
+//! A few also keep an invariant of their own, which would show a mistake in the oracle.
+
+use super::audited::Audited;
+use super::{ACCOUNTS, CATALOG, Client, ORDERS, SCRATCH, SEATS, STOCK, key, seat};
+use crate::oracle::conduct::number;
+use bytes::Bytes;
+use protocol::message::read::Scan;
+use protocol::row::{self, Cell, Columns, Filter, Test};
+use protocol::{Key, KeyRange, TableId, TransactionId};
+use std::time::Duration;
+use transaction::{Isolation, LockMode, Outcome, Reading, Result, Wait};
+
+/// Every row is a tag that no other write has, two numbers and some padding.
+const FIRST: u16 = 1;
+const SECOND: u16 = 2;
+const OPENING_BALANCE: i64 = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Story {
+    /// Moves money between two accounts, which it takes in any order, so that it may deadlock.
+    Transfer,
+    /// Reads every account, and finds all the money.
+    Balance,
+    /// Takes from a counter that it drives to zero, or refunds.
+    Checkout,
+    /// Bumps a counter for no reason but to serialise a read of one row and a write of another.
+    Serialise,
+    /// Counts the rows of a range, then inserts or deletes one there.
+    Phantom,
+    /// `FOR UPDATE SKIP LOCKED`.
+    BestAvailable,
+    /// Writes a table under its schema's guard, and now and then changes that schema.
+    Schema,
+    /// Asks what became of somebody's transaction.
+    Enquiry,
+    /// Writes many wide rows.
+    Bulk,
+    /// Any few statements, with savepoints.
+    Improvise,
+}
+
+impl Story {
+    pub const ALL: &[Story] = {
+        use Story::*;
+        &[
+            Transfer,
+            Balance,
+            Checkout,
+            Checkout,
+            Serialise,
+            Phantom,
+            BestAvailable,
+            Schema,
+            Enquiry,
+            Bulk,
+            Improvise,
+            Improvise,
+        ]
+    };
+}
+
+fn table_in(bucket: u8, table: TableId) -> KeyRange {
+    KeyRange::with_prefix(Key::new(bucket, table, &[]))
+}
+
+fn whole(range: KeyRange) -> Scan {
+    Scan { range, reverse: false, limit: u32::MAX, filters: Vec::new() }
+}
+
+fn first_of(row: &[u8]) -> i64 {
+    number(row, FIRST) as i64
+}
+
+impl Client {
+    pub(super) async fn tell(&self, story: Story) -> Result<()> {
+        let mix = &self.stage.mix;
+        let serializable = self.percent(mix.serializable_percent);
+        let transaction =
+            &Audited::begin(self, if serializable { Isolation::Serializable } else { Isolation::Snapshot })
+                .await?;
+        if self.percent(mix.public_id_percent) {
+            transaction.publish_id().await?;
+        }
+        match story {
+            Story::Transfer => self.transfer(transaction).await?,
+            Story::Balance => self.balance(transaction).await?,
+            Story::Checkout => self.checkout(transaction).await?,
+            Story::Serialise => self.serialise(transaction).await?,
+            Story::Phantom => self.phantom(transaction).await?,
+            Story::BestAvailable => self.best_available(transaction).await?,
+            Story::Schema => self.schema(transaction).await?,
+            Story::Enquiry => self.enquiry(transaction).await?,
+            Story::Bulk => self.bulk(transaction)?,
+            Story::Improvise => self.improvise(transaction).await?,
+        }
+        self.dawdle().await;
+        if self.percent(3) { Ok(()) } else { transaction.commit().await }
+    }
+
+    pub(super) async fn open_shop(&self) -> Result<()> {
+        let transaction = Audited::begin(self, Isolation::Snapshot).await?;
+        if transaction.get(&key(STOCK, 0), Columns::NONE).await?.is_none() {
+            for id in 0..self.stage.mix.rows {
+                transaction.set(&key(ACCOUNTS, id), self.row(OPENING_BALANCE, 0))?;
+                transaction.set(&key(SCRATCH, id), self.row(2, 2))?;
+                transaction.set(&seat(id), self.row(0, 0))?;
+            }
+            transaction.set(&key(STOCK, 0), self.row(self.stage.mix.stock, 0))?;
+        }
+        transaction.commit().await
+    }
+
+    /// Audits the books, writes all over the key space, and settles every outcome.
+    pub(super) async fn close_shop(&self) -> Result<()> {
+        let transaction = Audited::begin(self, Isolation::Snapshot).await?;
+        let rows = transaction.scan(whole(KeyRange::all()), Reading::Untracked).await?;
+        let sum = |table| {
+            rows.iter()
+                .filter(|(key, _)| key.table() == Some(table))
+                .map(|(_, row)| first_of(row))
+                .sum::<i64>()
+        };
+        assert_eq!(sum(ACCOUNTS), OPENING_BALANCE * i64::from(self.stage.mix.rows), "broken books: money");
+        assert_eq!(sum(STOCK) + sum(ORDERS), self.stage.mix.stock, "broken books: stock");
+        for bucket in (0..=u8::MAX).step_by(17) {
+            transaction.set(&Key::new(bucket, CATALOG, &self.gateway.to_be_bytes()), self.row(0, 0))?;
+        }
+        transaction.commit().await?;
+        let recent: Vec<_> = self.stage.published.borrow().iter().rev().take(4).copied().collect();
+        for (public_id, id) in recent {
+            while self.ask_outcome(public_id, id).await? == Outcome::InProgress {
+                self.stage.trace.clock.sleep(Duration::from_millis(100)).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn transfer(&self, transaction: &Audited<'_>) -> Result<()> {
+        let amount = self.dice().between(1..=30);
+        for amount in [-amount, amount] {
+            let account = self.any_row(ACCOUNTS);
+            if self.percent(30) {
+                transaction.add(&account, FIRST, amount.into(), i64::MIN.into()..=i64::MAX.into()).await?;
+            } else {
+                self.update(transaction, &account, |balance| balance.map(|balance| balance + amount)).await?;
+            }
+            self.dawdle().await;
+        }
+        Ok(())
+    }
+
+    async fn balance(&self, transaction: &Audited<'_>) -> Result<()> {
+        let mut total = 0;
+        for id in 0..self.stage.mix.rows {
+            total += transaction.get(&key(ACCOUNTS, id), Columns::ALL).await?.map_or(0, |row| first_of(&row));
+            self.dawdle().await;
+        }
+        assert_eq!(total, OPENING_BALANCE * i64::from(self.stage.mix.rows), "broken books: money");
+        Ok(())
+    }
+
+    async fn checkout(&self, transaction: &Audited<'_>) -> Result<()> {
+        let (count, kept_back) = (self.dice().between(1..=2), self.dice().pick(&[0, 0, 0, 1, 2]));
+        let stock = i128::from(self.stage.mix.stock);
+        let (amount, allowed) =
+            if self.percent(35) { (count, 0..=stock - count) } else { (-count, count + kept_back..=stock) };
+        if transaction.add(&key(STOCK, 0), FIRST, amount, allowed).await? {
+            let id = self.tag().to_be_bytes();
+            transaction
+                .set(&Key::new(Key::bucket_for(ORDERS, &id), ORDERS, &id), self.row(-amount as i64, 0))?;
+        }
+        Ok(())
+    }
+
+    async fn serialise(&self, transaction: &Audited<'_>) -> Result<()> {
+        transaction.add(&key(STOCK, 0), SECOND, 1, 0..=i64::MAX.into()).await?;
+        let seen = transaction.get(&self.any_row(SCRATCH), Columns::ALL).await?;
+        transaction.set(&self.any_row(SCRATCH), self.row(seen.map_or(0, |row| (first_of(&row) + 1) % 5), 2))
+    }
+
+    async fn phantom(&self, transaction: &Audited<'_>) -> Result<()> {
+        let seats = transaction.scan(self.any_scan(table_in(seat(0).bucket(), SEATS)), Columns::NONE).await?;
+        self.dawdle().await;
+        let place = seat(self.dice().between(0..=self.stage.mix.rows * 2));
+        transaction.set(&place, self.row(0, 0).filter(|_| seats.len() < self.stage.mix.rows.into()))
+    }
+
+    async fn best_available(&self, transaction: &Audited<'_>) -> Result<()> {
+        let (from, to) = if self.percent(60) { (0, 1) } else { (1, 0) };
+        let filters = vec![Filter { column: FIRST, test: Test::Between { low: from, high: from, scale: 0 } }];
+        let scan = Scan { filters, ..whole(table_in(seat(0).bucket(), SEATS)) };
+        let taken = transaction.statement(async || {
+            let seats = transaction.scan(scan.clone(), Reading::Untracked).await?.into_iter();
+            let candidates: Vec<Key> =
+                seats.filter(|(_, row)| number(row, FIRST) == from).map(|(key, _)| key).collect();
+            transaction.lock_some(&candidates, 2, LockMode::Update).await
+        });
+        taken.await?.iter().try_for_each(|seat| transaction.set(seat, self.row(to, 0)))
+    }
+
+    async fn schema(&self, transaction: &Audited<'_>) -> Result<()> {
+        let definition = key(CATALOG, 0);
+        let version = transaction.schema_version().await?;
+        let found = transaction.get(&definition, Reading::Untracked).await?;
+        let known = self
+            .stage
+            .definitions
+            .borrow_mut()
+            .entry((self.gateway, version))
+            .or_insert(found.clone())
+            .clone();
+        assert_eq!(found, known, "stale schema: two definitions under version {version}");
+        if self.percent(15) {
+            transaction.change_schema(SCRATCH);
+            return transaction.set(&definition, self.row(0, 0));
+        }
+        transaction.guard_schema(SCRATCH, definition);
+        self.update(transaction, &self.any_row(SCRATCH), |_| Some(2)).await
+    }
+
+    async fn enquiry(&self, transaction: &Audited<'_>) -> Result<()> {
+        let recent: Vec<_> = self.stage.published.borrow().iter().rev().take(6).copied().collect();
+        let wanted = self.dice().pick_any(&recent);
+        if let Some((public_id, id)) = wanted {
+            self.ask_outcome(public_id, id).await?;
+        }
+        transaction.publish_id().await?;
+        transaction.set(&self.any_row(SCRATCH), self.row(2, 2))
+    }
+
+    async fn ask_outcome(&self, public_id: u64, id: TransactionId) -> Result<Outcome> {
+        let was_acknowledged = self.oracle().was_acknowledged(id);
+        let outcome =
+            self.database.outcome(public_id).await?.expect("wrong outcome: a recent id is forgotten");
+        self.note(format_args!("hears that {public_id} is {outcome:?}"));
+        match outcome {
+            Outcome::Committed => self.oracle().acknowledged(id, None),
+            Outcome::Aborted => self.oracle().reported_aborted(id),
+            Outcome::InProgress => assert!(!was_acknowledged, "wrong outcome: {id:?} had been acknowledged"),
+        }
+        Ok(outcome)
+    }
+
+    pub(super) fn publish(&self, public_id: u64, id: TransactionId) {
+        let mut published = self.stage.published.borrow_mut();
+        assert!(
+            published.iter().all(|(other, _)| *other != public_id),
+            "wrong outcome: id {public_id} is given twice"
+        );
+        published.push((public_id, id));
+    }
+
+    fn bulk(&self, transaction: &Audited<'_>) -> Result<()> {
+        let (count, width) = (self.dice().spread(2..=40), self.dice().spread(10..=400) as usize);
+        (0..count).try_for_each(|_| {
+            let cells =
+                [Cell::integer(self.tag()), Cell::integer(2), Cell::integer(2), Cell::Bytes(&vec![7; width])];
+            transaction.set(&key(SCRATCH, self.dice().between(16..=u8::MAX)), Some(row::from_cells(cells)))
+        })
+    }
+
+    async fn improvise(&self, transaction: &Audited<'_>) -> Result<()> {
+        let mut savepoint = None;
+        let statements = self.dice().between(1..=6);
+        for _ in 0..statements {
+            let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=11));
+            let (column, value) = (self.dice().between(FIRST..=SECOND), self.dice().between(0..=4));
+            match choice {
+                0 | 1 => _ = transaction.get(&key, self.any_reading()).await?,
+                2 => _ = transaction.scan(self.any_scan(self.around(&key)), self.any_reading()).await?,
+                3 | 4 => self.update(transaction, &key, |_| Some(value)).await?,
+                5 => transaction.set(&key, self.row(value, value).filter(|_| self.percent(60)))?,
+                6 | 7 => _ = transaction.add(&key, column, -1, 1..=5).await?,
+                8 => _ = transaction.add(&key, column, 1, 0..=4).await?,
+                9 => {
+                    let (keys, mode) = (
+                        [key, self.any_row(SCRATCH)],
+                        self.dice().pick(&[LockMode::Update, LockMode::Share]),
+                    );
+                    transaction
+                        .statement(async || transaction.lock(&keys, mode, self.any_wait()).await)
+                        .await?;
+                }
+                _ => match savepoint.take() {
+                    Some(savepoint) => transaction.rollback_to(savepoint),
+                    None => savepoint = Some(transaction.savepoint()),
+                },
+            }
+            self.dawdle().await;
+        }
+        Ok(())
+    }
+
+    /// Read, perhaps wait for the row, and write, as `UPDATE` or an ORM would.
+    async fn update(
+        &self,
+        transaction: &Audited<'_>,
+        key: &Key,
+        change: impl Fn(Option<i64>) -> Option<i64>,
+    ) -> Result<()> {
+        let locks = self.percent(self.stage.mix.lock_percent);
+        let statement = transaction.statement(async || {
+            let before = transaction.get(key, Columns::ALL).await?;
+            if locks {
+                transaction.lock(std::slice::from_ref(key), LockMode::Write, self.any_wait()).await?;
+            }
+            transaction
+                .set(key, change(before.map(|row| first_of(&row))).and_then(|value| self.row(value, 2)))
+        });
+        statement.await
+    }
+
+    async fn dawdle(&self) {
+        if self.percent(self.stage.mix.dawdle_percent) {
+            let longest = if self.percent(5) { 1_500 } else { 20 };
+            let pause = self.dice().millis(1..=longest);
+            self.stage.trace.clock.sleep(pause).await;
+        }
+    }
+
+    fn tag(&self) -> i64 {
+        self.stage.tags.replace(self.stage.tags.get() + 1)
+    }
+
+    fn row(&self, first: i64, second: i64) -> Option<Bytes> {
+        Some(row::from_cells([self.tag(), first, second].map(Cell::integer)))
+    }
+
+    fn any_row(&self, table: TableId) -> Key {
+        key(table, self.dice().between(0..=self.stage.mix.rows - 1))
+    }
+
+    fn around(&self, key: &Key) -> KeyRange {
+        let (bucket, reach) = (key.bucket(), self.dice().pick(&[0, 30, 255]));
+        let start = Key::new(bucket.saturating_sub(reach), SCRATCH, &[]);
+        KeyRange { start, end: table_in(bucket.saturating_add(reach), SCRATCH).end }
+    }
+
+    fn any_scan(&self, range: KeyRange) -> Scan {
+        let dice = &mut self.dice();
+        let test = Test::Between { low: 0, high: dice.between(0..=3), scale: 0 };
+        let filters = Vec::from_iter(dice.percent(30).then_some(Filter { column: FIRST, test }));
+        Scan { range, reverse: dice.percent(30), limit: dice.pick(&[1, 3, 100]), filters }
+    }
+
+    fn any_reading(&self) -> Reading {
+        let columns =
+            self.dice().pick(&[Columns::ALL, Columns::NONE, Columns::only(FIRST), Columns::only(SECOND)]);
+        if self.percent(20) { Reading::Required(columns) } else { columns.into() }
+    }
+
+    fn any_wait(&self) -> Wait {
+        let limit = self.dice().millis(1..=200);
+        self.dice().pick(&[Wait::Forever, Wait::Forever, Wait::Forever, Wait::For(limit), Wait::No])
+    }
+}
