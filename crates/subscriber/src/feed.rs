@@ -95,6 +95,7 @@ impl Feed {
             return;
         }
         session.received_bytes += batch.cost_bytes();
+        routers.received_bytes += batch.cost_bytes();
         let (router, level) = (session.router, batch.through >= self.through);
         let from_home = self.home.as_ref().is_some_and(|home| home.number == batch.session);
         if batch.through > self.through {

@@ -163,6 +163,7 @@ impl Subscriber {
     pub fn metrics(&self) -> Vec<(String, u64)> {
         vec![
             ("subscriber_switches_total".into(), self.routers.switches),
+            ("subscriber_received_bytes_total".into(), self.routers.received_bytes),
             ("subscriber_gaps_total".into(), self.routers.gaps),
             ("subscriber_snapshot_hedges_total".into(), self.snapshots.hedges),
         ]

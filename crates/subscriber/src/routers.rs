@@ -14,11 +14,12 @@ pub struct Routers {
     farewells: Vec<(NodeId, u64)>,
     pub switches: u64,
     pub gaps: u64,
+    pub received_bytes: u64,
 }
 
 impl Routers {
     pub fn new(topology: Arc<Topology>, config: Config) -> Routers {
-        Routers { config, topology, farewells: Vec::new(), switches: 0, gaps: 0 }
+        Routers { config, topology, farewells: Vec::new(), switches: 0, gaps: 0, received_bytes: 0 }
     }
 
     pub fn all(&self) -> impl Iterator<Item = NodeId> {

@@ -1,0 +1,165 @@
+"""A cluster of real processes on loopback, the on-sale benchmark against it, and ways to disturb it."""
+
+import contextlib
+import heapq
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+
+class Cluster(contextlib.AbstractContextManager):
+    def __init__(self, options):
+        self.options = options
+        self.directory = tempfile.mkdtemp(prefix="resilience-", dir=options.scratch)
+        sizes = [f"--{name}={getattr(options, name)}" for name in ("port", "gateways", "journals", "subscribers")]
+        self.up = subprocess.Popen(self.command("up", *sizes), stdout=subprocess.PIPE, text=True)
+        try:
+            ready, *self.urls = self.up.stdout.readline().split()
+            assert ready == "ready", "the cluster did not start"
+            stock = [f"--accounts={options.accounts}", f"--events={options.events}"]
+            subprocess.run([options.binary, "bench", "load", *stock, *self.urls], check=True, capture_output=True)
+        except BaseException:
+            self.__exit__()
+            raise
+
+    def __exit__(self, *_):
+        self.up.terminate()
+        self.up.wait()
+        shutil.rmtree(self.directory)
+
+    def command(self, name, *arguments):
+        return [self.options.binary, name, "--dir", self.directory, *arguments]
+
+    def status(self):
+        return json.loads(subprocess.check_output(self.command("status", "--json")))
+
+    def processes(self, role=None):
+        return [process for process in self.status()["processes"] if role in (None, process["role"])]
+
+    def total(self, *metrics):
+        processes = self.processes()
+        return [sum(process["metrics"].get(metric, 0) for process in processes) for metric in metrics]
+
+    def wait_for(self, condition, limit_s=300):
+        """Returns how many seconds it took."""
+        began = time.monotonic()
+        while not condition():
+            assert time.monotonic() - began < limit_s, "the cluster did not recover"
+            time.sleep(0.2)
+        return round(time.monotonic() - began, 1)
+
+    def wait_for_health(self):
+        return self.wait_for(lambda: self.status()["healthy"])
+
+    def verifies(self):
+        return subprocess.run(self.command("verify"), capture_output=True).returncode == 0
+
+    def is_audit_clean(self):
+        return subprocess.run([self.options.binary, "bench", "audit", *self.urls], capture_output=True).returncode == 0
+
+    def sell(self, seconds, *arguments, rate=None):
+        return Sale(self, seconds, rate or self.options.rate, arguments)
+
+
+class Sale:
+    """Runs in the background. It is measuring by the time that it has been constructed."""
+
+    def __init__(self, cluster, seconds, rate, arguments):
+        options, start = cluster.options, int(time.time()) + 3
+        if not any(argument.startswith("--connections") for argument in arguments):
+            arguments += (f"--connections={options.connections}",)
+        command = [options.binary, "bench", options.scenario, f"--rate={rate}", f"--seconds={seconds}"]
+        command += [f"--start-at={start}", "--warm-up=1", "--no-audit", "--json", "--quiet", *arguments]
+        self.process = subprocess.Popen(command + cluster.urls, stdout=subprocess.PIPE)
+        self.start = start
+        time.sleep(start + 1 - time.time())
+
+    def second(self):
+        """The present, as an index into the summary's timeline."""
+        return int(time.time() - self.start)
+
+    def summary(self):
+        summary = json.loads(self.process.communicate()[0])
+        assert not summary["problems"], summary["problems"]
+        return summary
+
+
+def signal_all(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+@contextlib.contextmanager
+def frozen(pids):
+    signal_all(pids, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        signal_all(pids, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def repeating(action):
+    """Calls `action` over and over on a thread of its own."""
+    done = threading.Event()
+
+    def repeat():
+        while not done.is_set():
+            action()
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+def slowed(pids):
+    """Lets them run for a tenth of the time."""
+
+    def cycle():
+        with frozen(pids):
+            time.sleep(0.09)
+        time.sleep(0.01)
+
+    return repeating(cycle)
+
+
+def pause_one_percent(victims, pids_of, pause_s, seconds):
+    """Pauses each victim for 1% of `seconds` on average. The number of pauses is exact, and their times random."""
+    count = max(1, round(len(victims) * seconds * 0.01 / pause_s))
+    turns = random.sample(victims, len(victims)) * count
+    began = time.monotonic()
+    events = [(began + random.uniform(0, seconds - pause_s), index, None) for index in range(count)]
+    heapq.heapify(events)
+    try:
+        while events:
+            time.sleep(max(0, events[0][0] - time.monotonic()))
+            _, index, paused = heapq.heappop(events)
+            if paused is None:
+                paused = pids_of(turns[index])
+                heapq.heappush(events, (time.monotonic() + pause_s, index, paused))
+                signal_all(paused, signal.SIGSTOP)
+            else:
+                signal_all(paused, signal.SIGCONT)
+    finally:
+        signal_all([pid for _, _, paused in events for pid in paused or []], signal.SIGCONT)
+
+
+def memory_mib(process, field="VmRSS"):
+    lines = Path(f"/proc/{process['pid']}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
+
+
+def disk_mib(process):
+    return int(subprocess.run(["du", "-sm", process["data_dir"]], capture_output=True).stdout.split()[0])

@@ -1,0 +1,237 @@
+#!/usr/bin/env python3
+"""What pauses, slow subscribers and overload cost a sale. Each experiment prints its figures as CSV."""
+
+import argparse
+import contextlib
+import signal
+import subprocess
+import sys
+import time
+
+from cluster import Cluster, disk_mib, frozen, memory_mib, pause_one_percent, repeating, slowed
+
+FIGURES = "commits_per_s,read_p50,read_p99,read_p999,commit_p50,commit_p99,commit_p999,errors"
+ROLES = ("gateway", "checker", "journal", "sequencer", "router", "storage")
+
+
+def row(*values):
+    print(*values, sep=",", flush=True)
+
+
+def figures(summary):
+    ranks = ("p50", "p99", "p999")
+    latencies = [round((summary[kind] or {}).get(rank, 0), 1) for kind in ("read_ms", "commit_ms") for rank in ranks]
+    errors = sum(summary["errors"].values()) if "errors" in summary else summary["failed"]
+    return [round(summary["commits_per_s"]), *latencies, errors]
+
+
+def measure(cluster, name, disturb=lambda seconds: None, seconds=None):
+    """One sale, during which `disturb` is called."""
+    seconds = seconds or cluster.options.seconds
+    cluster.wait_for_health()
+    counters = ("gateway_attempts_void_total", "sequencer_generations_total")
+    before, sale = cluster.total(*counters), cluster.sell(seconds)
+    disturb(seconds)
+    summary = sale.summary()
+    row(name, *figures(summary), *(now - then for now, then in zip(cluster.total(*counters), before)))
+
+
+def journals(cluster):
+    """Every journal is paused 1% of the time: its leader alone, or all three replicas."""
+    row("run", FIGURES, "voids", "generations")
+    replicas = cluster.processes("journal")
+    groups = sorted({replica["group"] for replica in replicas})
+
+    def follow_leaders():
+        time.sleep(2)
+        replicas[:] = cluster.processes("journal")
+
+    with repeating(follow_leaders):
+        measure(cluster, "undisturbed")
+        for kind in ("leader", "whole"):
+
+            def pids_of(group):
+                return [it["pid"] for it in replicas if it["group"] == group and (kind == "whole" or it["leader"])]
+
+            for ms in (50, 500, 5000):
+                measure(cluster, f"{kind} {ms}", lambda seconds: pause_one_percent(groups, pids_of, ms / 1000, seconds))
+            measure(cluster, "undisturbed")
+
+
+def roles(cluster):
+    """Every process is paused 1% of the time for 100 ms: all roles together, then each role alone."""
+    row("run", FIGURES, "voids", "generations")
+    measure(cluster, "undisturbed")
+    for role in (None, *cluster.options.roles):
+        pids = [process["pid"] for process in cluster.processes(role)]
+        measure(cluster, role or "all", lambda seconds: pause_one_percent(pids, lambda pid: [pid], 0.1, seconds))
+
+
+def replicas_by_range(cluster):
+    ranges = {}
+    for process in cluster.processes("storage"):
+        for name in process["ranges"]:
+            ranges.setdefault(name, []).append(process)
+    return list(ranges.values())
+
+
+def catch_up(cluster, name, laggards):
+    """To be called under load, as soon as the laggards are let go."""
+    nodes = {laggard["node"] for laggard in laggards}
+
+    def are_level():
+        storage = [it for it in cluster.processes("storage") if it["node"] in nodes]
+        return all(it["ready"] and (it["lag_ms"] or 0) < 500 for it in storage)
+
+    row(f"# {name}: caught up in {cluster.wait_for(are_level)} s")
+
+
+def laggards(cluster):
+    """Ten subscribers are slowed to a tenth; one is frozen briefly, and so replayed; one is frozen for long."""
+    row("run", FIGURES, "voids", "generations")
+    options, firsts = cluster.options, [replicas[0] for replicas in replicas_by_range(cluster)]
+    measure(cluster, "undisturbed")
+    for name, hamper, victims, seconds in (
+        ("ten slowed", slowed, firsts[-10:], options.seconds),
+        ("one frozen briefly", frozen, firsts[1:2], 24),
+        ("one frozen", frozen, firsts[:1], options.freeze_seconds),
+    ):
+
+        def disturb(seconds):
+            with hamper([victim["pid"] for victim in victims]):
+                time.sleep(seconds - 2)
+            catch_up(cluster, name, victims)
+
+        measure(cluster, name, disturb, seconds + 2)
+    measure(cluster, "undisturbed")
+    report_recovery(cluster)
+
+
+def report_recovery(cluster):
+    for metric in ("router_replay_bytes_total", "router_trimmed_sessions_total", "storage_copied_bytes_total"):
+        row(f"# {metric}: {cluster.total(metric)[0]}")
+    processes = cluster.processes()
+    peaks = {role: max(memory_mib(it, "VmHWM") for it in processes if it["role"] == role) for role in ROLES}
+    row(f"# peak MiB of any one process: {peaks}")
+    row(f"# verify passes: {cluster.verifies()}")
+
+
+def wide(cluster):
+    """One subscriber is frozen while wide rows are rewritten beside the sale, so that it misses gigabytes."""
+    row("run", FIGURES, "voids", "generations")
+    psql = ["psql", "-qXv", "ON_ERROR_STOP=1", cluster.urls[0], "-c"]
+    subprocess.run([*psql, "CREATE TABLE posters (id bigint PRIMARY KEY, image text NOT NULL)"], check=True)
+    subprocess.run([*psql, "INSERT INTO posters SELECT id, '' FROM generate_series(1, 1000) AS id"], check=True)
+    script = b"\\set id random(1, 1000)\nUPDATE posters SET image = repeat(md5(random()::text), 1000) WHERE id = :id"
+    command = ["pgbench", "-nf-", "-c8", "-T9999", "--max-tries=9", f"-R{cluster.options.posters}", cluster.urls[0]]
+    writer = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+    writer.stdin.write(script)
+    writer.stdin.close()
+    victim, sister = replicas_by_range(cluster)[0][:2]
+
+    def sisters_bytes():
+        storage = cluster.processes("storage")
+        return next(it for it in storage if it["node"] == sister["node"])["metrics"]["subscriber_received_bytes_total"]
+
+    def disturb(seconds):
+        before = sisters_bytes()
+        with frozen([victim["pid"]]):
+            time.sleep(seconds - 2)
+            row(f"# it missed {(sisters_bytes() - before) / 1e9:.2f} GB")
+        catch_up(cluster, "one frozen", [victim])
+
+    try:
+        measure(cluster, "undisturbed")
+        measure(cluster, "one frozen", disturb, cluster.options.freeze_seconds + 2)
+        measure(cluster, "undisturbed")
+    finally:
+        writer.terminate()
+    report_recovery(cluster)
+
+
+def timeline(summary):
+    for second in summary["timeline"]:
+        row(second["from_second"], *figures(second))
+
+
+def lost_range(cluster):
+    """All replicas of one range are frozen during a sale."""
+    seconds = cluster.options.seconds
+    sale = cluster.sell(seconds + 12, "--timeout=3")
+    time.sleep(2)
+    with frozen([replica["pid"] for replica in replicas_by_range(cluster)[0]]):
+        for _ in range(seconds // 3):
+            began = time.monotonic()
+            query = ["psql", "-Xv", "VERBOSITY=sqlstate", cluster.urls[0], "-c", "SELECT count(*) FROM inventory"]
+            answer = subprocess.run(query, capture_output=True, text=True).stderr.strip()
+            row(f"# second {sale.second()}: {answer!r} after {time.monotonic() - began:.2f} s")
+            time.sleep(1)
+    row(f"# thawed in second {sale.second()}")
+    row("second", FIGURES)
+    timeline(sale.summary())
+    report_recovery(cluster)
+
+
+def surge(cluster):
+    """A second crowd takes the load from half of capacity to four times capacity, and leaves again."""
+    options = cluster.options
+    # Each part offers half of its rate, and has its own stock.
+    steady = cluster.sell(options.seconds + 14, "--part=0/2", "--timeout=1", rate=2 * options.rate)
+    time.sleep(2)
+    crowd = ("--part=1/2", "--timeout=1", f"--connections={options.surge_connections}")
+    crowd = cluster.sell(options.seconds - 1, *crowd, rate=2 * 7 * options.rate)
+    offset = crowd.start - steady.start
+    extra = {second["from_second"] + offset: second["commits_per_s"] for second in crowd.summary()["timeline"]}
+    row(f"# the surge is from second {offset} to second {offset + options.seconds}")
+    row("second", FIGURES, "goodput")
+    for second in steady.summary()["timeline"]:
+        row(second["from_second"], *figures(second), round(second["commits_per_s"] + extra.get(second["from_second"], 0)))
+
+
+def steady(cluster):
+    """Memory and journal disk, summed over each role, during a long sale."""
+    row("second", *(f"{role}_mib" for role in ROLES), "journal_disk_mib", "sequencer_disk_mib")
+    sale = cluster.sell(cluster.options.seconds)
+    while sale.second() < cluster.options.seconds:
+        processes = cluster.processes()
+        memory = [sum(memory_mib(it) for it in processes if it["role"] == role) for role in ROLES]
+        disks = [sum(disk_mib(it) for it in processes if it["role"] == role) for role in ("journal", "sequencer")]
+        row(sale.second(), *memory, *disks)
+        time.sleep(max(1, min(30, cluster.options.seconds - sale.second())))
+    row("#", FIGURES)
+    row("#", *figures(sale.summary()))
+    report_recovery(cluster)
+
+
+def capacity(cluster):
+    """The highest rate at which every p99 is within 100 ms. The other experiments want half of it."""
+    ramp = cluster.sell(cluster.options.seconds, f"--ramp-to={8 * cluster.options.rate}", "--steps=8").summary()["ramp"]
+    row("offered_per_s", FIGURES)
+    for step in ramp:
+        row(round(step["offered_per_s"]), *figures(step))
+
+
+def main():
+    experiments = {it.__name__: it for it in (capacity, journals, roles, laggards, wide, lost_range, surge, steady)}
+    summaries = "\n".join(f"{name:12}{experiment.__doc__}" for name, experiment in experiments.items())
+    parser = argparse.ArgumentParser(description=__doc__, epilog=summaries, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("experiments", nargs="+", choices=experiments, metavar="experiment")
+    parser.add_argument("--binary", default="target/release/ledgerline")
+    parser.add_argument("--scratch", help="where the cluster keeps its data")
+    parser.add_argument("--scenario", default="peak")
+    parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)
+    numbers = dict(port=5544, gateways=2, journals=48, subscribers=12, accounts=200_000, events=40)
+    numbers |= dict(rate=1000, seconds=20, connections=400, freeze_seconds=600, surge_connections=4000, posters=250)
+    for name, default in numbers.items():
+        parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    with Cluster(options) as cluster, contextlib.suppress(KeyboardInterrupt):
+        for name in options.experiments:
+            experiments[name](cluster)
+        assert cluster.is_audit_clean(), "the audit failed"
+        row("# the audit is clean")
+
+
+if __name__ == "__main__":
+    main()
