@@ -1,0 +1,84 @@
+//! Running many small jobs against a cluster, on all of this machine's cores.
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use indicatif::ProgressBar;
+use protocol::Topology;
+use runtime::{Endpoint, Security};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+use transaction::{Database, Error};
+
+use crate::archive::{Archive, Store};
+
+/// Jobs that one thread has under way, so that it computes while others wait.
+const JOBS_PER_THREAD: usize = 2;
+/// How long one step is retried while the cluster is unwell.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Cluster {
+    pub topology: Arc<Topology>,
+    pub security: Security,
+    /// More finish sooner, and take more from the cluster's other work.
+    pub threads: usize,
+}
+
+impl Cluster {
+    /// Runs `work` on this thread, as a visitor of the cluster.
+    pub(crate) fn visit<T>(&self, work: impl AsyncFnOnce(&Database) -> Result<T>) -> Result<T> {
+        let endpoint = Endpoint::visitor(self.security.clone());
+        let database = Database::new(endpoint.id(), self.topology.clone(), Default::default());
+        runtime::block_on(async {
+            let driver = tokio::task::spawn_local(runtime::drive(database.clone(), endpoint));
+            tokio::select! {
+                outcome = work(&database) => outcome,
+                fatal = driver => Err(fatal?.into()),
+            }
+        })
+    }
+
+    /// Runs `job` for each of `items`, and stops at the first failure. Results are in no order.
+    pub(crate) fn for_each<I: Sync, T: Send>(
+        &self,
+        archive: &Archive,
+        progress: ProgressBar,
+        items: &[I],
+        job: impl AsyncFn(&Database, &Store, &I) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let next = AtomicUsize::new(0);
+        let lane = async |database: &Database, store: &Store| {
+            let mut results = Vec::new();
+            while let Some(item) = items.get(next.fetch_add(1, Ordering::Relaxed)) {
+                let result = job(database, store, item).await;
+                results.push(result.inspect_err(|_| next.store(items.len(), Ordering::Relaxed))?);
+                progress.inc(1);
+            }
+            anyhow::Ok(results)
+        };
+        let thread = || {
+            self.visit(async |database| {
+                let store = archive.open()?;
+                try_join_all((0..JOBS_PER_THREAD).map(|_| lane(database, &store))).await
+            })
+        };
+        let results: Result<Vec<_>> = std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..self.threads).map(|_| scope.spawn(thread)).collect();
+            threads.into_iter().map(|thread| thread.join().expect("a job panicked")).collect()
+        });
+        progress.finish_and_clear();
+        Ok(results?.into_iter().flatten().flatten().collect())
+    }
+}
+
+/// Repeats `step`, which must be safe to repeat, while it fails for a reason that may pass.
+pub(crate) async fn persist<T>(mut step: impl AsyncFnMut() -> transaction::Result<T>) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match step().await {
+            Err(error @ (Error::SnapshotTooOld | Error::TooLarge(_))) => return Err(error.into()),
+            Err(_) if started.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(100)).await,
+            outcome => return Ok(outcome?),
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Invariant: every part is read at one snapshot, taken after the backup began. So the backup has
+//! every commit acknowledged before then, and no part of any transaction without the rest.
+
+use crate::archive::{Archive, Manifest, Part, Rows, Store};
+use crate::cluster::{Cluster, persist};
+use anyhow::Result;
+use protocol::message::read::Scan;
+use protocol::{Epoch, Key, KeyRange, TableId};
+use transaction::{Database, Isolation, Reading};
+
+/// A part is restored by one transaction, which should not hold up the stream for long.
+const PART_BYTES: usize = 1 << 20;
+const PAGE_ROWS: u32 = 4096;
+
+pub fn take(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
+    let epoch = cluster.visit(async |database| {
+        archive.create()?.ensure_unused().await?;
+        persist(async || database.begin(Isolation::Snapshot).snapshot().await).await
+    })?;
+    let buckets: Vec<u8> = (0..=u8::MAX).collect();
+    let progress = crate::progress("backing up", buckets.len());
+    let parts = cluster.for_each(archive, progress, &buckets, async |database, store, bucket| {
+        copy_bucket(database, store, epoch, *bucket).await
+    })?;
+    let manifest = Manifest::new(epoch, parts.into_iter().flatten().collect());
+    runtime::block_on(async { archive.open()?.put_manifest(&manifest).await })?;
+    Ok(manifest)
+}
+
+/// All of SQL's rows in `bucket`. The keys before them are about this cluster's own transactions.
+pub(crate) fn scan_of(bucket: u8, limit: u32) -> Scan {
+    let start = Key::new(bucket, TableId::FIRST_FOR_SQL, &[]);
+    let range = KeyRange { start, end: Key::new(bucket, TableId(u32::MAX), &[]) };
+    Scan { range, reverse: false, limit, filters: Vec::new() }
+}
+
+async fn copy_bucket(database: &Database, store: &Store<'_>, epoch: Epoch, bucket: u8) -> Result<Vec<Part>> {
+    let (mut parts, mut rows, mut bytes) = (Vec::new(), Rows::new(), 0);
+    let mut next = Some(scan_of(bucket, PAGE_ROWS));
+    let transaction = persist(async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.stop_tracking();
+        transaction.import_snapshot(epoch).await.map(|()| transaction)
+    })
+    .await?;
+    while let Some(scan) = next {
+        let read = async || {
+            transaction.end_statement();
+            transaction.scan(std::slice::from_ref(&scan), Reading::Untracked).await
+        };
+        let page = persist(read).await?.remove(0);
+        bytes += page.rows.iter().map(|(key, row)| key.len() + row.len()).sum::<usize>();
+        rows.extend(page.rows);
+        next = page.rest.map(|range| Scan { range, ..scan });
+        if bytes >= PART_BYTES || (next.is_none() && bytes > 0) {
+            let name = format!("{}/{bucket:03}-{:06}", epoch, parts.len());
+            parts.push(store.put_part(name, &rows).await?);
+            (rows, bytes) = (Rows::new(), 0);
+        }
+    }
+    Ok(parts)
+}
