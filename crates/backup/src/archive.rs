@@ -86,6 +86,8 @@ impl Archive {
                 Arc::new(files.ok().with_context(|| format!("there is no directory {location}"))?.with_fsync(true))
             }
             Some(("s3", path)) => {
+                #[allow(deprecated, reason = "it is the one provider that is built in")]
+                let _ = rustls::crypto::ring::default_provider().install_default();
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 Arc::new(PrefixStore::new(AmazonS3Builder::from_env().with_bucket_name(bucket).build()?, prefix))
             }

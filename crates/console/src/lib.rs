@@ -1,7 +1,10 @@
 //! What an operator sees. It only asks nodes how they are, so the cluster never depends on it.
 
+mod activity;
 mod monitor;
+mod server;
 mod status;
 
 pub use monitor::{Monitor, Scope};
+pub use server::{Guard, serve};
 pub use status::{Process, Status};

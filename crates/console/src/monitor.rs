@@ -50,6 +50,7 @@ pub(crate) enum Word {
     Awaited,
     Heard {
         report: Report,
+        at: Time,
         pid: u32,
         lag_ms: Option<u64>,
     },
@@ -75,11 +76,25 @@ impl Monitor {
         self.0.borrow_mut().scope = scope;
     }
 
-    /// Whether every node of the newest topology has answered or been given up on.
-    pub fn has_heard_everyone(&self) -> bool {
-        let state = self.0.borrow();
-        let settled = |node| state.contacts.get(node).is_some_and(|it| !matches!(it.word, Word::Awaited));
-        state.requested_version <= state.topology.version && state.topology.nodes.keys().all(settled)
+    pub fn scope(&self) -> Scope {
+        self.0.borrow().scope
+    }
+
+    /// Waits until every node of the newest topology has answered or been given up on. The scope
+    /// must be [`Scope::Everyone`].
+    pub async fn hear_everyone(&self) {
+        while !self.0.borrow().has_heard_everyone() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    /// Every node's metrics, for Prometheus. One that does not answer shows only as not ready.
+    pub fn metrics(&self) -> String {
+        let (state, silent) = (self.0.borrow(), Report::default());
+        runtime::prometheus(state.topology.nodes.iter().map(|(node, spec)| {
+            let labels = format!(r#"node="{node}",role="{}",machine="{}""#, spec.role, spec.machine);
+            (labels, state.report(*node).unwrap_or(&silent))
+        }))
     }
 }
 
@@ -89,6 +104,11 @@ impl State {
             Word::Heard { report, .. } => Some(report),
             _ => None,
         }
+    }
+
+    fn has_heard_everyone(&self) -> bool {
+        let settled = |node| self.contacts.get(node).is_some_and(|it| !matches!(it.word, Word::Awaited));
+        self.requested_version <= self.topology.version && self.topology.nodes.keys().all(settled)
     }
 
     /// The newest epoch that a sequencer has reported.
@@ -131,7 +151,7 @@ impl Node for Monitor {
                 let lag_ms = state.epoch().zip(report.epoch).map(|(now, its)| now.0.saturating_sub(its.0));
                 state
                     .contacts
-                    .insert(from, Contact { word: Word::Heard { report, pid, lag_ms }, asked: None });
+                    .insert(from, Contact { word: Word::Heard { report, at: context.now, pid, lag_ms }, asked: None });
                 if topology_version > state.requested_version {
                     state.requested_version = topology_version;
                     context.send(from, Admin::GetTopology);

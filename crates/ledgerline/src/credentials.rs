@@ -53,6 +53,11 @@ impl Credentials {
             .map_err(|error| anyhow!("cannot use the certificates in {}: {error}", self.0.display()))
     }
 
+    pub fn console_guard(&self) -> Result<console::Guard> {
+        let tls = runtime::tls_for_clients(self.read(CERTIFICATE)?.as_bytes(), self.read(KEY)?.as_bytes());
+        Ok(console::Guard { tls: tls.map_err(|error| anyhow!(error))?, password: self.password()? })
+    }
+
     pub fn password(&self) -> Result<String> {
         Ok(self.read(PASSWORD)?.trim_end().to_owned())
     }

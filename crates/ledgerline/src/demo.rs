@@ -62,8 +62,5 @@ async fn sell(url: &str) -> Result<()> {
 
 async fn bench(line: String) -> Result<()> {
     let arguments = bench::Arguments::try_parse_from(["bench"].into_iter().chain(line.split(' ')))?;
-    // A plain thread, since Ctrl-C must not wait for it.
-    let (done, outcome) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || done.send(bench::run(arguments)));
-    outcome.await?
+    crate::on_thread(|| bench::run(arguments)).await
 }

@@ -106,6 +106,11 @@ impl Directory {
         Ok(file)
     }
 
+    /// While this file exists, the cluster holds only part of a backup.
+    pub fn unfinished_restore(&self) -> PathBuf {
+        self.root.join("unfinished-restore")
+    }
+
     pub fn has_cluster(&self) -> bool {
         self.root.join("topology").exists()
     }

@@ -93,11 +93,13 @@ pub fn supervise(
     let console_url = format!("{scheme}://{}:{}", site.host(), console.local_addr()?.port());
     let monitor = Monitor::new(directory.topology()?, scope);
     let endpoint = Endpoint::visitor(site.security()?);
+    let guard = site.credentials.as_ref().map(Credentials::console_guard).transpose()?;
     let supervisor = Supervisor::new(directory.clone(), site, client_port, console_url)?;
     runtime::block_on(async {
         tokio::select! {
             outcome = supervisor.run(&monitor) => outcome,
             outcome = meanwhile(&monitor) => outcome,
+            outcome = console::serve(monitor.clone(), console, guard) => Ok(outcome?),
             fatal = runtime::drive(monitor.clone(), endpoint) => Err(fatal.into()),
         }
     })

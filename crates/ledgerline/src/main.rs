@@ -1,5 +1,6 @@
 //! The one binary: every command, and every role.
 
+mod backups;
 mod cluster_file;
 mod credentials;
 mod demo;
@@ -36,6 +37,10 @@ enum Command {
     Status(status::Arguments),
     /// Check that every range's replicas agree, in their order of commits and in their contents
     Verify(directory::Directory),
+    /// Copy all the data, at one epoch, to a directory or an S3-compatible store
+    Backup(backups::Backup),
+    /// Load a backup into a new cluster
+    Restore(backups::Restore),
     /// Print a cluster file that spreads a cluster over many machines
     Plan(plan::Arguments),
     /// Make the certificates and the password that protect a cluster
@@ -61,6 +66,8 @@ fn main() -> ExitCode {
         Command::Up(arguments) => up::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Verify(directory) => verify::run(&directory),
+        Command::Backup(arguments) => backups::backup(arguments),
+        Command::Restore(arguments) => backups::restore(arguments),
         Command::Plan(arguments) => plan::run(arguments),
         Command::Certificates(arguments) => credentials::run(arguments),
         Command::Init(arguments) => machine::init(arguments),
@@ -95,4 +102,11 @@ fn start_logging() {
 fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Runs blocking work on a plain thread, for which Ctrl-C does not have to wait.
+async fn on_thread(work: impl FnOnce() -> anyhow::Result<()> + Send + 'static) -> anyhow::Result<()> {
+    let (done, outcome) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || done.send(work()));
+    outcome.await?
 }

@@ -3,6 +3,7 @@
 use crate::directory::{Directory, Site};
 use crate::ports;
 use anyhow::{Context, Result, ensure};
+use consensus::FileDisk;
 use protocol::{Fatal, Node, NodeId, Role, Topology};
 use runtime::Endpoint;
 use rustix::process::{Pid, Signal};
@@ -41,6 +42,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let share = Share::of(&seed, &site);
     let endpoint = Endpoint::member(me, listener, security);
     Ok(match spec.role {
+        Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),
+        Role::Journal => {
+            let disk = Box::new(FileDisk::open(&data)?);
+            drive(journal::Journal::open(me, seed, disk, Default::default())?, endpoint)
+        }
         Role::Storage => {
             let engine = storage::rocks::Rocks::open(&data, share.storage_memory_bytes)?;
             drive(storage::Storage::new(me, seed, engine, storage::Config::default()), endpoint)
@@ -57,6 +63,13 @@ fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
 /// got it, or has lost it, takes part in nothing until it has caught up with its peers.
 pub fn bootstrap(directory: &Directory, topology: &Topology, here: impl Fn(&str) -> bool) -> Result<()> {
     directory.ensure_unused()?;
+    for (&node, spec) in topology.nodes.iter().filter(|(_, spec)| here(&spec.machine)) {
+        let disk = || FileDisk::open(&directory.node(spec.role, node));
+        match spec.role {
+            Role::Journal => journal::format(&mut disk()?, topology, node)?,
+            _ => {}
+        }
+    }
     directory.save_topology(topology)
 }
 

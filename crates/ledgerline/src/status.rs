@@ -49,9 +49,7 @@ pub fn observe<T>(directory: &Directory, task: impl AsyncFnOnce(&Monitor) -> Res
     let monitor = Monitor::new(directory.topology()?, Scope::Everyone);
     let endpoint = Endpoint::visitor(directory.running()?.site.security()?);
     let work = async {
-        while !monitor.has_heard_everyone() {
-            tokio::time::sleep(Duration::from_millis(2)).await;
-        }
+        monitor.hear_everyone().await;
         task(&monitor).await
     };
     runtime::block_on(async {

@@ -7,7 +7,7 @@ use crate::credentials::Credentials;
 use crate::directory::{Directory, Place, Site};
 use crate::plan::Counts;
 use crate::{machine, node, ports};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use protocol::{Role, Topology};
 use std::net::{Ipv4Addr, TcpListener};
 
@@ -26,6 +26,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    let directory = &arguments.directory;
+    let is_whole = !directory.unfinished_restore().exists();
+    ensure!(is_whole, "a restore into {} did not finish; delete it and restore again", directory.path().display());
     serve(arguments, async |directory| {
         let running = directory.running()?;
         println!("ready {}", running.urls.into_values().collect::<Vec<_>>().join(" "));

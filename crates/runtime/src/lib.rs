@@ -14,8 +14,8 @@ mod security;
 
 pub use call::Call;
 pub use driver::{Endpoint, drive};
-pub use metrics::prometheus;
-pub use security::{Loopback, Security};
+pub use metrics::{is_counter, prometheus};
+pub use security::{Loopback, Security, tls_for_clients};
 
 /// Runs `future` on this thread, with everything that it starts by `tokio::task::spawn_local`.
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {

@@ -24,10 +24,16 @@ pub fn prometheus<'a>(reports: impl IntoIterator<Item = (String, &'a Report)>) -
         }
     }
     let family = |(name, samples): (&str, String)| {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let kind = if is_counter(name) { "counter" } else { "gauge" };
         format!("# TYPE ledgerline_{name} {kind}\n{samples}")
     };
     families.into_iter().map(family).collect()
+}
+
+/// Whether the metric of this name, with or without labels, only ever rises.
+pub fn is_counter(name: &str) -> bool {
+    let name = name.split_once('{').map_or(name, |(name, _)| name);
+    name.ends_with("_total") || name.ends_with("_bucket")
 }
 
 /// What the operating system knows of this process.

@@ -58,8 +58,7 @@ impl Security {
         let roots = Arc::new(roots);
         let chain = vec![CertificateDer::from_pem_slice(certificate)?];
         let key = PrivateKeyDer::from_pem_slice(key)?;
-        #[allow(deprecated, reason = "the other provider needs a C toolchain that takes minutes to build")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = provider();
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
@@ -85,4 +84,18 @@ impl Security {
         let Some((_, acceptor)) = &self.tls else { return Ok(Either::Left(socket)) };
         Ok(Either::Right(Box::new(acceptor.accept(socket).await?.into())))
     }
+}
+
+/// TLS for those who prove who they are in another way, such as a browser with a password.
+pub fn tls_for_clients(certificate: &[u8], key: &[u8]) -> Result<TlsAcceptor, Box<dyn Error + Send + Sync>> {
+    let server = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(vec![CertificateDer::from_pem_slice(certificate)?], PrivateKeyDer::from_pem_slice(key)?)?;
+    Ok(Arc::new(server).into())
+}
+
+#[allow(deprecated, reason = "the other provider is a large C library, which takes minutes to build")]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }

@@ -1,0 +1,147 @@
+// Draws /overview.json once a second. Text from the cluster is only ever set as text, never as markup.
+
+const LAGGING_MS = 500;
+const SATURATED = 0.9;
+const HOT_PER_S = 20;
+const MAX_FINDINGS = 6;
+
+const CHARTS = [
+  { title: "Commits each second", series: [["commits", ""]] },
+  { title: "Reads each second", series: [["reads", ""]] },
+  { title: "Latency at p99, in ms", series: [["commit_p99_ms", "commit"], ["read_p99_ms", "read"]] },
+  { title: "Retries each second", series: [["retries", ""]] },
+];
+const STAGES = [
+  ["gateway", "Gateways"], ["checker", "Checkers"], ["journal", "Journals"],
+  ["sequencer", "Sequencer"], ["router", "Routers"], ["storage", "Subscribers"],
+];
+
+const number = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const show = (value) => (value == null ? "–" : number.format(value));
+const fill = (id, children) => document.getElementById(id).replaceChildren(...children);
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...children);
+  return made;
+}
+
+function drawing(tag, attributes, ...children) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.append(...children);
+  return made;
+}
+
+function chart({ title, series }, moments) {
+  const now = moments.at(-1)?.unix_seconds ?? 0;
+  const span = Math.min(300, Math.max(60, now - (moments[0]?.unix_seconds ?? 0)));
+  const highest = Math.max(0, ...series.flatMap(([field]) => moments.map((moment) => moment[field] ?? 0)));
+  const lines = series.map(([field], index) => {
+    const points = moments.map((moment, at) => {
+      if (moment[field] == null || now - moment.unix_seconds > span) return "";
+      const pen = at > 0 && moments[at - 1][field] != null && now - moment.unix_seconds < span ? "L" : "M";
+      return `${pen}${span - (now - moment.unix_seconds)},${100 - (100 * moment[field]) / (highest || 1)}`;
+    });
+    return drawing("path", { class: `series-${index}`, d: points.join("").replace(/^L/, "M") });
+  });
+  const figures = series.map(([field, label], index) =>
+    element("span", `series-${index}`, element("b", "", show(moments.at(-1)?.[field])), label));
+  return element("div", "card",
+    element("h2", "", title),
+    element("div", "figures", ...figures),
+    drawing("svg", { viewBox: `0 0 ${span} 100`, preserveAspectRatio: "none" }, ...lines),
+    element("small", "axis", element("span", "", `last ${span} s`), element("span", "", `highest ${show(highest)}`)));
+}
+
+// The share of its threads' time that a process spends working.
+const load = (process) => (process.rates.process_cpu_microseconds_total ?? 0) / 1e6 / (process.metrics.gateway_workers ?? 1);
+const name = (process) => `${process.role} n${process.node} on ${process.machine}`;
+
+function condition(process) {
+  if (process.state === "down" || process.state === "not answering") return "broken";
+  return !process.ready || process.lag_ms > LAGGING_MS ? "slow" : "";
+}
+
+function cell(process) {
+  const made = element("i", `cell ${condition(process)}`);
+  made.classList.toggle("leader", process.leader);
+  made.classList.toggle("draining", process.draining);
+  made.style.setProperty("--load", `${Math.min(100, 100 * load(process))}%`);
+  made.title = [
+    `${name(process)}: ${process.state}${process.draining ? ", draining" : ""}`,
+    `${show(100 * load(process))}% busy`,
+    process.lag_ms != null && `${show(process.lag_ms)} ms behind`,
+    process.ranges.length > 0 && `keeps ${process.ranges.join(", ")}`,
+  ].filter(Boolean).join("\n");
+  return made;
+}
+
+function journal([group, replicas]) {
+  const leaderless = !replicas.some((replica) => replica.leader);
+  return element("span", `group ${leaderless ? "broken" : ""}`, element("small", "", group), ...replicas.map(cell));
+}
+
+function stage([role, title], all) {
+  const processes = all.filter((process) => process.role === role);
+  const groups = [...Map.groupBy(processes, (process) => process.group ?? "")];
+  groups.sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  const cells = role === "journal" ? groups.map(journal) : processes.map(cell);
+  const notes = [`busiest ${Math.round(100 * Math.max(0, ...processes.map(load)))}%`];
+  if (role === "storage") notes.push(`slowest ${show(Math.max(0, ...processes.map((it) => it.lag_ms ?? 0)))} ms behind`);
+  return element("div", `stage ${role} ${role === "journal" || role === "storage" ? "many" : ""}`,
+    element("h3", "", `${title} `, element("small", "", cells.length)),
+    element("small", "", notes.join(", ")),
+    element("div", "cells", ...cells));
+}
+
+// Why the cluster is slow, worst first.
+function findings({ problems, processes }, { hottest_rows: [hottest] }) {
+  const ready = processes.filter((process) => process.ready);
+  const warnings = [
+    ...ready.filter((it) => it.lag_ms > LAGGING_MS).map((it) => `${name(it)} is ${show(it.lag_ms)} ms behind`),
+    ...ready.filter((it) => load(it) > SATURATED).map((it) => `${name(it)} has no processor time to spare`),
+  ];
+  if (hottest?.contentions_per_s > HOT_PER_S) {
+    warnings.unshift(`${hottest.row} is hot: transactions wait or lose on it ${show(hottest.contentions_per_s)} times a second`);
+  }
+  const all = [...problems.map((text) => element("li", "broken", text)), ...warnings.map((text) => element("li", "", text))];
+  const more = all.splice(MAX_FINDINGS).length;
+  return more ? [...all, element("li", "", `and ${more} more`)] : all;
+}
+
+function ranking(items, nothing, columns) {
+  if (items.length === 0) return [element("tr", "", element("td", "empty", nothing))];
+  const most = columns(items[0]).weight;
+  return items.map(columns).map(({ label, weight, figures }) => {
+    const first = Object.assign(element("td", "name", label), { title: label });
+    first.style.setProperty("--share", `${(100 * weight) / most}%`);
+    return element("tr", "", first, ...figures.map((figure) => element("td", "number", figure)));
+  });
+}
+
+function announce(text, isBad) {
+  Object.assign(document.getElementById("verdict"), { textContent: text, className: isBad ? "broken" : "" });
+}
+
+function draw({ status, activity }) {
+  for (const process of status.processes) process.rates = activity.rates[process.node] ?? {};
+  announce(status.healthy ? "Healthy" : "Not healthy", !status.healthy);
+  fill("size", [`${status.processes.length} processes`]);
+  fill("findings", findings(status, activity));
+  fill("charts", CHARTS.map((it) => chart(it, activity.moments)));
+  // Redrawing would take away the tooltip that is being read.
+  if (!document.querySelector("#pipeline .cell:hover")) fill("pipeline", STAGES.map((it) => stage(it, status.processes)));
+  fill("rows", ranking(activity.hottest_rows, "Nothing is contended.", (it) =>
+    ({ label: it.row, weight: it.contentions_per_s, figures: [`${show(it.contentions_per_s)}/s`] })));
+  fill("statements", ranking(activity.slowest_statements, "No statement has run lately.", (it) =>
+    ({ label: it.text, weight: it.mean_ms, figures: [`${show(it.mean_ms)} ms`, `${show(it.calls_per_s)}/s`] })));
+}
+
+async function refresh() {
+  const overview = fetch(new URL("/overview.json", location.origin), { signal: AbortSignal.timeout(5000) });
+  await overview.then((response) => response.json()).then(draw, () => announce("This console cannot be reached", true))
+    .finally(() => setTimeout(refresh, 1000));
+}
+
+await refresh();

@@ -1,0 +1,133 @@
+//! The web console, and the whole cluster's metrics, on the supervisor's thread.
+//!
+//! A console surveys the cluster only while someone looks at it, so that a fleet in which every
+//! machine has one does not spend its time on being asked how it is.
+
+use crate::activity::Activity;
+use crate::{Monitor, Scope};
+use base64::Engine;
+use http_body_util::Full;
+use hyper::body::{Bytes, Incoming};
+use hyper::{Request, Response, StatusCode, header};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+use subtle::ConstantTimeEq;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
+
+/// Further connections wait in the kernel's backlog.
+const MAX_CONNECTIONS: usize = 64;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const GREETING_TIME: Duration = Duration::from_secs(5);
+/// How long the survey goes on after the last visit.
+const ATTENTION_SPAN: Duration = Duration::from_secs(300);
+
+/// What keeps strangers out.
+pub struct Guard {
+    pub tls: TlsAcceptor,
+    /// Of the user `ledgerline`.
+    pub password: String,
+}
+
+struct Console {
+    monitor: Monitor,
+    guard: Option<Guard>,
+    activity: RefCell<Activity>,
+    last_visit: Cell<Option<Instant>>,
+}
+
+/// Serves until it is dropped. Between visits, `monitor` goes back to the scope that it came with.
+pub async fn serve(monitor: Monitor, listener: std::net::TcpListener, guard: Option<Guard>) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(listener)?;
+    let idle_scope = monitor.scope();
+    let console = Rc::new(Console { monitor, guard, activity: RefCell::default(), last_visit: Cell::default() });
+    let mut connections = JoinSet::new();
+    let mut seconds = tokio::time::interval(Duration::from_secs(1));
+    seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+    loop {
+        tokio::select! {
+            Ok((socket, _)) = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
+                connections.spawn_local(console.clone().converse(socket));
+            }
+            Some(_) = connections.join_next() => {}
+            _ = seconds.tick() => {
+                if console.last_visit.get().is_none_or(|visit| visit.elapsed() > ATTENTION_SPAN) {
+                    console.monitor.set_scope(idle_scope);
+                }
+                if console.monitor.scope() == Scope::Everyone {
+                    console.activity.borrow_mut().sample(&console.monitor);
+                }
+            }
+        }
+    }
+}
+
+impl Console {
+    async fn converse(self: Rc<Self>, socket: TcpStream) -> io::Result<()> {
+        let stream = match &self.guard {
+            Some(guard) => Either::Left(tokio::time::timeout(GREETING_TIME, guard.tls.accept(socket)).await??),
+            None => Either::Right(socket),
+        };
+        let service = hyper::service::service_fn(|request| self.answer(request));
+        hyper::server::conn::http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(GREETING_TIME)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(stream), service)
+            .await
+            .map_err(io::Error::other)
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Full<Bytes>>, Infallible> {
+        let response = Response::builder()
+            .header(header::CACHE_CONTROL, "no-store")
+            .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
+        let (response, kind, body) = if self.admits(&request) {
+            let (status, kind, body) = self.page(request.uri().path()).await;
+            (response.status(status), kind, body)
+        } else {
+            let response = response.status(StatusCode::UNAUTHORIZED).header(header::CONNECTION, "close");
+            let challenge = response.header(header::WWW_AUTHENTICATE, r#"Basic realm="Ledgerline""#);
+            (challenge, "text/plain", "Sign in as ledgerline, with the cluster's password.\n".into())
+        };
+        let response = response.header(header::CONTENT_TYPE, format!("{kind}; charset=utf-8"));
+        Ok(response.body(Full::new(body)).expect("the headers are valid"))
+    }
+
+    fn admits(&self, request: &Request<Incoming>) -> bool {
+        self.guard.as_ref().is_none_or(|guard| {
+            let secret = base64::prelude::BASE64_STANDARD.encode(format!("ledgerline:{}", guard.password));
+            let offered = request.headers().get(header::AUTHORIZATION).map_or(&[][..], |it| it.as_bytes());
+            offered.ct_eq(format!("Basic {secret}").as_bytes()).into()
+        })
+    }
+
+    async fn page(&self, path: &str) -> (StatusCode, &'static str, Bytes) {
+        self.last_visit.set(Some(Instant::now()));
+        self.monitor.set_scope(Scope::Everyone);
+        self.monitor.hear_everyone().await;
+        let ok = |kind, body: Bytes| (StatusCode::OK, kind, body);
+        match path {
+            "/" => ok("text/html", include_str!("../page/index.html").into()),
+            "/style.css" => ok("text/css", include_str!("../page/style.css").into()),
+            "/console.js" => ok("text/javascript", include_str!("../page/console.js").into()),
+            "/metrics" => ok("text/plain; version=0.0.4", self.monitor.metrics().into()),
+            "/overview.json" => {
+                let (status, activity) = (self.monitor.status(), self.activity.borrow().summary());
+                ok("application/json", serde_json::json!({ "status": status, "activity": activity }).to_string().into())
+            }
+            "/health" => match self.monitor.status().problems {
+                problems if problems.is_empty() => ok("text/plain", "healthy\n".into()),
+                problems => (StatusCode::SERVICE_UNAVAILABLE, "text/plain", (problems.join("\n") + "\n").into()),
+            },
+            _ => (StatusCode::NOT_FOUND, "text/plain", "There is no such page.\n".into()),
+        }
+    }
+}
