@@ -73,7 +73,8 @@ impl Archive {
 
     pub(crate) fn create(&self) -> Result<Store<'_>> {
         if !self.location.contains("://") {
-            std::fs::create_dir_all(&self.location).with_context(|| format!("cannot create {}", self.location))?;
+            std::fs::create_dir_all(&self.location)
+                .with_context(|| format!("cannot create {}", self.location))?;
         }
         self.open()
     }
@@ -83,13 +84,18 @@ impl Archive {
         let objects: Arc<dyn ObjectStore> = match location.split_once("://") {
             None => {
                 let files = LocalFileSystem::new_with_prefix(location);
-                Arc::new(files.ok().with_context(|| format!("there is no directory {location}"))?.with_fsync(true))
+                Arc::new(
+                    files.ok().with_context(|| format!("there is no directory {location}"))?.with_fsync(true),
+                )
             }
             Some(("s3", path)) => {
                 #[allow(deprecated, reason = "it is the one provider that is built in")]
                 let _ = rustls::crypto::ring::default_provider().install_default();
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-                Arc::new(PrefixStore::new(AmazonS3Builder::from_env().with_bucket_name(bucket).build()?, prefix))
+                Arc::new(PrefixStore::new(
+                    AmazonS3Builder::from_env().with_bucket_name(bucket).build()?,
+                    prefix,
+                ))
             }
             Some(_) => bail!("{location} is neither a directory nor s3://BUCKET/PREFIX"),
         };
@@ -105,7 +111,8 @@ impl Store<'_> {
 
     pub async fn put_part(&self, name: String, rows: &Rows) -> Result<Part> {
         let bytes = lz4_flex::compress_prepend_size(&codec::encode(rows));
-        let part = Part { name, rows: rows.len() as u64, bytes: bytes.len() as u64, checksum: xxh3_64(&bytes) };
+        let part =
+            Part { name, rows: rows.len() as u64, bytes: bytes.len() as u64, checksum: xxh3_64(&bytes) };
         self.put(&part.name, bytes).await?;
         Ok(part)
     }
@@ -113,8 +120,12 @@ impl Store<'_> {
     pub async fn checked_bytes(&self, part: &Part) -> Result<Bytes> {
         let (location, name) = (self.location, &part.name);
         let bytes = self.get(name).await?;
-        let bytes = bytes.with_context(|| format!("the backup is incomplete: {location}/{name} is missing"))?;
-        ensure!(xxh3_64(&bytes) == part.checksum, "the backup is damaged: {location}/{name} fails its checksum");
+        let bytes =
+            bytes.with_context(|| format!("the backup is incomplete: {location}/{name} is missing"))?;
+        ensure!(
+            xxh3_64(&bytes) == part.checksum,
+            "the backup is damaged: {location}/{name} fails its checksum"
+        );
         Ok(bytes)
     }
 
@@ -130,10 +141,15 @@ impl Store<'_> {
         let path = format!("{}/{MANIFEST}", self.location);
         let bytes = self.get(MANIFEST).await?;
         let bytes = bytes.with_context(|| format!("the backup is incomplete: {path} is missing"))?;
-        let manifest = serde_json::from_slice(&bytes).ok().filter(|it: &Manifest| it.checksum == it.expected_checksum());
-        let manifest = manifest.with_context(|| format!("the backup is damaged: {path} fails its checksum"))?;
+        let manifest =
+            serde_json::from_slice(&bytes).ok().filter(|it: &Manifest| it.checksum == it.expected_checksum());
+        let manifest =
+            manifest.with_context(|| format!("the backup is damaged: {path} fails its checksum"))?;
         let format = manifest.format;
-        ensure!(format == FORMAT_VERSION, "{path} has format {format}, and this version reads {FORMAT_VERSION}");
+        ensure!(
+            format == FORMAT_VERSION,
+            "{path} has format {format}, and this version reads {FORMAT_VERSION}"
+        );
         Ok(manifest)
     }
 

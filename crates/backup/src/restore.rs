@@ -18,7 +18,8 @@ pub fn check(archive: &Archive) -> Result<Manifest> {
         let store = archive.open()?;
         let manifest = store.manifest().await?;
         let progress = crate::progress("checking", manifest.parts.len());
-        let checks = stream::iter(&manifest.parts).map(|part| store.checked_bytes(part)).buffered(CHECKS_AT_ONCE);
+        let checks =
+            stream::iter(&manifest.parts).map(|part| store.checked_bytes(part)).buffered(CHECKS_AT_ONCE);
         checks.map_ok(|_| progress.inc(1)).try_collect::<()>().await?;
         progress.finish_and_clear();
         Ok(manifest)
@@ -27,7 +28,10 @@ pub fn check(archive: &Archive) -> Result<Manifest> {
 
 /// Loads a backup that [`check`] has passed. Clients must keep away until it returns.
 pub fn restore(cluster: &Cluster, archive: &Archive, manifest: &Manifest) -> Result<()> {
-    ensure!(cluster.visit(is_empty)?, "the cluster already holds data, and only a new one can be restored into");
+    ensure!(
+        cluster.visit(is_empty)?,
+        "the cluster already holds data, and only a new one can be restored into"
+    );
     let progress = crate::progress("restoring", manifest.parts.len());
     cluster.for_each(archive, progress, &manifest.parts, async |database, store, part| {
         let rows = store.rows(part).await?;

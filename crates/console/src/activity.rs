@@ -94,7 +94,8 @@ impl Activity {
     }
 
     pub fn summary(&self) -> Summary {
-        let unlabelled = |rates: &Rates| rates.clone().into_iter().filter(|(name, _)| !name.contains('{')).collect();
+        let unlabelled =
+            |rates: &Rates| rates.clone().into_iter().filter(|(name, _)| !name.contains('{')).collect();
         let rows = labelled(&self.recent, "gateway_row_contentions_total{row=");
         let calls: Rates = labelled(&self.recent, "gateway_statement_calls_total{statement=").collect();
         let statements = labelled(&self.recent, "gateway_statement_microseconds_total{statement=");
@@ -105,9 +106,10 @@ impl Activity {
         Summary {
             moments: self.moments.clone(),
             rates: self.nodes.iter().map(|(node, reading)| (node.0, unlabelled(&reading.rates))).collect(),
-            hottest_rows: top(rows.map(|(row, contentions_per_s)| HotRow { row, contentions_per_s }), |row| {
-                row.contentions_per_s
-            }),
+            hottest_rows: top(
+                rows.map(|(row, contentions_per_s)| HotRow { row, contentions_per_s }),
+                |row| row.contentions_per_s,
+            ),
             slowest_statements: top(statements, |statement| statement.mean_ms),
         }
     }
@@ -118,7 +120,8 @@ impl Reading {
     fn new(at: Time, counters: BTreeMap<String, u64>, previous: Option<&Reading>) -> Reading {
         let rates = previous.iter().flat_map(|previous| {
             counters.iter().filter_map(|(name, &now)| {
-                let increase = now - previous.counters.get(name).filter(|before| **before <= now).unwrap_or(&0);
+                let increase =
+                    now - previous.counters.get(name).filter(|before| **before <= now).unwrap_or(&0);
                 (increase > 0).then(|| (name.clone(), increase as f64 / (at - previous.at).as_secs_f64()))
             })
         });
@@ -153,10 +156,12 @@ fn labelled<'a>(rates: &'a Rates, prefix: &'a str) -> impl Iterator<Item = (Stri
 
 /// The upper bound of the histogram's bucket in which the quantile falls.
 fn quantile_ms(rates: &Rates, prefix: &str, quantile: f64) -> Option<f64> {
-    let buckets = labelled(rates, prefix).filter_map(|(bound, rate)| Some((bound.parse::<f64>().ok()?, rate)));
+    let buckets =
+        labelled(rates, prefix).filter_map(|(bound, rate)| Some((bound.parse::<f64>().ok()?, rate)));
     let buckets: Vec<_> = buckets.collect();
     let all = buckets.iter().map(|(_, rate)| *rate).reduce(f64::max)?;
-    let largest_finite = buckets.iter().map(|(bound, _)| *bound).filter(|it| it.is_finite()).reduce(f64::max)?;
+    let largest_finite =
+        buckets.iter().map(|(bound, _)| *bound).filter(|it| it.is_finite()).reduce(f64::max)?;
     let covering = buckets.iter().filter(|(_, rate)| *rate >= all * quantile).map(|(bound, _)| *bound);
     Some(covering.fold(largest_finite, f64::min) / 1000.0)
 }
@@ -175,7 +180,11 @@ mod tests {
     #[test]
     fn a_restarted_node_counts_from_zero() {
         let reading = |seconds: u64, count, previous| {
-            Reading::new(Time { micros: seconds * 1_000_000 }, [("a_total".to_owned(), count)].into(), previous)
+            Reading::new(
+                Time { micros: seconds * 1_000_000 },
+                [("a_total".to_owned(), count)].into(),
+                previous,
+            )
         };
         let first = reading(0, 100, None);
         let second = reading(2, 160, Some(&first));

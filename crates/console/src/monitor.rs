@@ -149,9 +149,10 @@ impl Node for Monitor {
         match message {
             Message::Admin(Admin::Report { report, pid, topology_version }) => {
                 let lag_ms = state.epoch().zip(report.epoch).map(|(now, its)| now.0.saturating_sub(its.0));
-                state
-                    .contacts
-                    .insert(from, Contact { word: Word::Heard { report, at: context.now, pid, lag_ms }, asked: None });
+                state.contacts.insert(
+                    from,
+                    Contact { word: Word::Heard { report, at: context.now, pid, lag_ms }, asked: None },
+                );
                 if topology_version > state.requested_version {
                     state.requested_version = topology_version;
                     context.send(from, Admin::GetTopology);

@@ -43,11 +43,16 @@ struct Console {
 }
 
 /// Serves until it is dropped. Between visits, `monitor` goes back to the scope that it came with.
-pub async fn serve(monitor: Monitor, listener: std::net::TcpListener, guard: Option<Guard>) -> io::Result<()> {
+pub async fn serve(
+    monitor: Monitor,
+    listener: std::net::TcpListener,
+    guard: Option<Guard>,
+) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
     let idle_scope = monitor.scope();
-    let console = Rc::new(Console { monitor, guard, activity: RefCell::default(), last_visit: Cell::default() });
+    let console =
+        Rc::new(Console { monitor, guard, activity: RefCell::default(), last_visit: Cell::default() });
     let mut connections = JoinSet::new();
     let mut seconds = tokio::time::interval(Duration::from_secs(1));
     seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
@@ -72,7 +77,9 @@ pub async fn serve(monitor: Monitor, listener: std::net::TcpListener, guard: Opt
 impl Console {
     async fn converse(self: Rc<Self>, socket: TcpStream) -> io::Result<()> {
         let stream = match &self.guard {
-            Some(guard) => Either::Left(tokio::time::timeout(GREETING_TIME, guard.tls.accept(socket)).await??),
+            Some(guard) => {
+                Either::Left(tokio::time::timeout(GREETING_TIME, guard.tls.accept(socket)).await??)
+            }
             None => Either::Right(socket),
         };
         let service = hyper::service::service_fn(|request| self.answer(request));
@@ -121,11 +128,16 @@ impl Console {
             "/metrics" => ok("text/plain; version=0.0.4", self.monitor.metrics().into()),
             "/overview.json" => {
                 let (status, activity) = (self.monitor.status(), self.activity.borrow().summary());
-                ok("application/json", serde_json::json!({ "status": status, "activity": activity }).to_string().into())
+                ok(
+                    "application/json",
+                    serde_json::json!({ "status": status, "activity": activity }).to_string().into(),
+                )
             }
             "/health" => match self.monitor.status().problems {
                 problems if problems.is_empty() => ok("text/plain", "healthy\n".into()),
-                problems => (StatusCode::SERVICE_UNAVAILABLE, "text/plain", (problems.join("\n") + "\n").into()),
+                problems => {
+                    (StatusCode::SERVICE_UNAVAILABLE, "text/plain", (problems.join("\n") + "\n").into())
+                }
             },
             _ => (StatusCode::NOT_FOUND, "text/plain", "There is no such page.\n".into()),
         }

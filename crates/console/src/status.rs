@@ -72,7 +72,7 @@ impl Monitor {
         if topology.checkers.values().any(Option::is_none) {
             problems.push("some keys have no checker".to_owned());
         }
-        problems.extend(processes.values().filter(|it| !it.ready).map(|process| {
+        problems.extend(processes.values().filter(|it| !it.ready && !it.is_spare(topology)).map(|process| {
             let group = process.group.as_ref().map(|group| format!(" of {group}")).unwrap_or_default();
             format!("{} {}{group} on {} is {}", process.role, process.node, process.machine, process.state)
         }));
@@ -83,6 +83,18 @@ impl Monitor {
             topology_version: topology.version,
             epoch: state.epoch(),
             processes: processes.into_values().collect(),
+        }
+    }
+}
+
+impl Process {
+    /// Nothing depends on it. It may be new, or on a dead machine that has been relieved.
+    fn is_spare(&self, topology: &Topology) -> bool {
+        match self.role {
+            Role::Gateway | Role::Checker => self.draining,
+            Role::Journal | Role::Sequencer => self.group.is_none(),
+            Role::Router => !topology.shards.values().any(|routers| routers.contains(&self.node)),
+            Role::Storage => self.ranges.is_empty(),
         }
     }
 }

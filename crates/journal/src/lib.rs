@@ -15,6 +15,7 @@ use bytes::Bytes;
 use consensus::{Disk, Group, Timing};
 use intake::Intake;
 use outlet::Outlet;
+use protocol::message::admin::Admin;
 use protocol::message::append::Entry;
 use protocol::message::tail::{FromJournal, ToJournal, Trim};
 use protocol::{Context, Fatal, JournalId, Message, Node, NodeId, Position, Report, Role, Time, Topology};
@@ -180,6 +181,8 @@ impl Node for Journal {
                 let term = self.leading.filter(|_| !self.is_over_budget());
                 self.intake.receive(from, append, term, &self.group, context);
             }
+            Message::Admin(Admin::Stop) => self.group.hand_over(),
+            Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Replication(message) => self.group.receive(from, message, context),
             Message::ToJournal(message) => self.receive_from_router(from, message, context),
             _ => {}

@@ -69,8 +69,7 @@ pub fn restore(Restore { directory, from, counts }: Restore) -> Result<()> {
 
 fn reach(directory: &Directory, threads: usize) -> Result<Cluster> {
     let topology = status::observe(directory, async |monitor| {
-        let is_running = monitor.status().processes.iter().any(|process| process.ready);
-        ensure!(is_running, "the cluster in {} is not running", directory.path().display());
+        status::ensure_running(monitor)?;
         Ok(monitor.topology())
     })?;
     Ok(Cluster { topology, security: directory.running()?.site.security()?, threads })

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use protocol::{
-    Epoch, Generation, JournalId, JournalSpec, NodeId, NodeSpec, RangeId, RangeMap, RangeSpec, Role, Topology,
+    Epoch, JournalId, JournalSpec, NodeId, NodeSpec, RangeId, RangeMap, RangeSpec, Role, Topology,
 };
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -60,6 +60,11 @@ impl Machine {
         self.run.get(&role).copied().unwrap_or(0)
     }
 
+    pub fn node(&self, role: Role, port: u16) -> NodeSpec {
+        let (address, machine) = (format!("{}:{port}", self.host), self.host.clone());
+        NodeSpec { role, address, machine, zone: self.zone.clone(), draining: false }
+    }
+
     /// One role for each of its processes.
     pub fn roles(&self) -> impl Iterator<Item = Role> {
         self.run.iter().flat_map(|(&role, &count)| std::iter::repeat_n(role, count))
@@ -111,23 +116,19 @@ impl ClusterFile {
     pub fn first_topology(&self) -> Result<Topology> {
         self.check()?;
         let nodes = self.nodes();
-        let groups = |role, size| group(&nodes, role, size);
+        let groups = |role, size| group(&nodes, role, size, self.total(role) / size);
         let journal = |(id, replicas)| (JournalId(id), JournalSpec { replicas, open: true, founding: false });
         let range =
             |(id, replicas)| RangeSpec { id: RangeId(id), since: Epoch(0), replicas, joining: Vec::new() };
         let ranges = (0..).zip(groups(Role::Storage, REPLICAS)?).map(range).take(MAX_PIECES);
         Ok(Topology {
-            cluster: self.cluster()?,
-            version: 0,
-            since: Epoch(0),
-            generation: Generation(0),
-            spent: Default::default(),
             sequencer: groups(Role::Sequencer, REPLICAS)?.concat(),
             journals: (0..).zip(groups(Role::Journal, REPLICAS)?).map(journal).collect(),
             shards: RangeMap::even(groups(Role::Router, ROUTERS_PER_SHARD)?),
             checkers: RangeMap::even(vec![None; self.total(Role::Checker).min(MAX_PIECES)]),
             ranges: RangeMap::even(ranges.collect()),
             nodes,
+            ..Topology::empty(self.cluster()?)
         })
     }
 
@@ -175,26 +176,24 @@ impl ClusterFile {
 
     fn nodes(&self) -> BTreeMap<NodeId, NodeSpec> {
         let specs = self.machines.iter().flat_map(|machine| {
-            machine.roles().zip(self.ports.first_node..).map(|(role, port)| NodeSpec {
-                role,
-                address: format!("{}:{port}", machine.host),
-                machine: machine.host.clone(),
-                zone: machine.zone.clone(),
-                draining: false,
-            })
+            machine.roles().zip(self.ports.first_node..).map(|(role, port)| machine.node(role, port))
         });
         (1..).map(NodeId).zip(specs).collect()
     }
 }
 
-/// Forms as many groups of `size` as the nodes in `role` allow, each on distinct machines, and in
+/// Forms `count` groups of `size` from the nodes in `role`, each on distinct machines, and in
 /// distinct zones as far as that leaves a way to finish.
-pub fn group(nodes: &BTreeMap<NodeId, NodeSpec>, role: Role, size: usize) -> Result<Vec<Vec<NodeId>>> {
+pub fn group(
+    nodes: &BTreeMap<NodeId, NodeSpec>,
+    role: Role,
+    size: usize,
+    count: usize,
+) -> Result<Vec<Vec<NodeId>>> {
     let mut unused = BTreeMap::<&str, Vec<NodeId>>::new();
     for (&id, spec) in nodes.iter().rev().filter(|(_, spec)| spec.role == role) {
         unused.entry(&spec.machine).or_default().push(id);
     }
-    let count = unused.values().map(Vec::len).sum::<usize>() / size;
     let mut groups = Vec::new();
     for groups_left in (1..=count).rev() {
         let mut group: Vec<NodeId> = Vec::new();
@@ -224,6 +223,8 @@ pub fn group(nodes: &BTreeMap<NodeId, NodeSpec>, role: Role, size: usize) -> Res
             };
             group.push(member);
         }
+        // A group's first member is its preferred leader, and no machine should lead them all.
+        group.rotate_left(groups.len() % size);
         groups.push(group);
     }
     Ok(groups)

@@ -9,6 +9,8 @@ mod machine;
 mod node;
 mod plan;
 mod ports;
+mod restart;
+mod scale;
 mod status;
 mod supervisor;
 mod up;
@@ -37,6 +39,12 @@ enum Command {
     Status(status::Arguments),
     /// Check that every range's replicas agree, in their order of commits and in their contents
     Verify(directory::Directory),
+    /// Grow or shrink a running cluster, and return when that is done
+    Scale(scale::Arguments),
+    /// Restart every process, one at a time, while the cluster goes on serving
+    Restart(restart::Restart),
+    /// Let a restarted replica vote although a peer is gone for good. Read docs/runbook.md first
+    ForceRejoin(restart::ForceRejoin),
     /// Copy all the data, at one epoch, to a directory or an S3-compatible store
     Backup(backups::Backup),
     /// Load a backup into a new cluster
@@ -66,6 +74,9 @@ fn main() -> ExitCode {
         Command::Up(arguments) => up::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Verify(directory) => verify::run(&directory),
+        Command::Scale(arguments) => scale::run(arguments),
+        Command::Restart(arguments) => restart::restart(arguments),
+        Command::ForceRejoin(arguments) => restart::force_rejoin(arguments),
         Command::Backup(arguments) => backups::backup(arguments),
         Command::Restore(arguments) => backups::restore(arguments),
         Command::Plan(arguments) => plan::run(arguments),

@@ -47,6 +47,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             let disk = Box::new(FileDisk::open(&data)?);
             drive(journal::Journal::open(me, seed, disk, Default::default())?, endpoint)
         }
+        Role::Sequencer => {
+            let disk = Box::new(FileDisk::open(&data)?);
+            drive(sequencer::Sequencer::open(me, seed, disk, Default::default())?, endpoint)
+        }
+        Role::Router => drive(router::Router::new(me, seed, Default::default()), endpoint),
         Role::Storage => {
             let engine = storage::rocks::Rocks::open(&data, share.storage_memory_bytes)?;
             drive(storage::Storage::new(me, seed, engine, storage::Config::default()), endpoint)
@@ -64,9 +69,10 @@ fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
 pub fn bootstrap(directory: &Directory, topology: &Topology, here: impl Fn(&str) -> bool) -> Result<()> {
     directory.ensure_unused()?;
     for (&node, spec) in topology.nodes.iter().filter(|(_, spec)| here(&spec.machine)) {
-        let disk = || FileDisk::open(&directory.node(spec.role, node));
+        let disk = || FileDisk::open(directory.node(spec.role, node));
         match spec.role {
             Role::Journal => journal::format(&mut disk()?, topology, node)?,
+            Role::Sequencer => sequencer::format(&mut disk()?, topology, node)?,
             _ => {}
         }
     }

@@ -60,6 +60,12 @@ pub fn observe<T>(directory: &Directory, task: impl AsyncFnOnce(&Monitor) -> Res
     })
 }
 
+pub fn ensure_running(monitor: &Monitor) -> Result<()> {
+    let answers = monitor.status().processes.iter().any(|process| process.pid.is_some());
+    ensure!(answers, "the cluster is not running, or none of it can be reached");
+    Ok(())
+}
+
 /// The supervisor knows the id of a process that is too frozen to tell it.
 fn add_local_knowledge(status: &mut Status, directory: &Directory) -> Result<()> {
     let running = directory.running()?;

@@ -3,10 +3,11 @@
 //! Invariant: no child outlives the supervisor. Every role survives being killed at any moment, so
 //! killing is also how a child is stopped.
 
-use crate::directory::{Directory, Running, Site};
-use crate::{machine, ports};
+use crate::directory::{Directory, Place, Running, Site};
+use crate::{machine, ports, restart};
 use anyhow::{Context, Result};
 use console::Monitor;
+use futures_util::future::join_all;
 use protocol::{Node, NodeId, Role, Topology};
 use rustix::process::Signal;
 use std::collections::BTreeMap;
@@ -81,6 +82,11 @@ impl Supervisor {
                 _ = deaths.recv() => self.children.iter_mut().for_each(|(node, child)| child.reap(*node)),
                 () = tokio::time::sleep(REVIEW_INTERVAL) => {}
             }
+        }
+        if matches!(self.running.site.place, Place::Machine { .. }) {
+            // The rest of the cluster goes on, and should not have to wait for elections.
+            let security = self.running.site.security()?;
+            join_all(self.children.keys().map(|node| restart::stop(&self.topology, *node, &security))).await;
         }
         for process in self.children.values_mut().filter_map(|child| child.process.as_mut()) {
             let _ = process.kill();
@@ -174,10 +180,14 @@ impl Child {
     fn reap(&mut self, node: NodeId) {
         let Some(Ok(Some(exit))) = self.process.as_mut().map(std::process::Child::try_wait) else { return };
         // A child that exits by itself is failing. One that was killed may be perfectly well.
-        if self.start.elapsed() >= STABLE_TIME || exit.signal() == Some(Signal::KILL.as_raw()) {
+        let was_stopped = exit.signal() == Some(Signal::TERM.as_raw());
+        if self.start.elapsed() >= STABLE_TIME || was_stopped || exit.signal() == Some(Signal::KILL.as_raw())
+        {
             self.back_off = Duration::ZERO;
         }
-        tracing::warn!(%node, role = %self.role, %exit, "restarting a process in {:?}", self.back_off);
+        if !was_stopped {
+            tracing::warn!(%node, role = %self.role, %exit, "restarting a process in {:?}", self.back_off);
+        }
         self.process = None;
         self.start = Instant::now() + self.back_off;
         self.back_off = (self.back_off * 2).clamp(REVIEW_INTERVAL, MAX_BACK_OFF);

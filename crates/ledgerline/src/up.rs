@@ -6,7 +6,7 @@ use crate::cluster_file::{ClusterFile, Machine, Ports};
 use crate::credentials::Credentials;
 use crate::directory::{Directory, Place, Site};
 use crate::plan::Counts;
-use crate::{machine, node, ports};
+use crate::{machine, node, ports, scale};
 use anyhow::{Result, ensure};
 use protocol::{Role, Topology};
 use std::net::{Ipv4Addr, TcpListener};
@@ -28,7 +28,11 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     let is_whole = !directory.unfinished_restore().exists();
-    ensure!(is_whole, "a restore into {} did not finish; delete it and restore again", directory.path().display());
+    ensure!(
+        is_whole,
+        "a restore into {} did not finish; delete it and restore again",
+        directory.path().display()
+    );
     serve(arguments, async |directory| {
         let running = directory.running()?;
         println!("ready {}", running.urls.into_values().collect::<Vec<_>>().join(" "));
@@ -42,7 +46,8 @@ pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> R
     let Arguments { directory, port, counts, credentials } = arguments;
     let _lock = directory.lock()?;
     drop(ports::listen(&format!("127.0.0.1:{port}"))?);
-    if !directory.has_cluster() {
+    let is_reopened = directory.has_cluster();
+    if !is_reopened {
         node::bootstrap(&directory, &first_topology(counts)?, |_| true)?;
     }
     let loopback = ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?;
@@ -52,6 +57,9 @@ pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> R
     let console = usual_console.flatten().map_or_else(|| ports::listen_on_spare(port), Ok)?;
     machine::supervise(&directory, site, port, console, async |monitor| {
         machine::await_health(monitor).await;
+        if is_reopened && counts != Counts::default() {
+            scale::resize(monitor, &directory.running()?.site.security()?, counts).await?;
+        }
         when_ready(&directory).await
     })
 }

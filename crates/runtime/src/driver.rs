@@ -18,6 +18,10 @@ use tokio::time::{Instant, Sleep};
 
 /// Callers that have yet to say who they are. Any more wait in the kernel's backlog.
 const MAX_STRANGERS: usize = 1024;
+/// How long a node that is asked to stop may take to find another leader for its group.
+const HANDOVER_TIME: Duration = Duration::from_secs(1);
+/// How long it stays after that, to vote for its successor and point the way there.
+const PARTING_TIME: Duration = Duration::from_millis(50);
 /// Stands in for "never", which the timer cannot count up to.
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
@@ -65,6 +69,7 @@ pub async fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
         events: Vec::new(),
         started: Instant::now(),
         traffic: Traffic::default(),
+        stop_by: None,
     };
     let mut alarm = pin!(tokio::time::sleep(LONGEST_SLEEP));
     poll_fn(|task| driver.poll(task, alarm.as_mut())).await
@@ -78,6 +83,8 @@ struct Driver<N> {
     events: Vec<Event>,
     started: Instant,
     traffic: Traffic,
+    /// Set once an operator has asked for the process to end.
+    stop_by: Option<Time>,
 }
 
 #[derive(Default)]
@@ -112,7 +119,7 @@ impl<N: Node> Driver<N> {
     }
 
     fn turn(&mut self) -> Result<Time, Fatal> {
-        let Driver { node, context, network, events, traffic, .. } = self;
+        let Driver { node, context, network, events, traffic, stop_by, .. } = self;
         std::mem::swap(events, &mut network.events.borrow_mut());
         for event in events.drain(..) {
             match event {
@@ -123,6 +130,10 @@ impl<N: Node> Driver<N> {
                 }
                 Event::Received(from, Message::Admin(Admin::GetTopology)) => {
                     context.send(from, Admin::Topology(node.topology()));
+                }
+                Event::Received(from, message @ Message::Admin(Admin::Stop)) => {
+                    stop_by.get_or_insert(context.now + HANDOVER_TIME);
+                    node.receive(from, message, context);
                 }
                 Event::Received(from, message) => node.receive(from, message, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
@@ -136,7 +147,20 @@ impl<N: Node> Driver<N> {
         for (to, message) in context.outbox.drain(..) {
             network.send(to, message);
         }
-        Ok(wanted)
+        Ok(wanted.min(self.stop_if_due()))
+    }
+
+    /// Returns when to look again.
+    fn stop_if_due(&mut self) -> Time {
+        let Some(stop_by) = &mut self.stop_by else { return Time::NEVER };
+        if self.context.now >= *stop_by {
+            rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::TERM)
+                .expect("a process may signal itself");
+        }
+        if !self.node.report().leader {
+            *stop_by = (self.context.now + PARTING_TIME).min(*stop_by);
+        }
+        *stop_by
     }
 }
 

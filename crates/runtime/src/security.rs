@@ -91,7 +91,10 @@ pub fn tls_for_clients(certificate: &[u8], key: &[u8]) -> Result<TlsAcceptor, Bo
     let server = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(vec![CertificateDer::from_pem_slice(certificate)?], PrivateKeyDer::from_pem_slice(key)?)?;
+        .with_single_cert(
+            vec![CertificateDer::from_pem_slice(certificate)?],
+            PrivateKeyDer::from_pem_slice(key)?,
+        )?;
     Ok(Arc::new(server).into())
 }
 

@@ -21,6 +21,7 @@ pub use config::Config;
 use consensus::{Disk, Event, Group};
 use history::{History, State, decode};
 use leader::Leader;
+use protocol::message::admin::Admin;
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{Context, Epoch, Fatal, Message, Node, NodeId, Position, Report, Time, Topology, codec};
@@ -82,11 +83,6 @@ impl Sequencer {
             cuts: 0,
             generations: 0,
         })
-    }
-
-    /// Prepares for this process to stop.
-    pub fn hand_over(&mut self) {
-        self.group.hand_over();
     }
 
     fn hear_router(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
@@ -153,6 +149,8 @@ impl Sequencer {
 impl Node for Sequencer {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
+            Message::Admin(Admin::Stop) => self.group.hand_over(),
+            Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Replication(message) => self.group.receive(from, message, context),
             Message::ToSequencer(message) => self.hear_router(from, message, context),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology.version => {

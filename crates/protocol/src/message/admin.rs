@@ -1,4 +1,4 @@
-//! Between an operator's tools and any node. The driver answers these, not the node.
+//! Between an operator's tools and any node. The driver answers the questions, not the node.
 
 use crate::{Report, Topology};
 use serde::{Deserialize, Serialize};
@@ -10,4 +10,8 @@ pub enum Admin {
     Report { report: Report, pid: u32, topology_version: u64 },
     GetTopology,
     Topology(Arc<Topology>),
+    /// The node is to hand over what it leads. The driver then ends the process.
+    Stop,
+    /// A restarted Raft replica is to rejoin although one of its peers is gone for good.
+    StopWaitingForPeers,
 }

@@ -1,0 +1,91 @@
+//! `ledgerline restart` and `ledgerline force-rejoin`: an operator's orders to single processes.
+//!
+//! Invariant: a process is restarted only while the cluster is healthy, so every group and range has
+//! all its other replicas.
+
+use crate::directory::Directory;
+use crate::{machine, status};
+use anyhow::{Context, Result, ensure};
+use console::Monitor;
+use protocol::message::admin::Admin;
+use protocol::{Node, NodeId, Role, Topology};
+use runtime::{Call, Security};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// More than a process takes to hand over what it leads.
+const STOP_TIME: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Restart {
+    #[command(flatten)]
+    directory: Directory,
+    /// Only this machine's processes
+    #[arg(long)]
+    host: Option<String>,
+    /// Leave the gateways running, and with them the clients' connections
+    #[arg(long)]
+    keep_gateways: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ForceRejoin {
+    #[command(flatten)]
+    directory: Directory,
+    /// The replica that is waiting, such as n7
+    #[arg(value_parser = |text: &str| text.trim_start_matches('n').parse().map(NodeId))]
+    node: NodeId,
+}
+
+pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()> {
+    let security = directory.running()?.site.security()?;
+    status::observe(&directory, async |monitor| {
+        status::ensure_running(monitor)?;
+        let mut nodes = monitor.topology().nodes.clone();
+        nodes.retain(|_, spec| host.as_ref().is_none_or(|host| spec.machine == *host));
+        ensure!(!nodes.is_empty(), "no process runs on that host");
+        nodes.retain(|_, spec| !(keep_gateways && spec.role == Role::Gateway));
+        for (count, (node, spec)) in (1..).zip(&nodes) {
+            machine::await_health(monitor).await;
+            eprintln!("[{count}/{}] restarting {} {node} on {}", nodes.len(), spec.role, spec.machine);
+            restart_one(monitor, *node, &security).await;
+        }
+        machine::await_health(monitor).await;
+        Ok(())
+    })
+}
+
+async fn restart_one(monitor: &Monitor, node: NodeId, security: &Security) {
+    let pid =
+        || monitor.status().processes.iter().find(|process| process.node == node).map(|process| process.pid);
+    let old = pid();
+    while old.is_some() && pid() == old {
+        stop(&monitor.topology(), node, security).await;
+        // Unless the monitor has seen it go, its old report would pass for the new process's.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Asks a process to hand over what it leads and exit, and waits a while for that.
+pub async fn stop(topology: &Topology, node: NodeId, security: &Security) {
+    let _ = timeout(STOP_TIME, async { Call::dial(topology, node, security).await?.ask(Admin::Stop).await })
+        .await;
+}
+
+pub fn force_rejoin(ForceRejoin { directory, node }: ForceRejoin) -> Result<()> {
+    let security = directory.running()?.site.security()?;
+    status::observe(&directory, async |monitor| {
+        let topology = monitor.topology();
+        let role = topology.nodes.get(&node).with_context(|| format!("there is no node {node}"))?.role;
+        ensure!(
+            matches!(role, Role::Journal | Role::Sequencer),
+            "{node} is a {role}, which waits for no peer"
+        );
+        let mut call =
+            Call::dial(&topology, node, &security).await.with_context(|| format!("cannot reach {node}"))?;
+        call.send(Admin::StopWaitingForPeers).await?;
+        timeout(STOP_TIME, call.ask(Admin::Inspect)).await??;
+        println!("{node} now rejoins on the word of the peers that answer.");
+        Ok(())
+    })
+}
