@@ -277,6 +277,7 @@ impl World {
             topologies: Vec::new(),
             topology_version: 1,
             throttled: false,
+            exhausted: false,
         })
     }
 

@@ -120,10 +120,12 @@ impl Sessions {
                     topologies: Vec::new(),
                     topology_version: topology.version,
                     throttled: false,
+                    exhausted: false,
                 };
                 run.fill(&mut batch, &cursor.ranges, cursor.limit_bytes - cursor.sent_bytes);
                 cursor.after = batch.through;
                 cursor.sent_bytes = cursor.sent_bytes.saturating_add(batch.cost_bytes());
+                batch.exhausted = !cursor.has_credit();
                 self.batches += 1;
                 self.sent_bytes += batch.cost_bytes();
                 context.send(node, FromRouter::Batch(batch));

@@ -90,7 +90,7 @@ impl Run {
         let opening = self.dice.millis(20..=600);
         self.pass(opening);
         for _ in 0..count {
-            let (lead, gap) = (self.dice.millis(1..=20), self.dice.millis(5..=longest_gap));
+            let (lead, gap) = (self.dice.millis(5..=100), self.dice.millis(5..=longest_gap));
             self.rush();
             self.pass(lead);
             let fault = self.dice.pick(&faults);
@@ -104,7 +104,7 @@ impl Run {
     }
 
     fn rush(&mut self) {
-        self.stage.rush_until.set(self.now() + self.dice.millis(20..=60));
+        self.stage.rush_until.set(self.now() + self.dice.millis(40..=300));
     }
 
     fn strike(&mut self, fault: Fault, until: Time) {

@@ -65,7 +65,7 @@ impl Plan {
             ranges: dice.between(1..=4),
             storage: dice.between(3..=machines),
         };
-        let pace = (dice.spread(100..=2_000), dice.spread(100..=2_000));
+        let pace = (dice.spread(100..=1_000), dice.spread(100..=2_000));
         let shrink_percent = dice.pick(&[0, 10, 30, 60]);
         let settings = Shrinker { dice: dice.fork(), percent: shrink_percent }.settings();
         Plan::new(&shape, dice, pace, settings)

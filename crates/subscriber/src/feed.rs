@@ -19,6 +19,8 @@ struct Session {
     received_bytes: u64,
     /// What the router was last told that we have consumed.
     acknowledged_bytes: u64,
+    /// The router has said that it waits for credit.
+    exhausted: bool,
     renew_at: Time,
     may_replay: bool,
     /// Something was lost, so its credit cannot be trusted and it must be replaced.
@@ -33,6 +35,7 @@ impl Session {
             number,
             received_bytes: 0,
             acknowledged_bytes: 0,
+            exhausted: false,
             renew_at: Time::ZERO,
             may_replay: true,
             broken: false,
@@ -95,6 +98,7 @@ impl Feed {
             return;
         }
         session.received_bytes += batch.cost_bytes();
+        session.exhausted = batch.exhausted;
         routers.received_bytes += batch.cost_bytes();
         let (router, level) = (session.router, batch.through >= self.through);
         let from_home = self.home.as_ref().is_some_and(|home| home.number == batch.session);
@@ -164,8 +168,8 @@ impl Feed {
             let Some(session) = slot else { continue };
             let consumed_bytes = session.received_bytes.saturating_sub(self.buffered_bytes);
             let window_bytes = routers.config.window_bytes;
-            if context.now >= session.renew_at
-                || consumed_bytes > session.acknowledged_bytes + window_bytes / 4
+            let worth_telling = if session.exhausted { 0 } else { window_bytes / 4 };
+            if context.now >= session.renew_at || consumed_bytes > session.acknowledged_bytes + worth_telling
             {
                 let subscribe = Subscribe {
                     session: session.number,

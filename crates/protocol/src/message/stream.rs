@@ -37,6 +37,8 @@ pub struct Batch {
     pub topology_version: u64,
     /// Storage is falling behind, so new commits should be refused.
     pub throttled: bool,
+    /// The session has no credit left. A router may allow a smaller window than was asked for.
+    pub exhausted: bool,
 }
 
 impl Batch {

@@ -34,7 +34,8 @@ pub struct Write {
     /// The row, or its absence, that was put there whole.
     pub replacement: Option<Option<Bytes>>,
     pub steps: Vec<Step>,
-    pub locked: bool,
+    /// The snapshot under which it was first locked or replaced. From then on it passes no delta.
+    pub exclusive_at: Option<Epoch>,
 }
 
 /// An amount added to a column, and the values to which the client would have added it.
@@ -59,10 +60,6 @@ impl Write {
         }
         Some(row)
     }
-
-    fn is_exclusive(&self) -> bool {
-        self.locked || self.replacement.is_some()
-    }
 }
 
 pub fn number(row: &[u8], column: u16) -> i128 {
@@ -74,8 +71,15 @@ pub fn number(row: &[u8], column: u16) -> i128 {
 
 impl Conduct {
     pub fn write(&mut self, key: &Key) -> &mut Write {
-        let blank = Write { at: self.snapshot, replacement: None, steps: Vec::new(), locked: false };
+        let blank = Write { at: self.snapshot, replacement: None, steps: Vec::new(), exclusive_at: None };
         self.writes.entry(key.clone()).or_insert(blank)
+    }
+
+    pub fn write_exclusively(&mut self, key: &Key) -> &mut Write {
+        let snapshot = self.snapshot;
+        let write = self.write(key);
+        write.exclusive_at.get_or_insert(snapshot);
+        write
     }
 
     /// The rows that the transaction should see in `range`.
@@ -103,7 +107,8 @@ impl Conduct {
         let mut passes_a_delta = false;
         for (key, write) in &self.writes {
             let mut unseen = history.versions_after(key, write.at).iter();
-            if let Some(lost) = unseen.find(|version| write.is_exclusive() || !version.is_delta) {
+            let may_pass = |epoch| write.exclusive_at.is_none_or(|exclusive| epoch <= exclusive);
+            if let Some(lost) = unseen.find(|version| !(version.is_delta && may_pass(version.epoch))) {
                 return Err(format!(
                     "lost update: {key:?} was written at {} and unseen at {}",
                     lost.epoch, write.at

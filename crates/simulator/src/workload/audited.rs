@@ -116,7 +116,7 @@ impl<'a> Audited<'a> {
     pub fn set(&self, key: &Key, row: Option<Bytes>) -> Result<()> {
         self.client.note(format_args!("sets {key:?} = {row:?}"));
         let mut conduct = self.conduct.borrow_mut();
-        let write = conduct.write(key);
+        let write = conduct.write_exclusively(key);
         (write.replacement, write.steps) = (Some(row.clone()), Vec::new());
         match row {
             Some(row) => self.inner.put(key.clone(), row),
@@ -164,7 +164,7 @@ impl<'a> Audited<'a> {
         self.inner.change_schema(table);
         for bucket in 0..=u8::MAX {
             let guard = Key::new(bucket, TableId::SCHEMA, &table.0.to_be_bytes());
-            self.conduct.borrow_mut().write(&guard).locked = true;
+            self.conduct.borrow_mut().write_exclusively(&guard);
         }
     }
 
@@ -219,7 +219,7 @@ impl<'a> Audited<'a> {
     fn note_locked(&self, key: &Key, mode: LockMode) {
         match mode {
             LockMode::Write => {}
-            LockMode::Update => self.conduct.borrow_mut().write(key).locked = true,
+            LockMode::Update => _ = self.conduct.borrow_mut().write_exclusively(key),
             LockMode::Share => self.note_read(KeyRange::only(key.clone()), Reading::Required(Columns::ALL)),
         }
     }

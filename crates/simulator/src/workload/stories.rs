@@ -245,7 +245,7 @@ impl Client {
     pub(super) fn publish(&self, public_id: u64, id: TransactionId) {
         let mut published = self.stage.published.borrow_mut();
         assert!(
-            published.iter().all(|(other, _)| *other != public_id),
+            published.iter().all(|(other, owner)| *other != public_id || *owner == id),
             "wrong outcome: id {public_id} is given twice"
         );
         published.push((public_id, id));

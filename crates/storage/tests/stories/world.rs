@@ -266,6 +266,7 @@ impl World {
                 topologies,
                 topology_version,
                 throttled: false,
+                exhausted: false,
             }));
             cursor.after = through;
         }
