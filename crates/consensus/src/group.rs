@@ -56,6 +56,8 @@ pub struct Group {
     /// Each waits until the log is synced up to its mark.
     held: VecDeque<(u64, NodeId, Body)>,
     has_unsent_entries: bool,
+    /// The end of the run of indexes that the owner has reserved, with its term.
+    reserved: Position,
     applied: Position,
     /// The committed entries that follow `applied`, read ahead by at most one message's worth.
     unapplied: VecDeque<(Position, Bytes)>,
@@ -101,6 +103,7 @@ impl Group {
             adopted,
             held: VecDeque::new(),
             has_unsent_entries: false,
+            reserved: Position::default(),
             applied: Position::default(),
             unapplied: VecDeque::new(),
             counters: Counters::default(),
@@ -255,6 +258,17 @@ impl Group {
     /// an [`Event::Commit`] names the same position.
     pub fn propose(&mut self, data: Bytes) -> Option<Position> {
         self.append(Content::Command(data))
+    }
+
+    /// Sets aside the next `count` indexes for the owner's proposals, and returns the last. While
+    /// this replica leads, it puts no entry of its own among them and does not hand over.
+    pub fn reserve(&mut self, count: u64) -> u64 {
+        self.reserved = Position { index: self.last().index + count, term: self.term() };
+        self.reserved.index
+    }
+
+    fn has_reservation(&self) -> bool {
+        self.reserved.term == self.term() && self.reserved.index > self.last().index
     }
 
     fn append(&mut self, content: Content) -> Option<Position> {

@@ -1,28 +1,78 @@
-//! Many entries in one command of the log.
+//! What one command of the log holds: many small entries, or one piece of a large one.
+//!
+//! A large entry is cut into pieces at consecutive indexes, so that no message, sync or turn grows
+//! with it. Each piece names the index of the last.
+//!
+//! Invariant: the pieces count only if the last is committed in their term. If their leader fell
+//! first, every replica skips them all.
 
 use bytes::Bytes;
 use protocol::codec::{Malformed, put_bytes, put_varint, take_bytes, take_varint};
 use protocol::message::append::Entry;
 use protocol::{Epoch, Fatal, Generation, Position};
 
-pub fn pack(entry: &Entry, batch: &mut Vec<u8>) {
+/// Stands where a piece names the last.
+const NOT_A_PIECE: u64 = 0;
+
+pub fn begin(capacity_bytes: usize) -> Vec<u8> {
+    let mut batch = Vec::with_capacity(capacity_bytes);
+    put_varint(&mut batch, NOT_A_PIECE);
+    batch
+}
+
+pub fn push(entry: &Entry, batch: &mut Vec<u8>) {
     put_varint(batch, entry.deadline.0);
     put_varint(batch, entry.generation.0);
     put_bytes(batch, entry.changes.as_bytes());
 }
 
-/// The entries share their memory with the batches.
-pub fn unpack_all(batches: Vec<(Position, Bytes)>) -> Result<Vec<(Position, Entry)>, Fatal> {
-    let mut entries = Vec::new();
-    for (position, batch) in batches {
-        let mut rest = &batch[..];
-        while !rest.is_empty() {
-            let entry = take(&batch, &mut rest)
-                .map_err(|_| Fatal(format!("{position:?} is not a journal's batch")))?;
-            entries.push((position, entry));
+pub fn piece(piece: &Entry, last_index: u64) -> Bytes {
+    let mut batch = Vec::with_capacity(piece.changes.as_bytes().len() + 40);
+    put_varint(&mut batch, last_index);
+    push(piece, &mut batch);
+    batch.into()
+}
+
+/// Cuts between changes, each time that a piece has reached `piece_bytes`.
+pub fn split(entry: &Entry, piece_bytes: usize) -> Vec<Entry> {
+    let mut bounds = vec![0];
+    for (offset, _) in entry.changes.with_offsets() {
+        if offset - bounds[bounds.len() - 1] >= piece_bytes {
+            bounds.push(offset);
         }
     }
-    Ok(entries)
+    bounds.push(entry.changes.as_bytes().len());
+    bounds
+        .windows(2)
+        .map(|ends| Entry { changes: entry.changes.between(ends[0]..ends[1]), ..*entry })
+        .collect()
+}
+
+#[derive(Default)]
+pub struct Unpacked {
+    /// They share their memory with the batches.
+    pub entries: Vec<(Position, Entry)>,
+    /// The last batch was a piece that counts, and not the last piece.
+    pub unfinished: bool,
+}
+
+/// `is_committed` must be sure of its answer for the last piece of every large entry in `batches`.
+pub fn unpack(
+    batches: &[(Position, Bytes)],
+    is_committed: impl Fn(Position) -> bool,
+) -> Result<Unpacked, Fatal> {
+    let mut unpacked = Unpacked::default();
+    for (position, batch) in batches {
+        let malformed = |_| Fatal(format!("{position:?} is not a journal's batch"));
+        let mut rest = &batch[..];
+        let last = if rest.is_empty() { NOT_A_PIECE } else { take_varint(&mut rest).map_err(malformed)? };
+        let counts = last == NOT_A_PIECE || is_committed(Position { index: last, ..*position });
+        unpacked.unfinished = counts && position.index < last;
+        while counts && !rest.is_empty() {
+            unpacked.entries.push((*position, take(batch, &mut rest).map_err(malformed)?));
+        }
+    }
+    Ok(unpacked)
 }
 
 fn take(batch: &Bytes, rest: &mut &[u8]) -> Result<Entry, Malformed> {

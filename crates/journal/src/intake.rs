@@ -5,10 +5,12 @@
 //! enough to keep a repeated append out of the log.
 
 use crate::{Config, batch};
+use bytes::Bytes;
 use consensus::Group;
 use protocol::message::append::{Append, AppendReply, Entry};
 use protocol::{Context, Epoch, HashMap, NodeId};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// What an append counts for in the backlog besides its changes, so that questions are bounded too.
 const APPEND_OVERHEAD_BYTES: u64 = 64;
@@ -21,6 +23,9 @@ pub struct Intake {
     /// Taken, and not yet proposed. With the group's backlog, bounded by [`Config::backlog_bytes`].
     waiting: VecDeque<Waiting>,
     waiting_bytes: u64,
+    /// The indexes of the newest large entry, and those of its pieces that are yet to be proposed.
+    large: Range<u64>,
+    pieces: VecDeque<Entry>,
     /// Proposed, and not yet committed: the index, the gateway and the append's number.
     proposed: VecDeque<(u64, NodeId, u64)>,
     counters: Counters,
@@ -39,10 +44,17 @@ struct Waiting {
     entry: Option<Entry>,
 }
 
+impl Waiting {
+    fn is_large(&self, config: &Config) -> bool {
+        cost_bytes(self.entry.as_ref()) > APPEND_OVERHEAD_BYTES + config.piece_bytes
+    }
+}
+
 #[derive(Default)]
 struct Counters {
     appends: u64,
     batches: u64,
+    large_entries: u64,
     refused: u64,
     repeated: u64,
 }
@@ -59,6 +71,8 @@ impl Intake {
             passed: Epoch::default(),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
+            large: 0..0,
+            pieces: VecDeque::new(),
             proposed: VecDeque::new(),
             counters: Counters::default(),
         }
@@ -103,6 +117,8 @@ impl Intake {
     /// For when this replica starts or stops leading. What was proposed may still be committed.
     pub fn reset(&mut self, group: &Group, context: &mut Context) {
         self.proposed.clear();
+        self.pieces.clear();
+        self.large = 0..0;
         self.waiting_bytes = 0;
         for Waiting { gateway, number, .. } in std::mem::take(&mut self.waiting) {
             self.refuse(gateway, number, group, context);
@@ -114,29 +130,57 @@ impl Intake {
         self.gateways.retain(|_, gateway| gateway.latest_deadline > epoch);
     }
 
+    /// How far the log is committed, leaving out a large entry of which only a part is.
+    pub fn finished(&self, group: &Group) -> u64 {
+        if self.large.contains(&(group.committed() + 1)) { self.large.start - 1 } else { group.committed() }
+    }
+
     pub fn propose(&mut self, group: &mut Group, context: &mut Context) {
-        while !self.waiting.is_empty()
-            && !group.is_handing_over()
+        while !group.is_handing_over()
             && group.last().index - group.committed() < self.config.batches_in_flight
+            && group.backlog_bytes() <= self.config.backlog_bytes
         {
-            let mut batch = Vec::with_capacity(self.waiting_bytes.min(self.config.batch_bytes) as usize);
-            let first = self.proposed.len();
-            while (batch.len() as u64) < self.config.batch_bytes
-                && let Some(Waiting { gateway, number, entry }) = self.waiting.pop_front()
+            if let Some(piece) = self.pieces.pop_front() {
+                self.waiting_bytes -= piece.changes.as_bytes().len() as u64;
+                self.propose_batch(batch::piece(&piece, self.large.end - 1), group);
+            } else if self.waiting.front().is_some_and(|next| !next.is_large(&self.config)) {
+                self.propose_small(group);
+            } else if group.committed() + 1 >= self.large.end
+                && let Some(Waiting { gateway, number, entry: Some(entry) }) = self.waiting.pop_front()
             {
-                self.waiting_bytes -= cost_bytes(entry.as_ref());
-                if let Some(entry) = entry {
-                    batch::pack(&entry, &mut batch);
-                }
-                self.proposed.push_back((0, gateway, number));
+                self.pieces = batch::split(&entry, self.config.piece_bytes as usize).into();
+                self.waiting_bytes -= APPEND_OVERHEAD_BYTES;
+                self.large = group.last().index + 1..group.reserve(self.pieces.len() as u64) + 1;
+                self.proposed.push_back((self.large.end - 1, gateway, number));
+                self.counters.large_entries += 1;
+            } else {
+                break;
             }
-            if !batch.is_empty() {
-                group.propose(batch.into()).expect("only a leader has appends waiting");
-                self.counters.batches += 1;
-            }
-            self.proposed.range_mut(first..).for_each(|(index, ..)| *index = group.last().index);
         }
         self.acknowledge(group, context);
+    }
+
+    fn propose_small(&mut self, group: &mut Group) {
+        let mut batch = batch::begin(self.waiting_bytes.min(self.config.batch_bytes) as usize);
+        let (empty_length, first) = (batch.len(), self.proposed.len());
+        while ((batch.len() - empty_length) as u64) < self.config.batch_bytes
+            && let Some(next) = self.waiting.pop_front_if(|next| !next.is_large(&self.config))
+        {
+            self.waiting_bytes -= cost_bytes(next.entry.as_ref());
+            if let Some(entry) = &next.entry {
+                batch::push(entry, &mut batch);
+            }
+            self.proposed.push_back((0, next.gateway, next.number));
+        }
+        if batch.len() > empty_length {
+            self.propose_batch(batch.into(), group);
+        }
+        self.proposed.range_mut(first..).for_each(|(index, ..)| *index = group.last().index);
+    }
+
+    fn propose_batch(&mut self, batch: Bytes, group: &mut Group) {
+        group.propose(batch).expect("only a leader has appends waiting");
+        self.counters.batches += 1;
     }
 
     /// Sends each gateway one reply for all of its appends that have become durable.
@@ -150,10 +194,11 @@ impl Intake {
         }
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 5] {
+    pub fn metrics(&self) -> [(&'static str, u64); 6] {
         [
             ("journal_appends_total", self.counters.appends),
             ("journal_batches_total", self.counters.batches),
+            ("journal_large_entries_total", self.counters.large_entries),
             ("journal_appends_refused_total", self.counters.refused),
             ("journal_appends_repeated_total", self.counters.repeated),
             ("journal_waiting_bytes", self.waiting_bytes),

@@ -35,6 +35,8 @@ pub struct Config {
     pub batches_in_flight: u64,
     /// The most log that is put in one batch, or read for one slice.
     pub batch_bytes: u64,
+    /// An entry that is larger is cut into pieces of about this size.
+    pub piece_bytes: u64,
     /// How fast a replica reads old log for laggards.
     pub replay_bytes_per_second: u64,
     /// A tail that is not renewed for this long is dropped.
@@ -50,6 +52,7 @@ impl Default for Config {
             backlog_bytes: 32 << 20,
             batches_in_flight: 2,
             batch_bytes: 512 << 10,
+            piece_bytes: 512 << 10,
             replay_bytes_per_second: 256 << 20,
             tail_lifetime: Duration::from_secs(10),
         }
@@ -65,7 +68,9 @@ pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<()
 
 /// The entries that a replica would find if it started on `disk`, for checks from outside.
 pub fn inspect(disk: Box<dyn Disk>, cluster: u64, me: NodeId) -> Result<Vec<(Position, Entry)>, Fatal> {
-    batch::unpack_all(consensus::inspect(disk, cluster, me)?)
+    let batches = consensus::inspect(disk, cluster, me)?;
+    let holds = |last| batches.binary_search_by_key(&last, |(position, _)| *position).is_ok();
+    Ok(batch::unpack(&batches, holds)?.entries)
 }
 
 fn journal_of(node: NodeId, topology: &Topology) -> Option<JournalId> {
@@ -198,7 +203,7 @@ impl Node for Journal {
         self.intake.propose(&mut self.group, context);
         let next = self.group.flush(context);
         if let Some(id) = self.id {
-            self.outlet.serve(id, &self.group, context)?;
+            self.outlet.serve(id, self.intake.finished(&self.group), &self.group, context)?;
         }
         Ok(next)
     }

@@ -44,16 +44,19 @@ struct Counters {
 struct Stretch {
     after: u64,
     through: Position,
-    entries: Vec<(Position, Entry)>,
+    unpacked: batch::Unpacked,
 }
 
 impl Stretch {
-    fn read(group: &Group, after: u64, through: u64, limit_bytes: u64) -> Result<Stretch, Fatal> {
-        let batches = group.read_through(after + 1, through, limit_bytes)?;
+    /// `finished` is committed, and not in the middle of a large entry that may yet count.
+    fn read(group: &Group, after: u64, finished: u64, limit_bytes: u64) -> Result<Stretch, Fatal> {
+        let batches = group.read_through(after + 1, finished, limit_bytes)?;
         let here =
             || Position { index: after, term: group.term_at(after).expect("the cursor is in the log") };
         let through = batches.last().map_or_else(here, |(position, _)| *position);
-        Ok(Stretch { after, through, entries: batch::unpack_all(batches)? })
+        let is_committed =
+            |last: Position| last.index <= finished && group.term_at(last.index) == Some(last.term);
+        Ok(Stretch { after, through, unpacked: batch::unpack(&batches, is_committed)? })
     }
 
     fn slice(&self, journal: JournalId, range: &KeyRange) -> Slice {
@@ -61,8 +64,14 @@ impl Stretch {
             let changes = entry.changes.slice(range);
             (!changes.is_empty()).then_some((position.index, Entry { changes, ..*entry }))
         };
-        let entries = self.entries.iter().filter_map(cut_down).collect();
-        Slice { journal, after: self.after, through: self.through, entries }
+        let entries = self.unpacked.entries.iter().filter_map(cut_down).collect();
+        Slice {
+            journal,
+            after: self.after,
+            through: self.through,
+            entries,
+            unfinished: self.unpacked.unfinished,
+        }
     }
 }
 
@@ -105,8 +114,15 @@ impl Outlet {
         }
     }
 
-    pub fn serve(&mut self, journal: JournalId, group: &Group, context: &mut Context) -> Result<(), Fatal> {
-        self.push(journal, group, context)?;
+    /// Tails are served as far as index `finished`.
+    pub fn serve(
+        &mut self,
+        journal: JournalId,
+        finished: u64,
+        group: &Group,
+        context: &mut Context,
+    ) -> Result<(), Fatal> {
+        self.push(journal, finished, group, context)?;
         for (router, fetch) in std::mem::take(&mut self.fetches) {
             let slice = self.answer(&fetch, group, context.now)?;
             self.counters.fetches += 1;
@@ -117,20 +133,25 @@ impl Outlet {
     }
 
     /// At most one slice for each router in a turn, so that one far behind does not hold up appends.
-    fn push(&mut self, journal: JournalId, group: &Group, context: &mut Context) -> Result<(), Fatal> {
-        let committed = group.committed();
+    fn push(
+        &mut self,
+        journal: JournalId,
+        finished: u64,
+        group: &Group,
+        context: &mut Context,
+    ) -> Result<(), Fatal> {
         self.cursors.retain(|router, Cursor { tail, expires, .. }| {
             let is_trimmed = tail.after < group.base().index;
             if is_trimmed {
                 context.send(*router, FromJournal::Trimmed { journal, session: tail.session });
             }
             // A router that is ahead of a leader's commit index has heard from a newer leader.
-            !is_trimmed && tail.after <= committed && context.now < *expires
+            !is_trimmed && tail.after <= finished && context.now < *expires
         });
         let mut shared: Option<Stretch> = None;
         for (router, cursor) in &mut self.cursors {
             let after = cursor.tail.after;
-            let through = if cursor.has_credit() { committed } else { after };
+            let through = if cursor.has_credit() { finished } else { after };
             if !std::mem::take(&mut cursor.is_owed_answer) && through == after {
                 continue;
             }
@@ -142,7 +163,7 @@ impl Outlet {
             let slice = shared.insert(stretch).slice(journal, &cursor.tail.range);
             cursor.tail.after = slice.through.index;
             cursor.sent_bytes = cursor.sent_bytes.saturating_add(slice.cost_bytes());
-            if cursor.tail.after < committed && cursor.has_credit() {
+            if cursor.tail.after < finished && cursor.has_credit() {
                 context.waker.wake_by_ref();
             }
             self.counters.slices += 1;
@@ -158,7 +179,7 @@ impl Outlet {
         if after < group.base().index {
             return Ok(Err(Missing::Trimmed));
         }
-        let holds = through.index <= group.committed() || group.term_at(through.index) == Some(through.term);
+        let holds = group.term_at(through.index) == Some(through.term);
         // The quota is for laggards. A router that lacks recent entries is holding up everyone.
         let is_old = group.bytes_after(after) > self.config.group.cache_bytes;
         if !holds || after >= through.index || (is_old && self.replay_paid_at > now + REPLAY_BURST) {

@@ -16,6 +16,8 @@ use std::sync::Arc;
 struct Held {
     after: u64,
     through: Position,
+    /// As far as a cut may go: short of `through` while a large entry is arriving.
+    finished: Position,
     entries: VecDeque<(u64, Entry)>,
     /// How many entries at the front are merged, and kept only in case a twin lacks them.
     merged: usize,
@@ -25,7 +27,7 @@ struct Held {
 
 impl Held {
     fn starting_at(position: Position) -> Held {
-        Held { after: position.index, through: position, ..Held::default() }
+        Held { after: position.index, through: position, finished: position, ..Held::default() }
     }
 
     fn unmerged_through(&self, index: u64) -> impl Iterator<Item = &Entry> {
@@ -103,7 +105,12 @@ impl Merger {
             held.unmerged_bytes += size_bytes(&entry);
             held.entries.push_back((index, entry));
         }
-        held.through = held.through.max(slice.through);
+        if slice.through.index > held.through.index {
+            held.through = slice.through;
+            if !slice.unfinished {
+                held.finished = slice.through;
+            }
+        }
         true
     }
 
@@ -111,13 +118,16 @@ impl Merger {
         self.journals.get(&journal).map_or(Position::default(), |held| held.through)
     }
 
+    /// Leaves out a large entry that is still arriving, or it would never get the credit to finish.
     pub fn unmerged_bytes(&self, journal: JournalId) -> u64 {
-        self.journals.get(&journal).map_or(0, |held| held.unmerged_bytes)
+        let Some(held) = self.journals.get(&journal) else { return 0 };
+        let arriving = held.entries.iter().rev().take_while(|(index, _)| *index > held.finished.index);
+        held.unmerged_bytes.saturating_sub(arriving.map(|(_, entry)| size_bytes(entry)).sum())
     }
 
     /// What we hold and no cut has covered yet.
     pub fn uncovered(&self) -> impl Iterator<Item = (JournalId, Position)> {
-        let held = self.journals.iter().map(|(journal, held)| (*journal, held.through));
+        let held = self.journals.iter().map(|(journal, held)| (*journal, held.finished));
         held.filter(|(journal, through)| through.index > self.newest().position(*journal).index)
     }
 
@@ -172,6 +182,7 @@ impl Merger {
             journal,
             after,
             through: held.through,
+            unfinished: held.finished != held.through,
             entries: held.entries.range(first..).cloned().collect(),
         })
     }

@@ -98,7 +98,7 @@ impl Group {
         if context.now >= self.timers.next {
             self.beat(context);
         }
-        if self.raft.state == StateRole::Leader && self.raft.lead_transferee.is_none() {
+        if self.raft.state == StateRole::Leader && !self.is_handing_over() && !self.has_reservation() {
             self.consider_handing_over(context);
         }
     }

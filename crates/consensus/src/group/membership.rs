@@ -4,8 +4,7 @@
 //! before it and an entry of the leader's own term are committed.
 
 use super::Group;
-use super::library::{node_id, raft_id, to_entry};
-use bytes::Bytes;
+use super::library::{node_id, raft_id};
 use protocol::NodeId;
 use protocol::message::replication::{Content, Members};
 use raft::StateRole;
@@ -25,22 +24,9 @@ impl Wanted {
 }
 
 impl Group {
-    /// For a replica that is told to found a group while it runs: like [`crate::format`], but does
-    /// nothing unless the log is empty. Every founder must be given the same arguments. A founder
-    /// that is told too late does no harm, since a freshly formatted disk is just a very old one.
-    pub fn found(&mut self, voters: &[NodeId], genesis: Bytes) {
-        if self.last().index == 0 && self.recovery.is_some() {
-            let entries = crate::first_entries(voters, genesis).into_iter().zip(1..);
-            let entries: Vec<_> = entries.map(|(entry, index)| to_entry(index, entry)).collect();
-            self.raft.become_follower(self.term().max(1), raft::INVALID_ID);
-            let last = self.raft.raft_log.append(&entries);
-            self.raft.raft_log.commit_to(last);
-            self.settle(None);
-        }
-    }
-
     pub(super) fn change_members(&mut self) {
         if self.leading().is_some()
+            && !self.has_reservation()
             && !self.log().is_changing_members()
             && let Some(members) = self.next_members()
             && let Some(position) = self.append(Content::Members(members.clone()))

@@ -16,6 +16,9 @@ pub struct Slice {
     pub through: Position,
     /// By rising index. Entries with no change in the range are left out.
     pub entries: Vec<(u64, Entry)>,
+    /// A large entry comes as several with consecutive indexes, and `through` is not the last of
+    /// them. No cut may fall there.
+    pub unfinished: bool,
 }
 
 impl Slice {
@@ -41,7 +44,7 @@ pub struct Tail {
     pub window_bytes: u64,
 }
 
-/// Answered by whoever has committed `through.index`, or has `through` in its log.
+/// Answered by whoever has `through`, which some cut names, in its log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
     pub id: u64,

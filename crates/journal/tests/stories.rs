@@ -1,0 +1,233 @@
+//! Three replicas of a journal, between one gateway and one router.
+
+use consensus::MemoryDisk;
+use journal::{Config, Journal};
+use protocol::message::append::{Append, AppendReply, Entry};
+use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail, ToJournal, Trim};
+use protocol::{
+    AttemptId, Change, Context, Epoch, Generation, JournalId, JournalSpec, Key, KeyRange, Message, Node,
+    NodeId, Operation, Position, Topology,
+};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+/// Plays both the gateway and the router.
+const US: NodeId = NodeId(9);
+const JOURNAL: JournalId = JournalId(0);
+
+struct Rig {
+    replicas: Vec<Option<(Journal, Context)>>,
+    network: Vec<(NodeId, NodeId, Message)>,
+    received: Vec<Message>,
+    term: u64,
+}
+
+fn range(start: &str, end: &str) -> KeyRange {
+    KeyRange { start: Key::from(start.as_bytes()), end: Key::from(end.as_bytes()) }
+}
+
+/// One letter for each key, and a space between entries.
+fn keys(slice: &Slice) -> String {
+    let letters = |entry: &Entry| entry.changes.iter().map(|change| char::from(change.key[0])).collect();
+    slice.entries.iter().map(|(_, entry)| letters(entry)).collect::<Vec<String>>().join(" ")
+}
+
+impl Rig {
+    /// Replica 0 leads.
+    fn new(config: Config) -> Rig {
+        let replicas = vec![NodeId(0), NodeId(1), NodeId(2)];
+        let mut topology = Topology::empty(7);
+        topology
+            .journals
+            .insert(JOURNAL, JournalSpec { replicas: replicas.clone(), open: true, founding: true });
+        let start = |me| {
+            let journal = Journal::open(
+                me,
+                Arc::new(topology.clone()),
+                Box::new(MemoryDisk::default()),
+                config.clone(),
+            );
+            Some((journal.unwrap(), Context::new(me, me.0, Waker::noop().clone())))
+        };
+        let mut rig = Rig {
+            replicas: replicas.into_iter().map(start).collect(),
+            network: vec![],
+            received: vec![],
+            term: 2,
+        };
+        rig.run(300);
+        rig
+    }
+
+    fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            for (from, to, message) in std::mem::take(&mut self.network) {
+                match self.replicas.get_mut(to.0 as usize) {
+                    Some(Some((journal, context))) => journal.receive(from, message, context),
+                    Some(None) => {}
+                    None => self.received.push(message),
+                }
+            }
+            for (journal, context) in self.replicas.iter_mut().flatten() {
+                context.now = context.now + Duration::from_millis(1);
+                journal.tick(context).unwrap();
+                self.network.extend(context.outbox.drain(..).map(|(to, message)| (context.me, to, message)));
+            }
+        }
+    }
+
+    fn send(&mut self, replica: u64, message: impl Into<Message>) {
+        self.network.push((US, NodeId(replica), message.into()));
+    }
+
+    fn append(&mut self, replica: u64, number: u64, keys: &str) {
+        let attempt = AttemptId { gateway: US, number };
+        let changes =
+            keys.as_bytes().chunks(1).map(|key| Change { key, attempt, operation: Operation::Delete });
+        let entry = Entry { deadline: Epoch(100), generation: Generation(0), changes: changes.collect() };
+        self.send(replica, Append { attempt, number, term: self.term, entry: Some(entry) });
+    }
+
+    fn tail(&mut self, replica: u64, range: KeyRange, consumed_bytes: u64, window_bytes: u64) {
+        self.send(
+            replica,
+            ToJournal::Tail(Tail { session: 1, range, after: 0, consumed_bytes, window_bytes }),
+        );
+    }
+
+    fn notice(&mut self, epoch: u64, trim: Trim) {
+        (0..3).for_each(|replica| {
+            self.send(replica, ToJournal::Notice { topology_version: 0, trim, epoch: Epoch(epoch) })
+        });
+        self.run(1);
+    }
+
+    fn fetch(&mut self, replica: u64, through: Position) -> Result<String, Missing> {
+        let range = KeyRange::all();
+        self.send(
+            replica,
+            ToJournal::Fetch(Fetch { id: 1, journal: JOURNAL, range, after: 0, through, limit_bytes: 1000 }),
+        );
+        self.run(2);
+        match self.received.pop() {
+            Some(Message::FromJournal(FromJournal::Fetched { slice, .. })) => slice.map(|slice| keys(&slice)),
+            other => panic!("expected the answer to a fetch, not {other:?}"),
+        }
+    }
+
+    /// What reaches us in the next while: slices with entries, a `+` if unfinished, and replies.
+    fn heard(&mut self) -> Vec<String> {
+        self.run(50);
+        let describe = |message| match message {
+            Message::FromJournal(FromJournal::Slice { slice, .. }) if !slice.entries.is_empty() => {
+                Some(keys(&slice) + if slice.unfinished { "+" } else { "" })
+            }
+            Message::FromJournal(FromJournal::Trimmed { .. }) => Some("trimmed".into()),
+            Message::AppendReply(AppendReply::Durable { number, .. }) => Some(format!("durable {number}")),
+            Message::AppendReply(AppendReply::Refused { number, .. }) => Some(format!("refused {number}")),
+            _ => None,
+        };
+        self.received.drain(..).filter_map(describe).collect()
+    }
+}
+
+#[test]
+fn appends_of_one_turn_share_a_batch_and_a_router_sees_only_its_keys() {
+    let mut rig = Rig::new(Config::default());
+    rig.tail(0, range("b", "d"), 0, 10_000);
+    rig.append(0, 1, "abc");
+    rig.append(0, 2, "x");
+    rig.append(0, 3, "cd");
+    assert_eq!(rig.heard(), ["durable 3", "bc c"]);
+}
+
+#[test]
+fn a_repeated_append_never_enters_the_log_twice() {
+    let mut rig = Rig::new(Config::default());
+    rig.tail(0, KeyRange::all(), 0, 10_000);
+    rig.append(0, 1, "a");
+    assert_eq!(rig.heard(), ["durable 1", "a"]);
+
+    rig.notice(99, Trim::default());
+    rig.append(0, 1, "a");
+    assert_eq!(rig.heard(), [""; 0]);
+
+    rig.replicas[0] = None;
+    rig.run(1000);
+    (1..3).for_each(|replica| rig.append(replica, 1, "a"));
+    assert_eq!(rig.heard(), ["refused 1", "refused 1"], "the new leader has another term");
+}
+
+#[test]
+fn a_gateway_is_forgotten_only_when_its_appends_can_no_longer_commit() {
+    let mut rig = Rig::new(Config::default());
+    rig.append(0, 1, "a");
+    rig.notice(100, Trim::default());
+    rig.append(0, 1, "a");
+    assert_eq!(rig.heard(), ["refused 1", "durable 1"]);
+}
+
+#[test]
+fn a_router_without_credit_is_sent_nothing_and_holds_up_nobody() {
+    let mut rig = Rig::new(Config::default());
+    rig.tail(0, KeyRange::all(), 0, 1);
+    rig.run(2);
+    rig.append(0, 1, "a");
+    assert_eq!(rig.heard(), ["durable 1"]);
+    rig.tail(0, KeyRange::all(), 500, 1);
+    assert_eq!(rig.heard(), ["a"]);
+}
+
+#[test]
+fn a_follower_serves_what_matches_the_cut_and_nothing_else() {
+    let mut rig = Rig::new(Config::default());
+    rig.append(0, 1, "a");
+    rig.heard();
+    rig.replicas[0] = None;
+    assert_eq!(rig.fetch(1, Position { index: 4, term: 2 }), Ok("a".into()));
+    assert_eq!(rig.fetch(1, Position { index: 4, term: 3 }), Err(Missing::Unavailable));
+    assert_eq!(rig.fetch(1, Position { index: 5, term: 2 }), Err(Missing::Unavailable));
+}
+
+#[test]
+fn a_journal_over_its_budget_refuses_appends_until_it_may_drop_its_laggards() {
+    let mut rig = Rig::new(Config { disk_budget_bytes: 200, ..Config::default() });
+    rig.append(0, 1, "abcdefghijklmnop");
+    rig.heard();
+    rig.append(0, 2, "a");
+    assert_eq!(rig.heard(), ["refused 2"]);
+
+    rig.notice(0, Trim { unwanted: 0, unneeded: 4 });
+    rig.append(0, 3, "a");
+    rig.tail(0, KeyRange::all(), 0, 10_000);
+    assert_eq!(rig.heard(), ["trimmed", "durable 3"]);
+}
+
+fn in_pieces() -> Config {
+    Config { piece_bytes: 20, batch_bytes: 50, ..Config::default() }
+}
+
+#[test]
+fn a_large_entry_travels_in_pieces_once_all_are_durable() {
+    let mut rig = Rig::new(in_pieces());
+    rig.tail(0, KeyRange::all(), 0, 10_000);
+    rig.append(0, 1, "abcdefg");
+    assert_eq!(rig.heard(), ["durable 1", "ab+", "cd+", "ef+", "g"]);
+}
+
+#[test]
+fn a_large_entry_whose_leader_fell_is_skipped_whole() {
+    let mut rig = Rig::new(in_pieces());
+    rig.tail(0, KeyRange::all(), 0, 10_000);
+    rig.append(0, 1, "abcdefghijklmnopqrstuvwxyz");
+    rig.run(10);
+    rig.replicas[0] = None;
+    rig.run(1000);
+    rig.term = 3;
+    for replica in 1..3 {
+        rig.tail(replica, KeyRange::all(), 0, 10_000);
+        rig.append(replica, 2, "z");
+    }
+    assert_eq!(rig.heard(), ["refused 2", "durable 2", "z"]);
+}
