@@ -19,9 +19,8 @@ pub use disk::{Disk, FileDisk, FileId, MemoryDisk, Operation};
 pub use group::{Event, Group, ReadTicket};
 
 use bytes::Bytes;
-use log::Log;
 use protocol::message::replication::{Content, LogEntry, Members};
-use protocol::{Fatal, NodeId, Position};
+use protocol::{Fatal, NodeId};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -92,10 +91,4 @@ pub fn format(
 fn first_entries(voters: &[NodeId], genesis: Bytes) -> [LogEntry; 2] {
     let members = Members { version: 0, voters: voters.to_vec(), learners: Vec::new() };
     [Content::Members(members), Content::Command(genesis)].map(|content| LogEntry { term: 1, content })
-}
-
-/// The commands that a replica would find if it started on `disk`, for checks from outside.
-pub fn inspect(disk: Box<dyn Disk>, cluster: u64, me: NodeId) -> Result<Vec<(Position, Bytes)>, Fatal> {
-    let log = Log::open(&Config::new(cluster, me, Timing::RELAXED), disk)?;
-    log.commands(log.base().position.index + 1..=log.last().index, u64::MAX)
 }

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use protocol::codec::{Malformed, put_bytes, put_varint, take_bytes, take_varint};
 use protocol::message::append::Entry;
-use protocol::{Epoch, Fatal, Generation, Position};
+use protocol::{Changes, Epoch, Fatal, Generation, Position};
 
 /// Stands where a piece names the last.
 const NOT_A_PIECE: u64 = 0;
@@ -73,6 +73,22 @@ pub fn unpack(
         }
     }
     Ok(unpacked)
+}
+
+/// The entries between two cuts, for checks from outside. A large one comes whole, at its last piece.
+pub fn unpack_all(batches: Vec<(Position, Bytes)>) -> Result<Vec<(Position, Entry)>, Fatal> {
+    let holds = |last| batches.binary_search_by_key(&last, |(position, _)| *position).is_ok();
+    let (mut entries, mut pieces) = (Vec::new(), Vec::new());
+    for batch in batches.chunks(1) {
+        let unpacked = unpack(batch, holds)?;
+        for (position, entry) in unpacked.entries {
+            pieces.push(entry.changes);
+            if !unpacked.unfinished {
+                entries.push((position, Entry { changes: Changes::concatenate(pieces.drain(..)), ..entry }));
+            }
+        }
+    }
+    Ok(entries)
 }
 
 fn take(batch: &Bytes, rest: &mut &[u8]) -> Result<Entry, Malformed> {

@@ -16,9 +16,8 @@ use consensus::{Disk, Group, Timing};
 use intake::Intake;
 use outlet::Outlet;
 use protocol::message::admin::Admin;
-use protocol::message::append::Entry;
 use protocol::message::tail::{FromJournal, ToJournal, Trim};
-use protocol::{Context, Fatal, JournalId, Message, Node, NodeId, Position, Report, Role, Time, Topology};
+use protocol::{Context, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,13 +63,6 @@ pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<()
     let id =
         journal_of(me, topology).ok_or_else(|| Fatal(format!("{me} is not a replica of any journal")))?;
     consensus::format(disk, topology.cluster, me, &topology.journals[&id].replicas, Bytes::new())
-}
-
-/// The entries that a replica would find if it started on `disk`, for checks from outside.
-pub fn inspect(disk: Box<dyn Disk>, cluster: u64, me: NodeId) -> Result<Vec<(Position, Entry)>, Fatal> {
-    let batches = consensus::inspect(disk, cluster, me)?;
-    let holds = |last| batches.binary_search_by_key(&last, |(position, _)| *position).is_ok();
-    Ok(batch::unpack(&batches, holds)?.entries)
 }
 
 fn journal_of(node: NodeId, topology: &Topology) -> Option<JournalId> {

@@ -221,6 +221,7 @@ impl Shrinker {
             backlog_bytes: count 256..=4_096,
             batches_in_flight: count 1..=8,
             batch_bytes: count 1..=1_024,
+            piece_bytes: count 30..=300,
             replay_bytes_per_second: count 50_000..=500_000,
         }
     }

@@ -7,7 +7,11 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Admin {
     Inspect,
-    Report { report: Report, pid: u32, topology_version: u64 },
+    Report {
+        report: Report,
+        pid: u32,
+        topology_version: u64,
+    },
     GetTopology,
     Topology(Arc<Topology>),
     /// The node is to hand over what it leads. The driver then ends the process.
