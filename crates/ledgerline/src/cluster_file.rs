@@ -22,7 +22,7 @@ const MAX_PIECES: usize = 256;
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     /// In hexadecimal. Nodes and disks of another cluster are refused.
-    cluster: String,
+    pub cluster: String,
     pub ports: Ports,
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,

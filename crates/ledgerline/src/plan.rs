@@ -17,6 +17,9 @@ pub struct Arguments {
     counts: Counts,
     #[command(flatten)]
     ports: Ports,
+    /// The cluster's id, to plan an existing cluster afresh [default: a new one]
+    #[arg(long, value_name = "HEX")]
+    cluster: Option<String>,
 }
 
 /// How large a cluster is to be. What is left out is chosen to fit, or stays as it is.
@@ -124,7 +127,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn plan(Arguments { mut hosts, mut counts, ports }: Arguments) -> Result<ClusterFile> {
+fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Result<ClusterFile> {
     let naming = |hosts: &[Host], role| hosts.iter().filter(|host| host.roles.contains(&role)).count();
     let for_gateways = naming(&hosts, Role::Gateway);
     counts.gateways.get_or_insert(if for_gateways > 0 { for_gateways } else { hosts.len().div_ceil(3) });
@@ -147,7 +150,8 @@ fn plan(Arguments { mut hosts, mut counts, ports }: Arguments) -> Result<Cluster
             *host.machine.run.entry(role).or_default() += 1;
         }
     }
-    let file = ClusterFile::new(ports, hosts.into_iter().map(|host| host.machine).collect());
+    let mut file = ClusterFile::new(ports, hosts.into_iter().map(|host| host.machine).collect());
+    file.cluster = cluster.unwrap_or(file.cluster);
     file.first_topology()?;
     Ok(file)
 }
@@ -164,7 +168,7 @@ mod tests {
     ) -> Result<ClusterFile> {
         let hosts = hosts.into_iter().map(|host| host.parse().unwrap()).collect();
         let counts = Counts { journals: Some(journals), subscribers: Some(subscribers), ..Counts::default() };
-        plan(Arguments { hosts, counts, ports: Ports::DEFAULT })
+        plan(Arguments { hosts, counts, ports: Ports::DEFAULT, cluster: None })
     }
 
     #[test]
