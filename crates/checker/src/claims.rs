@@ -129,8 +129,12 @@ impl Claims {
         picks
     }
 
+    fn has_room_for(&self, transaction: TransactionId) -> bool {
+        self.claimants.len() < self.capacity || self.claimants.contains_key(&transaction)
+    }
+
     fn join(&mut self, claim: &Claim, key: &Key, now: Time) {
-        if self.claimants.len() < self.capacity || self.claimants.contains_key(&claim.transaction) {
+        if self.has_room_for(claim.transaction) {
             let claimant = self.claimants.entry(claim.transaction).or_default();
             claimant.renewed = now;
             if self.queues.entry(key.clone()).or_default().join(claim.transaction, claim.mode) {
@@ -174,7 +178,8 @@ impl Claims {
             access.changes()
                 && self.queues.get(key).is_some_and(|queue| queue.blocker(check.transaction, mode).is_some())
         };
-        check.footprint.keys.iter().find(blocked).map(|(key, _)| key)
+        // One that could not join the queue must not be sent there, or it would go round for ever.
+ check.footprint.keys.iter().find(blocked).filter(|_| self.has_room_for(check.transaction)).map(|(key, _)| key)
     }
 
     /// Notes that the key has changed, or that something no longer stands in its queue's way.

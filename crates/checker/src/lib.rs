@@ -54,7 +54,7 @@ pub struct Checker {
     config: Config,
     incarnation: u64,
     subscriber: Subscriber,
-    /// `None` while it has no seat.
+    /// A spare subscribes to no keys, so as to hear of a seat at once. `None` after a gap.
     subscription: Option<SubscriptionId>,
     ranges: Vec<KeyRange>,
     /// The newest generation known. No other is granted.
@@ -79,8 +79,8 @@ impl Checker {
         subscriber.offer_checker(incarnation);
         Checker {
             incarnation,
-            subscriber,
-            subscription: None,
+            subscription: Some(subscriber.subscribe(Vec::new(), None)),
+ subscriber,
             ranges: Vec::new(),
             generation: Generation::default(),
             history: History::starting_after(Epoch(0)),
@@ -109,9 +109,8 @@ impl Checker {
     fn restart_history(&mut self, after: Epoch) {
         self.subscription.take().into_iter().for_each(|old| self.subscriber.unsubscribe(old));
         self.history = History::starting_after(after);
-        if !self.ranges.is_empty() {
-            self.subscription = Some(self.subscriber.subscribe(self.ranges.clone(), Some(after)));
-        }
+        let after = (!self.ranges.is_empty()).then_some(after);
+        self.subscription = Some(self.subscriber.subscribe(self.ranges.clone(), after));
     }
 
     fn follow_stream(&mut self, context: &mut Context) {
@@ -157,7 +156,7 @@ impl Checker {
             check.deadline <= position
                 || check.footprint.generation < generation && generation.first_epoch() <= position
         };
-        // Without a seat there is no stream, and all that was granted is of an old generation.
+        // Without a seat, all that was granted is of an old generation.
         let void: Vec<AttemptId> = self
             .intents
             .checks()

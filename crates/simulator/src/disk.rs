@@ -39,7 +39,7 @@ impl Disk {
             Disk::Log(disk) => Disk::Log(disk.copy()),
             Disk::Rows(disk) => Disk::Rows(disk.copy()),
         };
-        copy.set_failing(false);
+        copy.mend();
         copy
     }
 
@@ -58,12 +58,18 @@ impl Disk {
         }
     }
 
-    /// A failing disk is full. One that is mended also finishes any flush that was held up.
-    pub fn set_failing(&self, failing: bool) {
+    pub fn fill(&self) {
         match self {
-            Disk::Log(disk) => disk.set_full(failing),
+            Disk::Log(disk) => disk.set_full(true),
+            Disk::Rows(disk) => disk.set_full(true),
+        }
+    }
+
+    pub fn mend(&self) {
+        match self {
+            Disk::Log(disk) => disk.mend(),
             Disk::Rows(disk) => {
-                disk.set_full(failing);
+                disk.set_full(false);
                 disk.hold_flushes(false);
             }
         }

@@ -265,7 +265,7 @@ impl Run {
     fn fail_disk(&mut self, id: NodeId, until: Time) {
         match self.cluster.disks.get(&id) {
             Some(Disk::Log(disk)) if self.dice.percent(60) => disk.fail_next_sync(),
-            Some(disk) => disk.set_failing(true),
+            Some(disk) => disk.fill(),
             None => return,
         }
         self.excused.insert(id);
@@ -381,7 +381,7 @@ impl Run {
             }
             Repair::NewGateway { .. } if self.stage.closing.get() => {}
             Repair::NewGateway { machine } => self.start_gateway(machine),
-            Repair::MendDisk(id) => self.cluster.disks[&id].set_failing(false),
+            Repair::MendDisk(id) => self.cluster.disks[&id].mend(),
             Repair::MendClock(id) => self.cluster.world.adjust_clock(id, Duration::ZERO, 100),
             Repair::Resume(id) => self.cluster.world.pause(id, false),
             Repair::Rush => self.rush(),

@@ -50,6 +50,12 @@ impl MemoryDisk {
         self.state().fails_next_sync = true;
     }
 
+    /// Makes room, and calls off a failure that has not happened yet.
+    pub fn mend(&self) {
+        let mut state = self.state();
+        (state.full, state.fails_next_sync) = (false, false);
+    }
+
     /// A full disk fails every write that makes a file longer.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
