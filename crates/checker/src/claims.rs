@@ -179,7 +179,13 @@ impl Claims {
                 && self.queues.get(key).is_some_and(|queue| queue.blocker(check.transaction, mode).is_some())
         };
         // One that could not join the queue must not be sent there, or it would go round for ever.
- check.footprint.keys.iter().find(blocked).filter(|_| self.has_room_for(check.transaction)).map(|(key, _)| key)
+        check
+            .footprint
+            .keys
+            .iter()
+            .find(blocked)
+            .filter(|_| self.has_room_for(check.transaction))
+            .map(|(key, _)| key)
     }
 
     /// Notes that the key has changed, or that something no longer stands in its queue's way.

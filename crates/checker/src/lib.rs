@@ -80,7 +80,7 @@ impl Checker {
         Checker {
             incarnation,
             subscription: Some(subscriber.subscribe(Vec::new(), None)),
- subscriber,
+            subscriber,
             ranges: Vec::new(),
             generation: Generation::default(),
             history: History::starting_after(Epoch(0)),

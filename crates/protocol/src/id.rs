@@ -6,15 +6,18 @@ use std::time::Duration;
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($inner:ty), $prefix:literal) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub struct $name(pub $inner);
+        number!($(#[$doc])* $name($inner));
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
                 write!(formatter, "{}{}", $prefix, self.0)
             }
         }
+    };
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
 
         impl fmt::Debug for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -30,7 +33,7 @@ number! {
     /// Members of the topology have small ids that are never reused. A *visitor* (a gateway's
     /// worker, a command-line tool) draws a new id each time it starts, is never dialled, and is
     /// answered over the connection that it opened.
-    NodeId(u64), "n"
+    NodeId(u64)
 }
 
 number! {
@@ -58,6 +61,15 @@ impl NodeId {
 
     pub fn is_visitor(self) -> bool {
         self.0 & Self::VISITOR != 0
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.is_visitor() {
+            true => write!(formatter, "v{:x}", self.0 ^ Self::VISITOR),
+            false => write!(formatter, "n{}", self.0),
+        }
     }
 }
 
@@ -91,16 +103,28 @@ pub struct Position {
 }
 
 /// One try at committing a transaction. No restart repeats it, since a gateway's id is new each time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
     pub gateway: NodeId,
     pub number: u64,
 }
 
 /// A transaction, through all its attempts. The smaller of two is the older.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId {
     pub began: Epoch,
     pub number: u64,
     pub gateway: NodeId,
+}
+
+impl fmt::Debug for AttemptId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/a{}", self.gateway, self.number)
+    }
+}
+
+impl fmt::Debug for TransactionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/t{}@{}", self.gateway, self.number, self.began)
+    }
 }

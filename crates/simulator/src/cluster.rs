@@ -33,6 +33,7 @@ pub struct Cluster {
     pub(crate) oracle: Rc<RefCell<Oracle>>,
     pub(crate) disks: BTreeMap<NodeId, Disk>,
     pub(crate) dice: Dice,
+    visitors: u64,
 }
 
 struct Flag(AtomicBool);
@@ -86,7 +87,7 @@ impl Cluster {
         let listener = oracle.clone();
         let wiretap = Box::new(move |from, to, message: &_| listener.borrow_mut().hear(from, to, message));
         let world = World::new(dice.fork(), plan.latency_micros, plan.sync_micros, trace, wiretap);
-        let mut cluster = Cluster { world, plan, oracle, disks: BTreeMap::new(), dice };
+        let mut cluster = Cluster { world, plan, oracle, disks: BTreeMap::new(), dice, visitors: 0 };
         for &id in seed.nodes.keys() {
             cluster.format(id, &seed);
             cluster.start_node(id);
@@ -155,7 +156,9 @@ impl Cluster {
     }
 
     pub(crate) fn visitor_id(&mut self) -> NodeId {
-        NodeId::visitor(self.dice.number())
+        // Short, for the sake of whoever reads a trace.
+        self.visitors += 1;
+        NodeId::visitor(self.visitors << 8 | self.dice.between(0..=0xff))
     }
 
     /// Ends a process, and loses what it had not synced.

@@ -168,6 +168,14 @@ fn cut_in(content: &Content) -> Option<Arc<Cut>> {
 }
 
 fn describe(topology: &Topology) -> String {
-    let Topology { version, generation, sequencer, journals, shards, checkers, ranges, .. } = topology;
-    format!("topology {version}, {generation}: {sequencer:?} {journals:?} {shards:?} {checkers:?} {ranges:?}")
+    let Topology { version, generation, sequencer, .. } = topology;
+    let journals: Vec<_> = topology.journals.iter().map(|(id, it)| (id, &it.replicas, it.open)).collect();
+    let shards: Vec<_> = topology.shards.values().collect();
+    let seats: Vec<_> = topology.checkers.values().flatten().map(|seat| seat.node).collect();
+    let ranges = topology.ranges.pieces().iter().map(|(keys, it)| (&keys.start, &it.replicas, &it.joining));
+    format!(
+        "topology {version}, {generation}: sequencer {sequencer:?}, journals {journals:?}, shards {shards:?}, \
+         checkers {seats:?}, ranges {:?}",
+        ranges.collect::<Vec<_>>()
+    )
 }
