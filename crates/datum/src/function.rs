@@ -82,6 +82,14 @@ impl Function {
         })
     }
 
+    /// The name and parameters of every built-in, with each number of parameters that it takes.
+    pub fn signatures() -> impl Iterator<Item = (&'static str, &'static [Type])> {
+        let overloads = TABLE.0.iter().flat_map(|(name, all)| all.iter().map(move |one| (*name, one)));
+        overloads.flat_map(|(name, one)| {
+            (one.required..=one.parameters.len()).map(move |count| (name, &one.parameters[..count]))
+        })
+    }
+
     /// What kind of function has this name, if any has.
     pub fn kind_of(name: &str) -> Option<Kind> {
         TABLE.0.get(name).map(|overloads| overloads[0].kind())

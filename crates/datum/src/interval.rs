@@ -144,6 +144,7 @@ fn plain_terms(mut text: &str) -> Option<Vec<(String, Unit)>> {
         let parts: Vec<_> = number.split([':', '-']).collect();
         let [hour, minute, second] = [HOUR, MINUTE, SECOND].map(Unit::Micros);
         let units = match (&parts[..], word) {
+            ([""], _) => return None,
             ([_], "") if text.split(' ').next().is_some_and(|next| next.contains(':')) => vec![Unit::Days(1)],
             ([_], "") => vec![second],
             ([_], _) => vec![Unit::named(word)?],
