@@ -381,6 +381,11 @@ impl Group {
         self.raft.term
     }
 
+    /// A term no earlier than any that this replica has voted in, even with a disk that it has lost.
+    pub fn trusted_term(&self) -> Option<u64> {
+        self.recovery.is_none().then(|| self.term())
+    }
+
     /// Whether this is a voter that has caught up with a leader, in a group with the wanted members.
     pub fn is_ready(&self) -> bool {
         let members = self.log().members();

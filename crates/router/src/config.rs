@@ -19,7 +19,8 @@ pub struct Config {
     /// The least time between reports to the sequencer. `None` is half of the topology's tick.
     pub report_spacing: Option<Duration>,
     pub heartbeat_interval: Duration,
-    /// While one request for a snapshot is in flight, the next waits this long for company.
+    /// While one request for a snapshot is in flight, the next waits this long for company, for
+    /// each router that there is. That caps what the sequencer gets from all of them together.
     pub snapshot_spacing: Duration,
     pub renew_interval: Duration,
     pub session_lease: Duration,
@@ -41,7 +42,7 @@ impl Default for Config {
             chunk_entries: 20_000,
             report_spacing: None,
             heartbeat_interval: Duration::from_millis(50),
-            snapshot_spacing: Duration::from_micros(500),
+            snapshot_spacing: Duration::from_micros(50),
             renew_interval: Duration::from_secs(1),
             session_lease: Duration::from_secs(4),
             repair_delay: Duration::from_millis(5),
@@ -66,6 +67,10 @@ impl Config {
 
     pub(crate) fn fetch_bytes(&self, journals: usize) -> u64 {
         (self.replay_bytes() / 8 / journals.max(1) as u64).clamp(1, 512 << 10)
+    }
+
+    pub(crate) fn snapshot_spacing(&self, topology: &Topology) -> Duration {
+        self.snapshot_spacing * topology.shards.values().map(Vec::len).sum::<usize>().max(4) as u32
     }
 
     pub(crate) fn report_spacing(&self, topology: &Topology) -> Duration {

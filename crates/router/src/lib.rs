@@ -119,7 +119,9 @@ impl Router {
                 }
                 self.add_cut(from, cut, context);
             }
-            FromSequencer::Snapshot { request, epoch } => self.snapshots.answer(request, epoch, context),
+            FromSequencer::Testimony { request, testimony } => {
+                self.snapshots.hear(from, request, testimony, context)
+            }
             FromSequencer::Cuts { request: MISSED_CUTS, cuts } => {
                 cuts.into_iter().for_each(|cut| self.add_cut(from, cut, context));
             }
@@ -282,7 +284,7 @@ impl Node for Router {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
-        let snapshots = self.snapshots.tick(self.uplink.leader, &self.config, context);
+        let snapshots = self.snapshots.tick(&self.topology, &self.config, context);
         let streaming = self.stream(context).unwrap_or_else(|TooFarBehind| {
             self.restart();
             Time::NEVER

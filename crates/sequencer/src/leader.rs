@@ -9,19 +9,16 @@ use crate::roll_call::RollCall;
 use crate::seating::Seating;
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
-use consensus::{Group, ReadTicket};
+use consensus::Group;
 use protocol::message::cut::{Cut, FromSequencer, Holdings};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{CheckerSeat, Context, Epoch, Fatal, JournalId, NodeId, Position, Time, Topology, codec};
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// With this many cuts uncommitted, the next waits, and the clock with it.
 const MOST_CUTS_IN_FLIGHT: u64 = 3;
-/// Beyond this many, requests for snapshots are dropped, and routers ask again.
-const MOST_READS: usize = 1 << 14;
 /// A router that has been silent for longer is sent no cuts, so that none pile up for it.
 const PUSH_TIME: Duration = Duration::from_secs(1);
 /// The longest sleep while commits are flowing, which is how much of a pause can go unnoticed.
@@ -48,7 +45,6 @@ pub struct Leader {
     review_at: Time,
     notify_at: Time,
     notices: usize,
-    reads: VecDeque<(ReadTicket, NodeId, u64)>,
     pub roll_call: RollCall,
 }
 
@@ -74,7 +70,6 @@ impl Leader {
             review_at: Time::ZERO,
             notify_at: Time::ZERO,
             notices: 0,
-            reads: VecDeque::new(),
             roll_call: RollCall::default(),
             proposed: state,
         }
@@ -108,19 +103,6 @@ impl Leader {
         match proposal::check(&topology, &self.proposed.topology, oldest, &self.proposed.cut) {
             Ok(()) => _ = self.next_topology.get_or_insert_with(|| Arc::unwrap_or_clone(topology)),
             Err(reason) => tracing::debug!(version = topology.version, "refused a topology: {reason}"),
-        }
-    }
-
-    pub fn begin_read(&mut self, router: NodeId, request: u64, group: &mut Group) {
-        if self.reads.len() < MOST_READS {
-            self.reads.extend(group.begin_read().map(|ticket| (ticket, router, request)));
-        }
-    }
-
-    /// A majority has confirmed, since these reads began, that nobody else has made a cut.
-    pub fn finish_reads(&mut self, confirmed: ReadTicket, epoch: Epoch, context: &mut Context) {
-        while let Some((_, router, request)) = self.reads.pop_front_if(|(ticket, ..)| *ticket <= confirmed) {
-            context.send(router, FromSequencer::Snapshot { request, epoch });
         }
     }
 

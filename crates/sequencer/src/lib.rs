@@ -22,7 +22,7 @@ use consensus::{Disk, Event, Group};
 use history::{History, State, decode};
 use leader::Leader;
 use protocol::message::admin::Admin;
-use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
+use protocol::message::cut::{Cut, FromSequencer, Testimony, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{Context, Epoch, Fatal, Message, Node, NodeId, Position, Report, Time, Topology, codec};
 use std::collections::VecDeque;
@@ -86,12 +86,23 @@ impl Sequencer {
     }
 
     fn hear_router(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
-        if let ToSequencer::GetCuts { request, after } = message {
-            if self.questions.len() < MOST_QUESTIONS {
-                self.questions.push_back((from, request, after));
-            }
-            return;
+        match message {
+            ToSequencer::GetSnapshot { request } => self.testify(from, request, context),
+            ToSequencer::GetCuts { .. } if self.questions.len() == MOST_QUESTIONS => {}
+            ToSequencer::GetCuts { request, after } => self.questions.push_back((from, request, after)),
+            message => self.hear_as_leader(from, message, context),
         }
+    }
+
+    /// Only cuts that have been applied here have been published, so the newest of those will do.
+    fn testify(&self, router: NodeId, request: u64, context: &mut Context) {
+        let Some(term) = self.group.trusted_term() else { return };
+        let history = self.history.as_ref().filter(|_| self.group.leading().is_some());
+        let claim = history.map(|history| (history.newest.cut.epoch, self.group.voters().to_vec()));
+        context.send(router, FromSequencer::Testimony { request, testimony: Testimony { term, claim } });
+    }
+
+    fn hear_as_leader(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
         let (Some(leader), Some(history)) = (&mut self.leader, &self.history) else {
             if let Some(leader) = self.group.leader().filter(|leader| *leader != context.me) {
                 context.send(from, FromSequencer::Leader { leader, term: self.group.term() });
@@ -102,10 +113,9 @@ impl Sequencer {
         match message {
             ToSequencer::Join => leader.join(from, &history.newest, context),
             ToSequencer::Holdings(holdings) => leader.hear(from, holdings),
-            ToSequencer::GetSnapshot { request } => leader.begin_read(from, request, &mut self.group),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
             ToSequencer::AllPresent(epoch) => leader.roll_call.all_present(epoch),
-            ToSequencer::GetCuts { .. } => {}
+            ToSequencer::GetSnapshot { .. } | ToSequencer::GetCuts { .. } => {}
         }
     }
 
@@ -114,11 +124,7 @@ impl Sequencer {
             Event::Restore { state, .. } => self.history = Some(History::beginning_with(decode(&state)?)),
             Event::Commit { data, .. } if data.is_empty() => {}
             Event::Commit { position, data } => self.commit(decode(&data)?, position.index, context),
-            Event::ReadsConfirmed(ticket) => {
-                if let (Some(leader), Some(history)) = (&mut self.leader, &self.history) {
-                    leader.finish_reads(ticket, history.newest.cut.epoch, context);
-                }
-            }
+            Event::ReadsConfirmed(_) => {}
         }
         let committed = self.history.as_ref().map(|history| &history.newest.topology);
         if let Some(topology) = committed.filter(|topology| topology.version > self.topology.version) {

@@ -42,11 +42,20 @@ pub struct Holdings {
     pub progress: Vec<(NodeId, Progress)>,
 }
 
+/// A leader's newest epoch is a snapshot if a majority of its voters know of no later term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub term: u64,
+    /// If it leads: its newest epoch, and its voters.
+    pub claim: Option<(Epoch, Vec<NodeId>)>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToSequencer {
     /// Asks where to start.
     Join,
     Holdings(Holdings),
+    /// Sent to every replica, and answered by each with its [`Testimony`].
     GetSnapshot {
         request: u64,
     },
@@ -74,9 +83,9 @@ pub enum FromSequencer {
     },
     /// Pushed as soon as it is committed.
     Cut(Arc<Cut>),
-    Snapshot {
+    Testimony {
         request: u64,
-        epoch: Epoch,
+        testimony: Testimony,
     },
     /// The last cut at or before `after`, then some that follow. If that one is gone, they begin
     /// with the oldest that is kept.
