@@ -5,8 +5,8 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// A quarter is for the ring, under a fifth for entries around their cut, and an eighth for
-    /// replay. The rest leaves room for sockets and the allocator. Only a single transaction that
+    /// A quarter is for the ring, under a fifth for entries around their cut, and an eighth each
+    /// for replay and for sockets. The rest is left to the allocator. Only a single transaction that
     /// is larger than its share can exceed it, and only while it passes through.
     pub memory_bytes: u64,
     /// The ring holds no more than this much history, however small it is.
@@ -55,6 +55,10 @@ impl Default for Config {
 impl Config {
     pub(crate) fn ring_bytes(&self) -> u64 {
         self.memory_bytes / 4
+    }
+
+    pub(crate) fn unconsumed_bytes(&self) -> u64 {
+        self.memory_bytes / 8
     }
 
     pub(crate) fn replay_bytes(&self) -> u64 {

@@ -52,6 +52,8 @@ impl Sessions {
         if is_full || !ranges.iter().flat_map(|range| [&range.start, &range.end]).is_sorted() {
             return;
         }
+        // What is sent and not consumed may be waiting in our sockets, so it has a share of memory.
+        let window_bytes = window_bytes.min(config.unconsumed_bytes() / (self.len() as u64 + 1) + 1);
         let span = KeyRange { start: first.start.clone(), end: last.end.clone() };
         let cursor = self.cursors.entry((node, session)).or_insert(Cursor {
             ranges,
@@ -64,7 +66,7 @@ impl Sessions {
             expires: now,
         });
         cursor.after = cursor.after.max(after);
-        cursor.limit_bytes = consumed_bytes.saturating_add(window_bytes.min(config.memory_bytes / 64));
+        cursor.limit_bytes = consumed_bytes.saturating_add(window_bytes);
         cursor.topology_version = topology_version;
         cursor.expires = now + config.session_lease;
     }
@@ -119,6 +121,7 @@ impl Sessions {
                     epochs: Vec::new(),
                     topologies: Vec::new(),
                     topology_version: topology.version,
+
                     throttled: false,
                     exhausted: false,
                 };

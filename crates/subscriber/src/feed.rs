@@ -153,7 +153,9 @@ impl Feed {
             replace(&mut self.home, home, routers, context);
             self.alarm_at = context.now + self.patience.limit(&routers.config);
         }
-        if self.buffered_bytes >= routers.config.window_bytes / 2 {
+        let is_exhausted = self.home.iter().chain(&self.backup).any(|session| session.exhausted);
+        if self.buffered_bytes >= routers.config.window_bytes / 2 || (is_exhausted && self.buffered_bytes > 0)
+        {
             // The silence is of our own making.
             self.alarm_at = context.now + routers.config.most_patience;
         } else if context.now >= self.alarm_at {
