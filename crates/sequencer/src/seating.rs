@@ -50,7 +50,8 @@ impl Seating {
         if checker.incarnation != seat.incarnation {
             *checker = newcomer();
         }
-        if epoch.is_none_or(|epoch| epoch >= streamed) || epoch > checker.epoch {
+        // It also moves back, when it is given a seat and replays that seat's recent history.
+        if epoch.is_none_or(|epoch| epoch >= streamed) || epoch != checker.epoch {
             if now - checker.healthy_at > config.checker_patience {
                 checker.trusted_at = now + config.checker_probation;
             }

@@ -207,7 +207,9 @@ impl Feed {
             replace(&mut self.home, home, routers, context);
         }
         replace(&mut self.backup, next, routers, context);
-        self.backup.iter_mut().for_each(|backup| backup.may_replay = !is_first);
+        // A home that has been delivering is more likely to be between two chunks of a replay than dead.
+        let trusts_home = is_first && self.home.as_ref().is_some_and(|home| home.received_bytes > 0);
+        self.backup.iter_mut().for_each(|backup| backup.may_replay = !trusts_home);
         self.alarms += 1;
         self.alarm_at = context.now + routers.config.most_patience;
     }
