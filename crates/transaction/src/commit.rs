@@ -5,7 +5,7 @@
 use crate::attempts::{Attempt, Fate};
 use crate::buffer::{Target, Write};
 use crate::transaction::{State, guard_key};
-use crate::{Error, Isolation, Result, Transaction, Wait};
+use crate::{Error, Isolation, Result, Transaction, Wait, outcome};
 use protocol::message::check::{Access, ClaimMode, Footprint, Refusal};
 use protocol::row::{Columns, Delta};
 use protocol::{
@@ -122,6 +122,8 @@ impl State {
                 footprint.counters.extend(counters.iter().map(|counter| (key.clone(), *counter)));
             }
         }
+        // The id outlives the statement that asked for it, so no refresh may pass over its outcome.
+        keys.extend(self.public_id.map(|id| (outcome::key_of(id), Access::reading(Columns::ALL))));
         for &table in &self.guarded {
             // Any bucket will do, so take one whose checker is asked anyway.
             let written = keys.iter().find(|(key, _)| key.table() == Some(table)).or(keys.first());

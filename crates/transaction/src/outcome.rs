@@ -27,7 +27,7 @@ pub enum Outcome {
     Aborted,
 }
 
-fn key_of(id: u64) -> Key {
+pub(crate) fn key_of(id: u64) -> Key {
     let columns = id.to_be_bytes();
     Key::new(Key::bucket_for(TableId::OUTCOMES, &columns), TableId::OUTCOMES, &columns)
 }
