@@ -7,7 +7,7 @@ use crate::{Config, batch};
 use consensus::Group;
 use protocol::message::append::Entry;
 use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail};
-use protocol::{Context, Fatal, JournalId, KeyRange, NodeId, Position, Time};
+use protocol::{Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -59,12 +59,18 @@ impl Stretch {
         Ok(Stretch { after, through, unpacked: batch::unpack(&batches, is_committed)? })
     }
 
-    fn slice(&self, journal: JournalId, range: &KeyRange) -> Slice {
+    fn slice(&self, journal: JournalId, range: &KeyRange, passed: Option<Epoch>) -> Slice {
         let cut_down = |(position, entry): &(Position, Entry)| {
             let changes = entry.changes.slice(range);
             (!changes.is_empty()).then_some((position.index, Entry { changes, ..*entry }))
         };
-        let entries = self.unpacked.entries.iter().filter_map(cut_down).collect();
+        let entries = self
+            .unpacked
+            .entries
+            .iter()
+            .filter(|(_, entry)| Some(entry.deadline) > passed)
+            .filter_map(cut_down)
+            .collect();
         Slice {
             journal,
             after: self.after,
@@ -160,7 +166,7 @@ impl Outlet {
                     Some(stretch) => stretch,
                     None => Stretch::read(group, after, through, self.config.batch_bytes)?,
                 };
-            let slice = shared.insert(stretch).slice(journal, &cursor.tail.range);
+            let slice = shared.insert(stretch).slice(journal, &cursor.tail.range, Some(cursor.tail.passed));
             cursor.tail.after = slice.through.index;
             cursor.sent_bytes = cursor.sent_bytes.saturating_add(slice.cost_bytes());
             if cursor.tail.after < finished && cursor.has_credit() {
@@ -192,7 +198,7 @@ impl Outlet {
             let cost = Duration::from_secs_f64(bytes as f64 / self.config.replay_bytes_per_second as f64);
             self.replay_paid_at = self.replay_paid_at.max(now) + cost;
         }
-        Ok(Ok(stretch.slice(fetch.journal, &fetch.range)))
+        Ok(Ok(stretch.slice(fetch.journal, &fetch.range, None)))
     }
 
     pub fn metrics(&self) -> [(&'static str, u64); 4] {

@@ -92,7 +92,14 @@ impl Rig {
     fn tail(&mut self, replica: u64, range: KeyRange, consumed_bytes: u64, window_bytes: u64) {
         self.send(
             replica,
-            ToJournal::Tail(Tail { session: 1, range, after: 0, consumed_bytes, window_bytes }),
+            ToJournal::Tail(Tail {
+                session: 1,
+                range,
+                after: 0,
+                passed: Epoch(0),
+                consumed_bytes,
+                window_bytes,
+            }),
         );
     }
 

@@ -66,6 +66,10 @@ impl Tails {
         let Some(session) = session else { return };
         session.received_bytes += slice.cost_bytes();
         session.give_up_at = Time::NEVER;
+        // The pieces of a large entry earn credit as they come, not when they are merged.
+        if slice.unfinished {
+            self.due = Time::ZERO;
+        }
         if !merger.add_slice(slice) {
             *session = Session::open(session.replica, context);
             self.review();
@@ -119,6 +123,7 @@ impl Tails {
                     session: session.number,
                     range: merger.range.clone(),
                     after: merger.held(journal).index,
+                    passed: merger.merged().epoch,
                     consumed_bytes,
                     // Or each fresh session would add a window to what is waiting.
                     window_bytes: window_bytes

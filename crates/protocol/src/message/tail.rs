@@ -39,6 +39,9 @@ pub struct Tail {
     pub session: u64,
     pub range: KeyRange,
     pub after: u64,
+    /// No cut up to this epoch covers anything past `after`. So an entry whose deadline is no later
+    /// is void, and is left out. That way a backlog which has made entries late also clears quickly.
+    pub passed: Epoch,
     /// The sum of [`Slice::cost_bytes`] that the router has dealt with in this session.
     pub consumed_bytes: u64,
     pub window_bytes: u64,
