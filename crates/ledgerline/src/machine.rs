@@ -53,6 +53,7 @@ impl Arguments {
         );
         let place = Place::Machine { host: host.clone(), client_port: file.ports.clients };
         let site = Site { place, credentials: self.credentials.clone() };
+        site.security()?;
         Ok((file, host, site))
     }
 }

@@ -1,0 +1,66 @@
+use crate::harness::*;
+use std::fs;
+use std::process::Command;
+use tempfile::tempdir;
+
+#[test]
+fn a_cluster_with_credentials_refuses_whoever_lacks_them() {
+    let directory = tempdir().unwrap();
+    let [data, ours, theirs, intruder] =
+        ["data", "ours", "theirs", "intruder"].map(|it| directory.path().join(it));
+    for credentials in [&ours, &theirs] {
+        ledgerline("certificates --out").arg(credentials).succeeds();
+    }
+    let cluster = Cluster::up(&data, &format!("--credentials {}", ours.display()));
+    let password = fs::read_to_string(ours.join("password")).unwrap().trim().to_owned();
+    let authority = ours.join("authority.pem");
+    cluster.verify();
+
+    // Clients.
+    let url = format!("{}?sslmode=verify-full&sslrootcert={}", cluster.urls[0], authority.display());
+    let setup = "CREATE TABLE wallets (id int PRIMARY KEY); CREATE ROLE clerk LOGIN PASSWORD 'sesame'";
+    retrying(psql(&url, setup).env("PGPASSWORD", &password)).unwrap();
+    psql(&url, "SELECT 1").env("PGPASSWORD", "wrong").fails_with("password authentication failed");
+    let mut clerk = psql(&url.replace("ledgerline@", "clerk@"), "SELECT * FROM wallets");
+    assert!(retrying(clerk.env("PGPASSWORD", "sesame")).unwrap_err().contains("42501"));
+
+    // The console.
+    let status = cluster.status();
+    let curl = |url: &str, options: &[&str]| {
+        let mut curl = Command::new("curl");
+        curl.args(["-sS", "--fail", "--noproxy", "*", url]).args(options).arg("--cacert").arg(&authority);
+        curl
+    };
+    let metrics = format!("{}/metrics", status["console"].as_str().unwrap());
+    curl(&metrics, &[]).fails_with("401");
+    curl(&metrics, &["--user", "ledgerline:wrong"]).fails_with("401");
+    assert!(
+        curl(&metrics, &["--user", &format!("ledgerline:{password}")])
+            .succeeds()
+            .contains("ledgerline_ready")
+    );
+
+    // A process's own pages.
+    let address = status["processes"][0]["address"].as_str().unwrap();
+    assert!(http_get(address, "/health").starts_with("HTTP/1.1 200"));
+    assert!(http_get(address, "/metrics").starts_with("HTTP/1.1 403"));
+
+    // A node or a tool that knows everything about the cluster, and trusts it, but has no certificate of its.
+    fs::create_dir(&intruder).unwrap();
+    fs::copy(data.join("topology"), intruder.join("topology")).unwrap();
+    fs::copy(&authority, theirs.join("authority.pem")).unwrap();
+    let mut running: serde_json::Value =
+        serde_json::from_slice(&fs::read(data.join("running.json")).unwrap()).unwrap();
+    let mut verify_with = |credentials: Option<&std::path::Path>| {
+        running["site"]["credentials"] = serde_json::json!(credentials);
+        fs::write(intruder.join("running.json"), running.to_string()).unwrap();
+        ledgerline("verify --dir").arg(&intruder).outcome()
+    };
+    assert!(verify_with(None).unwrap_err().contains("none of it can be reached"));
+    assert!(verify_with(Some(&theirs)).unwrap_err().contains("none of it can be reached"));
+    verify_with(Some(&ours)).unwrap();
+
+    for pid in cluster.pids() {
+        assert!(!fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains(&password));
+    }
+}
