@@ -1,20 +1,21 @@
 //! The turn: every event that has gathered, one tick, and the outbox.
 
+use crate::alarm::Alarm;
 use crate::connection::{Caller, GREETING_TIME};
 use crate::link::{Event, Network};
 use crate::{Security, metrics};
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time};
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{self, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, Sleep};
 
 /// Callers that have yet to say who they are. Any more wait in the kernel's backlog.
 const MAX_STRANGERS: usize = 1024;
@@ -22,8 +23,6 @@ const MAX_STRANGERS: usize = 1024;
 const HANDOVER_TIME: Duration = Duration::from_secs(1);
 /// How long it stays after that, to vote for its successor and point the way there.
 const PARTING_TIME: Duration = Duration::from_millis(50);
-/// Stands in for "never", which the timer cannot count up to.
-const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 /// A node's place on the network.
 pub struct Endpoint {
@@ -52,10 +51,12 @@ impl Endpoint {
 ///
 /// Must run inside [`crate::block_on`].
 pub async fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
-    let listener = match endpoint.listener.map(register).transpose() {
-        Ok(listener) => listener,
-        Err(error) => return error.into(),
-    };
+    let Err(fatal) = try_drive(node, endpoint).await;
+    fatal
+}
+
+async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fatal> {
+    let (listener, mut alarm) = (endpoint.listener.map(register).transpose()?, Alarm::new()?);
     let network = Network::new(endpoint.me, endpoint.security, node.topology());
     if let Some(listener) = listener {
         network.spawn(listen(listener, network.clone()));
@@ -71,8 +72,11 @@ pub async fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
         traffic: Traffic::default(),
         stop_by: None,
     };
-    let mut alarm = pin!(tokio::time::sleep(LONGEST_SLEEP));
-    poll_fn(|task| driver.poll(task, alarm.as_mut())).await
+    poll_fn(|task| {
+        driver.poll(task, &mut alarm)?;
+        Poll::Pending
+    })
+    .await
 }
 
 struct Driver<N> {
@@ -95,27 +99,16 @@ struct Traffic {
 
 impl<N: Node> Driver<N> {
     /// Whatever woke the task, the node gets a turn.
-    fn poll(&mut self, task: &mut task::Context, mut alarm: Pin<&mut Sleep>) -> Poll<Fatal> {
+    fn poll(&mut self, task: &mut task::Context, alarm: &mut Alarm) -> Result<(), Fatal> {
         self.network.driver.set(Some(task.waker().clone()));
-        let now = Instant::now();
-        self.context.now = Time::ZERO + (now - self.started);
-        let wanted = match self.turn() {
-            Ok(wanted) => now + (wanted - self.context.now).min(LONGEST_SLEEP),
-            Err(fatal) => return Poll::Ready(fatal),
-        };
-        if wanted == now {
+        self.context.now = Time::ZERO + self.started.elapsed();
+        let wanted = self.turn()?;
+        if wanted <= self.context.now {
             // Asks to be woken once the sockets have had their chance.
             let _ = pin!(tokio::task::yield_now()).poll(task);
-            return Poll::Pending;
+            return Ok(());
         }
-        // An alarm that is too early is left alone: one idle turn costs less than a reset in each.
-        if alarm.is_elapsed() || wanted < alarm.deadline() {
-            alarm.as_mut().reset(wanted);
-            if pin!(tokio::task::unconstrained(alarm)).poll(task).is_ready() {
-                task.waker().wake_by_ref();
-            }
-        }
-        Poll::Pending
+        Ok(alarm.wake_by(wanted, self.context.now, task)?)
     }
 
     fn turn(&mut self) -> Result<Time, Fatal> {

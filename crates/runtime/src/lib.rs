@@ -4,6 +4,7 @@
 //! events and its queue into writes, and [`drive`] gives the node one turn for all the events that
 //! have gathered. Other tasks, such as a gateway's client sessions, may share the thread.
 
+mod alarm;
 mod call;
 mod connection;
 mod driver;
