@@ -39,7 +39,13 @@ impl Transaction {
         let (mut voids, mut pause, mut give_up) = (0, config.retry_after, None);
         loop {
             let mut obstacle = Error::Unavailable("a journal");
-            match self.attempt(validated, voids).await? {
+            let fate = self.attempt(validated, voids).await?;
+            if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) =
+                &fate
+            {
+                self.database.note_contention(key);
+            }
+            match fate {
                 Fate::Committed(epoch) => return Ok(Some(epoch)),
                 Fate::Unknown => return Err(Error::OutcomeUnknown),
                 Fate::Void => voids += 1,

@@ -13,7 +13,8 @@ use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{FromChecker, Question, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::{
-    AttemptId, Context, Epoch, Fatal, Key, Message, Node, NodeId, Report, Time, Topology, TransactionId,
+    AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Time, Topology,
+    TransactionId,
 };
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -93,7 +94,11 @@ struct Parts {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub refreshes: u64,
+    /// Since they were last taken. Beyond [`MAX_CONTENDED_KEYS`], further keys go uncounted.
+    contended: HashMap<Key, u64>,
 }
+
+const MAX_CONTENDED_KEYS: usize = 1024;
 
 impl Parts {
     fn next_number(&mut self) -> u64 {
@@ -150,6 +155,18 @@ impl Database {
     /// The time of the last turn.
     pub fn now(&self) -> Time {
         self.parts().now
+    }
+
+    /// The keys for which transactions waited or lost since the last call, and how often.
+    pub fn take_contended(&self) -> HashMap<Key, u64> {
+        std::mem::take(&mut self.parts().counters.contended)
+    }
+
+    pub(crate) fn note_contention(&self, key: &Key) {
+        let contended = &mut self.parts().counters.contended;
+        if contended.len() < MAX_CONTENDED_KEYS || contended.contains_key(key) {
+            *contended.entry(key.clone()).or_default() += 1;
+        }
     }
 
     pub(crate) fn config(&self) -> &Config {

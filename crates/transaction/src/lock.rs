@@ -176,6 +176,9 @@ impl Transaction {
                 }
             }
         };
+        if let Ok(Some((key, _))) | Err(Error::LockNotAvailable(key) | Error::Deadlock(key)) = &result {
+            self.database.note_contention(key);
+        }
         if !waited.is_zero() {
             let id = self.state().id;
             self.database.checkers(|checkers| checkers.set_chain(id, Vec::new()));
