@@ -222,6 +222,7 @@ impl Group {
     /// Notices a finished sync.
     pub fn poll(&mut self, context: &mut Context) -> Result<(), Fatal> {
         if let Some(last) = self.raft.mut_store().poll()? {
+            self.timers.beats_without_sync = 0;
             self.raft.on_persist_entries(last.index, last.term);
             self.settle(None);
         }

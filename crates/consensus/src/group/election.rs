@@ -25,6 +25,10 @@ pub struct Timers {
     hand_over_until: Time,
     /// The term that the leader's side of all this was last set up for.
     led_term: u64,
+    /// A leader's commit index at its last heartbeat.
+    committed_at_beat: u64,
+    /// A leader's heartbeats since a sync last finished, while it had something to sync.
+    pub beats_without_sync: u32,
     /// This process is about to stop, and must not lead.
     pub retiring: bool,
 }
@@ -132,7 +136,7 @@ impl Group {
 
     /// Whether a leader has gone without this replica's answer for longer than a stall explains.
     pub(super) fn is_silent(&self, replica: NodeId) -> bool {
-        let limit = self.heartbeats_in(2 * self.config.timing.election);
+        let limit = self.heartbeats_in(self.config.timing.election);
         self.peers.get(&replica).is_some_and(|peer| peer.unanswered > limit)
     }
 
@@ -154,11 +158,14 @@ impl Group {
             return self.raft.become_follower(self.term(), INVALID_ID);
         }
         for follower in self.followers() {
-            let keeps_up = self.keeps_up(follower);
+            let matched = self.raft.prs().get(raft_id(follower)).map_or(0, |progress| progress.matched);
+            let is_prompt = self.keeps_up(follower) && matched >= self.timers.committed_at_beat;
             let peer = self.peer(follower);
-            peer.steady = if keeps_up { peer.steady.saturating_add(1) } else { 0 };
+            peer.steady = if is_prompt { peer.steady.saturating_add(1) } else { 0 };
             peer.unanswered = peer.unanswered.saturating_add(1);
         }
+        self.timers.committed_at_beat = self.committed();
+        self.timers.beats_without_sync += u32::from(self.log().unsynced_bytes() > 0);
         // The library waits for the answer to a base for ever, and it may have been lost.
         let stuck =
             self.raft.mut_prs().iter_mut().filter(|(_, progress)| progress.state == ProgressState::Snapshot);
@@ -180,6 +187,7 @@ impl Group {
         self.timers.hand_over_until = context.now + self.config.timing.election / 2;
         let msg_type = MessageType::MsgTransferLeader;
         _ = self.raft.step(Message { msg_type, from: raft_id(successor), ..Message::default() });
+        self.peer(successor).steady = 0;
         self.counters.hand_overs += 1;
     }
 
@@ -188,7 +196,10 @@ impl Group {
         let is_fit =
             |replica: &NodeId| *replica != me && members.voters.contains(replica) && self.keeps_up(*replica);
         let wanted = self.wanted.for_members(members).unwrap_or(&members.voters);
-        if self.timers.retiring || !wanted.contains(&me) {
+        // Its followers commit without it, but what it cannot sync piles up in its memory.
+        let disk_hangs =
+            self.timers.beats_without_sync > self.heartbeats_in(10 * self.config.timing.election);
+        if self.timers.retiring || disk_hangs || !wanted.contains(&me) {
             return wanted.iter().copied().find(is_fit);
         }
         let heartbeats = self.heartbeats_in(self.config.return_leadership_after?);

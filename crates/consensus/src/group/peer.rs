@@ -18,7 +18,7 @@ pub struct Peer {
     /// For a leader: the heartbeats sent since it last answered as a follower. Counting them, and
     /// not time, means that the leader's own stalls are not held against it.
     pub unanswered: u32,
-    /// For a leader: for how many heartbeats in a row it has kept up.
+    /// For a leader: for how many heartbeats in a row it has been less than one behind.
     pub steady: u32,
     /// For a leader: the newest round of reads that it has confirmed.
     pub confirmed_round: u64,

@@ -158,6 +158,16 @@ fn a_leader_that_is_about_to_stop_hands_over() {
 }
 
 #[test]
+fn a_leader_whose_disk_hangs_goes_on_committing_and_then_hands_over() {
+    let mut world = running();
+    world.hung_disk = Some(0);
+    let start = world.millis;
+    world.commit("on the followers' disks");
+    assert!(world.millis - start < 10);
+    world.run_until(|world| world.leader() == Some(1));
+}
+
+#[test]
 fn a_leader_that_is_cut_off_confirms_no_read() {
     let mut world = running();
     world.begin_read(0);

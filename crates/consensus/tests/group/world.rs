@@ -42,6 +42,7 @@ pub struct World {
     pub mischief: f64,
     /// The chance that a sync finishes in a step.
     pub disk_speed: f64,
+    pub hung_disk: Option<usize>,
     pub wanted: (u64, Vec<NodeId>),
     pub committed: BTreeMap<u64, (Position, Bytes)>,
     pub reads_confirmed: u64,
@@ -74,6 +75,7 @@ impl World {
             cut: BTreeSet::new(),
             mischief: 0.0,
             disk_speed: 1.0,
+            hung_disk: None,
             wanted: (0, ids(&[0, 1, 2])),
             committed: BTreeMap::new(),
             reads_confirmed: 0,
@@ -197,7 +199,7 @@ impl World {
     }
 
     fn turn(&mut self, node: usize) {
-        if self.random.random_bool(self.disk_speed) {
+        if self.random.random_bool(self.disk_speed) && self.hung_disk != Some(node) {
             self.disks[node].complete_sync();
         }
         if self.processes[node].as_ref().is_some_and(|process| process.paused) {
