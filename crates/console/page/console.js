@@ -98,9 +98,13 @@ function stage([role, title], all) {
 // Why the cluster is slow, worst first.
 function findings({ problems, processes }, { hottest_rows: [hottest] }) {
   const ready = processes.filter((process) => process.ready);
+  const worst = (score, limit, say) => {
+    const [first, ...others] = ready.filter((it) => score(it) > limit).sort((a, b) => score(b) - score(a));
+    return first ? [`${name(first)} ${say(first)}${others.length ? ` (and ${others.length} more like it)` : ""}`] : [];
+  };
   const warnings = [
-    ...ready.filter((it) => it.lag_ms > LAGGING_MS).map((it) => `${name(it)} is ${show(it.lag_ms)} ms behind`),
-    ...ready.filter((it) => load(it) > SATURATED).map((it) => `${name(it)} has no processor time to spare`),
+    ...worst((it) => it.lag_ms ?? 0, LAGGING_MS, (it) => `is ${show(it.lag_ms)} ms behind`),
+    ...worst(load, SATURATED, () => "has no processor time to spare"),
   ];
   if (hottest?.contentions_per_s > HOT_PER_S) {
     warnings.unshift(`${hottest.row} is hot: transactions wait or lose on it ${show(hottest.contentions_per_s)} times a second`);

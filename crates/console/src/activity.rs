@@ -136,9 +136,7 @@ impl Moment {
             unix_seconds: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
             commits: rate("gateway_commits_total"),
             reads: rate(r#"gateway_read_microseconds_bucket{le="+Inf"}"#),
-            retries: rate(r#"gateway_errors_total{code="40001"}"#)
-                + rate(r#"gateway_errors_total{code="40P01"}"#)
-                + rate("gateway_attempts_void_total"),
+            retries: rate("gateway_retryable_errors_total") + rate("gateway_attempts_void_total"),
             commit_p50_ms: quantile_ms(total, "gateway_commit_microseconds_bucket{le=", 0.5),
             commit_p99_ms: quantile_ms(total, "gateway_commit_microseconds_bucket{le=", 0.99),
             read_p99_ms: quantile_ms(total, "gateway_read_microseconds_bucket{le=", 0.99),

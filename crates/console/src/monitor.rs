@@ -44,6 +44,12 @@ pub(crate) struct Contact {
     asked: Option<Time>,
 }
 
+impl Contact {
+    fn is_overdue(&self, now: Time) -> bool {
+        self.asked.is_some_and(|asked| now - asked >= PATIENCE)
+    }
+}
+
 #[derive(Default)]
 pub(crate) enum Word {
     #[default]
@@ -171,7 +177,7 @@ impl Node for Monitor {
         if context.now >= state.next_round {
             state.next_round = context.now + FOLLOW_INTERVAL;
             for contact in state.contacts.values_mut() {
-                if contact.asked.is_some_and(|asked| context.now - asked >= PATIENCE) {
+                if contact.is_overdue(context.now) {
                     contact.word = Word::Silent;
                 }
             }
@@ -180,11 +186,10 @@ impl Node for Monitor {
         Ok(state.next_round)
     }
 
-    fn disconnected(&mut self, peer: NodeId, _context: &mut Context) {
-        if let Some(contact) = self.0.borrow_mut().contacts.get_mut(&peer)
-            && !matches!(contact.word, Word::Silent)
-        {
-            *contact = Contact { word: Word::Unreachable, asked: None };
+    fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        if let Some(contact) = self.0.borrow_mut().contacts.get_mut(&peer) {
+            let word = if contact.is_overdue(context.now) { Word::Silent } else { Word::Unreachable };
+            *contact = Contact { word, asked: None };
         }
     }
 

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 /// A node further than this behind the sequencer has not caught up.
 const MAX_LAG_MS: u64 = 2000;
 const REPLICAS: usize = 3;
+const MAX_NAMED: usize = 4;
 
 #[derive(Serialize)]
 pub struct Status {
@@ -72,10 +73,11 @@ impl Monitor {
         if topology.checkers.values().any(Option::is_none) {
             problems.push("some keys have no checker".to_owned());
         }
-        problems.extend(processes.values().filter(|it| !it.ready && !it.is_spare(topology)).map(|process| {
-            let group = process.group.as_ref().map(|group| format!(" of {group}")).unwrap_or_default();
-            format!("{} {}{group} on {} is {}", process.role, process.node, process.machine, process.state)
-        }));
+        let mut unwell = BTreeMap::<_, Vec<_>>::new();
+        for process in processes.values().filter(|it| !it.ready && !it.is_spare(topology)) {
+            unwell.entry((process.role, process.state)).or_default().push(process);
+        }
+        problems.extend(unwell.values().map(|alike| describe(alike)));
         Status {
             healthy: problems.is_empty(),
             problems,
@@ -96,6 +98,22 @@ impl Process {
             Role::Router => !topology.shards.values().any(|routers| routers.contains(&self.node)),
             Role::Storage => self.ranges.is_empty(),
         }
+    }
+}
+
+/// One line for processes of one role in one state.
+fn describe(alike: &[&Process]) -> String {
+    let Process { role, state, .. } = alike[0];
+    let names = alike.iter().take(MAX_NAMED).map(|process| {
+        let group = process.group.as_ref().filter(|_| *role == Role::Journal);
+        let group = group.map(|group| format!(" of {group}")).unwrap_or_default();
+        format!("{}{group} on {}", process.node, process.machine)
+    });
+    let names = names.collect::<Vec<_>>().join(", ");
+    match alike.len() {
+        1 => format!("{role} {names} is {state}"),
+        count @ ..=MAX_NAMED => format!("{count} {role} processes are {state}: {names}"),
+        count => format!("{count} {role} processes are {state}: {names}, …"),
     }
 }
 
