@@ -39,6 +39,7 @@ messages! {
 
     Read(read::Read),
     ReadReply(read::ReadReply),
+    Hold(read::Hold),
 
     Probe(probe::Probe),
     ProbeReply(probe::ProbeReply),

@@ -1,70 +1,41 @@
-//! Estimates where the load falls, from a random sample of the keys lately read or written.
-//!
-//! The sample is of keys and not of ranges, so it is as good right after a split as before it.
+//! Tells placement where the reads and the bytes are.
 
 use crate::engine::Engine;
 use protocol::{Key, KeyRange, Time};
 use rand::Rng;
-use std::collections::VecDeque;
-use std::time::Duration;
 
-const ONE_IN: u64 = 8;
-const WINDOW: Duration = Duration::from_secs(1);
-/// When there are more, the oldest go, and the window is shorter.
 const MOST_SAMPLES: usize = 1024;
-const MOST_QUANTILES: usize = 64;
+const MOST_QUANTILES: usize = 128;
 const LONGEST_MIDDLE: usize = 256;
 
+/// Counts reads, and keeps an even sample of their keys. It knows nothing of ranges, so it is as
+/// good right after a split as before it.
 #[derive(Default)]
 pub struct Meter {
-    samples: VecDeque<(Time, Key)>,
-    /// How many keys to pass over before the next sample.
-    gap: u64,
+    since: Time,
+    reads: u64,
+    samples: Vec<Key>,
 }
 
 impl Meter {
-    pub fn count(&mut self, key: &[u8], now: Time, random: &mut impl Rng) {
-        if self.gap > 0 {
-            self.gap -= 1;
-            return;
+    pub fn count(&mut self, key: &Key, random: &mut impl Rng) {
+        self.reads += 1;
+        if self.samples.len() < MOST_SAMPLES {
+            self.samples.push(key.clone());
+        } else if let Some(sample) = self.samples.get_mut(random.random_range(0..self.reads) as usize) {
+            *sample = key.clone();
         }
-        self.gap = random.random_range(0..2 * ONE_IN - 1);
-        if self.samples.len() == MOST_SAMPLES {
-            self.samples.pop_front();
-        }
-        self.samples.push_back((now, key.into()));
     }
 
-    pub fn reading(&mut self, now: Time) -> Reading<'_> {
-        while self.samples.pop_front_if(|(at, _)| now - *at > WINDOW).is_some() {}
-        let window = if self.samples.len() == MOST_SAMPLES { now - self.samples[0].0 } else { WINDOW };
-        let mut keys: Vec<_> = self.samples.iter().map(|(_, key)| key).collect();
-        keys.sort_unstable();
-        Reading { keys, window_millis: (window.as_millis() as u64).max(10) }
-    }
-}
-
-pub struct Reading<'a> {
-    /// In order.
-    keys: Vec<&'a Key>,
-    window_millis: u64,
-}
-
-impl Reading<'_> {
-    fn within(&self, range: &KeyRange) -> &[&Key] {
-        let before = |bound: &Key| self.keys.partition_point(|key| *key < bound);
-        &self.keys[before(&range.start)..before(&range.end)]
-    }
-
-    pub fn per_second(&self, range: &KeyRange) -> u64 {
-        self.within(range).len() as u64 * ONE_IN * 1000 / self.window_millis
-    }
-
-    /// Keys that each stand for an equal share of the range's samples.
-    pub fn quantiles(&self, range: &KeyRange) -> Vec<Key> {
-        let keys = self.within(range);
-        let count = (keys.len() / 4).min(MOST_QUANTILES);
-        (0..count).map(|index| keys[(2 * index + 1) * keys.len() / (2 * count)].clone()).collect()
+    /// The reads per second since the last time, and keys that each stand for an equal share of them.
+    pub fn take(&mut self, now: Time) -> (u64, Vec<Key>) {
+        let Meter { since, reads, mut samples } =
+            std::mem::replace(self, Meter { since: now, ..Meter::default() });
+        samples.sort_unstable();
+        let count = samples.len().min(MOST_QUANTILES);
+        let quantiles =
+            (0..count).map(|index| samples[(2 * index + 1) * samples.len() / (2 * count)].clone());
+        (reads * 1000 / ((now - since).as_millis() as u64).max(100), quantiles.collect())
     }
 }
 

@@ -7,12 +7,12 @@ use crate::flusher::Flusher;
 use crate::key_set::KeySet;
 use crate::load::{self, Meter};
 use crate::reader::{Asker, Reader, Subject};
-use crate::store::{Owner, Replica, Store};
+use crate::store::{Owner, Store};
 use protocol::codec::FORMAT_VERSION;
-use protocol::message::load::{GetLoad, Load, RangeLoad};
+use protocol::message::load::{GetLoad, KeptRange, Load};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply};
 use protocol::message::stream::RangeReport;
-use protocol::{Changes, Context, Epoch, Fatal, Message, Node, NodeId, Report, Time, Topology};
+use protocol::{Changes, Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, Report, Time, Topology};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,8 @@ use subscriber::{Event, Subscriber, SubscriptionId};
 const CONGESTION_POLL: Duration = Duration::from_millis(20);
 /// A node that has applied nothing new for this long does not call itself ready.
 const STALE: Duration = Duration::from_secs(2);
+/// See [`protocol::message::read::Hold`].
+const HOLD: Duration = Duration::from_secs(60);
 
 pub struct Storage<E: Engine> {
     config: Config,
@@ -35,8 +37,7 @@ pub struct Storage<E: Engine> {
     reader: Reader,
     copier: Copier,
     flusher: Flusher,
-    reads: Meter,
-    writes: Meter,
+    meter: Meter,
     /// The engine's last word on whether it is congested, and when to ask again.
     congestion: (bool, Time),
     /// The newest epoch that readers or the sequencer's topology have shown to exist.
@@ -61,8 +62,7 @@ impl<E: Engine> Storage<E> {
             reader: Reader::new(config.clone()),
             copier: Copier::new(config.clone()),
             flusher: Flusher::new(config.clone()),
-            reads: Meter::default(),
-            writes: Meter::default(),
+            meter: Meter::default(),
             congestion: (false, Time::ZERO),
             newest_known: Epoch(0),
             advanced_at: None,
@@ -153,7 +153,8 @@ impl<E: Engine> Storage<E> {
             };
             if let Some((epoch, changes)) = epochs.pop_front() {
                 budget = budget.saturating_sub(changes.as_bytes().len());
-                self.apply(epoch, changes, context)?;
+                self.rows_written += self.store.apply(epoch, &changes)?;
+                self.copier.note_applied(epoch, changes);
             } else {
                 self.store.advance(*through, through.before(self.config.retention));
                 (self.batch, self.advanced_at) = (None, Some(context.now));
@@ -196,15 +197,6 @@ impl<E: Engine> Storage<E> {
         self.subscribe();
     }
 
-    fn apply(&mut self, epoch: Epoch, changes: Changes, context: &mut Context) -> Result<()> {
-        self.store.apply(epoch, &changes, |key| {
-            self.rows_written += 1;
-            self.writes.count(key, context.now, &mut context.random);
-        })?;
-        self.copier.note_applied(epoch, changes);
-        Ok(())
-    }
-
     /// Brings up to date what the sequencer and the operator are told.
     fn take_stock(&mut self, now: Time) {
         let is_current = self.advanced_at.is_some_and(|at| now - at < STALE)
@@ -213,29 +205,27 @@ impl<E: Engine> Storage<E> {
         if now < self.next_report {
             return;
         }
-        let (applied, durable) = (self.store.applied(), &self.flusher.durable);
-        let safe = self.store.replicas().iter().filter(|replica| durable.whole.covers(&replica.keys));
-        let reports = safe.map(|it| RangeReport { keys: it.keys.clone(), applied, durable: durable.epoch });
+        let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
+        let reports = self.safe_ranges().map(|keys| RangeReport { keys: keys.clone(), applied, durable });
         self.subscriber.report_ranges(reports.collect());
         self.next_report = now + self.config.subscriber.storage_report_interval / 2;
     }
 
+    /// The ranges that a crash would not take from this node.
+    fn safe_ranges(&self) -> impl Iterator<Item = &KeyRange> {
+        let ranges = self.store.replicas().iter().map(|replica| &replica.keys);
+        ranges.filter(|keys| self.flusher.durable.whole.covers(keys))
+    }
+
     fn load(&mut self, GetLoad { large_bytes }: GetLoad, now: Time) -> Load {
-        let (reads, writes) = (self.reads.reading(now), self.writes.reading(now));
-        let (engine, durable) = (&self.store.engine, &self.flusher.durable);
-        let ranges = self.store.replicas().iter().map(|Replica { keys, .. }| {
-            let (is_safe, size_bytes) = (durable.whole.covers(keys), engine.size_bytes(keys));
-            RangeLoad {
-                keys: keys.clone(),
-                is_safe,
-                size_bytes,
-                reads_per_second: reads.per_second(keys),
-                writes_per_second: writes.per_second(keys),
-                read_keys: reads.quantiles(keys),
-                middle: (is_safe && size_bytes > large_bytes).then(|| load::middle(engine, keys)),
-            }
-        });
-        Load { applied: self.store.applied(), durable: durable.epoch, ranges: ranges.collect() }
+        let (reads_per_second, read_keys) = self.meter.take(now);
+        let kept = |keys: &KeyRange| {
+            let size_bytes = self.store.engine.size_bytes(keys);
+            let middle = (size_bytes > large_bytes).then(|| load::middle(&self.store.engine, keys));
+            KeptRange { keys: keys.clone(), size_bytes, middle }
+        };
+        let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
+        Load { applied, durable, ranges: self.safe_ranges().map(kept).collect(), reads_per_second, read_keys }
     }
 
     fn receive_read(&mut self, node: NodeId, Read { id, snapshot, lookup }: Read, context: &mut Context) {
@@ -245,7 +235,7 @@ impl<E: Engine> Storage<E> {
         };
         // A sister's copy is load that will pass by itself.
         if node.is_visitor() {
-            self.reads.count(key, context.now, &mut context.random);
+            self.meter.count(key, &mut context.random);
         }
         self.newest_known = self.newest_known.max(snapshot);
         self.reader.receive(Asker { node, id, snapshot }, Subject::Read(lookup));
@@ -257,6 +247,7 @@ impl<E: Engine> Node for Storage<E> {
         match message {
             Message::Read(read) => self.receive_read(from, read, context),
             Message::FromRouter(message) => self.subscriber.receive(from, message, context),
+            Message::Hold(hold) => self.store.pin(hold.snapshot, self.store.applied().after(HOLD)),
             Message::GetLoad(question) => context.send(from, self.load(question, context.now)),
             Message::Probe(probe) => {
                 let asker = Asker { node: from, id: probe.id, snapshot: probe.snapshot };

@@ -20,6 +20,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+const MOST_PINNED: usize = 16;
+
 /// Bookkeeping is stored after the last key that a row can have.
 #[derive(Clone, Copy)]
 enum Record {
@@ -104,13 +106,15 @@ pub struct Store<E: Engine> {
     replicas: Vec<Replica>,
     topology_version: Option<u64>,
     /// Oldest first. Empty only until the store is loaded. At most one for each epoch of the retention.
-    versions: VecDeque<Version<E::Snapshot>>,
+    versions: VecDeque<Arc<Version<E::Snapshot>>>,
+    /// Snapshots that outlast the retention, each until some epoch. Beyond the most, none is added.
+    pinned: BTreeMap<Epoch, (Arc<Version<E::Snapshot>>, Epoch)>,
     commits: u64,
 }
 
 impl<E: Engine> Store<E> {
     pub fn new(engine: E, owner: Owner) -> Store<E> {
-        let (held, replicas, versions) = Default::default();
+        let (held, replicas, versions, pinned) = Default::default();
         Store {
             engine,
             owner,
@@ -119,6 +123,7 @@ impl<E: Engine> Store<E> {
             replicas,
             topology_version: None,
             versions,
+            pinned,
             commits: 0,
         }
     }
@@ -142,13 +147,13 @@ impl<E: Engine> Store<E> {
             ControlFlow::Continue(())
         })?;
         self.replicas = replicas.into_iter().collect::<std::result::Result<_, _>>()?;
-        self.versions.push_back(Version { epoch: self.applied, rows, held: self.held.clone() });
+        self.versions.push_back(Arc::new(Version { epoch: self.applied, rows, held: self.held.clone() }));
         Ok(true)
     }
 
     /// Forgets everything, until [`Self::begin`].
     pub fn erase(&mut self) -> Result<()> {
-        (self.held, self.replicas, self.versions, self.topology_version) = Default::default();
+        (self.held, self.replicas, self.versions, self.pinned, self.topology_version) = Default::default();
         self.applied = Epoch(0);
         self.engine.erase()
     }
@@ -204,15 +209,23 @@ impl<E: Engine> Store<E> {
     }
 
     /// The store as of `epoch`, if that is between the oldest kept and the newest applied.
-    pub fn at(&self, epoch: Epoch) -> Option<&Version<E::Snapshot>> {
+    pub fn at(&self, epoch: Epoch) -> Option<&Arc<Version<E::Snapshot>>> {
         if epoch > self.applied {
             return None;
         }
         // Nearly every read is of one of the last few epochs.
         let recent = self.versions.iter().rev().take(8).find(|version| version.epoch <= epoch);
-        recent.or_else(|| {
-            self.versions.get(self.versions.partition_point(|version| version.epoch <= epoch).checked_sub(1)?)
+        recent.or_else(|| match self.versions.partition_point(|version| version.epoch <= epoch) {
+            0 => self.pinned.get(&epoch).map(|(version, _)| version),
+            later => self.versions.get(later - 1),
         })
+    }
+
+    pub fn pin(&mut self, epoch: Epoch, until: Epoch) {
+        let has_room = self.pinned.len() < MOST_PINNED || self.pinned.contains_key(&epoch);
+        if let Some(version) = self.at(epoch).filter(|_| has_room) {
+            self.pinned.insert(epoch, (version.clone(), until));
+        }
     }
 
     /// Takes on the ranges that a newer topology gives this node, and drops the others. Returns
@@ -246,17 +259,18 @@ impl<E: Engine> Store<E> {
         self.engine.put(&Record::TopologyVersion.key(&[]), &codec::encode(&topology.version));
     }
 
-    /// Applies all of one epoch's changes to the assigned keys, or none. `written` is told each key.
-    pub fn apply(&mut self, epoch: Epoch, changes: &Changes, mut written: impl FnMut(&[u8])) -> Result<()> {
+    /// Applies all of one epoch's changes to the assigned keys, or none. Returns how many rows changed.
+    pub fn apply(&mut self, epoch: Epoch, changes: &Changes) -> Result<u64> {
         assert!(self.applied < epoch, "{epoch} came after {}", self.applied);
         let newest = &self.versions.back().expect("a store is loaded before it is used").rows;
+        let mut written = 0;
         for (key, operations) in by_key(changes).filter(|(key, _)| self.held.around(key).is_some()) {
             match fold(key, operations, || newest.get(key))? {
                 Outcome::Unchanged => continue,
                 Outcome::Deleted => self.engine.delete(key),
                 Outcome::Row(row) => self.engine.put(key, &row),
             }
-            written(key);
+            written += 1;
         }
         let mut take = divide(changes);
         for replica in &mut self.replicas {
@@ -265,13 +279,14 @@ impl<E: Engine> Store<E> {
             }
         }
         self.applied = epoch;
-        self.publish(epoch)
+        self.publish(epoch).map(|()| written)
     }
 
     /// Notes that nothing changed up to `epoch`, and lets go of the versions before `oldest`.
     pub fn advance(&mut self, epoch: Epoch, oldest: Epoch) {
         assert!(self.applied <= epoch, "{epoch} came after {}", self.applied);
         self.applied = epoch;
+        self.pinned.retain(|_, (_, until)| epoch <= *until);
         while self.versions.get(1).is_some_and(|next| next.epoch <= oldest) {
             self.versions.pop_front();
         }
@@ -340,7 +355,7 @@ impl<E: Engine> Store<E> {
     fn publish(&mut self, epoch: Epoch) -> Result<()> {
         let version = Version { epoch, rows: self.commit()?, held: self.held.clone() };
         self.versions.pop_back_if(|last| last.epoch == epoch);
-        self.versions.push_back(version);
+        self.versions.push_back(Arc::new(version));
         self.commits += 1;
         Ok(())
     }

@@ -9,24 +9,22 @@ pub struct GetLoad {
     pub large_bytes: u64,
 }
 
-/// What one storage node keeps, and how busy each part has been in the last second.
+/// What one storage node keeps, and where its reads have fallen since it was last asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub applied: Epoch,
     pub durable: Epoch,
-    pub ranges: Vec<RangeLoad>,
+    /// The ranges that it has whole, and would still have after a crash.
+    pub ranges: Vec<KeptRange>,
+    pub reads_per_second: u64,
+    /// Each stands for an equal share of the reads.
+    pub read_keys: Vec<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RangeLoad {
+pub struct KeptRange {
     pub keys: KeyRange,
-    /// It has all of the range, and would still have it after a crash.
-    pub is_safe: bool,
     pub size_bytes: u64,
-    pub reads_per_second: u64,
-    pub writes_per_second: u64,
-    /// Keys in order, each standing for an equal share of the reads.
-    pub read_keys: Vec<Key>,
     /// The key that halves its size, if it is large.
     pub middle: Option<Key>,
 }

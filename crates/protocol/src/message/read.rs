@@ -54,3 +54,9 @@ pub enum Answer {
     /// This replica no longer has the versions of that snapshot.
     TooOld,
 }
+
+/// Keeps one snapshot readable beyond the retention, for a minute from each time that it is sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub snapshot: Epoch,
+}

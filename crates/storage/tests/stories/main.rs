@@ -2,7 +2,7 @@
 
 mod world;
 
-use protocol::message::read::{Answer, Lookup, Read, Scan};
+use protocol::message::read::{Answer, Hold, Lookup, Read, Scan};
 use protocol::row::{Filter, Test};
 use protocol::{Epoch, KeyRange, Message};
 use rand::rngs::SmallRng;
@@ -71,6 +71,19 @@ fn versions_are_dropped_after_the_retention() {
 }
 
 #[test]
+fn a_held_snapshot_outlasts_the_retention_until_the_hold_lapses() {
+    let (mut world, _) = stocked();
+    let old = world.commit([(1, Put(1))]);
+    world.commit([(1, Put(2))]);
+    world.run_millis(20);
+    world.send(0, Hold { snapshot: old });
+    world.run_millis(59_000);
+    assert_eq!(world.get(0, old, 1), "1");
+    world.run_millis(2_000);
+    assert_eq!(world.get(0, old, 1), "TooOld");
+}
+
+#[test]
 fn a_point_read_overtakes_a_long_scan() {
     let (mut world, _) = stocked();
     world.send(0, Read { id: 1, snapshot: world.epoch, lookup: Lookup::Scan(scan(0, 100)) });
@@ -121,11 +134,11 @@ fn a_range_moves_while_it_is_written_and_the_copy_survives_a_crash() {
         world.commit(random_writes(random));
         world.run_millis(5);
     }
-    assert!(!world.load(3, 0).ranges[0].is_safe);
+    assert!(world.load(3, 0).ranges.is_empty());
     world.start(3, disks[3].copy().open());
     world.run_millis(20);
     assert_ne!(world.get(3, world.epoch, 0), "Elsewhere", "the first page was flushed");
-    while !world.load(3, 0).ranges[0].is_safe {
+    while world.load(3, 0).ranges.is_empty() {
         world.commit(random_writes(random));
     }
     world.rearrange(&[(0, &[1, 2, 3], &[])]);
@@ -141,10 +154,10 @@ fn a_copy_is_not_called_safe_before_it_is_flushed() {
     world.rearrange(&[(0, &[0, 1, 2], &[3])]);
     world.run_millis(1_000);
     assert_eq!(world.get(3, world.epoch, 99), "1000");
-    assert!(!world.load(3, 0).ranges[0].is_safe);
+    assert!(world.load(3, 0).ranges.is_empty());
     disks[3].hold_flushes(false);
     world.run_millis(50);
-    assert!(world.load(3, 0).ranges[0].is_safe);
+    assert!(!world.load(3, 0).ranges.is_empty());
 }
 
 #[test]

@@ -1,0 +1,209 @@
+//! Places everything but ranges: the sequencer, journals, routers, checkers and gateways.
+//!
+//! Invariant: a Raft group has one member replaced at a time, and only while the others are ready.
+//! The member that leaves stays in the topology, draining, until its group has moved on without it.
+
+use crate::Config;
+use crate::node::Steps;
+use crate::sites::{crowding, recruit};
+use crate::survey::Survey;
+use protocol::{HashSet, NodeId, RangeMap, Role, Topology};
+
+pub const ROUTERS_PER_SHARD: usize = 2;
+/// Shards and seats are whole buckets.
+const MOST_PIECES: usize = 256;
+
+pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &mut Steps) {
+    let mut planner = Planner { topology, survey, steps };
+    planner.remove_drained(config);
+    planner.open_and_close_journals();
+    planner.replace_members();
+    planner.reshape_shards();
+    planner.reshape_seats();
+}
+
+/// The sequencer refuses this until their entries can no longer be replayed.
+pub fn remove_closed_journals(topology: &mut Topology) {
+    topology.journals.retain(|_, journal| journal.open || journal.founding);
+}
+
+fn members(topology: &Topology, role: Role) -> Vec<NodeId> {
+    match role {
+        Role::Sequencer => topology.sequencer.clone(),
+        Role::Journal => topology.journals.values().flat_map(|journal| journal.replicas.clone()).collect(),
+        Role::Router => topology.shards.values().flatten().copied().collect(),
+        Role::Checker => topology.checkers.values().flatten().map(|seat| seat.node).collect(),
+        Role::Storage => topology.ranges.values().flat_map(|range| range.keepers()).collect(),
+        Role::Gateway => Vec::new(),
+    }
+}
+
+/// The nodes of a role that have no place, and could be given one.
+pub fn spares(topology: &Topology, role: Role) -> impl Iterator<Item = NodeId> {
+    let members: HashSet<_> = members(topology, role).into_iter().collect();
+    topology.nodes_in(role).filter(move |node| !members.contains(node) && !topology.nodes[node].draining)
+}
+
+pub fn wanted_seats(topology: &Topology) -> usize {
+    topology
+        .nodes_in(Role::Checker)
+        .filter(|node| !topology.nodes[node].draining)
+        .count()
+        .clamp(1, MOST_PIECES)
+}
+
+struct Planner<'a> {
+    topology: &'a mut Topology,
+    survey: &'a Survey,
+    steps: &'a mut Steps,
+}
+
+impl Planner<'_> {
+    fn is_draining(&self, node: NodeId) -> bool {
+        self.topology.nodes[&node].draining
+    }
+
+    fn drain(&mut self, node: NodeId) {
+        self.topology.nodes.entry(node).and_modify(|spec| spec.draining = true);
+    }
+
+    fn remove_drained(&mut self, config: &Config) {
+        for role in
+            [Role::Gateway, Role::Checker, Role::Journal, Role::Sequencer, Role::Router, Role::Storage]
+        {
+            let members: HashSet<_> = members(self.topology, role).into_iter().collect();
+            // A former voter may still be needed, until every group has settled on its new members.
+            let is_needed = matches!(role, Role::Journal | Role::Sequencer)
+                && !members.iter().all(|member| self.survey.is_ready(*member));
+            // One round lets the news reach everyone who might still turn to it.
+            let grace = if role == Role::Gateway { config.rounds_of_grace } else { 1 };
+            let is_drained =
+                |node: &NodeId| self.survey.draining_rounds(*node) > grace && !members.contains(node);
+            for node in
+                self.topology.nodes_in(role).filter(|node| !is_needed && is_drained(node)).collect::<Vec<_>>()
+            {
+                self.topology.nodes.remove(&node);
+                self.steps.count("nodes_removed");
+            }
+        }
+    }
+
+    fn open_and_close_journals(&mut self) {
+        for (id, mut journal) in self.topology.journals.clone() {
+            let mut replicas = journal.replicas.iter().copied();
+            if journal.founding && replicas.clone().all(|node| self.survey.is_ready(node)) {
+                (journal.founding, journal.open) = (false, true);
+                self.steps.count("journals_opened");
+            } else if journal.founding && replicas.clone().any(|node| self.survey.is_dead(node)) {
+                // A replacement would found a second group of the same name, so this one is given up.
+                journal.founding = false;
+                replicas.for_each(|node| self.drain(node));
+                self.steps.count("journals_closed");
+            } else if journal.open
+                && replicas.all(|node| self.is_draining(node))
+                && self.topology.journals.values().filter(|other| other.open).count() > 1
+            {
+                journal.open = false;
+                self.steps.count("journals_closed");
+            }
+            self.topology.journals.insert(id, journal);
+        }
+    }
+
+    fn replace_members(&mut self) {
+        self.topology.sequencer = self.mended(Role::Sequencer, self.topology.sequencer.clone());
+        for (id, mut journal) in
+            self.topology.journals.clone().into_iter().filter(|(_, journal)| journal.open)
+        {
+            journal.replicas = self.mended(Role::Journal, journal.replicas);
+            self.topology.journals.insert(id, journal);
+        }
+        for index in 0..self.topology.shards.pieces().len() {
+            let routers = self.topology.shards.pieces()[index].1.clone();
+            if !self.is_retiring(&routers) {
+                let routers = self.mended(Role::Router, routers);
+                *self.topology.shards.values_mut().nth(index).expect("counted above") = routers;
+            }
+        }
+        let dead = |node: &NodeId| self.survey.is_dead(*node) && !self.is_draining(*node);
+        for checker in self.topology.nodes_in(Role::Checker).filter(dead).collect::<Vec<_>>() {
+            if recruit(self.topology, self.survey, Role::Checker, &[]).is_some() {
+                self.drain(checker);
+                self.steps.count("members_replaced");
+            }
+        }
+    }
+
+    /// The group with one member replaced, if one should be and can be.
+    fn mended(&mut self, role: Role, mut group: Vec<NodeId>) -> Vec<NodeId> {
+        let dead = group.iter().position(|node| self.survey.is_dead(*node));
+        let Some(place) = dead.or_else(|| group.iter().position(|node| self.is_draining(*node))) else {
+            return group;
+        };
+        let leaver = group.remove(place);
+        // Routers have no state to lose, so a dead one is replaced whatever its twin is doing.
+        let may_go =
+            (role == Role::Router && dead.is_some()) || group.iter().all(|node| self.survey.is_ready(*node));
+        let successor = may_go.then(|| self.successor(role, &group, leaver)).flatten();
+        if successor.is_some() {
+            self.drain(leaver);
+            self.steps.count("members_replaced");
+        }
+        group.insert(place, successor.unwrap_or(leaver));
+        group
+    }
+
+    fn successor(&mut self, role: Role, others: &[NodeId], leaver: NodeId) -> Option<NodeId> {
+        // A spare that is still starting up is worth waiting for.
+        let mut living =
+            spares(self.topology, role).filter(|node| *node != leaver && !self.survey.is_dead(*node));
+        let crowding = |node: NodeId| crowding(self.topology, &self.topology.nodes[&node], others);
+        let best =
+            (&mut living).filter_map(|node| Some((!self.survey.is_sound(node), crowding(node)?, node))).min();
+        drop(living);
+        match best {
+            Some((is_unproven, _, node)) => (!is_unproven).then_some(node),
+            None => recruit(self.topology, self.survey, role, others),
+        }
+    }
+
+    fn is_retiring(&self, routers: &[NodeId]) -> bool {
+        let is_draining = |routers: &[NodeId]| routers.iter().all(|node| self.is_draining(*node));
+        is_draining(routers) && !self.topology.shards.values().all(|others| is_draining(others))
+    }
+
+    /// Every router restarts its stream when the shards change, so it is done in one step.
+    fn reshape_shards(&mut self) {
+        let mut spares: Vec<_> =
+            spares(self.topology, Role::Router).filter(|it| !self.survey.is_dead(*it)).collect();
+        let members = members(self.topology, Role::Router);
+        if !spares.iter().all(|node| self.survey.is_sound(*node))
+            || members.iter().any(|it| self.survey.is_dead(*it))
+        {
+            return;
+        }
+        let mut shards: Vec<_> =
+            self.topology.shards.values().filter(|it| !self.is_retiring(it)).cloned().collect();
+        while let Some(first) = spares.pop().filter(|_| shards.len() < MOST_PIECES) {
+            let crowding = |node: &NodeId| crowding(self.topology, &self.topology.nodes[node], &[first]);
+            let twin =
+                spares.iter().enumerate().filter_map(|(place, node)| Some((crowding(node)?, place))).min();
+            shards.extend(twin.map(|(_, place)| vec![first, spares.remove(place)]));
+        }
+        if !shards.iter().eq(self.topology.shards.values()) {
+            self.topology.shards = RangeMap::even(shards);
+            self.steps.count("reshardings");
+        }
+    }
+
+    /// Makes one seat for each checker, and leaves it to the sequencer to fill them.
+    fn reshape_seats(&mut self) {
+        let staying = self.topology.nodes_in(Role::Checker).filter(|node| !self.is_draining(*node));
+        let (wanted, are_sound) =
+            (wanted_seats(self.topology), { staying }.all(|node| self.survey.is_sound(node)));
+        if are_sound && wanted != self.topology.checkers.pieces().len() {
+            self.topology.checkers = RangeMap::even(vec![None; wanted]);
+            self.steps.count("reseatings");
+        }
+    }
+}

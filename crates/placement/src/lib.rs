@@ -1,0 +1,75 @@
+//! Decides where everything goes: splits, moves, merges, repairs, and the use of new nodes.
+//!
+//! An operator only adds nodes to the topology, or marks them as draining. Once a round, placement
+//! asks every node how it is, works out a better topology and proposes it.
+//!
+//! Invariant: it never takes away a healthy replica before the one that replaces it is safe, and
+//! never puts two replicas of anything on one machine.
+//!
+//! Work in progress is written in the topology, and a proposal succeeds only on top of the version
+//! that it was worked out from. So placement keeps nothing on disk, anyone can take over at any
+//! moment, and sales go on without it.
+
+mod groups;
+mod node;
+mod ranges;
+mod sites;
+mod survey;
+
+pub use node::Placement;
+
+use protocol::{NodeId, Role, Topology};
+use std::time::Duration;
+
+const REPLICAS: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub round: Duration,
+    /// A node is dead once it has been silent for this many rounds. Anything shorter is a pause.
+    pub rounds_until_dead: u32,
+    /// A node must be hot for this many rounds in a row before anything is done about it.
+    pub rounds_until_hot: u32,
+    /// A range must be cool for this many before it gives back replicas or is merged.
+    pub rounds_until_cool: u32,
+    /// A draining gateway has this many in which to finish its transactions.
+    pub rounds_of_grace: u32,
+    /// A storage node that is further behind than this is not counted on.
+    pub most_lag: Duration,
+    /// A larger range is split, and no node is sent more than this at once.
+    pub most_range_bytes: u64,
+    /// A cluster with less than this for each node is padded to it with imagined rows, spread evenly
+    /// over the buckets. So an empty one is balanced too, and no whim of compaction upsets a small one.
+    pub least_node_bytes: u64,
+    /// A node is hot only if it serves this many reads per second more than the mean.
+    pub least_excess_reads: u64,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            round: Duration::from_secs(1),
+            rounds_until_dead: 30,
+            rounds_until_hot: 2,
+            rounds_until_cool: 60,
+            rounds_of_grace: 5,
+            most_lag: Duration::from_secs(2),
+            most_range_bytes: 512 << 20,
+            least_node_bytes: 1 << 30,
+            least_excess_reads: 100,
+        }
+    }
+}
+
+/// Whether all that an operator has asked for is done: nothing is draining, being copied or being
+/// founded, and the new nodes have work.
+pub fn is_settled(topology: &Topology) -> bool {
+    let keepers: protocol::HashSet<NodeId> =
+        topology.ranges.values().flat_map(|range| range.keepers()).collect();
+    topology.nodes.values().all(|node| !node.draining)
+        && topology.journals.values().all(|journal| journal.open)
+        && topology.ranges.values().all(|range| range.joining.is_empty())
+        && topology.nodes_in(Role::Storage).all(|node| keepers.contains(&node))
+        && groups::spares(topology, Role::Router).count() < groups::ROUTERS_PER_SHARD
+        && topology.checkers.pieces().len() == groups::wanted_seats(topology)
+}

@@ -1,0 +1,129 @@
+//! The rounds: ask, wait for the answers, plan, propose.
+
+use crate::survey::Survey;
+use crate::{Config, groups, ranges};
+use protocol::message::admin::Admin;
+use protocol::message::cut::ToSequencer;
+use protocol::message::load::GetLoad;
+use protocol::{Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// How many times each kind of step has been proposed.
+#[derive(Default)]
+pub struct Steps(BTreeMap<&'static str, u64>);
+
+impl Steps {
+    pub fn count(&mut self, step: &'static str) {
+        *self.0.entry(step).or_default() += 1;
+    }
+}
+
+/// A visitor that runs beside each replica of the sequencer, and acts while that replica leads.
+pub struct Placement {
+    config: Config,
+    host: NodeId,
+    topology: Arc<Topology>,
+    /// `None` while the host does not lead.
+    survey: Option<Survey>,
+    history: ranges::History,
+    next_round: Time,
+    /// When to stop waiting for this round's answers.
+    plan_at: Time,
+    steps: Steps,
+}
+
+impl Placement {
+    pub fn new(host: NodeId, seed: Arc<Topology>, config: Config) -> Placement {
+        let (survey, history, next_round, steps) = Default::default();
+        Placement { config, host, topology: seed, survey, history, next_round, plan_at: Time::NEVER, steps }
+    }
+
+    fn ask(&mut self, context: &mut Context) {
+        self.next_round = context.now + self.config.round;
+        context.send(self.host, Admin::Inspect);
+        let Some(survey) = &mut self.survey else { return };
+        survey.open_round(&self.topology);
+        self.plan_at = context.now + self.config.round / 2;
+        for (&node, spec) in self.topology.nodes.iter().filter(|(node, _)| **node != self.host) {
+            match spec.role {
+                Role::Storage => context.send(node, GetLoad { large_bytes: self.config.most_range_bytes }),
+                _ => context.send(node, Admin::Inspect),
+            }
+        }
+    }
+
+    fn hear_host(&mut self, report: &Report, topology_version: u64, context: &mut Context) {
+        if !report.leader {
+            (self.survey, self.history) = Default::default();
+        } else if self.survey.is_none() {
+            self.survey = Some(Survey::new(&self.config));
+        }
+        if topology_version > self.topology.version {
+            context.send(self.host, Admin::GetTopology);
+        }
+    }
+
+    fn plan(&mut self, context: &mut Context) {
+        self.plan_at = Time::NEVER;
+        let Some(survey) = &mut self.survey else { return };
+        if !survey.close_round(self.host) {
+            return;
+        }
+        let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());
+        groups::plan(&mut next, survey, &self.config, &mut steps);
+        ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
+        if next == *self.topology {
+            // Only the sequencer knows whether it is time, so this must not hold up anything else.
+            groups::remove_closed_journals(&mut next);
+        } else {
+            tracing::info!(version = next.version + 1, steps = ?steps.0, "proposing a topology");
+        }
+        if next != *self.topology {
+            next.version += 1;
+            context.send(self.host, ToSequencer::Propose(Arc::new(next)));
+        }
+        steps.0.into_iter().for_each(|(step, count)| *self.steps.0.entry(step).or_default() += count);
+    }
+}
+
+impl Node for Placement {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        match message {
+            Message::Admin(Admin::Report { report, topology_version, .. }) => {
+                if from == self.host {
+                    self.hear_host(&report, topology_version, context);
+                }
+                self.survey.iter_mut().for_each(|survey| survey.hear_report(from, &report));
+            }
+            Message::Admin(Admin::Topology(topology)) if topology.version > self.topology.version => {
+                self.topology = topology;
+            }
+            Message::Load(load) => {
+                if let Some(survey) = &mut self.survey {
+                    survey.hear_load(from, load);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        if context.now >= self.plan_at {
+            self.plan(context);
+        }
+        if context.now >= self.next_round {
+            self.ask(context);
+        }
+        Ok(self.next_round.min(self.plan_at))
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.topology.clone()
+    }
+
+    fn report(&self) -> Report {
+        let metrics = self.steps.0.iter().map(|(step, count)| (format!("placement_{step}_total"), *count));
+        Report { ready: true, leader: self.survey.is_some(), epoch: None, metrics: metrics.collect() }
+    }
+}

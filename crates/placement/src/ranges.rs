@@ -1,0 +1,44 @@
+//! Places ranges on storage nodes.
+//!
+//! Each step works on one [`Draft`], which already counts every copy in progress as done, so nothing
+//! is remedied twice. Repairs come first, and tidying last.
+
+mod bulk;
+mod draft;
+mod heat;
+mod repair;
+mod tidy;
+
+use crate::Config;
+use crate::node::Steps;
+use crate::survey::Survey;
+use draft::Draft;
+use protocol::{HashMap, NodeId, RangeId, Topology};
+
+/// For how many rounds in a row things have been as they are. Losing it only delays a decision.
+#[derive(Default)]
+pub struct History {
+    hot_rounds: HashMap<NodeId, u32>,
+    cool_rounds: HashMap<RangeId, u32>,
+}
+
+pub fn plan(
+    topology: &mut Topology,
+    survey: &Survey,
+    history: &mut History,
+    config: &Config,
+    steps: &mut Steps,
+) {
+    let mut draft = Draft::new(topology, survey, config, steps);
+    repair::finish_copies(&mut draft);
+    let stranded = repair::relieve(&mut draft);
+    bulk::split_large(&mut draft);
+    bulk::even_out(&mut draft);
+    heat::spread(&mut draft, history);
+    repair::spread_over_zones(&mut draft);
+    tidy::tidy(&mut draft, history);
+    topology.ranges = draft.finish();
+    if let Some(stranded) = stranded {
+        repair::recruit_for(stranded, topology, survey, steps);
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeps ranges small enough to move, and nodes about equally full.
+//!
+//! Every move narrows the gap between two nodes by a margin, so balancing comes to an end.
+
+use super::draft::{Draft, buckets};
+use super::heat;
+use protocol::{Join, Key, NodeId};
+
+/// A node may differ from the mean by this share before anything is moved. Then both ends of a move
+/// aim for the mean itself.
+pub const TOLERANCE: f64 = 0.25;
+
+pub fn split_large(draft: &mut Draft) {
+    for index in 0..draft.pieces.len() {
+        let piece = &draft.pieces[index];
+        let middle = piece.middle.clone().filter(|key| piece.keys.contains(key) && *key != piece.keys.start);
+        if let Some(middle) = middle.filter(|_| piece.size_bytes > draft.config.most_range_bytes as f64) {
+            draft.split(index, middle, "splits_for_size");
+        }
+    }
+}
+
+pub fn even_out(draft: &mut Draft) {
+    let (mean, margin) = (draft.mean_bulk, draft.mean_bulk * TOLERANCE);
+    let is_uneven = |node: &NodeId| (draft.keepers[node].bulk - mean).abs() > margin;
+    let mut uneven: Vec<_> = draft.fit_by(|keeper| keeper.bulk).into_iter().filter(is_uneven).collect();
+    // They take turns, so that each gets something before any has all.
+    while !uneven.is_empty() {
+        uneven.retain(|node| trade(draft, *node));
+    }
+}
+
+/// Makes one move that brings `node` nearer to the mean. Returns false if there is none.
+fn trade(draft: &mut Draft, node: NodeId) -> bool {
+    let surplus = draft.keepers[&node].bulk - draft.mean_bulk;
+    if surplus.abs() < draft.mean_bulk * TOLERANCE / 2.0 || (surplus < 0.0 && !draft.has_room(node, 0.0)) {
+        return false;
+    }
+    // The most opposite partner comes first.
+    for partner in draft.fit_by(|keeper| keeper.bulk * surplus.signum()) {
+        let (from, to) = if surplus > 0.0 { (node, partner) } else { (partner, node) };
+        if draft.keepers[&from].bulk - draft.keepers[&to].bulk < draft.mean_bulk * TOLERANCE {
+            return false;
+        } else if give(draft, from, to) {
+            return true;
+        }
+    }
+    false
+}
+
+/// A piece, or its first so many buckets.
+struct Portion {
+    index: usize,
+    first_buckets: Option<usize>,
+    bulk: f64,
+}
+
+fn give(draft: &mut Draft, from: NodeId, to: NodeId) -> bool {
+    let (giver, taker) = (&draft.keepers[&from], &draft.keepers[&to]);
+    let gap = giver.bulk - taker.bulk;
+    let ideal = (giver.bulk - draft.mean_bulk).min(draft.mean_bulk - taker.bulk).clamp(gap / 4.0, gap / 2.0);
+    let is_allowed = |portion: &Portion| {
+        let (piece, share) = (&draft.pieces[portion.index], portion.bulk / draft.bulk(portion.index));
+        let reads = taker.reads + piece.reads_each() * share;
+        (portion.bulk > 0.0 && portion.bulk <= gap * 0.7)
+            && (reads <= heat::warm_reads(draft) || piece.reads_each() * share <= giver.reads - taker.reads)
+            && draft.has_room(to, piece.size_bytes * share)
+            && !piece.safe.is_empty()
+            && draft.may_move(portion.index, from, to)
+    };
+    // A piece as it is beats a slightly better one that has to be cut out.
+    let miss =
+        |it: &Portion| (it.bulk - ideal).abs() + if it.first_buckets.is_some() { ideal * 0.6 } else { 0.0 };
+    let portions = giver.pieces.iter().flat_map(|index| portions(draft, *index, ideal)).filter(is_allowed);
+    let Some(best) = portions.filter(|it| it.bulk >= gap / 256.0).min_by_key(|it| miss(it) as u64) else {
+        return false;
+    };
+    if let Some(count) = best.first_buckets {
+        let bucket = buckets(&draft.pieces[best.index].keys).start + count;
+        draft.split(best.index, Key::from(&[bucket as u8][..]), "splits_for_size");
+    }
+    draft.start_copy(best.index, Join { node: to, replaces: Some(from) }, "moves_for_size");
+    true
+}
+
+/// The whole piece, and the part of it that comes closest to `ideal`. Keys are hashed into buckets,
+/// so those are taken to be equally full.
+fn portions(draft: &Draft, index: usize, ideal: f64) -> impl Iterator<Item = Portion> {
+    let (bulk, width) = (draft.bulk(index), buckets(&draft.pieces[index].keys).len());
+    let count = ((ideal / bulk * width as f64).round() as usize).max(1);
+    let part = Portion { index, first_buckets: Some(count), bulk: bulk * count as f64 / width as f64 };
+    [Portion { index, first_buckets: None, bulk }].into_iter().chain((count < width).then_some(part))
+}

@@ -1,0 +1,286 @@
+//! The ranges as they will be once every copy is done, and the few ways to change them.
+//!
+//! Invariant: each node's totals are the sum over the pieces that it will keep.
+
+use crate::Config;
+use crate::node::Steps;
+use crate::survey::Survey;
+use protocol::{HashMap, Join, Key, KeyRange, NodeId, RangeId, RangeMap, RangeSpec, Role, Topology};
+use std::collections::BTreeMap;
+
+/// No node is sent more ranges than this at once.
+const MOST_COPIES: usize = 32;
+
+#[derive(Clone)]
+pub struct Piece {
+    pub keys: KeyRange,
+    pub spec: RangeSpec,
+    /// The keepers that keep up and would have all of it after a crash.
+    pub safe: Vec<NodeId>,
+    pub size_bytes: f64,
+    pub middle: Option<Key>,
+    /// Per second, over all replicas.
+    pub reads: f64,
+    /// Keys, each with the reads that it stands for.
+    pub samples: Vec<(Key, f64)>,
+    /// It was cut in this round, so its size is a guess.
+    pub is_new: bool,
+}
+
+impl Piece {
+    /// Its replicas once every copy is done.
+    pub fn future(&self) -> impl Iterator<Item = NodeId> {
+        let is_replaced = |node: &NodeId| self.spec.joining.iter().any(|join| join.replaces == Some(*node));
+        self.spec.keepers().filter(move |node| !is_replaced(node))
+    }
+
+    pub fn reads_each(&self) -> f64 {
+        self.reads / self.future().count() as f64
+    }
+
+    /// Nothing is being copied, and every replica is well.
+    pub fn is_steady(&self) -> bool {
+        self.spec.joining.is_empty() && self.spec.replicas.iter().all(|node| self.safe.contains(node))
+    }
+}
+
+/// The buckets that begin within these keys.
+pub fn buckets(keys: &KeyRange) -> std::ops::Range<usize> {
+    let begun_before = |key: &Key| usize::from(key.bucket()) + usize::from(key.len() > 1);
+    begun_before(&keys.start)..begun_before(&keys.end)
+}
+
+pub struct Keeper {
+    machine: usize,
+    zone: Option<usize>,
+    /// It is dead or draining.
+    pub is_leaving: bool,
+    /// It can be given work.
+    pub is_fit: bool,
+    /// Bytes, counting the padding of a small cluster.
+    pub bulk: f64,
+    pub reads: f64,
+    pub pieces: Vec<usize>,
+    copies: usize,
+    copying_bytes: f64,
+}
+
+pub struct Draft<'a> {
+    pub config: &'a Config,
+    pub survey: &'a Survey,
+    pub steps: &'a mut Steps,
+    /// In no order, so that a place in it stays good.
+    pub pieces: Vec<Piece>,
+    pub keepers: HashMap<NodeId, Keeper>,
+    /// The nodes that can be given work, by id.
+    pub fit: Vec<NodeId>,
+    /// Over the nodes that are staying.
+    pub mean_bulk: f64,
+    pub mean_reads: f64,
+    bucket_bytes: f64,
+    last_id: RangeId,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(
+        topology: &Topology,
+        survey: &'a Survey,
+        config: &'a Config,
+        steps: &'a mut Steps,
+    ) -> Draft<'a> {
+        let (pieces, keepers) = (measure(topology, survey), keepers(topology, survey));
+        let staying = keepers.values().filter(|keeper| !keeper.is_leaving).count().max(1) as f64;
+        let least_bytes = config.least_node_bytes as f64 * staying / crate::REPLICAS as f64;
+        let size_bytes: f64 = pieces.iter().map(|piece| piece.size_bytes).sum();
+        let mut draft = Draft {
+            fit: topology.nodes_in(Role::Storage).filter(|node| keepers[node].is_fit).collect(),
+            bucket_bytes: (least_bytes - size_bytes).max(0.0) / 256.0,
+            last_id: pieces.iter().map(|piece| piece.spec.id).max().unwrap_or_default(),
+            mean_reads: pieces.iter().map(|piece| piece.reads).sum::<f64>() / staying,
+            mean_bulk: 0.0,
+            config,
+            survey,
+            steps,
+            pieces,
+            keepers,
+        };
+        for index in 0..draft.pieces.len() {
+            draft.account(index, true);
+            draft.mean_bulk += draft.bulk(index) * draft.pieces[index].future().count() as f64 / staying;
+        }
+        draft
+    }
+
+    pub fn bulk(&self, index: usize) -> f64 {
+        self.pieces[index].size_bytes + buckets(&self.pieces[index].keys).len() as f64 * self.bucket_bytes
+    }
+
+    /// Adds a piece to the totals of its nodes, or takes it out of them.
+    fn account(&mut self, index: usize, add: bool) {
+        let (piece, bulk, sign) = (&self.pieces[index], self.bulk(index), if add { 1.0 } else { -1.0 });
+        for node in piece.future() {
+            let keeper = self.keepers.get_mut(&node).expect("a replica is a storage node");
+            keeper.bulk += sign * bulk;
+            keeper.reads += sign * piece.reads_each();
+            if add {
+                keeper.pieces.push(index)
+            } else {
+                keeper.pieces.retain(|other| *other != index)
+            }
+            if !piece.spec.replicas.contains(&node) {
+                keeper.copies = if add { keeper.copies + 1 } else { keeper.copies - 1 };
+                keeper.copying_bytes += sign * piece.size_bytes;
+            }
+        }
+    }
+
+    pub fn edit(&mut self, index: usize, step: &'static str, change: impl FnOnce(&mut Piece)) {
+        self.account(index, false);
+        change(&mut self.pieces[index]);
+        self.account(index, true);
+        self.steps.count(step);
+    }
+
+    /// How many of the piece's other replicas would be in the zone of `join.node`. `None` if one
+    /// would be on its machine.
+    pub fn crowding(&self, index: usize, join: Join) -> Option<usize> {
+        let (piece, newcomer) = (&self.pieces[index], &self.keepers[&join.node]);
+        let mut others = piece.spec.keepers().filter(|node| Some(*node) != join.replaces);
+        if others.any(|node| self.keepers[&node].machine == newcomer.machine) {
+            return None;
+        }
+        let others = piece.future().filter(|node| Some(*node) != join.replaces);
+        Some(
+            others.filter(|node| newcomer.zone.is_some() && self.keepers[node].zone == newcomer.zone).count(),
+        )
+    }
+
+    /// The crowding that a replica has where it is.
+    pub fn crowding_at(&self, index: usize, node: NodeId) -> usize {
+        self.crowding(index, Join { node, replaces: Some(node) }).unwrap_or(usize::MAX)
+    }
+
+    /// Whether `node` may take on one more copy now.
+    pub fn has_room(&self, node: NodeId, size_bytes: f64) -> bool {
+        let Keeper { copies, copying_bytes, .. } = self.keepers[&node];
+        copies == 0
+            || (copies < MOST_COPIES && copying_bytes + size_bytes <= self.config.most_range_bytes as f64)
+    }
+
+    /// Whether a replica may be moved for the sake of balance, which never outweighs safety.
+    pub fn may_move(&self, index: usize, from: NodeId, to: NodeId) -> bool {
+        let crowding = self.crowding(index, Join { node: to, replaces: Some(from) });
+        (from != to && self.pieces[index].spec.replicas.contains(&from))
+            && crowding.is_some_and(|crowding| crowding <= self.crowding_at(index, from))
+    }
+
+    pub fn start_copy(&mut self, index: usize, join: Join, step: &'static str) {
+        self.edit(index, step, |piece| piece.spec.joining.push(join));
+    }
+
+    /// Cuts a piece in two at a key inside it, and returns the place of the upper part.
+    pub fn split(&mut self, index: usize, at: Key, step: &'static str) -> usize {
+        let whole = &self.pieces[index];
+        let lower_keys = KeyRange { start: whole.keys.start.clone(), end: at.clone() };
+        let lower_share = buckets(&lower_keys).len() as f64 / buckets(&whole.keys).len().max(1) as f64;
+        let part = |keys: KeyRange, share: f64| {
+            let samples: Vec<_> =
+                whole.samples.iter().filter(|(key, _)| keys.contains(key)).cloned().collect();
+            let (reads, size_bytes) = (samples.iter().map(|sample| sample.1).sum(), whole.size_bytes * share);
+            let (spec, safe) = (whole.spec.clone(), whole.safe.clone());
+            Piece { keys, spec, safe, size_bytes, middle: None, reads, samples, is_new: true }
+        };
+        let lower = part(lower_keys, lower_share);
+        let mut upper = part(KeyRange { start: at, end: whole.keys.end.clone() }, 1.0 - lower_share);
+        self.last_id.0 += 1;
+        upper.spec.id = self.last_id;
+        self.edit(index, step, |piece| *piece = lower);
+        self.pieces.push(upper);
+        self.account(self.pieces.len() - 1, true);
+        self.pieces.len() - 1
+    }
+
+    /// Gives all of a piece to the one before it, which has the same replicas. That leaves it empty.
+    pub fn merge(&mut self, lower: usize, upper: usize) {
+        self.account(upper, false);
+        let Piece { keys, size_bytes, reads, .. } = self.pieces[upper].clone();
+        self.pieces[upper].keys.start = keys.end.clone();
+        self.edit(lower, "merges", |piece| {
+            piece.keys.end = keys.end;
+            piece.size_bytes += size_bytes;
+            piece.reads += reads;
+        });
+    }
+
+    pub fn in_key_order(&self) -> Vec<usize> {
+        let mut order: Vec<_> =
+            (0..self.pieces.len()).filter(|it| !self.pieces[*it].keys.is_empty()).collect();
+        order.sort_by_key(|index| &self.pieces[*index].keys.start);
+        order
+    }
+
+    /// The fit nodes, from the least to the most by some measure.
+    pub fn fit_by(&self, measure: impl Fn(&Keeper) -> f64) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.fit.iter().map(|node| (measure(&self.keepers[node]), *node)).collect();
+        nodes.sort_by(|left, right| left.0.total_cmp(&right.0));
+        nodes.into_iter().map(|(_, node)| node).collect()
+    }
+
+    pub fn finish(self) -> RangeMap<RangeSpec> {
+        let pieces = self.in_key_order().into_iter().map(|index| &self.pieces[index]);
+        let ranges: Vec<_> = pieces.map(|piece| (piece.keys.clone(), piece.spec.clone())).collect();
+        ranges.try_into().expect("splits and merges leave every key in one range")
+    }
+}
+
+fn keepers(topology: &Topology, survey: &Survey) -> HashMap<NodeId, Keeper> {
+    let mut numbers = BTreeMap::new();
+    let mut number = |name| {
+        let next = numbers.len();
+        *numbers.entry(name).or_insert(next)
+    };
+    let keeper = |node: NodeId| {
+        let spec = &topology.nodes[&node];
+        let keeper = Keeper {
+            machine: number(&spec.machine),
+            zone: spec.zone.as_ref().map(&mut number),
+            is_leaving: spec.draining || survey.is_dead(node),
+            is_fit: !spec.draining && survey.is_sound(node) && survey.load(node).is_some(),
+            bulk: 0.0,
+            reads: 0.0,
+            pieces: Vec::new(),
+            copies: 0,
+            copying_bytes: 0.0,
+        };
+        (node, keeper)
+    };
+    topology.nodes_in(Role::Storage).map(keeper).collect()
+}
+
+/// The topology's ranges, with what the nodes have said about them.
+fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
+    let unmeasured = |(keys, spec): &(KeyRange, RangeSpec)| {
+        let (safe, size_bytes, middle, reads, samples, is_new) = Default::default();
+        Piece { keys: keys.clone(), spec: spec.clone(), safe, size_bytes, middle, reads, samples, is_new }
+    };
+    let mut pieces: Vec<_> = topology.ranges.pieces().iter().map(unmeasured).collect();
+    for (node, load) in topology.nodes.keys().filter_map(|node| Some((*node, survey.load(*node)?))) {
+        for kept in &load.ranges {
+            let piece = &mut pieces[topology.ranges.index_of(&kept.keys.start)];
+            if piece.keys == kept.keys && piece.spec.keepers().any(|keeper| keeper == node) {
+                // The replica that has compacted best tells the truest size.
+                if piece.safe.is_empty() || (kept.size_bytes as f64) < piece.size_bytes {
+                    (piece.size_bytes, piece.middle) = (kept.size_bytes as f64, kept.middle.clone());
+                }
+                piece.safe.push(node);
+            }
+        }
+        let reads = load.reads_per_second as f64 / load.read_keys.len() as f64;
+        for key in load.read_keys.iter().filter(|key| **key < Key::end()) {
+            let piece = &mut pieces[topology.ranges.index_of(key)];
+            piece.reads += reads;
+            piece.samples.push((key.clone(), reads));
+        }
+    }
+    pieces
+}

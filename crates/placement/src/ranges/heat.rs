@@ -1,0 +1,136 @@
+//! Spreads the reads of hot nodes.
+//!
+//! A hot range is cut into slivers, which are then moved to cool nodes. That is better than more
+//! replicas of the whole, each of which would have to apply all its writes. Only what cannot be cut,
+//! such as one row, gets more replicas.
+
+use super::History;
+use super::draft::{Draft, Piece};
+use protocol::{Join, Key, NodeId};
+
+/// A node is hot above this many times the mean, and is then relieved until it is below…
+const HOT: f64 = 1.5;
+/// …this many. The gap keeps noise from moving anything.
+const RELIEVED: f64 = 1.15;
+/// A sliver gives each of its replicas about this share of the mean.
+const SLIVER: f64 = 0.25;
+/// A range cannot usefully be cut if this share of its reads is of one key.
+const DOMINANT: f64 = 0.75;
+
+pub fn hot_reads(draft: &Draft) -> f64 {
+    (draft.mean_reads * HOT).max(draft.mean_reads + draft.config.least_excess_reads as f64)
+}
+
+/// Nothing that is done for another reason may raise a node's reads above this.
+pub fn warm_reads(draft: &Draft) -> f64 {
+    (draft.mean_reads + hot_reads(draft)) / 2.0
+}
+
+pub fn sliver_reads(draft: &Draft) -> f64 {
+    SLIVER * draft.mean_reads.max(draft.config.least_excess_reads as f64)
+}
+
+pub fn spread(draft: &mut Draft, history: &mut History) {
+    let threshold = hot_reads(draft);
+    let hot: Vec<_> =
+        draft.fit_by(|it| -it.reads).into_iter().filter(|it| draft.keepers[it].reads > threshold).collect();
+    let streak =
+        |node: &NodeId| (*node, history.hot_rounds.get(node).map_or(1, |rounds| rounds.saturating_add(1)));
+    history.hot_rounds = hot.iter().map(streak).collect();
+    for node in hot.into_iter().filter(|node| history.hot_rounds[node] >= draft.config.rounds_until_hot) {
+        relieve(draft, node);
+    }
+}
+
+fn relieve(draft: &mut Draft, node: NodeId) {
+    // The most reads for the fewest bytes come first.
+    let mut pieces = draft.keepers[&node].pieces.clone();
+    let density = |index: usize| draft.pieces[index].reads_each() / (1e6 + draft.pieces[index].size_bytes);
+    pieces.sort_by(|left, right| density(*right).total_cmp(&density(*left)));
+    // What has been cut is moved in the next round, when its size is known.
+    let mut deferred = 0.0;
+    for index in pieces {
+        let (piece, sliver) = (&draft.pieces[index], sliver_reads(draft));
+        let reads = piece.reads_each();
+        if draft.keepers[&node].reads - deferred <= draft.mean_reads * RELIEVED {
+            return;
+        } else if piece.is_new {
+            deferred += reads;
+        } else if reads < sliver / 8.0 || piece.safe.is_empty() {
+            continue;
+        } else if reads <= 2.0 * sliver {
+            move_to_coolest(draft, index, node);
+        } else if coolest_for(draft, index, node, sliver).is_some() && !cut(draft, index) {
+            widen(draft, index);
+        } else {
+            deferred += reads;
+        }
+    }
+}
+
+/// The coolest node that could take this many reads of a piece from `from`, and stay cooler.
+fn coolest_for(draft: &Draft, index: usize, from: NodeId, reads: f64) -> Option<NodeId> {
+    let limit = draft.keepers[&from].reads - 1.5 * reads;
+    let cooler = draft.fit.iter().filter(|node| draft.keepers[node].reads < limit);
+    let has_room = |node: NodeId| draft.has_room(node, draft.pieces[index].size_bytes);
+    let able = cooler.filter(|node| has_room(**node) && draft.may_move(index, from, **node));
+    able.min_by_key(|node| draft.keepers[node].reads as u64).copied()
+}
+
+fn move_to_coolest(draft: &mut Draft, index: usize, from: NodeId) {
+    if let Some(node) = coolest_for(draft, index, from, draft.pieces[index].reads_each()) {
+        draft.start_copy(index, Join { node, replaces: Some(from) }, "moves_for_load");
+    }
+}
+
+/// Returns false if cutting would not help.
+fn cut(draft: &mut Draft, index: usize) -> bool {
+    let piece = &draft.pieces[index];
+    let is_small = piece.size_bytes * 32.0 <= draft.config.most_range_bytes as f64;
+    let cuts = cuts(piece, sliver_reads(draft) * piece.future().count() as f64, is_small);
+    let is_cut = !cuts.is_empty();
+    cuts.into_iter().fold(index, |rest, at| draft.split(rest, at, "splits_for_load"));
+    is_cut
+}
+
+/// Keys inside a piece that divide it into parts of about `reads` each.
+fn cuts(piece: &Piece, reads: f64, is_small: bool) -> Vec<Key> {
+    let mut samples: Vec<_> = piece.samples.iter().collect();
+    samples.sort_by_key(|(key, _)| key);
+    let same_key = samples.chunk_by(|left, right| left.0 == right.0);
+    let keys: Vec<_> =
+        same_key.map(|run| (&run[0].0, run.iter().map(|sample| sample.1).sum::<f64>())).collect();
+    let is_narrow = is_small && super::draft::buckets(&piece.keys).is_empty();
+    if is_narrow && keys.iter().any(|(_, weight)| *weight >= DOMINANT * piece.reads) {
+        return Vec::new();
+    }
+    let (mut cuts, mut gathered) = (Vec::new(), 0.0);
+    for (key, weight) in keys {
+        if gathered + weight > reads {
+            cuts.push(key.clone());
+            gathered = 0.0;
+        }
+        gathered += weight;
+        if weight > reads {
+            // Not right after it, for it may be where a scan starts.
+            cuts.push(Key::from(&key[..key.len().saturating_sub(1)]).prefix_end());
+        }
+    }
+    cuts.retain(|key| piece.keys.contains(key) && *key != piece.keys.start);
+    cuts.sort();
+    cuts.dedup();
+    cuts
+}
+
+fn widen(draft: &mut Draft, index: usize) {
+    let wanted = (draft.pieces[index].reads / sliver_reads(draft)).ceil() as usize;
+    for node in draft.fit_by(|keeper| keeper.reads) {
+        let (piece, join) = (&draft.pieces[index], Join { node, replaces: None });
+        if piece.future().count() >= wanted || draft.keepers[&node].reads > warm_reads(draft) {
+            return;
+        }
+        if draft.has_room(node, piece.size_bytes) && draft.crowding(index, join).is_some() {
+            draft.start_copy(index, join, "replicas_added");
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! What the nodes said in this round, and how long each has been silent.
+//!
+//! Silence is counted in rounds and not in time, so a pause or a leaping clock here condemns nobody.
+
+use crate::Config;
+use protocol::message::load::Load;
+use protocol::{Epoch, NodeId, Report, Topology};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A replica's durable epoch trails by its flush interval. One that trails by far more has started
+/// over and not yet flushed what it has replayed.
+const MOST_UNFLUSHED: Duration = Duration::from_secs(120);
+
+enum Word {
+    Report { ready: bool, epoch: Option<Epoch> },
+    Load(Load),
+}
+
+#[derive(Default)]
+struct Contact {
+    word: Option<Word>,
+    /// Rises with each silent round and falls twice as fast with each answer, so a node that keeps
+    /// crashing dies too, and one that comes back has to prove itself before it is given work.
+    suspicion: u32,
+    draining_rounds: u32,
+}
+
+pub struct Survey {
+    rounds_until_dead: u32,
+    most_lag: Duration,
+    contacts: BTreeMap<NodeId, Contact>,
+    /// The sequencer's newest, when it was asked.
+    pub epoch: Epoch,
+}
+
+impl Survey {
+    pub fn new(&Config { rounds_until_dead, most_lag, .. }: &Config) -> Survey {
+        Survey { rounds_until_dead, most_lag, contacts: BTreeMap::new(), epoch: Epoch(0) }
+    }
+
+    pub fn open_round(&mut self, topology: &Topology) {
+        self.contacts.retain(|node, _| topology.nodes.contains_key(node));
+        for (node, spec) in &topology.nodes {
+            let contact = self.contacts.entry(*node).or_default();
+            contact.word = None;
+            contact.draining_rounds =
+                if spec.draining { contact.draining_rounds.saturating_add(1) } else { 0 };
+        }
+    }
+
+    pub fn hear_report(&mut self, node: NodeId, &Report { ready, epoch, .. }: &Report) {
+        self.contacts.entry(node).and_modify(|contact| contact.word = Some(Word::Report { ready, epoch }));
+    }
+
+    pub fn hear_load(&mut self, node: NodeId, load: Load) {
+        self.contacts.entry(node).and_modify(|contact| contact.word = Some(Word::Load(load)));
+    }
+
+    /// Returns whether the round can be trusted. If most nodes are silent, the fault is likelier to
+    /// be ours than theirs.
+    pub fn close_round(&mut self, sequencer: NodeId) -> bool {
+        let Some(&Word::Report { epoch: Some(epoch), .. }) = self.word(sequencer) else { return false };
+        let expected = self.contacts.keys().filter(|node| !self.is_dead(**node));
+        if 2 * expected.clone().filter(|node| self.word(**node).is_some()).count() <= expected.count() {
+            return false;
+        }
+        self.epoch = epoch;
+        for Contact { word, suspicion, .. } in self.contacts.values_mut() {
+            *suspicion = match word {
+                Some(_) => suspicion.saturating_sub(2),
+                None => self.rounds_until_dead.min(*suspicion + 1),
+            };
+        }
+        true
+    }
+
+    fn word(&self, node: NodeId) -> Option<&Word> {
+        self.contacts.get(&node)?.word.as_ref()
+    }
+
+    pub fn is_dead(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|contact| contact.suspicion >= self.rounds_until_dead)
+    }
+
+    /// Whether it answers, and has done so for long enough to be given work.
+    pub fn is_sound(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|contact| contact.word.is_some() && contact.suspicion == 0)
+    }
+
+    pub fn is_ready(&self, node: NodeId) -> bool {
+        matches!(self.word(node), Some(Word::Report { ready: true, .. }))
+    }
+
+    pub fn draining_rounds(&self, node: NodeId) -> u32 {
+        self.contacts.get(&node).map_or(0, |contact| contact.draining_rounds)
+    }
+
+    /// The load of a storage node that keeps up.
+    pub fn load(&self, node: NodeId) -> Option<&Load> {
+        let Some(Word::Load(load)) = self.word(node) else { return None };
+        let keeps_up = self.epoch.since(load.applied) <= self.most_lag;
+        (keeps_up && (load.ranges.is_empty() || self.epoch.since(load.durable) <= MOST_UNFLUSHED))
+            .then_some(load)
+    }
+}

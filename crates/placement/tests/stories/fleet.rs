@@ -1,0 +1,279 @@
+//! A model of a fleet, as placement sees it: sizes, reads, copies that take time, and silence.
+//!
+//! Every topology that placement proposes is checked against its invariants.
+
+use placement::{Config, Placement};
+use protocol::message::admin::Admin;
+use protocol::message::cut::ToSequencer;
+use protocol::message::load::{KeptRange, Load};
+use protocol::*;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+const COPY_BYTES_PER_SECOND: f64 = 64e6;
+const HOT_BUCKET: u8 = 77;
+
+/// Where a key lies among the data, from 0 to 1. The event on sale is too small to count.
+fn position(key: &Key) -> f64 {
+    key.iter().take(4).rev().fold(0.0, |fraction, byte| (fraction + f64::from(*byte)) / 256.0)
+}
+
+fn key_at(position: f64) -> Key {
+    Key::from(&((position * 2f64.powi(32)) as u32).to_be_bytes()[..])
+}
+
+#[derive(Default)]
+pub struct Fleet {
+    pub topology: Option<Arc<Topology>>,
+    pub data_bytes: f64,
+    pub reads_per_second: f64,
+    /// Of the reads. A tenth of it is of the event's inventory row, and the rest of 400 seat maps.
+    pub hot_share: f64,
+    pub silent: BTreeSet<String>,
+    pub copied_bytes: f64,
+    /// What each storage node served in the last second.
+    pub served: BTreeMap<NodeId, f64>,
+    /// The bytes that each joiner has yet to copy, by the range's first key.
+    copying: BTreeMap<(NodeId, Key), f64>,
+    placement: Option<(Placement, Context)>,
+    seconds: u64,
+}
+
+impl Fleet {
+    /// Each machine has a storage node. The first ones also have the other roles.
+    pub fn new(machines: usize, journals: usize, zones: usize) -> Fleet {
+        let mut topology = Topology::empty(1);
+        let mut add = |role, machine: usize| topology.add_node(spec(role, machine % machines, zones));
+        let mut trio =
+            |role, first: usize| (first..first + 3).map(|machine| add(role, machine)).collect::<Vec<_>>();
+        let range =
+            |(id, replicas)| RangeSpec { id: RangeId(id), since: Epoch(0), replicas, joining: Vec::new() };
+        let ranges: Vec<_> = (0..machines / 3).map(|group| trio(Role::Storage, 3 * group)).collect();
+        let journals: Vec<_> = (0..journals).map(|group| trio(Role::Journal, 3 * group)).collect();
+        let sequencer = trio(Role::Sequencer, 0);
+        (machines / 3 * 3..machines).for_each(|machine| _ = add(Role::Storage, machine));
+        let (routers, _) = (vec![add(Role::Router, 1), add(Role::Router, 2)], add(Role::Checker, 2));
+        let journal = |(id, replicas)| (JournalId(id), JournalSpec { replicas, open: true, founding: false });
+        topology.journals = (0..).zip(journals).map(journal).collect();
+        topology.ranges = RangeMap::even((0..).zip(ranges).map(range).take(256).collect());
+        (topology.sequencer, topology.shards) = (sequencer, RangeMap::even(vec![routers]));
+        let mut fleet = Fleet { topology: Some(Arc::new(topology)), ..Fleet::default() };
+        fleet.fail_over();
+        fleet
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        self.topology.as_ref().unwrap()
+    }
+
+    /// A new placement takes over, and knows only the topology.
+    pub fn fail_over(&mut self) {
+        let placement =
+            Placement::new(self.topology().sequencer[0], self.topology().clone(), Config::default());
+        self.placement = Some((placement, Context::new(NodeId::visitor(1), 1, Waker::noop().clone())));
+    }
+
+    pub fn edit(&mut self, change: impl FnOnce(&mut Topology)) {
+        let mut next = Topology::clone(self.topology());
+        change(&mut next);
+        next.version += 1;
+        self.adopt(next);
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        (0..seconds).for_each(|_| self.second());
+    }
+
+    /// Runs until the topology has stood for ten seconds. Returns when it last changed.
+    pub fn settle(&mut self, most_seconds: u64) -> u64 {
+        let (started, mut changed) = (self.seconds, (self.seconds, self.topology().version));
+        while self.seconds < changed.0 + 10 || !self.copying.is_empty() {
+            assert!(changed.0 <= started + most_seconds, "still changing: {:?}", self.steps());
+            self.second();
+            if self.topology().version != changed.1 {
+                changed = (self.seconds, self.topology().version);
+            }
+        }
+        changed.0 - started
+    }
+
+    pub fn steps(&self) -> Vec<(String, u64)> {
+        self.placement.as_ref().unwrap().0.report().metrics
+    }
+
+    /// The least and the most data on a storage node that answers, against the mean.
+    pub fn fullness(&self) -> (f64, f64) {
+        let mut shares: BTreeMap<_, _> = self.served.keys().map(|node| (*node, 0.0)).collect();
+        for (keys, range) in self.topology().ranges.pieces() {
+            range.replicas.iter().for_each(|node| *shares.get_mut(node).unwrap() += width(keys));
+        }
+        spread(&shares)
+    }
+
+    pub fn busiest(&self) -> f64 {
+        spread(&self.served).1
+    }
+
+    fn answers(&self, node: NodeId) -> bool {
+        self.topology().nodes.get(&node).is_some_and(|spec| !self.silent.contains(&spec.machine))
+    }
+
+    fn second(&mut self) {
+        self.seconds += 1;
+        self.copy();
+        let mut loads = self.loads();
+        let (mut placement, mut context) = self.placement.take().unwrap();
+        for _ in 0..4 {
+            context.now = context.now + Duration::from_millis(250);
+            placement.tick(&mut context).unwrap();
+            for (to, message) in std::mem::take(&mut context.outbox) {
+                if let Some(reply) = self.answers(to).then(|| self.answer(to, message, &mut loads)).flatten()
+                {
+                    placement.receive(to, reply, &mut context);
+                }
+            }
+        }
+        self.placement = Some((placement, context));
+    }
+
+    fn answer(
+        &mut self,
+        node: NodeId,
+        message: Message,
+        loads: &mut BTreeMap<NodeId, Load>,
+    ) -> Option<Message> {
+        match message {
+            Message::GetLoad(_) => loads.remove(&node).map(Message::Load),
+            Message::Admin(Admin::GetTopology) => Some(Admin::Topology(self.topology().clone()).into()),
+            Message::Admin(Admin::Inspect) => {
+                let report =
+                    Report { ready: true, leader: true, epoch: Some(self.epoch()), metrics: Vec::new() };
+                Some(Admin::Report { report, pid: 0, topology_version: self.topology().version }.into())
+            }
+            Message::ToSequencer(ToSequencer::Propose(next))
+                if next.version == self.topology().version + 1 =>
+            {
+                self.check(&next);
+                self.adopt(Topology::clone(&next));
+                None
+            }
+            _ => None,
+        }
+    }
+
+    fn epoch(&self) -> Epoch {
+        Epoch(self.seconds * 1000)
+    }
+
+    fn check(&self, next: &Topology) {
+        let ranges = next.ranges.values().map(|range| &range.replicas);
+        let raft = next.journals.values().map(|journal| &journal.replicas).chain([&next.sequencer]);
+        assert!(ranges.clone().chain(raft.clone()).all(|replicas| replicas.len() >= 3));
+        for group in ranges.chain(raft).chain(next.shards.values()) {
+            let machines: BTreeSet<_> = group.iter().map(|node| &next.nodes[node].machine).collect();
+            assert_eq!(machines.len(), group.len(), "two of {group:?} share a machine");
+        }
+        for (keys, range) in next.ranges.pieces() {
+            for (old_keys, old) in self.topology().ranges.divide(keys) {
+                let has_it =
+                    |node: &NodeId| old.keepers().any(|it| it == *node) && !self.is_copying(*node, &old_keys);
+                assert!(range.replicas.iter().all(has_it), "a replica of {keys:?} does not have it");
+            }
+        }
+    }
+
+    fn is_copying(&self, node: NodeId, keys: &KeyRange) -> bool {
+        self.copying.contains_key(&(node, self.topology().ranges.get(&keys.start).0.start.clone()))
+    }
+
+    fn adopt(&mut self, mut next: Topology) {
+        let (old, mut copying, mut pieces) =
+            (self.topology().clone(), BTreeMap::new(), Vec::from(next.ranges));
+        for (keys, range) in &mut pieces {
+            let (old_keys, old_range) = old.ranges.get(&keys.start);
+            range.since = if old_keys == keys { old_range.since } else { self.epoch() };
+            for join in &range.joining {
+                let left = match old_range.keepers().any(|node| node == join.node) {
+                    true => self.copying.get(&(join.node, old_keys.start.clone())).copied(),
+                    false => Some(f64::MAX),
+                };
+                copying.extend(
+                    left.map(|left| {
+                        ((join.node, keys.start.clone()), left.min(self.data_bytes * width(keys)))
+                    }),
+                );
+            }
+        }
+        (next.ranges, next.spent) = (pieces.try_into().unwrap(), old.highest_ids());
+        (self.topology, self.copying) = (Some(Arc::new(next)), copying);
+    }
+
+    fn copy(&mut self) {
+        let mut allowances = BTreeMap::new();
+        for ((node, start), left) in std::mem::take(&mut self.copying) {
+            let allowance = allowances.entry(node).or_insert(COPY_BYTES_PER_SECOND);
+            let done = if self.answers(node) { left.min(*allowance) } else { 0.0 };
+            (*allowance, self.copied_bytes) = (*allowance - done, self.copied_bytes + done);
+            if done < left || !self.answers(node) {
+                self.copying.insert((node, start), left - done);
+            }
+        }
+    }
+
+    fn loads(&mut self) -> BTreeMap<NodeId, Load> {
+        let (topology, epoch) = (self.topology().clone(), self.epoch());
+        let idle = |node| (node, Load { applied: epoch, durable: epoch, ..Load::default() });
+        let mut loads: BTreeMap<_, _> =
+            topology.nodes_in(Role::Storage).filter(|it| self.answers(*it)).map(idle).collect();
+        for (keys, range) in topology.ranges.pieces() {
+            let middle = Some(key_at(position(&keys.start) + width(keys) / 2.0));
+            let kept =
+                KeptRange { keys: keys.clone(), size_bytes: (self.data_bytes * width(keys)) as u64, middle };
+            for node in range.keepers().filter(|node| !self.is_copying(*node, keys)) {
+                loads.entry(node).and_modify(|load| load.ranges.push(kept.clone()));
+            }
+        }
+        let random = &mut SmallRng::seed_from_u64(self.seconds);
+        let samples = (200 * loads.len()).min(self.reads_per_second as usize);
+        for _ in 0..samples {
+            let key = match random.random::<f64>() / self.hot_share {
+                ..0.1 => Key::new(HOT_BUCKET, TableId(20), &[0]),
+                ..1.0 => {
+                    Key::new(HOT_BUCKET, TableId(21), &(10 * random.random_range(0..400u16)).to_be_bytes())
+                }
+                _ => key_at(random.random()),
+            };
+            let replicas: Vec<_> =
+                topology.ranges.get(&key).1.replicas.iter().filter(|it| loads.contains_key(it)).collect();
+            replicas
+                .choose(random)
+                .map(|node| loads.entry(**node).and_modify(|load| load.read_keys.push(key)));
+        }
+        for load in loads.values_mut() {
+            load.reads_per_second =
+                (load.read_keys.len() as f64 * self.reads_per_second / samples.max(1) as f64) as u64;
+            load.read_keys.truncate(128);
+        }
+        self.served = loads.iter().map(|(node, load)| (*node, load.reads_per_second as f64)).collect();
+        loads
+    }
+}
+
+pub fn spec(role: Role, machine: usize, zones: usize) -> NodeSpec {
+    let zone = (zones > 0).then(|| format!("z{}", machine % zones));
+    NodeSpec { zone, ..NodeSpec::new(role, format!("m{machine}:9400"), format!("m{machine}")) }
+}
+
+fn width(keys: &KeyRange) -> f64 {
+    position(&keys.end) - position(&keys.start)
+}
+
+fn spread(amounts: &BTreeMap<NodeId, f64>) -> (f64, f64) {
+    let mean = amounts.values().sum::<f64>() / amounts.len() as f64;
+    amounts.values().fold((f64::MAX, 0.0), |(least, most), it| (least.min(it / mean), most.max(it / mean)))
+}

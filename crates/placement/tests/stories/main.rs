@@ -1,0 +1,215 @@
+//! What placement promises, on a model of a fleet. Run with `--nocapture` for the figures.
+
+mod fleet;
+
+use fleet::{Fleet, spec};
+use protocol::{NodeId, Role, Topology};
+use std::collections::BTreeSet;
+
+const GB: f64 = 1e9;
+
+fn selling(machines: usize, zones: usize, data_bytes: f64) -> Fleet {
+    let mut fleet = Fleet::new(machines, (machines / 6).min(48), zones);
+    (fleet.data_bytes, fleet.reads_per_second) = (data_bytes, 5000.0 * machines as f64);
+    fleet
+}
+
+fn members(topology: &Topology) -> impl Iterator<Item = &Vec<NodeId>> {
+    let ranges = topology.ranges.values().map(|range| &range.replicas);
+    let journals = topology.journals.values().map(|journal| &journal.replicas);
+    ranges.chain(journals).chain(topology.shards.values()).chain([&topology.sequencer])
+}
+
+fn uses(fleet: &Fleet, machine: &str) -> bool {
+    members(fleet.topology()).flatten().any(|node| fleet.topology().nodes[node].machine == machine)
+}
+
+fn is_spread_over_zones(topology: &Topology) -> bool {
+    let zones =
+        |group: &[NodeId]| group.iter().map(|node| &topology.nodes[node].zone).collect::<BTreeSet<_>>().len();
+    members(topology).all(|group| zones(group) == group.len().min(3))
+}
+
+fn is_even(fleet: &Fleet) -> bool {
+    let (least, most) = fleet.fullness();
+    0.7 < least && most < 1.3
+}
+
+fn drain(topology: &mut Topology, which: impl Fn(NodeId, &str) -> bool) {
+    topology.nodes.iter_mut().for_each(|(id, node)| node.draining |= which(*id, &node.machine));
+}
+
+#[test]
+fn a_healthy_even_cluster_is_left_alone() {
+    for (machines, reads_each) in [(6, 0.0), (6, 5000.0), (48, 30.0), (48, 5000.0), (300, 5000.0)] {
+        let mut fleet = selling(machines, 3, 0.5 * GB);
+        fleet.reads_per_second = reads_each * machines as f64;
+        fleet.run(100);
+        assert_eq!(fleet.topology().version, 0, "{machines} machines: {:?}", fleet.steps());
+    }
+}
+
+#[test]
+fn a_pause_moves_nothing_however_often_it_comes() {
+    let mut fleet = selling(12, 0, GB);
+    for _ in 0..5 {
+        fleet.silent.insert("m4".into());
+        fleet.run(25);
+        fleet.silent.clear();
+        fleet.run(15);
+    }
+    assert_eq!(fleet.topology().version, 0, "{:?}", fleet.steps());
+}
+
+#[test]
+fn placement_that_is_cut_off_from_most_machines_condemns_none() {
+    let mut fleet = selling(12, 0, GB);
+    fleet.silent.extend((1..12).map(|machine| format!("m{machine}")));
+    fleet.run(100);
+    assert_eq!(fleet.topology().version, 0);
+}
+
+#[test]
+fn a_dead_machine_is_replaced_and_then_another() {
+    let mut fleet = selling(9, 3, 3.0 * GB);
+    for machine in ["m1", "m2"] {
+        fleet.silent.insert(machine.into());
+        fleet.run(32);
+        fleet.fail_over();
+        fleet.run(32);
+        fleet.settle(60);
+        assert!(!uses(&fleet, machine) && is_spread_over_zones(fleet.topology()));
+    }
+    let checkers: Vec<_> = fleet.topology().nodes_in(Role::Checker).collect();
+    assert!(checkers.len() == 1 && fleet.topology().nodes[&checkers[0]].machine != "m2");
+}
+
+#[test]
+fn storage_is_started_on_another_machine_if_no_other_has_any() {
+    let mut fleet = Fleet::new(3, 1, 0);
+    fleet.edit(|topology| _ = topology.add_node(spec(Role::Gateway, 3, 0)));
+    fleet.silent.insert("m2".into());
+    fleet.run(30);
+    fleet.settle(20);
+    assert!(!uses(&fleet, "m2") && placement::is_settled(fleet.topology()));
+    let addresses: BTreeSet<_> =
+        fleet.topology().nodes.values().filter(|it| it.machine == "m3").map(|it| &it.address).collect();
+    assert_eq!(addresses.len(), fleet.topology().nodes.values().filter(|it| it.machine == "m3").count());
+}
+
+#[test]
+fn a_lost_zone_is_covered_for_and_used_again_when_it_returns() {
+    let mut fleet = Fleet::new(12, 1, 3);
+    fleet.silent.extend(["m2", "m5", "m8", "m11"].map(String::from));
+    fleet.run(30);
+    fleet.settle(30);
+    assert!(!uses(&fleet, "m5"));
+    fleet.silent.clear();
+    fleet.run(20);
+    fleet.settle(30);
+    let zones = |nodes: &[NodeId]| {
+        nodes.iter().map(|it| &fleet.topology().nodes[it].zone).collect::<BTreeSet<_>>().len()
+    };
+    assert!(fleet.topology().ranges.values().all(|range| zones(&range.replicas) == 3) && is_even(&fleet));
+}
+
+#[test]
+fn the_cluster_grows_fourfold_and_shrinks_back() {
+    for data_bytes in [0.0, 0.3 * GB, 5.0 * GB] {
+        let mut fleet = selling(6, 3, data_bytes);
+        fleet.settle(10);
+        let (last_old, _) = fleet.topology().highest_ids();
+        fleet.edit(|topology| {
+            (6..24).for_each(|machine| _ = topology.add_node(spec(Role::Storage, machine, 3)));
+            let replicas = (6..9).map(|machine| topology.add_node(spec(Role::Journal, machine, 3))).collect();
+            topology.found_journal(replicas);
+            for (role, machine) in [(Role::Router, 9), (Role::Router, 10), (Role::Checker, 11)] {
+                topology.add_node(spec(role, machine, 3));
+            }
+        });
+        let seconds = fleet.settle(60);
+        println!(
+            "{data_bytes} bytes: grown in {seconds} s, {:.2?} full, {:?}",
+            fleet.fullness(),
+            fleet.steps()
+        );
+        assert!(
+            placement::is_settled(fleet.topology())
+                && is_even(&fleet)
+                && is_spread_over_zones(fleet.topology())
+        );
+        assert!(fleet.copied_bytes <= 3.0 * data_bytes, "three quarters of three copies have to move");
+        assert_eq!(
+            (fleet.topology().shards.pieces().len(), fleet.topology().checkers.pieces().len()),
+            (2, 2)
+        );
+
+        fleet.edit(|topology| drain(topology, |node, _| node > last_old));
+        let seconds = fleet.settle(90);
+        fleet.run(100);
+        println!(
+            "shrunk in {seconds} s, {} ranges, {:?}",
+            fleet.topology().ranges.pieces().len(),
+            fleet.steps()
+        );
+        assert!(placement::is_settled(fleet.topology()) && is_even(&fleet));
+        assert_eq!(fleet.topology().nodes.keys().last(), Some(&last_old));
+    }
+}
+
+#[test]
+fn a_drained_machine_gives_up_every_role() {
+    let mut fleet = selling(6, 0, GB);
+    fleet.edit(|topology| drain(topology, |_, machine| machine == "m1"));
+    fleet.settle(60);
+    assert!(fleet.topology().nodes.values().all(|node| node.machine != "m1") && is_even(&fleet));
+}
+
+#[test]
+fn a_hot_event_is_spread_within_ten_seconds_and_gathered_again() {
+    for (machines, reads_each) in [(48, 100.0), (48, 5000.0), (300, 5000.0)] {
+        let mut fleet = selling(machines, 3, 0.05 * GB * machines as f64);
+        fleet.reads_per_second = reads_each * machines as f64;
+        fleet.run(5);
+        let calm = fleet.topology().ranges.pieces().len();
+        fleet.hot_share = 0.25;
+        let busiest: Vec<_> = (0..15).map(|_| (fleet.run(1), fleet.busiest()).1).collect();
+        println!("{machines} machines: {busiest:.1?}, {:?}", fleet.steps());
+        assert!(busiest[0] > 4.0 && busiest[9..].iter().all(|busiest| *busiest < 2.0));
+        fleet.run(100);
+        let version = fleet.topology().version;
+        fleet.run(100);
+        assert!(fleet.topology().version <= version + 2, "a steady rush is churned: {:?}", fleet.steps());
+
+        fleet.hot_share = 0.0;
+        fleet.run(200);
+        let ranges = &fleet.topology().ranges;
+        println!("{calm} ranges before, {} after, {:?}", ranges.pieces().len(), fleet.steps());
+        assert!(
+            ranges.values().all(|range| range.replicas.len() == 3)
+                && ranges.pieces().len() <= calm + calm / 4
+        );
+    }
+}
+
+#[test]
+fn a_thousand_machines_with_three_terabytes() {
+    let mut fleet = selling(1000, 3, 3000.0 * GB);
+    let seconds = fleet.settle(600);
+    let ranges = fleet.topology().ranges.pieces().len();
+    println!("even in {seconds} s: {ranges} ranges, {:.2?} full, {:?}", fleet.fullness(), fleet.steps());
+    assert!(ranges > 5000 && is_even(&fleet));
+
+    fleet.silent.extend((0..20).map(|machine| format!("m{}", 4 + 48 * machine)));
+    fleet.run(30);
+    let seconds = fleet.settle(60);
+    println!("twenty machines rebuilt in {seconds} s");
+    assert!(
+        fleet.silent.iter().all(|machine| !uses(&fleet, machine)) && is_spread_over_zones(fleet.topology())
+    );
+
+    fleet.hot_share = 0.25;
+    let busiest: Vec<_> = (0..12).map(|_| (fleet.run(1), fleet.busiest()).1).collect();
+    println!("{busiest:.1?}, {:?}", fleet.steps());
+    assert!(busiest[11] < 2.0);
+}
