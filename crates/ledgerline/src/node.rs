@@ -40,7 +40,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let data = directory.node(spec.role, me);
     std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
     let share = Share::of(&seed, &site);
-    let endpoint = Endpoint::member(me, listener, security);
+    let endpoint = Endpoint::member(me, listener, security.clone());
     Ok(match spec.role {
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),
         Role::Journal => {
@@ -49,6 +49,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
         }
         Role::Sequencer => {
             let disk = Box::new(FileDisk::open(&data)?);
+            let placement = placement::Placement::new(me, seed.clone(), Default::default());
+            // On a thread of its own, so that no cut waits for a plan.
+            std::thread::Builder::new()
+                .name("placement".into())
+                .spawn(|| drive(placement, Endpoint::visitor(security)))?;
             drive(sequencer::Sequencer::open(me, seed, disk, Default::default())?, endpoint)
         }
         Role::Router => drive(router::Router::new(me, seed, Default::default()), endpoint),

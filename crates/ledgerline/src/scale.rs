@@ -98,10 +98,15 @@ fn unfinished(monitor: &Monitor) -> Option<String> {
     let topology = monitor.topology();
     let draining = topology.nodes.values().filter(|spec| spec.draining).count();
     let copies: usize = topology.ranges.values().map(|range| range.joining.len()).sum();
-    let is_moving = draining + copies > 0 || topology.journals.values().any(|journal| !journal.open);
-    let moving =
-        is_moving.then(|| format!("{draining} processes are draining, and {copies} ranges are being copied"));
-    monitor.status().problems.into_iter().next().or(moving)
+    let status = monitor.status();
+    let is_up = |node| {
+        status.processes.iter().any(|process| {
+            process.node == node && process.state != "down" && process.state != "not answering"
+        })
+    };
+    let moving = (!placement::is_settled(&topology, is_up))
+        .then(|| format!("{draining} processes are draining, and {copies} ranges are being copied"));
+    moving.or(status.problems.into_iter().next())
 }
 
 /// The groups of `role` that work together, and so come and go together.

@@ -62,14 +62,15 @@ impl Default for Config {
 }
 
 /// Whether all that an operator has asked for is done: nothing is draining, being copied or being
-/// founded, and the new nodes have work.
-pub fn is_settled(topology: &Topology) -> bool {
-    let keepers: protocol::HashSet<NodeId> =
-        topology.ranges.values().flat_map(|range| range.keepers()).collect();
+/// founded, and every node that is up has work.
+pub fn is_settled(topology: &Topology, is_up: impl Fn(NodeId) -> bool) -> bool {
+    let idle = |role| groups::spares(topology, role).filter(|node| is_up(*node)).count();
+    // A bucket is not divided until it is large or hot.
+    let every_bucket_is_apart = topology.ranges.pieces().len() >= 256;
     topology.nodes.values().all(|node| !node.draining)
         && topology.journals.values().all(|journal| journal.open)
         && topology.ranges.values().all(|range| range.joining.is_empty())
-        && topology.nodes_in(Role::Storage).all(|node| keepers.contains(&node))
-        && groups::spares(topology, Role::Router).count() < groups::ROUTERS_PER_SHARD
+        && (idle(Role::Storage) == 0 || every_bucket_is_apart)
+        && idle(Role::Router) < groups::ROUTERS_PER_SHARD
         && topology.checkers.pieces().len() == groups::wanted_seats(topology)
 }

@@ -201,7 +201,10 @@ impl<E: Engine> Storage<E> {
     fn take_stock(&mut self, now: Time) {
         let is_current = self.advanced_at.is_some_and(|at| now - at < STALE)
             && self.newest_known <= self.store.applied().after(STALE);
-        self.is_ready = is_current && self.store.replicas().iter().all(|it| self.store.is_whole(it));
+        let ranges = &self.subscriber.topology().ranges;
+        let is_counted_on = |keys: &KeyRange| ranges.get(&keys.start).1.replicas.contains(&self.me);
+        let mut incomplete = self.store.replicas().iter().filter(|replica| !self.store.is_whole(replica));
+        self.is_ready = is_current && !incomplete.any(|replica| is_counted_on(&replica.keys));
         if now < self.next_report {
             return;
         }

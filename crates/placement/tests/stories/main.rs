@@ -91,7 +91,7 @@ fn storage_is_started_on_another_machine_if_no_other_has_any() {
     fleet.silent.insert("m2".into());
     fleet.run(30);
     fleet.settle(20);
-    assert!(!uses(&fleet, "m2") && placement::is_settled(fleet.topology()));
+    assert!(!uses(&fleet, "m2") && placement::is_settled(fleet.topology(), |_| true));
     let addresses: BTreeSet<_> =
         fleet.topology().nodes.values().filter(|it| it.machine == "m3").map(|it| &it.address).collect();
     assert_eq!(addresses.len(), fleet.topology().nodes.values().filter(|it| it.machine == "m3").count());
@@ -134,7 +134,7 @@ fn the_cluster_grows_fourfold_and_shrinks_back() {
             fleet.steps()
         );
         assert!(
-            placement::is_settled(fleet.topology())
+            placement::is_settled(fleet.topology(), |_| true)
                 && is_even(&fleet)
                 && is_spread_over_zones(fleet.topology())
         );
@@ -152,7 +152,7 @@ fn the_cluster_grows_fourfold_and_shrinks_back() {
             fleet.topology().ranges.pieces().len(),
             fleet.steps()
         );
-        assert!(placement::is_settled(fleet.topology()) && is_even(&fleet));
+        assert!(placement::is_settled(fleet.topology(), |_| true) && is_even(&fleet));
         assert_eq!(fleet.topology().nodes.keys().last(), Some(&last_old));
     }
 }
