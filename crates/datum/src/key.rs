@@ -5,7 +5,7 @@
 //! type here. NULL is last, and so first when descending.
 
 use crate::value::{float_order, unpadded};
-use crate::{Error, Interval, Json, Numeric, Result, Type, Value, calendar, code};
+use crate::{Error, Interval, Json, Numeric, Result, Type, Value, array, calendar, code};
 
 /// No other encoding starts with this byte.
 const NULL: u8 = 0xff;
@@ -44,7 +44,12 @@ pub fn encode(value: &Value, descending: bool, out: &mut Vec<u8>) {
             out.push((!json.sorts_first()).into());
             encode_json(json, out);
         }
-        Value::Array(elements) => encode_list(elements.iter(), out),
+        Value::Array(_) => {
+            encode_list(value.elements().iter(), out);
+            let lengths = array::dimensions(value);
+            out.push(lengths.len() as u8);
+            lengths.into_iter().for_each(|length| encode_integer(length as i64, out));
+        }
         Value::Record(fields) => encode_list(fields.iter().map(|field| &field.value), out),
     }
     if descending {
@@ -103,18 +108,10 @@ fn encode_json(json: &Json, out: &mut Vec<u8>) {
     }
 }
 
-/// Marks an element that is itself an array.
-const ROW: u8 = 2;
-
 fn encode_list<'a>(elements: impl Iterator<Item = &'a Value>, out: &mut Vec<u8>) {
     for element in elements {
-        match element {
-            Value::Null => out.push(ROW + 1),
-            _ => {
-                out.push(if matches!(element, Value::Array(_)) { ROW } else { PRESENT });
-                encode(element, false, out);
-            }
-        }
+        out.push(PRESENT);
+        encode(element, false, out);
     }
     out.push(END);
 }
@@ -198,14 +195,14 @@ impl Reader<'_, '_> {
 
     fn array(&mut self, ty: Type) -> Option<Value> {
         let mut elements = Vec::new();
-        loop {
-            elements.push(match self.byte()? {
-                END => return Some(elements.into()),
-                PRESENT => self.value(ty)?,
-                ROW => self.array(ty)?,
-                _ => Value::Null,
-            });
+        while self.byte()? == PRESENT {
+            elements.push(self.value(ty)?);
         }
+        let lengths = (0..self.byte()?).map(|_| self.integer()).collect::<Option<Vec<_>>>()?;
+        for &length in lengths.iter().skip(1).rev() {
+            elements = elements.chunks(length.max(1) as usize).map(|row| row.to_vec().into()).collect();
+        }
+        Some(elements.into())
     }
 
     fn value(&mut self, ty: Type) -> Option<Value> {

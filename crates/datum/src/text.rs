@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::num::IntErrorKind;
 
-use crate::{Environment, Error, Field, Json, Result, Type, Value, array, calendar, cast, code};
+use crate::{Environment, Error, Field, Json, Numeric, Result, Type, Value, array, calendar, cast, code};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -28,7 +28,10 @@ pub fn parse_text(ty: Type, input: &str, environment: &dyn Environment) -> Resul
         Type::TEXT | Type::VARCHAR | Type::UNKNOWN | Type::VOID => input.into(),
         Type::BPCHAR => Value::Char(input.into()),
         Type::NAME => truncate_name(input).into(),
-        Type::CHAR => input[..input.ceil_char_boundary(1)].into(),
+        Type::CHAR => input
+            .get(..input.len().min(1))
+            .ok_or_else(|| Error::unsupported("a \"char\" beyond ASCII"))?
+            .into(),
         Type::BOOL => parse_bool(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::NUMERIC => Value::Numeric(input.parse()?),
         Type::FLOAT4 | Type::FLOAT8 => parse_float(ty, input)?.into(),
@@ -224,15 +227,31 @@ fn field_text(field: &Field, environment: &dyn Environment) -> Result<String> {
 /// The shortest text that reads back exactly, with an exponent if the number is very large or small.
 pub(crate) fn float_text(number: f64, ty: Type) -> String {
     let single = ty == Type::FLOAT4;
-    let scientific = if single { format!("{:e}", number as f32) } else { format!("{number:e}") };
-    let Some((digits, exponent)) = scientific.split_once('e') else {
-        return scientific.replace("inf", "Infinity");
-    };
+    let shortest = if single { format!("{:e}", number as f32) } else { format!("{number:e}") };
+    let Some((digits, _)) = shortest.split_once('e') else { return shortest.replace("inf", "Infinity") };
+    // PostgreSQL rounds the last digit to even, and takes no text that lies halfway between two floats.
+    let rounded = |decimals| format!("{number:.decimals$e}");
+    let decimals = digits.bytes().filter(u8::is_ascii_digit).count() - 1;
+    let mut candidates =
+        [rounded(decimals), shortest.clone()].into_iter().chain((decimals + 1..17).map(rounded));
+    let reads_back =
+        |text: &String| parse_float(ty, text) == Ok(number) && !is_halfway(text, number.abs(), single);
+    let text = candidates.find(reads_back).expect("17 digits are always enough");
+    let (digits, exponent) = text.split_once('e').expect("it is in scientific notation");
     match exponent.parse().expect("an exponent is a number") {
-        -4..6 if single => (number as f32).to_string(),
-        -4..15 if !single => number.to_string(),
+        -4..6 if number == 0.0 => digits.into(),
+        exponent @ -4..15 if exponent < 6 || !single => {
+            text.parse::<Numeric>().expect("a decimal").to_string()
+        }
         exponent => format!("{digits}e{exponent:+03}"),
     }
+}
+
+/// Only a float whose neighbours are whole numbers can have so short a midpoint.
+fn is_halfway(text: &str, magnitude: f64, single: bool) -> bool {
+    let gap = if single { f64::from((magnitude as f32).next_up()) } else { magnitude.next_up() } - magnitude;
+    let exact = || text.parse::<Numeric>().ok()?.abs().to_parts();
+    gap > 1.0 && exact().is_some_and(|(whole, _)| whole.abs_diff(magnitude as i128) == gap as u128 / 2)
 }
 
 /// The keywords that cannot name a column or a type without quotes.

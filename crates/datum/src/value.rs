@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
+use crate::array::dimensions;
 use crate::{Interval, Json, Numeric, Type};
 
 /// Up to 15 bytes inline; longer strings are shared.
@@ -138,7 +139,10 @@ impl Ord for Value {
             (Value::Bytes(left), Value::Bytes(right)) => left.cmp(right),
             (Value::Interval(left), Value::Interval(right)) => left.span().cmp(&right.span()),
             (Value::Json(left), Value::Json(right)) => left.cmp_documents(right),
-            (Value::Array(left), Value::Array(right)) => left.cmp(right),
+            (Value::Array(_), Value::Array(_)) => {
+                let shape = |array| Some(dimensions(array)).map(|lengths| (lengths.len(), lengths));
+                self.elements().cmp(&other.elements()).then_with(|| shape(self).cmp(&shape(other)))
+            }
             (Value::Record(left), Value::Record(right)) => {
                 left.iter().map(|field| &field.value).cmp(right.iter().map(|field| &field.value))
             }

@@ -142,7 +142,7 @@ impl<'a> Fields<'a> {
                     set(&mut fields.time, time_of_day(clock)?).map(|()| clock)?
                 }
                 b'0'..=b'9' => {
-                    fields.add_number(digits);
+                    fields.add_number(digits, text[digits.len()..].starts_with('-'));
                     digits
                 }
                 b'+' | b'-' if date_is_whole || fields.time.is_some() => {
@@ -169,8 +169,8 @@ impl<'a> Fields<'a> {
         self.date.is_some() || self.numbers.len() + usize::from(self.month.is_some()) >= 3
     }
 
-    fn add_number(&mut self, digits: &'a str) {
-        if self.numbers.is_empty() && self.month.is_none() && matches!(digits.len(), 6 | 8) {
+    fn add_number(&mut self, digits: &'a str, more_follow: bool) {
+        if !more_follow && self.numbers.is_empty() && self.month.is_none() && matches!(digits.len(), 6 | 8) {
             let (year, rest) = digits.split_at(digits.len() - 4);
             self.numbers.extend([&rest[..2], &rest[2..], year]);
         } else {

@@ -14,10 +14,20 @@ pub(super) fn define(table: &mut Table) {
     spreads(table);
     macro_rules! ordered {
         ($name:literal) => {
-            concat!($name, "(T) T | int2 int4 int8 numeric float4 float8 oid xid8 text bpchar date time timestamp timestamptz interval anyenum anyarray")
+            concat!($name, "(T) T | int2 int4 int8 numeric float4 float8 oid xid8 text date time timestamp timestamptz interval anyenum anyarray")
         };
     }
-    // Of equals, such as 1.0 and 1.00, PostgreSQL keeps the last.
+    // Of equals, such as 1.0 and 1.00, PostgreSQL keeps the last, but of padded strings the first.
+    table.aggregate(
+        "min(bpchar) bpchar",
+        |state, row, _| fold(state, row, |old, new| Ok(old.min(new).clone())),
+        first,
+    );
+    table.aggregate(
+        "max(bpchar) bpchar",
+        |state, row, _| fold(state, row, |old, new| Ok(new.max(old).clone())),
+        first,
+    );
     table.aggregate(
         ordered!("min"),
         |state, row, _| fold(state, row, |old, new| Ok(new.min(old).clone())),

@@ -14,7 +14,7 @@ pub(super) fn define(table: &mut Table) {
         )*};
     }
     both! {
-        scalar "to_" "" "(anyelement) T stable" => |value, call| document(&render(&value[0], call.argument(0), call)?, call);
+        scalar "to_" "" "(anyelement) T stable" => convert;
         scalar "" "_build_array" "(any...?) T lax stable" => build_array;
         scalar "" "_build_object" "(any...?) T lax stable" => |all, call| document(&format!("{{{}}}", members(all, call)?), call);
         aggregate "" "_agg" "(anyelement) T lax stable" => collect, |all, call| if all.is_empty() { Ok(Value::Null) } else { build_array(all, call) };
@@ -29,9 +29,8 @@ pub(super) fn define(table: &mut Table) {
         set "" "_each" "(T) record key:text value:T" => |json, call| each(json, "object", |key, node| Ok(pair(key, node.value(), call)));
         set "" "_each_text" "(T) record key:text value:text" => |json, call| each(json, "object", |key, node| Ok(pair(key, as_text(Some(node))?, call)));
     }
-    table.scalar("row_to_json,array_to_json(T) json stable | record anyarray", |value, call| {
-        render(&value[0], call.argument(0), call).map(Value::from)
-    });
+    table.scalar("row_to_json(record) json stable", convert);
+    table.scalar("array_to_json(anyarray) json stable", convert);
     table.scalar("->(T, text) T | json jsonb", |sides, _| Ok(step(sides)?.map(Node::value).into()));
     table.scalar("->(T, int4) T | json jsonb", |sides, _| Ok(step(sides)?.map(Node::value).into()));
     table.scalar("->>(T, text) text | json jsonb", |sides, _| as_text(step(sides)?));
@@ -163,6 +162,10 @@ fn document(text: &str, call: &Call) -> Result<Value> {
     parse_text(call.result(), text, call.environment)
 }
 
+fn convert(value: &[Value], call: &Call) -> Result<Value> {
+    document(&render(&value[0], call.argument(0), call)?, call)
+}
+
 fn string(text: &str) -> String {
     Json::String(text.into()).to_string()
 }
@@ -208,8 +211,14 @@ fn render_all(values: &[Value], call: &Call) -> Result<Vec<String>> {
 
 fn build_array(values: &[Value], call: &Call) -> Result<Value> {
     let structured = |value: &Value| matches!(value, Value::Array(_) | Value::Record(_));
-    let one_a_line = call.function.name == "json_agg" && values.iter().any(structured);
-    document(&format!("[{}]", render_all(values, call)?.join(if one_a_line { ", \n " } else { ", " })), call)
+    let mut text = String::new();
+    for (value, element) in values.iter().zip(render_all(values, call)?) {
+        if !text.is_empty() {
+            text += if call.function.name == "json_agg" && structured(value) { ", \n " } else { ", " };
+        }
+        text += &element;
+    }
+    document(&format!("[{text}]"), call)
 }
 
 fn members(values: &[Value], call: &Call) -> Result<String> {

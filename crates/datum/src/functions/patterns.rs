@@ -16,7 +16,8 @@ use crate::function::Table;
 use crate::{Error, Result, Value, code};
 
 pub(super) fn define(table: &mut Table) {
-    table.scalar("~~,like(T, text) bool | text bpchar", |sides, _| like(sides, false).map(Value::Bool));
+    table.scalar("~~(T, text) bool | text bpchar", |sides, _| like(sides, false).map(Value::Bool));
+    table.scalar("like(text, text) bool", |sides, _| like(sides, false).map(Value::Bool));
     table.scalar("~~*(T, text) bool | text bpchar", |sides, _| like(sides, true).map(Value::Bool));
     table.scalar("!~~(T, text) bool | text bpchar", |sides, _| Ok((!like(sides, false)?).into()));
     table.scalar("!~~*(T, text) bool | text bpchar", |sides, _| Ok((!like(sides, true)?).into()));

@@ -7,7 +7,7 @@ use crate::{Cast, Error, Numeric, Result, TimeZone, Type, Value, code};
 
 pub(super) fn define(table: &mut Table) {
     table.scalar("to_char(T, text) text stable | timestamp timestamptz interval", format_moment);
-    table.scalar("to_char(T, text) text stable | int4 int8 numeric float4 float8", |all, call| {
+    table.scalar("to_char(T, text) text stable | int4 int8 numeric float8", |all, call| {
         let number =
             Cast::explicit(call.argument(0), Type::NUMERIC)?.apply(all[0].clone(), call.environment)?;
         format_number(number.numeric(), all[1].text()).map(Value::from)
@@ -97,7 +97,7 @@ fn format_moment(arguments: &[Value], call: &Call) -> Result<Value> {
             Piece::Literal(character) => out.push(character),
             Piece::Field("TH", written, _) => out += &cased(ordinal_suffix(last_number), written),
             Piece::Field(pattern, _, padded) if let Some((number, width)) = moment.number(pattern) => {
-                let width = if padded { width + usize::from(number < 0) } else { 0 };
+                let width = if padded { width + usize::from(number < 0 && pattern != "DD") } else { 0 };
                 out += &format!("{number:0width$}");
                 last_number = number;
             }

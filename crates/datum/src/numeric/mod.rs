@@ -87,7 +87,7 @@ impl Numeric {
     pub(crate) fn new(mantissa: BigInt, scale: i32) -> Result<Numeric> {
         let whole_digits =
             ((mantissa.bits() as f64 - 1.0) * std::f64::consts::LOG10_2) as i64 - i64::from(scale);
-        if whole_digits >= MAX_WHOLE_DIGITS.into() || scale > MAX_SCALE {
+        if mantissa.bits() > 0 && whole_digits >= MAX_WHOLE_DIGITS.into() || scale > MAX_SCALE {
             return Err(overflow());
         }
         let (mantissa, scale) = (shift(mantissa, (-scale).max(0)), scale.max(0) as u16);

@@ -21,6 +21,10 @@ impl Environment for NewYork {
         0
     }
 
+    fn object_name(&self, _: Type, oid: u32) -> Option<String> {
+        Type::from_oid(oid).map(|ty| ty.to_string())
+    }
+
     fn time_zone(&self) -> TimeZone {
         calendar::time_zone(ZONE).unwrap()
     }
@@ -135,7 +139,9 @@ pub fn functions() -> Vec<Case> {
     for (name, parameters) in Function::signatures() {
         for types in concrete(parameters) {
             let Ok(function) = resolve(name, &types) else { continue };
-            if function.arguments != types || function.volatility == Volatility::Volatile {
+            let reads_clock = function.volatility == Volatility::Stable
+                && (types.is_empty() || name == "age" && types.len() == 1);
+            if function.arguments != types || function.volatility == Volatility::Volatile || reads_clock {
                 continue;
             }
             let columns: Vec<_> = types.iter().map(|&ty| arguments(ty)).collect();

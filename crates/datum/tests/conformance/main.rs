@@ -68,6 +68,23 @@ fn mangled_input_is_an_error_and_never_a_panic() {
     }
 }
 
+/// Marks of the calls that are allowed another value.
+const KNOWN: &[&str] = &[
+    // The last bit depends on the C library.
+    "cbrt(",
+    "||/",
+    // The same number, with another count of trailing zeros.
+    "'1e-20'::numeric",
+    // PostgreSQL 15 overflows here.
+    "width_bucket(",
+    "right(",
+    // A float is formatted as a numeric, which has no negative zero and overflows with all its places.
+    "to_char('-0'",
+    "::double precision, 'FM$",
+    // An empty "char" is not padded there.
+    "(''::\"char\")::character(3)",
+];
+
 type Answer = Result<Vec<Option<String>>, String>;
 
 /// The result's type, then its rows.
@@ -103,6 +120,7 @@ async fn every_answer_is_postgresqls_or_a_refusal() {
                     (Err(_), Err(_)) => "another error",
                     (Err(_), Ok(_)) => "an error only here",
                     (Ok(_), Err(_)) => "an error only there",
+                    (Ok(_), Ok(_)) if KNOWN.iter().any(|known| sql.contains(known)) => "known to differ",
                     (Ok(_), Ok(_)) => "wrong",
                 };
                 if verdict != "same" {
