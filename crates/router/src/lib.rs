@@ -124,6 +124,7 @@ impl Router {
             }
             FromSequencer::Cuts { request: MISSED_CUTS, cuts } => {
                 cuts.into_iter().for_each(|cut| self.add_cut(from, cut, context));
+                self.live.iter_mut().for_each(|live| live.ask_for_missed_cuts(from, &self.config, context));
             }
             FromSequencer::Cuts { request, cuts } => {
                 if let Some(live) = &self.live {

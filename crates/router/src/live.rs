@@ -5,7 +5,7 @@ use crate::fetch::Fetcher;
 use crate::merge::Merger;
 use crate::run::Run;
 use protocol::message::cut::{Cut, ToSequencer};
-use protocol::{Context, JournalId, KeyRange, NodeId, Time};
+use protocol::{Context, Epoch, JournalId, KeyRange, NodeId, Time};
 use std::sync::Arc;
 
 /// Merging more than this in one turn would keep our subscribers and the sequencer waiting.
@@ -20,7 +20,10 @@ pub struct Live {
     pub fetcher: Fetcher,
     /// When to stop waiting for the tails to bring what the next cut covers, and fetch it.
     fetch_at: Time,
-    ask_for_cuts_at: Time,
+    /// The newest epoch that we have seen a cut for.
+    announced: Epoch,
+    /// After which epoch we last asked for cuts, and when to repeat that.
+    asked: (Epoch, Time),
 }
 
 /// Catching up would take longer than starting again from the newest cut, or cannot be done.
@@ -33,7 +36,8 @@ impl Live {
             merger: Merger::after(cut, shard),
             fetcher: Fetcher::default(),
             fetch_at: Time::NEVER,
-            ask_for_cuts_at: Time::ZERO,
+            announced: Epoch(0),
+            asked: (Epoch(0), Time::ZERO),
         }
     }
 
@@ -48,13 +52,21 @@ impl Live {
         if cut.previous.since(self.merger.merged().epoch) > config.most_lag {
             return Err(TooFarBehind);
         }
-        let after = self.merger.newest().epoch;
-        if cut.previous > after && context.now >= self.ask_for_cuts_at {
-            context.send(from, ToSequencer::GetCuts { request: MISSED_CUTS, after });
-            self.ask_for_cuts_at = context.now + config.fetch_patience;
+        self.announced = self.announced.max(cut.epoch);
+        if cut.previous > self.merger.newest().epoch {
+            self.ask_for_missed_cuts(from, config, context);
         }
         self.merger.add_cut(cut);
         Ok(())
+    }
+
+    /// Each answer leads straight to the next question, or cuts could be made as fast as we get them.
+    pub fn ask_for_missed_cuts(&mut self, sequencer: NodeId, config: &Config, context: &mut Context) {
+        let after = self.merger.newest().epoch;
+        if self.announced > after && (after != self.asked.0 || context.now >= self.asked.1) {
+            context.send(sequencer, ToSequencer::GetCuts { request: MISSED_CUTS, after });
+            self.asked = (after, context.now + config.fetch_patience);
+        }
     }
 
     /// The ring is shrunk before it grows, so that even an epoch larger than the ring is offered
