@@ -46,6 +46,9 @@ pub struct Attempts {
     /// Those with every grant, which wait for a journal.
     granted: VecDeque<AttemptId>,
     latency: Latency,
+    /// Only a commit shows the latency, so if it outgrows every deadline nothing would ever tell us.
+    /// While nothing commits, new transactions therefore inherit the doubling of those before them.
+    doublings: u32,
     next_review: Time,
     commits: u64,
     refusals: u64,
@@ -59,6 +62,8 @@ struct Live {
     deadline: Epoch,
     generation: Generation,
     give_up: Time,
+    doublings: u32,
+    commits_before: u64,
     /// Each checker asked, and whether it has granted.
     checkers: SmallVec<[(NodeId, bool); 6]>,
     /// `None` once it has been sent.
@@ -115,7 +120,7 @@ impl Attempts {
     pub fn committed(&mut self, id: AttemptId, epoch: Epoch) {
         if let Some(live) = self.live.remove(&id) {
             self.latency.observe(epoch.since(live.due));
-            self.commits += 1;
+            (self.commits, self.doublings) = (self.commits + 1, 0);
             live.sender.send(Fate::Committed(epoch));
         }
     }
@@ -146,6 +151,8 @@ impl Attempts {
         let live = self.live.remove(&id).expect("only a live attempt ends");
         if live.changes.is_some() {
             live.checkers.iter().for_each(|(checker, _)| context.send(*checker, ToChecker::Abandon(id)));
+        } else if live.commits_before == self.commits {
+            self.doublings = self.doublings.max(live.doublings + 1);
         }
         match fate {
             Fate::Unknown => self.unknowns += 1,
@@ -206,8 +213,9 @@ impl Attempts {
         let keys_checked: usize = footprints.values().map(|part| part.keys.len() + part.ranges.len()).sum();
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
+        let doublings = voids.max(self.doublings).min(8);
         let usual = self.latency.allowance().max(config.least_deadline);
-        let allowed = (usual * (1 << voids.min(8))).min(LONGEST_DEADLINE) + for_size * (1 + voids);
+        let allowed = (usual * (1 << doublings)).min(LONGEST_DEADLINE) + for_size * (1 + voids);
         let (due, deadline) = (present.after(for_size), present.after(allowed));
         let checkers = footprints.keys().map(|&checker| (checker, false)).collect();
         for (checker, footprint) in footprints {
@@ -216,7 +224,17 @@ impl Attempts {
         let give_up = context.now + allowed + config.commit_patience;
         self.live.insert(
             id,
-            Live { due, deadline, generation, give_up, checkers, changes: Some(changes), sender },
+            Live {
+                due,
+                deadline,
+                generation,
+                give_up,
+                doublings,
+                commits_before: self.commits,
+                checkers,
+                changes: Some(changes),
+                sender,
+            },
         );
     }
 
