@@ -1,6 +1,6 @@
 # Everything uses the release profile, so that RocksDB is compiled only once.
 
-.PHONY: build demo test lint
+.PHONY: build demo test lint simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -16,3 +16,11 @@ lint:
 	@scripts/install-packages test
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- --deny warnings
+
+SEEDS = 100000
+
+simulate:
+	cargo run --release --locked --package simulator -- --seeds $(SEEDS) --paths
+
+mutants:
+	cargo run --release --locked --package simulator --bin mutants

@@ -17,6 +17,7 @@ mod dice;
 mod disk;
 mod gateway;
 mod inspector;
+mod mutants;
 mod nemesis;
 mod network;
 mod oracle;
@@ -28,5 +29,6 @@ mod world;
 
 pub use clock::Clock;
 pub use cluster::Cluster;
+pub use mutants::Mutant;
 pub use run::{Summary, simulate};
 pub use trace::Verbosity;
