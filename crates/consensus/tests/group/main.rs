@@ -6,8 +6,8 @@ mod world;
 use bytes::Bytes;
 use consensus::{Disk, FileDisk, Group, MemoryDisk};
 use protocol::NodeId;
-use protocol::message::replication::{Body, Raft};
-use world::{CLUSTER, World, ids, tiny};
+use protocol::message::replication::{Body, Raft, Replication};
+use world::{CLUSTER, Packet, World, ids, tiny};
 
 /// Replica 0 leads.
 fn running() -> World {
@@ -60,6 +60,52 @@ fn an_acknowledgement_from_an_earlier_life_is_not_believed() {
     world.restart_on(1, MemoryDisk::default());
     world.run(200);
     assert_eq!(world.group(0).committed(), committed, "only one disk has the entry");
+}
+
+#[test]
+fn a_leader_stops_counting_what_a_restarted_follower_had() {
+    let mut world = running();
+    world.isolate(2);
+    world.hung_disk = Some(0);
+    let proposed = world.group(0).propose("unsafe".into()).unwrap();
+    world.run(10);
+    world.restart_on(1, MemoryDisk::default());
+    world.run(10);
+    world.hung_disk = None;
+    world.run(10);
+    assert!(world.group(0).committed() < proposed.index, "only one disk has the entry");
+}
+
+#[test]
+fn a_replica_does_not_vote_in_a_term_in_which_it_may_have_voted() {
+    let mut world = running();
+    let old = world.disks[2].copy();
+    world.isolate(0);
+    let is_vote = |body: &Body| matches!(body, Body::Raft { message: Raft::Vote { trial: false, .. }, .. });
+    world.process(0).paused = true;
+    world.group(2).hand_over();
+    world.run_until(|world| world.network.iter().any(|packet| is_vote(&packet.message.body)));
+    world.network.clear();
+    let (term, last) = (world.group(1).term(), world.group(1).last());
+
+    world.cut = [(0, 1), (1, 0)].into();
+    world.process(0).paused = false;
+    world.restart_on(2, old);
+    let mut from_the_old_leader = None;
+    while world.group(2).trusted_term().is_none() {
+        world.step();
+        let stamped = world.network.iter().rfind(|packet| (packet.from, packet.to) == (0, 2));
+        from_the_old_leader = stamped.map(|packet| packet.message.clone()).or(from_the_old_leader);
+    }
+    assert_eq!(world.group(2).term(), term);
+
+    let body = Body::Raft { term, message: Raft::RequestVote { trial: false, last, invited: true } };
+    let message = Replication { body, ..from_the_old_leader.unwrap() };
+    world.network = vec![Packet { due: 0, from: 0, to: 2, message }];
+    world.run_until(|world| world.network.iter().any(|packet| is_vote(&packet.message.body)));
+    let is_granted =
+        |body: &Body| matches!(body, Body::Raft { message: Raft::Vote { granted: true, .. }, .. });
+    assert!(!world.network.iter().any(|packet| is_granted(&packet.message.body)));
 }
 
 #[test]
