@@ -270,9 +270,18 @@ impl Shrinker {
         }
     }
 
+    fn admission(&mut self) -> transaction::admission::Config {
+        shrink! { self, transaction::admission::Config::default();
+            passes: count 2..=4,
+            pass_lifetime: millis 50..=200,
+            patience: millis 50..=150,
+        }
+    }
+
     fn gateway(&mut self) -> transaction::Config {
         let usual = transaction::Config {
             subscriber: self.subscriber(),
+            admission: self.admission(),
             first_committer_wins: self.dice.percent(5),
             ..Default::default()
         };

@@ -3,6 +3,7 @@
 //! Transactions leave requests between turns, when the time is not known. A request's clock starts
 //! in the next turn, which it asks for.
 
+use crate::admission::{self, Admission, Pass};
 use crate::attempts::{Attempt, Attempts, Fate};
 use crate::checkers::Checkers;
 use crate::journals::Journals;
@@ -27,6 +28,7 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub subscriber: subscriber::Config,
+    pub admission: admission::Config,
     /// A read fails after this long, the wait for its snapshot included.
     pub read_patience: Duration,
     /// A replica that says nothing for this long is passed over, and another is asked.
@@ -51,6 +53,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             subscriber: subscriber::Config::default(),
+            admission: admission::Config::default(),
             read_patience: Duration::from_millis(1950),
             hedge_after: Duration::from_millis(10),
             ask_again_after: Duration::from_millis(100),
@@ -75,6 +78,7 @@ struct Shared {
 }
 
 struct Parts {
+    admission: Admission,
     stream: Stream,
     reads: Reads,
     checkers: Checkers,
@@ -126,6 +130,7 @@ impl Database {
     /// `me` must be a visitor's id, drawn afresh for each `Database`.
     pub fn new(me: NodeId, seed: Arc<Topology>, config: Config) -> Database {
         let parts = Parts {
+            admission: Admission::default(),
             stream: Stream::new(me, seed, config.subscriber.clone()),
             reads: Reads::default(),
             checkers: Checkers::default(),
@@ -145,6 +150,13 @@ impl Database {
     /// Costs nothing until the first read.
     pub fn begin(&self, isolation: Isolation) -> Transaction {
         Transaction::new(self.clone(), isolation)
+    }
+
+    /// For work that other transactions are waiting on, such as reserving ids. It skips admission.
+    pub fn begin_errand(&self) -> Transaction {
+        let transaction = self.begin(Isolation::Snapshot);
+        transaction.state().pass = Some(Pass::default());
+        transaction
     }
 
     /// Even a sleep of no length lets a turn go by.
@@ -192,9 +204,18 @@ impl Database {
         receiver
     }
 
-    /// An epoch that covers every commit acknowledged before now, and how long it took to get.
-    pub(crate) fn fresh_epoch(&self) -> Receiver<Result<(Epoch, Duration)>> {
-        self.request(|parts, sender| parts.stream.await_fresh(sender))
+    /// Lets a new transaction in, and says how long that took.
+    pub(crate) async fn admit(&self) -> Result<(Pass, Duration)> {
+        let pass = self.parts().admission.enter(&self.config().admission);
+        match pass {
+            Some(pass) => Ok((pass, Duration::ZERO)),
+            None => self.request(|parts, sender| parts.admission.wait(sender)).await,
+        }
+    }
+
+    /// An epoch that covers every commit acknowledged before now, and the wait so far.
+    pub(crate) fn fresh_epoch(&self, waited: Duration) -> Receiver<Result<(Epoch, Duration)>> {
+        self.request(|parts, sender| parts.stream.await_fresh(waited, sender))
     }
 
     /// Waits for the stream to get to `epoch`, and returns where it is.
@@ -293,6 +314,7 @@ impl Node for Database {
         parts.waker.get_or_insert_with(|| context.waker.clone());
         parts.stream.advance(&mut parts.attempts, context);
         let next = [
+            parts.admission.tick(&config.admission, context.now),
             parts.checkers.tick(config, context),
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), config, context),
@@ -316,7 +338,11 @@ impl Node for Database {
     fn report(&self) -> Report {
         let parts = self.parts();
         let own = [("gateway_refreshes_total", parts.counters.refreshes)];
-        let metrics = own.into_iter().chain(parts.reads.metrics()).chain(parts.attempts.metrics());
+        let metrics = own
+            .into_iter()
+            .chain(parts.reads.metrics())
+            .chain(parts.attempts.metrics())
+            .chain(parts.admission.metrics());
         let metrics =
             metrics.map(|(name, value)| (name.into(), value)).chain(parts.stream.subscriber.metrics());
         let seated = parts.stream.topology().checkers.values().all(Option::is_some);

@@ -4,6 +4,7 @@
 //! code that leaves requests with it and sleeps until a turn of the node has the answer. Both live
 //! on one thread, and neither knows which executor runs it.
 
+pub mod admission;
 mod attempts;
 mod buffer;
 mod checkers;

@@ -138,7 +138,7 @@ impl Database {
     /// Runs a transaction of our own, which is safe to repeat, until it gets past its rivals.
     async fn retry<T>(&self, body: impl AsyncFn(&Transaction) -> Result<T>) -> Result<T> {
         for _ in 1..TRIES {
-            match body(&self.begin(Isolation::Snapshot)).await {
+            match body(&self.begin_errand()).await {
                 Err(Error::Rerun | Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => {}
                 // The caller's own transaction has not been sent anywhere.
                 Err(Error::OutcomeUnknown) => break,

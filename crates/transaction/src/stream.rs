@@ -32,6 +32,8 @@ pub struct Stream {
 struct Waiter {
     wants: Wants,
     since: Option<Time>,
+    /// Before it came here.
+    waited: Duration,
     sender: Sender<Result<(Epoch, Duration)>>,
 }
 
@@ -89,15 +91,20 @@ impl Stream {
         self.schema_versions.iter().rev().copied().find(|&version| version <= snapshot).unwrap_or(snapshot)
     }
 
-    pub fn await_fresh(&mut self, sender: Sender<Result<(Epoch, Duration)>>) {
+    pub fn await_fresh(&mut self, waited: Duration, sender: Sender<Result<(Epoch, Duration)>>) {
         let wants = Wants::Ticket(self.subscriber.request_snapshot());
-        self.waiters.push_back(Waiter { wants, since: None, sender });
+        self.waiters.push_back(Waiter { wants, since: None, waited, sender });
     }
 
     pub fn await_epoch(&mut self, epoch: Epoch, sender: Sender<Result<(Epoch, Duration)>>) {
         match self.position.filter(|&position| position >= epoch) {
             Some(position) => sender.send(Ok((position, Duration::ZERO))),
-            None => self.waiters.push_back(Waiter { wants: Wants::AtLeast(epoch), since: None, sender }),
+            None => self.waiters.push_back(Waiter {
+                wants: Wants::AtLeast(epoch),
+                since: None,
+                waited: Duration::ZERO,
+                sender,
+            }),
         }
     }
 
@@ -150,7 +157,7 @@ impl Stream {
     fn answer_waiters(&mut self, position: Epoch, now: Time) {
         for _ in 0..self.waiters.len() {
             let waiter = self.waiters.pop_front().expect("counted above");
-            let waited = now - waiter.since.unwrap_or(now);
+            let waited = waiter.waited + (now - waiter.since.unwrap_or(now));
             match waiter.wants {
                 Wants::Exactly(epoch) if epoch <= position => waiter.sender.send(Ok((epoch, waited))),
                 Wants::AtLeast(epoch) if epoch <= position => waiter.sender.send(Ok((position, waited))),
@@ -163,7 +170,9 @@ impl Stream {
         for waiter in self.waiters.iter_mut().rev().take_while(|waiter| waiter.since.is_none()) {
             waiter.since = Some(context.now);
         }
-        let limit = |waiter: &Waiter| waiter.since.unwrap_or(context.now) + config.read_patience;
+        let limit = |waiter: &Waiter| {
+            waiter.since.unwrap_or(context.now) + config.read_patience.saturating_sub(waiter.waited)
+        };
         while let Some(waiter) = self.waiters.pop_front_if(|waiter| limit(waiter) <= context.now) {
             waiter.sender.send(Err(Error::Unavailable("a snapshot")));
         }

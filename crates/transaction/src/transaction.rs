@@ -3,6 +3,7 @@
 //! Invariant: everything that a transaction has read, bar [`Reading::Untracked`], is what it would
 //! read at its present snapshot. A refresh moves the snapshot only after checkers confirm that.
 
+use crate::admission::Pass;
 use crate::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::lock::Places;
 use crate::{Database, Error, Result};
@@ -57,6 +58,7 @@ pub struct Transaction {
 #[derive(Default)]
 pub(crate) struct State {
     pub isolation: Isolation,
+    pub pass: Option<Pass>,
     pub snapshot: Option<Epoch>,
     /// Set with the first snapshot, which gives the transaction its age.
     pub id: TransactionId,
@@ -135,7 +137,13 @@ impl Transaction {
         if let Some(snapshot) = self.state().snapshot {
             return Ok(snapshot);
         }
-        let (epoch, waited) = self.database.fresh_epoch().await?;
+        let own = self.state().pass.clone();
+        let (pass, waited) = match own {
+            Some(pass) => (pass, Duration::ZERO),
+            None => self.database.admit().await?,
+        };
+        self.state().pass = Some(pass);
+        let (epoch, waited) = self.database.fresh_epoch(waited).await?;
         let mut state = self.state();
         if state.snapshot.is_none() {
             (state.id, state.waited) = (self.database.transaction_id(epoch), waited);
