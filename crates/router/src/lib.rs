@@ -120,7 +120,8 @@ impl Router {
                 self.add_cut(from, cut, context);
             }
             FromSequencer::Testimony { request, testimony } => {
-                self.snapshots.hear(from, request, testimony, context)
+                let newest = self.live.as_ref().map(|live| live.merger.newest().epoch);
+                self.snapshots.hear(from, request, testimony, newest, context);
             }
             FromSequencer::Cuts { request: MISSED_CUTS, cuts } => {
                 cuts.into_iter().for_each(|cut| self.add_cut(from, cut, context));

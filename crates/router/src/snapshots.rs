@@ -1,10 +1,11 @@
 //! Relays many subscribers' requests for snapshots as few of our own.
 //!
-//! Invariant: nobody is answered by a request that left before theirs arrived, and only with the
-//! epoch of a leader that had not been replaced by then.
+//! Invariant: nobody is answered by a request that left before theirs arrived, or with an epoch
+//! older than one that had been published by then.
 //!
 //! This is Raft's read index, with the router collecting the confirmations. It asks all replicas at
-//! once, which saves the round trip in which the leader would ask its followers.
+//! once, which saves the round trip in which the leader would ask its followers. And if the leader
+//! is paused between two cuts, the followers' word is enough, so reads go on.
 
 use crate::Config;
 use protocol::message::cut::{Testimony, ToSequencer};
@@ -27,12 +28,22 @@ struct Request {
 }
 
 impl Request {
+    fn has_majority(&self, voters: &[NodeId], agrees: impl Fn(&Testimony) -> bool) -> bool {
+        2 * voters.iter().filter(|voter| self.testimonies.get(voter).is_some_and(&agrees)).count()
+            > voters.len()
+    }
+
     /// A later leader would have needed the votes of a majority, one of whom would have told us.
-    fn confirmed_epoch(&self) -> Option<Epoch> {
-        self.testimonies.values().find_map(|Testimony { term, claim }| {
-            let (epoch, voters) = claim.as_ref()?;
-            let agrees = |voter: &&NodeId| self.testimonies.get(voter).is_some_and(|said| said.term <= *term);
-            (2 * voters.iter().filter(agrees).count() > voters.len()).then_some(*epoch)
+    fn leaders_epoch(&self) -> Option<Epoch> {
+        self.testimonies.values().find_map(|leader| {
+            leader.published.filter(|_| self.has_majority(&leader.voters, |said| said.term <= leader.term))
+        })
+    }
+
+    /// A later cut, or a change of voters, would have to be in the logs of a majority.
+    fn rules_out_cuts_after(&self, epoch: Epoch) -> bool {
+        self.testimonies.values().any(|Testimony { voters, .. }| {
+            self.has_majority(voters, |said| said.logged <= epoch && said.voters == *voters)
         })
     }
 }
@@ -51,11 +62,20 @@ impl Snapshots {
         }
     }
 
-    /// An answer is also good for all who were sent earlier.
-    pub fn hear(&mut self, from: NodeId, number: u64, testimony: Testimony, context: &mut Context) {
+    /// `newest` is the newest cut that we have. An answer is also good for all who were sent earlier.
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        number: u64,
+        testimony: Testimony,
+        newest: Option<Epoch>,
+        context: &mut Context,
+    ) {
         let Some(last) = self.in_flight.iter().position(|request| request.number == number) else { return };
-        self.in_flight[last].testimonies.insert(from, testimony);
-        let Some(epoch) = self.in_flight[last].confirmed_epoch() else { return };
+        let request = &mut self.in_flight[last];
+        request.testimonies.insert(from, testimony);
+        let own = || newest.filter(|newest| request.rules_out_cuts_after(*newest));
+        let Some(epoch) = request.leaders_epoch().or_else(own) else { return };
         for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
             context.send(node, FromRouter::Snapshot { request, epoch });
         }

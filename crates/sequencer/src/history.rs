@@ -78,6 +78,16 @@ impl History {
         Ok(cuts)
     }
 
+    /// The epoch of the last cut in the log, committed or not.
+    pub fn logged(&self, group: &Group) -> Result<Epoch, Fatal> {
+        for index in (group.applied().index + 1..=group.last().index).rev() {
+            if let Some((_, data)) = group.read(index, 0)?.first().filter(|(_, data)| !data.is_empty()) {
+                return Ok(decode::<Cut>(data)?.epoch);
+            }
+        }
+        Ok(self.newest.cut.epoch)
+    }
+
     /// Drops the cuts that are no longer wanted, from here and from the log.
     pub fn trim(&mut self, group: &mut Group) -> Result<(), Fatal> {
         let unwanted = self.newest.cut.unwanted;

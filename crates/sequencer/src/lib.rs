@@ -55,6 +55,8 @@ pub struct Sequencer {
     leader: Option<Leader>,
     /// Requests for old cuts. One is answered in each turn, so that they hold up no new cut.
     questions: VecDeque<(NodeId, u64, Epoch)>,
+    /// Requests for snapshots, all answered at the end of the turn.
+    askers: Vec<(NodeId, u64)>,
     trim_at: Time,
     cuts: u64,
     generations: u64,
@@ -79,6 +81,7 @@ impl Sequencer {
             history: None,
             leader: None,
             questions,
+            askers: Vec::new(),
             trim_at: Time::ZERO,
             cuts: 0,
             generations: 0,
@@ -87,19 +90,31 @@ impl Sequencer {
 
     fn hear_router(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
         match message {
-            ToSequencer::GetSnapshot { request } => self.testify(from, request, context),
+            ToSequencer::GetSnapshot { request } => self.askers.push((from, request)),
             ToSequencer::GetCuts { .. } if self.questions.len() == MOST_QUESTIONS => {}
             ToSequencer::GetCuts { request, after } => self.questions.push_back((from, request, after)),
             message => self.hear_as_leader(from, message, context),
         }
     }
 
-    /// Only cuts that have been applied here have been published, so the newest of those will do.
-    fn testify(&self, router: NodeId, request: u64, context: &mut Context) {
-        let Some(term) = self.group.trusted_term() else { return };
-        let history = self.history.as_ref().filter(|_| self.group.leading().is_some());
-        let claim = history.map(|history| (history.newest.cut.epoch, self.group.voters().to_vec()));
-        context.send(router, FromSequencer::Testimony { request, testimony: Testimony { term, claim } });
+    /// To be called once all that is committed has been applied.
+    fn testify(&mut self, context: &mut Context) -> Result<(), Fatal> {
+        let askers = std::mem::take(&mut self.askers);
+        let (Some(term), Some(history), false) =
+            (self.group.trusted_term(), &self.history, askers.is_empty())
+        else {
+            return Ok(());
+        };
+        let testimony = Testimony {
+            term,
+            voters: self.group.voters().to_vec(),
+            published: self.group.leading().map(|_| history.newest.cut.epoch),
+            logged: history.logged(&self.group)?,
+        };
+        for (router, request) in askers {
+            context.send(router, FromSequencer::Testimony { request, testimony: testimony.clone() });
+        }
+        Ok(())
     }
 
     fn hear_as_leader(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
@@ -172,6 +187,7 @@ impl Node for Sequencer {
         while let Some(event) = self.group.next_event()? {
             self.apply(event, context)?;
         }
+        self.testify(context)?;
         let Some(history) = &mut self.history else { return Ok(self.group.flush(context)) };
         let mut wake = Time::NEVER;
         if let Some(term) = self.group.leading() {

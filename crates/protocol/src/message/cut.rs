@@ -42,12 +42,15 @@ pub struct Holdings {
     pub progress: Vec<(NodeId, Progress)>,
 }
 
-/// A leader's newest epoch is a snapshot if a majority of its voters know of no later term.
+/// What one replica knows. A router puts a snapshot together from a majority of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Testimony {
     pub term: u64,
-    /// If it leads: its newest epoch, and its voters.
-    pub claim: Option<(Epoch, Vec<NodeId>)>,
+    pub voters: Vec<NodeId>,
+    /// If it leads, the newest epoch that it has published.
+    pub published: Option<Epoch>,
+    /// The newest epoch in its log, committed or not.
+    pub logged: Epoch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -95,6 +95,18 @@ fn a_deposed_sequencer_hands_out_no_stale_snapshot() {
 }
 
 #[test]
+fn snapshots_go_on_while_the_sequencers_leader_is_paused_between_cuts() {
+    let mut cluster = Cluster::start();
+    cluster.write(0, &[b"acknowledged"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"acknowledged"));
+    cluster.frozen.insert(cluster.leader(&SEQUENCERS));
+    let ticket = cluster.listener(GATEWAY).subscriber.request_snapshot();
+    assert!(cluster.run_until(|cluster| cluster.listener(GATEWAY).snapshot.is_some()) < 3);
+    let committed = cluster.listener(STORAGE[0]).keys[0].0;
+    assert_eq!(cluster.listener(GATEWAY).snapshot, Some((ticket, committed)));
+}
+
+#[test]
 fn a_ticket_never_joins_a_request_in_flight() {
     let mut cluster = Cluster::start();
     let first = cluster.listener(GATEWAY).subscriber.request_snapshot();
