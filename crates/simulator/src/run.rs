@@ -36,11 +36,20 @@ pub struct Summary {
 
 /// Returns the broken promise, or the node's own panic, with the simulated time at which it came.
 pub fn simulate(seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
+    perform(seed, verbosity, Run::play)
+}
+
+/// Like [`simulate`], but ends by sending every node garbled messages, which none may panic at.
+pub fn fuzz_nodes(seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
+    perform(seed, verbosity, Run::talk_nonsense)
+}
+
+fn perform(seed: u64, verbosity: Verbosity, script: fn(&mut Run)) -> Result<Summary, String> {
     let trace = Trace::new(verbosity);
     catch_unwind(AssertUnwindSafe(|| {
         // After a panic its parts are in no state to be dropped.
         let mut run = ManuallyDrop::new(Run::new(seed, trace.clone()));
-        run.play();
+        script(&mut run);
         ManuallyDrop::into_inner(run).summary()
     }))
     .map_err(|panic| {
@@ -88,10 +97,14 @@ impl Run {
         }
     }
 
-    fn play(&mut self) {
+    pub fn open(&mut self) {
         for machine in self.cluster.plan.machines.clone().into_iter().take(self.dice.between(2..=3)) {
             self.start_gateway(machine);
         }
+    }
+
+    fn play(&mut self) {
+        self.open();
         let inspector = Inspector::idle(self.cluster.oracle.clone(), self.dice.fork());
         let inspector = self.visit(Box::new(inspector));
         self.storm();

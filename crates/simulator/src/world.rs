@@ -29,6 +29,7 @@ pub struct World {
     pub clock: Clock,
     pub network: Network,
     pub trace: Trace,
+    pub wiretap: Wiretap,
     /// The nodes that have stopped themselves, with their reasons.
     pub stopped: Vec<(NodeId, String)>,
     /// The counters of every process that has ended, summed by name.
@@ -36,7 +37,6 @@ pub struct World {
     pub turns: u64,
     pub sync_micros: u64,
     dice: Dice,
-    wiretap: Wiretap,
     /// The running processes.
     processes: HashMap<NodeId, Process>,
     /// Those that refuse connections, as opposed to saying nothing.
@@ -178,6 +178,13 @@ impl World {
 
     pub fn report(&self, id: NodeId) -> Option<Report> {
         self.processes.get(&id).map(|process| process.node.report())
+    }
+
+    /// Delivers a message that no node sent.
+    pub fn inject(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        let mut write = Vec::new();
+        codec::put_bytes(&mut write, &codec::encode(message));
+        self.transmit(from, to, Arrival::Write(write));
     }
 
     /// Runs the next event, unless it comes after `limit`. Then time moves to `limit` instead.
