@@ -57,3 +57,21 @@ messages! {
     ToRouter(stream::ToRouter),
     FromRouter(stream::FromRouter),
 }
+
+impl Message {
+    /// Drivers drop the rest. What members say is believed, so a visitor must not speak as one.
+    pub fn may_come_from(&self, sender: crate::NodeId) -> bool {
+        use Message::*;
+        let is_a_members = matches!(
+            self,
+            Replication(_)
+                | ToJournal(_)
+                | FromJournal(_)
+                | FromSequencer(_)
+                | FromRouter(_)
+                | ReadReply(_)
+                | ProbeReply(_)
+        );
+        !(is_a_members && sender.is_visitor())
+    }
+}

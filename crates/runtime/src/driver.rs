@@ -128,6 +128,7 @@ impl<N: Node> Driver<N> {
                     stop_by.get_or_insert(context.now + HANDOVER_TIME);
                     node.receive(from, message, context);
                 }
+                Event::Received(from, message) if !message.may_come_from(from) => {}
                 Event::Received(from, message) => node.receive(from, message, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
                 Event::WantsReport(asker) => drop(asker.send(report(node, traffic))),

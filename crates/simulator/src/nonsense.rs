@@ -1,11 +1,12 @@
 //! Fuzzes the decoder and the nodes behind it: outside input never panics.
 //!
-//! It records the traffic of a stormy run, garbles it, and delivers whatever still decodes. Each
-//! message comes from a visitor, since anyone who can connect can be one. What members say to each
-//! other is trusted once it has passed its checksum: lies there break invariants, which should panic.
+//! It records the traffic of a stormy run, garbles it, and delivers whatever still decodes. A
+//! question may come from anyone, and anything from a visitor. What members tell each other is
+//! believed once it has passed its checksum: a lie there breaks an invariant, which should panic.
 
 use crate::dice::Dice;
 use crate::run::Run;
+use protocol::message::{cut::ToSequencer, stream::ToRouter, tail::ToJournal};
 use protocol::{Message, NodeId, codec};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -34,12 +35,13 @@ impl Run {
         let members: Vec<NodeId> = self.cluster.topology().nodes.keys().copied().collect();
         let stranger = self.cluster.visitor_id();
         for _ in 0..GARBLINGS {
-            let (Sample { from, to, mut bytes }, other) = (self.dice.pick(&samples), self.dice.pick(&samples));
+            let (Sample { from, to, mut bytes }, other) =
+                (self.dice.pick(&samples), self.dice.pick(&samples));
             for _ in 0..self.dice.between(0..=3) {
                 garble(&mut bytes, &other.bytes, &mut self.dice);
             }
             let Ok(message) = codec::decode::<Message>(&bytes) else { continue };
-            let from = if from.is_visitor() { from } else { stranger };
+            let from = if from.is_visitor() || is_a_question(&message) { from } else { stranger };
             let to = if to.is_visitor() || self.dice.percent(10) { self.dice.pick(&members) } else { to };
             self.cluster.world.inject(from, to, &message);
             self.stage.count("nonsense_delivered_total");
@@ -71,9 +73,21 @@ impl Run {
     }
 }
 
+fn is_a_question(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::ToJournal(ToJournal::Tail(_) | ToJournal::Fetch(_))
+            | Message::ToSequencer(ToSequencer::GetCuts { .. })
+            | Message::ToRouter(ToRouter::Subscribe(_))
+            | Message::Read(_)
+            | Message::Probe(_)
+    )
+}
+
 fn garble(bytes: &mut Vec<u8>, other: &[u8], dice: &mut Dice) {
     let start = dice.between(0..=bytes.len());
-    let number_end = bytes[start..].iter().position(|byte| *byte < 0x80).map_or(start, |last| start + last + 1);
+    let number_end =
+        bytes[start..].iter().position(|byte| *byte < 0x80).map_or(start, |last| start + last + 1);
     let mut replacement = Vec::new();
     let end = match dice.between(0..=5) {
         0..=2 => {

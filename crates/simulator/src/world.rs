@@ -324,7 +324,9 @@ impl Process {
             while let Ok(encoded) = codec::take_bytes(&mut rest) {
                 let message: Message = codec::decode(encoded).expect("what was encoded can be decoded");
                 trace.detail(format_args!("{from} > {me} {message:?}"));
-                self.node.receive(from, message, &mut self.context);
+                if message.may_come_from(from) {
+                    self.node.receive(from, message, &mut self.context);
+                }
             }
         }
     }

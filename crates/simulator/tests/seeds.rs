@@ -1,6 +1,6 @@
 //! A little of what `make simulate` and `make mutants` do at length.
 
-use simulator::{Mutant, Verbosity, simulate};
+use simulator::{Mutant, Verbosity, fuzz_nodes, simulate};
 use std::ops::Range;
 use std::path::Path;
 
@@ -33,6 +33,13 @@ fn fresh_seeds_keep_every_promise() {
 fn seeds_that_once_failed_keep_every_promise() {
     for seed in [382, 700, 1554, 3469, 3933, 4905, 8734, 8849, 8994, 10721, 10868] {
         check(seed..seed + 1);
+    }
+}
+
+#[test]
+fn no_node_panics_at_nonsense() {
+    for seed in (0..60).chain([116, 1253, 1691]) {
+        assert_eq!(fuzz_nodes(seed, Verbosity::Silent).err(), None, "seed {seed}");
     }
 }
 

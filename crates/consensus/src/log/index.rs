@@ -96,7 +96,8 @@ impl Index {
 
     /// The size of the entries after `index`.
     pub fn bytes_after(&self, index: u64) -> u64 {
-        self.slot(index.max(self.before_slots) + 1).map_or(0, |slot| self.bytes_end() - slot.bytes_before)
+        self.slot(index.max(self.before_slots).saturating_add(1))
+            .map_or(0, |slot| self.bytes_end() - slot.bytes_before)
     }
 
     pub fn members_at(&self, index: u64) -> &Members {
