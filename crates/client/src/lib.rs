@@ -23,7 +23,14 @@ pub enum Error {
     Server { code: String, message: String },
     /// The connection is of no further use, and the statement may or may not have run.
     #[error("connection failed: {0}")]
-    Connection(#[from] std::io::Error),
+    Connection(std::io::Error),
+}
+
+// By hand, because a derived one would have the cause printed twice.
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        Error::Connection(error)
+    }
 }
 
 impl Error {
