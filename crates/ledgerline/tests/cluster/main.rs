@@ -2,8 +2,11 @@
 
 mod backups;
 mod bad_input;
+mod benchmark;
 mod console;
 mod harness;
 mod machines;
+mod peer;
+mod promises;
 mod sale;
 mod security;

@@ -1,0 +1,37 @@
+//! Real PostgreSQL, which can be made to misbehave on purpose.
+
+use crate::harness::{Outcome, onsale};
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use tempfile::TempDir;
+
+pub struct Postgres {
+    pub url: String,
+    pub directory: TempDir,
+}
+
+impl Postgres {
+    pub fn start() -> Postgres {
+        // Three in a row, below those that the kernel hands to outgoing connections.
+        let are_free =
+            |first: &u16| (*first..first + 3).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+        let port = std::iter::repeat_with(|| rand::random_range(28_000..32_000)).find(are_free).unwrap();
+        let directory =
+            tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o755)).tempdir().unwrap();
+        let url = script("start", &directory).arg(port.to_string()).succeeds();
+        Postgres { url, directory }
+    }
+}
+
+impl Drop for Postgres {
+    fn drop(&mut self) {
+        let _ = script("stop", &self.directory).outcome();
+    }
+}
+
+fn script(verb: &str, directory: &TempDir) -> Command {
+    let mut command = Command::new(onsale("postgres.sh"));
+    command.arg(verb).arg(directory.path());
+    command
+}

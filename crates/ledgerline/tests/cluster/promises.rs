@@ -1,0 +1,37 @@
+//! Short runs of `ledgerline faults`.
+
+use crate::harness::{Outcome, ledgerline, query};
+use crate::peer::Postgres;
+use std::process::Command;
+
+fn no_promise_is_broken_by(faults: &str) {
+    let namespaces = ["--map-root-user", "--net", "--mount", "--pid", "--mount-proc", "--fork", "true"];
+    if let Err(refusal) = Command::new("unshare").args(namespaces).outcome() {
+        return eprintln!("SKIPPED, because this machine allows no namespaces: {refusal}");
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let mut test = ledgerline(&format!("faults run --machines 3 --clients 6 {faults}"));
+    test.args(["--plan", "--gateways 2 --journals 2 --subscribers 3 --checkers 2"]);
+    test.arg("--dir").arg(directory.path().join("run")).succeeds();
+}
+
+#[test]
+fn no_promise_is_broken_while_machines_fail() {
+    no_promise_is_broken_by("--seconds 30 --only kill,freeze,isolate,deafen,old-disk --at leader-machine");
+}
+
+#[test]
+fn no_promise_is_broken_when_every_process_is_killed_in_mid_sale() {
+    no_promise_is_broken_by("--seconds 8 --only restart --at everything --rate 20");
+}
+
+#[test]
+fn the_checker_fails_postgresql_at_read_committed_and_passes_it_at_repeatable_read() {
+    let postgres = Postgres::start();
+    let mut record = ledgerline("faults record --seconds 4 --pause-ms 0 --history");
+    record.arg(postgres.directory.path().join("history")).arg(&postgres.url);
+    query(&postgres.url, "ALTER ROLE postgres SET deadlock_timeout = '10ms'");
+    record.fails_with("BROKEN: WholeSnapshots");
+    query(&postgres.url, "ALTER ROLE postgres SET default_transaction_isolation = 'repeatable read'");
+    record.succeeds();
+}
