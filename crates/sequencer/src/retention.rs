@@ -43,8 +43,14 @@ impl Retention {
     pub fn judge(&self, topology: &Topology, config: &Config, now: Epoch) -> Verdict {
         let (mut worst_lag, mut unneeded, mut slowest) = (Duration::ZERO, now, now);
         for (keys, spec) in topology.ranges.pieces().iter().filter(|(_, spec)| !spec.replicas.is_empty()) {
-            let mut replicas: Vec<_> =
-                spec.replicas.iter().map(|node| self.replica(*node, keys, config, now)).collect();
+            let replica = |node: &NodeId| {
+                let replica = self.replica(*node, keys, config, now);
+                // What counts on a replica must still hold once another has taken its place.
+                let heirs = spec.joining.iter().filter(|join| join.replaces == Some(*node));
+                let durable = heirs.map(|join| self.durable_when_copied(join.node, keys, config, now));
+                Replica { durable: durable.fold(replica.durable, Epoch::min), ..replica }
+            };
+            let mut replicas: Vec<_> = spec.replicas.iter().map(replica).collect();
             let last = replicas.len() - 1;
             replicas.sort_by_key(|replica| replica.lag);
             // Of only two replicas, the second best is the lone laggard.
@@ -55,6 +61,12 @@ impl Retention {
         }
         let wanted = slowest.max(now.before(config.most_retention)).min(now.before(config.least_retention));
         Verdict { throttled: worst_lag > config.most_storage_lag, unwanted: wanted.min(unneeded), unneeded }
+    }
+
+    /// A joiner that has not reported the range may have finished its copy a moment ago.
+    fn durable_when_copied(&self, node: NodeId, keys: &KeyRange, config: &Config, now: Epoch) -> Epoch {
+        let progress = self.reports.get(&node).and_then(|(_, ranges)| least_progress(ranges, keys));
+        progress.map_or(now.before(config.least_retention + config.most_storage_lag), |(_, durable)| durable)
     }
 
     fn replica(&self, node: NodeId, keys: &KeyRange, config: &Config, now: Epoch) -> Replica {

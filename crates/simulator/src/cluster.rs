@@ -3,6 +3,7 @@
 use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::disk::Disk;
+use crate::fleet::Inspectable;
 use crate::gateway::Gateway;
 use crate::oracle::Oracle;
 use crate::plan::Plan;
@@ -33,6 +34,8 @@ pub struct Cluster {
     pub(crate) oracle: Rc<RefCell<Oracle>>,
     pub(crate) disks: BTreeMap<NodeId, Disk>,
     pub(crate) dice: Dice,
+    /// The placement that runs in each sequencer's process.
+    pub(crate) planners: BTreeMap<NodeId, NodeId>,
     visitors: u64,
 }
 
@@ -87,7 +90,15 @@ impl Cluster {
         let listener = oracle.clone();
         let wiretap = Box::new(move |from, to, message: &_| listener.borrow_mut().hear(from, to, message));
         let world = World::new(dice.fork(), plan.latency_micros, plan.sync_micros, trace, wiretap);
-        let mut cluster = Cluster { world, plan, oracle, disks: BTreeMap::new(), dice, visitors: 0 };
+        let mut cluster = Cluster {
+            world,
+            plan,
+            oracle,
+            disks: BTreeMap::new(),
+            planners: BTreeMap::new(),
+            dice,
+            visitors: 0,
+        };
         for &id in seed.nodes.keys() {
             cluster.format(id, &seed);
             cluster.start_node(id);
@@ -112,15 +123,29 @@ impl Cluster {
     }
 
     pub(crate) fn start_node(&mut self, id: NodeId) {
-        // A founder has only the topology that the cluster was born with, however stale.
-        let founding = &self.plan.topology;
-        let seed = if founding.nodes.contains_key(&id) { founding.clone() } else { self.topology() };
-        match self.open(id, seed) {
+        let seed = self.seed();
+        match self.open(id, seed.clone()) {
             Ok(node) => {
                 let log = self.disks.get(&id).and_then(Disk::log);
-                self.world.start(id, node, log.map(|disk| Rc::new(disk.clone()) as Rc<dyn Device>));
+                let device = log.map(|disk| Rc::new(disk.clone()) as Rc<dyn Device>);
+                self.world.start(id, Box::new(Inspectable(node)), device);
+                self.start_planner(id, seed);
             }
             Err(fatal) => self.world.stopped.push((id, fatal.0)),
+        }
+    }
+
+    /// The topology that the cluster was born with, however stale, unless its nodes may all be gone.
+    fn seed(&self) -> Arc<Topology> {
+        if self.plan.settings.placement.is_some() { self.topology() } else { self.plan.topology.clone() }
+    }
+
+    fn start_planner(&mut self, host: NodeId, seed: Arc<Topology>) {
+        let config = self.plan.settings.placement.clone();
+        if let Some(config) = config.filter(|_| seed.nodes[&host].role == Role::Sequencer) {
+            let id = self.visitor_id();
+            self.planners.insert(host, id);
+            self.world.start(id, Box::new(placement::Placement::new(host, seed, config)), None);
         }
     }
 
@@ -150,7 +175,7 @@ impl Cluster {
         tasks: impl FnOnce(&Database) -> Vec<LocalBoxFuture<'static, ()>>,
     ) -> (NodeId, Database) {
         let id = self.visitor_id();
-        let database = Database::new(id, self.plan.topology.clone(), self.plan.settings.gateway.clone());
+        let database = Database::new(id, self.seed(), self.plan.settings.gateway.clone());
         self.world.start(id, Box::new(Gateway::new(database.clone(), tasks(&database))), None);
         (id, database)
     }
@@ -164,12 +189,17 @@ impl Cluster {
     /// Ends a process, and loses what it had not synced.
     pub(crate) fn crash(&mut self, id: NodeId, machine_lives: bool) {
         self.world.kill(id, machine_lives);
+        self.planners.remove(&id).into_iter().for_each(|planner| self.world.kill(planner, machine_lives));
         self.disks.get(&id).iter().for_each(|disk| disk.lose_power(&mut self.dice));
     }
 
-    /// The members that are not running, or do not call themselves ready.
+    /// The members that have work, and are not running or do not call themselves ready.
     pub(crate) fn unready(&self) -> impl Iterator<Item = NodeId> {
-        let members: Vec<NodeId> = self.topology().nodes.keys().copied().collect();
+        let topology = self.topology();
+        let journals = topology.journals.values().flat_map(|journal| &journal.replicas);
+        let grouped = journals.chain(topology.shards.values().flatten()).chain(&topology.sequencer).copied();
+        let members: Vec<_> =
+            grouped.chain(topology.nodes_in(Role::Checker)).chain(topology.nodes_in(Role::Storage)).collect();
         members.into_iter().filter(|id| !self.world.report(*id).is_some_and(|report| report.ready))
     }
 }

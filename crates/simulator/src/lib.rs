@@ -15,6 +15,7 @@ mod clock;
 mod cluster;
 mod dice;
 mod disk;
+mod fleet;
 mod gateway;
 mod inspector;
 mod mutants;

@@ -63,6 +63,7 @@ pub struct Damage {
     machine: String,
     wounds: BTreeMap<NodeId, Wound>,
     backups: BTreeMap<NodeId, Disk>,
+    forgotten: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,7 +77,12 @@ enum Wound {
 
 impl Damage {
     pub fn afflicts(&self, id: NodeId) -> bool {
-        self.wounds.contains_key(&id)
+        self.wounds.contains_key(&id) || self.forgotten.contains(&id)
+    }
+
+    /// For a node that has left the cluster, with its disk.
+    pub fn forget(&mut self, id: NodeId) {
+        self.forgotten.extend(self.wounds.remove(&id).map(|_| id));
     }
 }
 
@@ -92,6 +98,9 @@ impl Run {
         for _ in 0..count {
             let (lead, gap) = (self.dice.millis(5..=100), self.dice.millis(5..=longest_gap));
             self.rush();
+            if self.cluster.plan.settings.placement.is_some() && self.dice.percent(50) {
+                self.rearrange();
+            }
             self.pass(lead);
             let fault = self.dice.pick(&faults);
             let longest = if self.dice.percent(5) { 8_000 } else { 1_500 };
@@ -373,7 +382,8 @@ impl Run {
 
     fn repair(&mut self, repair: Repair) {
         match repair {
-            Repair::Restart(id) if self.cluster.world.is_running(id) => {}
+            Repair::Restart(id)
+                if self.cluster.world.is_running(id) || !self.supervised.nodes.contains_key(&id) => {}
             Repair::Restart(id) => {
                 self.note(format_args!("{id} restarts"));
                 self.damage.wounds.entry(id).and_modify(|wound| *wound = Wound::Open);

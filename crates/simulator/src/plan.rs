@@ -30,6 +30,8 @@ pub struct Settings {
     pub checker: checker::Config,
     pub storage: storage::Config,
     pub gateway: transaction::Config,
+    /// `None` for a cluster that keeps its shape.
+    pub placement: Option<placement::Config>,
 }
 
 /// How many there are of each thing.
@@ -161,6 +163,7 @@ impl Shrinker {
             checker: self.checker(),
             storage: self.storage(),
             gateway: self.gateway(),
+            placement: self.dice.percent(35).then(|| self.placement()),
         }
     }
 
@@ -275,6 +278,21 @@ impl Shrinker {
             passes: count 2..=4,
             pass_lifetime: millis 50..=200,
             patience: millis 50..=150,
+        }
+    }
+
+    fn placement(&mut self) -> placement::Config {
+        let dice = &mut self.dice;
+        placement::Config {
+            round: dice.millis(30..=200),
+            rounds_until_dead: dice.spread(2..=30) as u32,
+            rounds_until_hot: dice.between(1..=3),
+            rounds_until_cool: dice.spread(2..=20) as u32,
+            rounds_of_grace: 1,
+            most_lag: dice.millis(200..=2_000),
+            most_range_bytes: dice.spread(500..=50_000),
+            least_node_bytes: dice.spread(500..=50_000),
+            least_excess_reads: dice.spread(20..=2_000),
         }
     }
 

@@ -14,7 +14,7 @@ use crate::plan::Plan;
 use crate::trace::{Trace, Verbosity};
 use crate::workload::{Client, Mix, Stage};
 use futures_util::FutureExt;
-use protocol::{JournalId, NodeId, Position, Time};
+use protocol::{JournalId, NodeId, Position, Time, Topology};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::ManuallyDrop;
@@ -70,6 +70,8 @@ pub struct Run {
     pub excused: BTreeSet<NodeId>,
     /// Until then a sync may be stalled, so every acknowledgement is worth following to the disks.
     pub watch_disks_until: Time,
+    /// The topology whose nodes have been started.
+    pub supervised: Arc<Topology>,
     gateways_started: u64,
 }
 
@@ -86,6 +88,7 @@ impl Run {
         let cluster = Cluster::found(plan, dice.fork(), trace.clone());
         Run {
             stage: Rc::new(Stage::new(cluster.oracle.clone(), trace, mix)),
+            supervised: cluster.topology(),
             cluster,
             dice,
             gateways: BTreeMap::new(),
@@ -121,7 +124,9 @@ impl Run {
     fn recover(&mut self) {
         self.note(format_args!("the faults stop"));
         self.mend_everything();
-        self.await_none("these never become ready", |run| run.cluster.unready().collect());
+        self.await_none("these never become ready", |run| {
+            run.cluster.unready().chain(run.unsettled()).collect()
+        });
     }
 
     fn close(&mut self, lost_machine: Option<&str>) {
@@ -136,6 +141,15 @@ impl Run {
     }
 
     fn audit(&mut self) {
+        if !self.cluster.planners.is_empty() {
+            self.recover();
+            self.cluster.plan.settings.placement = None;
+            std::mem::take(&mut self.cluster.planners)
+                .into_values()
+                .for_each(|id| self.cluster.world.kill(id, true));
+            // A last proposal may be on its way.
+            self.pass(Duration::from_millis(200));
+        }
         self.note(format_args!("the audit begins"));
         let verdict = Arc::new(OnceLock::new());
         let told = verdict.clone();
@@ -173,6 +187,7 @@ impl Run {
                 acknowledged
                     .into_iter()
                     .for_each(|(journal, position)| self.find_on_disks(journal, position));
+                self.follow_topology();
             }
             self.supervise();
         }
@@ -226,7 +241,7 @@ impl Run {
         self.gateways.insert(id, GatewayProcess { machine, still_until });
     }
 
-    fn visit(&mut self, node: Box<dyn protocol::Node>) -> NodeId {
+    pub fn visit(&mut self, node: Box<dyn protocol::Node>) -> NodeId {
         let id = self.cluster.visitor_id();
         self.cluster.world.start(id, node, None);
         id

@@ -36,13 +36,24 @@ pub struct Flusher {
     haste: f64,
     next_poll: Time,
     urgent: bool,
+    awaited: Epoch,
     pub flushes: u64,
 }
 
 impl Flusher {
     pub fn new(config: Config) -> Flusher {
         let (durable, flushing, quiet_since, next_poll) = Default::default();
-        Flusher { config, durable, flushing, quiet_since, haste: 1.0, next_poll, urgent: false, flushes: 0 }
+        Flusher {
+            config,
+            durable,
+            flushing,
+            quiet_since,
+            haste: 1.0,
+            next_poll,
+            urgent: false,
+            awaited: Epoch(0),
+            flushes: 0,
+        }
     }
 
     /// For a store that has just been loaded, erased or begun: a crash would lead back to this.
@@ -58,6 +69,11 @@ impl Flusher {
             mark.whole = mark.whole.intersection(&whole);
         }
         self.urgent = self.flushing.as_ref().unwrap_or(&self.durable).whole != whole;
+    }
+
+    /// Asks for a flush as soon as `epoch` has been applied.
+    pub fn hurry(&mut self, epoch: Epoch) {
+        self.awaited = epoch;
     }
 
     pub fn tick<E: Engine>(&mut self, store: &mut Store<E>, context: &mut Context) -> Result<Time> {
@@ -85,7 +101,7 @@ impl Flusher {
             self.haste = context.random.random_range(0.5..1.0);
             context.now
         });
-        if self.urgent {
+        if self.urgent || (self.durable.epoch < self.awaited && self.awaited <= store.applied()) {
             context.now
         } else if store.commits() > self.durable.commits {
             since + self.config.flush_interval.mul_f64(self.haste)

@@ -175,6 +175,10 @@ impl<E: Engine> Storage<E> {
             }
             Event::Topology(topology) => {
                 self.newest_known = self.newest_known.max(topology.since);
+                if topology.journals.values().any(|journal| !journal.open && !journal.founding) {
+                    // A closed journal can go only when nobody would replay it after a crash.
+                    self.flusher.hurry(topology.since);
+                }
                 if self.store.has_begun() && self.store.assign(&topology)? {
                     self.reassigned();
                 }
