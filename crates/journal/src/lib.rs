@@ -110,7 +110,9 @@ impl Journal {
     }
 
     fn adopt(&mut self, me: NodeId, topology: Arc<Topology>) {
-        self.id = self.id.or_else(|| journal_of(me, &topology));
+        // A replica that has been replaced is no longer listed, but its fellow voters are.
+        let mut known = [me].into_iter().chain(self.group.voters().iter().copied());
+        self.id = self.id.or_else(|| known.find_map(|node| journal_of(node, &topology)));
         if let Some(spec) = self.id.and_then(|id| topology.journals.get(&id)) {
             self.group.want(topology.version, &spec.replicas);
         }
@@ -190,6 +192,9 @@ impl Node for Journal {
         self.group.poll(context)?;
         // The log is all the state there is, so applying an entry takes no work.
         self.group.skip_events();
+        if self.id.is_none() {
+            self.adopt(context.me, self.topology.clone());
+        }
         self.follow_leadership(context);
         self.trim();
         self.intake.propose(&mut self.group, context);

@@ -29,7 +29,9 @@ use live::{Live, MISSED_CUTS, TooFarBehind};
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
-use protocol::{Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Time, Topology};
+use protocol::{
+    Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Role, Time, Topology,
+};
 use replay::{Replay, Sources};
 use roll_call::RollCall;
 use sessions::Sessions;
@@ -159,13 +161,13 @@ impl Router {
 
     fn notify_journals(&self, trims: &[(JournalId, Trim)], context: &mut Context) {
         let epoch = self.live.as_ref().map_or(Epoch(0), |live| live.merger.newest().epoch);
-        for &(journal, trim) in trims {
-            for &replica in self.topology.journals.get(&journal).into_iter().flat_map(|spec| &spec.replicas) {
-                context.send(
-                    replica,
-                    ToJournal::Notice { topology_version: self.topology.version, trim, epoch },
-                );
-            }
+        let replicas =
+            |journal| self.topology.journals.get(journal).into_iter().flat_map(|spec| &spec.replicas);
+        let members = trims.iter().flat_map(|(journal, trim)| replicas(journal).map(|node| (*node, *trim)));
+        // A replica that has been replaced may still lead, until it hears of that.
+        let leavers = self.topology.nodes.iter().filter(|(_, it)| it.role == Role::Journal && it.draining);
+        for (replica, trim) in members.chain(leavers.map(|(node, _)| (*node, Trim::default()))) {
+            context.send(replica, ToJournal::Notice { topology_version: self.topology.version, trim, epoch });
         }
     }
 
