@@ -1,7 +1,7 @@
 //! Runs many seeds on many cores, or tells the story of one.
 
 use clap::Parser;
-use simulator::{Verbosity, fuzz_nodes, simulate};
+use simulator::{Scenario, Verbosity, simulate};
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Mutex;
@@ -28,9 +28,8 @@ struct Arguments {
     /// Tell the story: faults and clients, and with -vv every message
     #[arg(short, action = clap::ArgAction::Count)]
     verbose: u8,
-    /// Fuzz the nodes with garbled messages instead
-    #[arg(long)]
-    fuzz_nodes: bool,
+    #[arg(long, short, value_enum, default_value_t)]
+    scenario: Scenario,
     /// Show how often each path was taken
     #[arg(long)]
     paths: bool,
@@ -53,11 +52,10 @@ fn main() -> ExitCode {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let (started, taken, totals) = (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));
-    let script = if arguments.fuzz_nodes { fuzz_nodes } else { simulate };
     let work = || {
         let offsets = std::iter::repeat_with(|| taken.fetch_add(1, Ordering::Relaxed));
         for offset in offsets.take_while(|offset| *offset < arguments.seeds) {
-            let result = script(first + offset, verbosity);
+            let result = simulate(arguments.scenario, first + offset, verbosity);
             let mut totals = totals.lock().expect("counting does not panic");
             totals.add(first + offset, result);
             if totals.failed >= arguments.failures {

@@ -171,7 +171,7 @@ impl Run {
         of_gateway.unwrap_or_else(|| self.cluster.topology().nodes[&id].machine.clone())
     }
 
-    fn on_machine(&self, machine: &str) -> Vec<NodeId> {
+    pub fn on_machine(&self, machine: &str) -> Vec<NodeId> {
         self.everyone().into_iter().filter(|id| self.machine_of(*id) == machine).collect()
     }
 
@@ -196,7 +196,7 @@ impl Run {
 
     fn stand_still(&self, id: NodeId, until: Time) {
         if let Some(gateway) = self.gateways.get(&id) {
-            gateway.still_until.set(gateway.still_until.get().max(until));
+            gateway.times.still_until.update(|known| known.max(until));
         }
     }
 
@@ -342,21 +342,25 @@ impl Run {
         // With a disk that may yet forget, any other machine would be a second failure.
         let any = self.dice.pick(&self.cluster.plan.machines);
         let machine = if self.damage.wounds.is_empty() { any } else { self.damage.machine.clone() };
-        let (victims, way) = (self.on_machine(&machine), self.dice.between(0..=3));
         self.rush();
         self.pass(Duration::from_millis(20));
-        self.note(format_args!("FAULT {machine} is lost in way {way}: {victims:?}"));
         self.stage.count("machines_lost_total");
-        match way {
-            0 | 1 => self.kill(&victims, way == 0, Time::NEVER),
-            2 => self.pause(&victims, Time::NEVER),
-            _ => {
-                let others: Vec<_> = self.everyone().into_iter().filter(|id| !victims.contains(id)).collect();
-                self.disturb(victims.clone(), others.clone(), Effect::Cut, Time::NEVER);
-                self.disturb(others, victims, Effect::Cut, Time::NEVER);
-            }
-        }
+        self.take_away(&self.on_machine(&machine));
         machine
+    }
+
+    pub fn take_away(&mut self, victims: &[NodeId]) {
+        let fault = self.dice.pick(&[Fault::Kill, Fault::PowerLoss, Fault::Pause, Fault::Partition]);
+        self.note(format_args!("FAULT {fault:?} of {victims:?} for good"));
+        match fault {
+            Fault::Pause => self.pause(victims, Time::NEVER),
+            Fault::Partition => {
+                let others: Vec<_> = self.everyone().into_iter().filter(|id| !victims.contains(id)).collect();
+                self.disturb(victims.to_vec(), others.clone(), Effect::Cut, Time::NEVER);
+                self.disturb(others, victims.to_vec(), Effect::Cut, Time::NEVER);
+            }
+            _ => self.kill(victims, matches!(fault, Fault::Kill), Time::NEVER),
+        }
     }
 
     pub fn mend_everything(&mut self) {

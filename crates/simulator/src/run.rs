@@ -12,10 +12,10 @@ use crate::inspector::Inspector;
 use crate::nemesis::{Damage, Repair};
 use crate::plan::Plan;
 use crate::trace::{Trace, Verbosity};
-use crate::workload::{Client, Mix, Stage};
+use crate::workload::{Client, GatewayTimes, Mix, Stage};
 use futures_util::FutureExt;
 use protocol::{JournalId, NodeId, Position, Time, Topology};
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -34,22 +34,28 @@ pub struct Summary {
     pub counters: BTreeMap<String, u64>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Transactions under every fault, held to the five promises
+    #[default]
+    Storm,
+    /// One loss, with the settings as shipped: commits must resume within a second
+    Failover,
+    /// Garbled messages, which no node may panic at
+    Nonsense,
+}
+
 /// Returns the broken promise, or the node's own panic, with the simulated time at which it came.
-pub fn simulate(seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
-    perform(seed, verbosity, Run::play)
-}
-
-/// Like [`simulate`], but ends by sending every node garbled messages, which none may panic at.
-pub fn fuzz_nodes(seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
-    perform(seed, verbosity, Run::talk_nonsense)
-}
-
-fn perform(seed: u64, verbosity: Verbosity, script: fn(&mut Run)) -> Result<Summary, String> {
+pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
     let trace = Trace::new(verbosity);
     catch_unwind(AssertUnwindSafe(|| {
         // After a panic its parts are in no state to be dropped.
-        let mut run = ManuallyDrop::new(Run::new(seed, trace.clone()));
-        script(&mut run);
+        let mut run = ManuallyDrop::new(Run::new(scenario, seed, trace.clone()));
+        match scenario {
+            Scenario::Storm => run.play(),
+            Scenario::Failover => run.fail_over(),
+            Scenario::Nonsense => run.talk_nonsense(),
+        }
         ManuallyDrop::into_inner(run).summary()
     }))
     .map_err(|panic| {
@@ -77,13 +83,16 @@ pub struct Run {
 
 pub struct GatewayProcess {
     pub machine: String,
-    pub still_until: Rc<Cell<Time>>,
+    pub times: Rc<GatewayTimes>,
 }
 
 impl Run {
-    fn new(seed: u64, trace: Trace) -> Run {
+    fn new(scenario: Scenario, seed: u64, trace: Trace) -> Run {
         let mut dice = Dice::new(seed);
-        let (plan, mix) = (Plan::draw(&mut dice.fork()), Mix::draw(&mut dice.fork()));
+        let (mut plan, mut mix) = (Plan::draw(&mut dice.fork()), Mix::draw(&mut dice.fork()));
+        if scenario == Scenario::Failover {
+            (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady());
+        }
         trace.note(format_args!("{plan:?}\n{mix:?}"));
         let cluster = Cluster::found(plan, dice.fork(), trace.clone());
         Run {
@@ -121,7 +130,7 @@ impl Run {
         self.audit();
     }
 
-    fn recover(&mut self) {
+    pub fn recover(&mut self) {
         self.note(format_args!("the faults stop"));
         self.mend_everything();
         self.await_none("these never become ready", |run| {
@@ -225,7 +234,7 @@ impl Run {
     pub fn start_gateway(&mut self, machine: String) {
         self.gateways_started += 1;
         let (gateway, clients) = (self.gateways_started, self.dice.between(1..=4));
-        let still_until = Rc::new(Cell::new(Time::ZERO));
+        let times = Rc::new(GatewayTimes::default());
         let (id, _) = self.cluster.start_gateway(|database| {
             let client = |number| Client {
                 gateway,
@@ -233,12 +242,12 @@ impl Run {
                 database: database.clone(),
                 stage: self.stage.clone(),
                 dice: RefCell::new(self.dice.fork()),
-                still_until: still_until.clone(),
+                times: times.clone(),
             };
             (0..clients).map(client).map(|client| client.run().boxed_local()).collect()
         });
         self.note(format_args!("gateway {gateway} starts on {machine} as {id}"));
-        self.gateways.insert(id, GatewayProcess { machine, still_until });
+        self.gateways.insert(id, GatewayProcess { machine, times });
     }
 
     pub fn visit(&mut self, node: Box<dyn protocol::Node>) -> NodeId {

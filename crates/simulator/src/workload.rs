@@ -53,6 +53,19 @@ pub struct Mix {
 }
 
 impl Mix {
+    /// Clients that use every node, and never get in each other's way.
+    pub fn steady() -> Mix {
+        Mix {
+            stories: vec![Story::Everywhere],
+            rows: 1,
+            stock: 1,
+            serializable_percent: 0,
+            lock_percent: 0,
+            dawdle_percent: 0,
+            public_id_percent: 0,
+        }
+    }
+
     pub fn draw(dice: &mut Dice) -> Mix {
         Mix {
             stories: (0..dice.between(1..=4)).map(|_| dice.pick(Story::ALL)).collect(),
@@ -107,8 +120,15 @@ pub struct Client {
     pub database: Database,
     pub stage: Rc<Stage>,
     pub dice: RefCell<Dice>,
-    /// The gateway's process, or its clock, has stood still or run slow until then.
-    pub still_until: Rc<Cell<Time>>,
+    pub times: Rc<GatewayTimes>,
+}
+
+#[derive(Default)]
+pub struct GatewayTimes {
+    /// Its process, or its clock, has stood still or run slow until then.
+    pub still_until: Cell<Time>,
+    /// When one of its clients last committed.
+    pub served: Cell<Time>,
 }
 
 impl Client {

@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use simulator::{Mutant, Verbosity, simulate};
+use simulator::{Mutant, Scenario, Verbosity, simulate};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -62,7 +62,7 @@ fn hunt(arguments: &Arguments) -> Result<String> {
     let failures = output.lines().filter_map(|line| line.strip_prefix("seed ")?.split_once(": "));
     let failures = failures.filter_map(|(seed, failure)| Some((seed.parse().ok()?, failure)));
     let (seed, failure) = failures.min().with_context(|| output.trim().to_owned())?;
-    ensure!(simulate(seed, Verbosity::Silent).is_ok(), "seed {seed} fails without it too");
+    ensure!(simulate(Scenario::Storm, seed, Verbosity::Silent).is_ok(), "seed {seed} fails without it too");
     Ok(format!("seed {seed:5}  {:.40}", failure.split(':').next().unwrap_or(failure)))
 }
 

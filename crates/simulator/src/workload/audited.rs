@@ -188,7 +188,10 @@ impl<'a> Audited<'a> {
         self.client.note(format_args!("commits"));
         let result = self.inner.commit().await;
         match result {
-            Ok(Some(epoch)) => self.client.oracle().acknowledged(id, Some(epoch)),
+            Ok(Some(epoch)) => {
+                self.client.oracle().acknowledged(id, Some(epoch));
+                self.client.times.served.set(self.client.now());
+            }
             Ok(None) => assert!(!must_write, "acknowledged, not committed: {id:?} has writes and no epoch"),
             Err(Error::OutcomeUnknown) => {}
             Err(_) => self.client.oracle().reported_aborted(id),
@@ -230,6 +233,9 @@ impl Client {
     fn check_patience(&self, began: Time) {
         const LIMIT: std::time::Duration = std::time::Duration::from_millis(2_005);
         let waited = self.now() - began;
-        assert!(waited <= LIMIT || self.still_until.get() >= began, "slow read: no answer for {waited:?}");
+        assert!(
+            waited <= LIMIT || self.times.still_until.get() >= began,
+            "slow read: no answer for {waited:?}"
+        );
     }
 }

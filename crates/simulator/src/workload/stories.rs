@@ -38,6 +38,8 @@ pub enum Story {
     Bulk,
     /// Any few statements, with savepoints.
     Improvise,
+    /// Reads and writes rows of its own, all over the key space.
+    Everywhere,
 }
 
 impl Story {
@@ -91,6 +93,7 @@ impl Client {
             Story::BestAvailable => self.best_available(transaction).await?,
             Story::Schema => self.schema(transaction).await?,
             Story::Enquiry => self.enquiry(transaction).await?,
+            Story::Everywhere => self.everywhere(transaction).await?,
             Story::Bulk => self.bulk(transaction)?,
             Story::Improvise => self.improvise(transaction).await?,
         }
@@ -123,9 +126,7 @@ impl Client {
         };
         assert_eq!(sum(ACCOUNTS), OPENING_BALANCE * i64::from(self.stage.mix.rows), "broken books: money");
         assert_eq!(sum(STOCK) + sum(ORDERS), self.stage.mix.stock, "broken books: stock");
-        for bucket in (0..=u8::MAX).step_by(17) {
-            transaction.set(&Key::new(bucket, CATALOG, &self.gateway.to_be_bytes()), self.row(0, 0))?;
-        }
+        self.everywhere(&transaction).await?;
         transaction.commit().await?;
         let recent: Vec<_> = self.stage.published.borrow().iter().rev().take(4).copied().collect();
         for (public_id, id) in recent {
@@ -134,6 +135,12 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    async fn everywhere(&self, transaction: &Audited<'_>) -> Result<()> {
+        let own = |bucket| Key::new(bucket, CATALOG, &[self.gateway as u8, self.number as u8]);
+        transaction.get(&own(self.dice().between(0..=15) * 17), Columns::ALL).await?;
+        (0..=u8::MAX).step_by(17).try_for_each(|bucket| transaction.set(&own(bucket), self.row(0, 0)))
     }
 
     async fn transfer(&self, transaction: &Audited<'_>) -> Result<()> {

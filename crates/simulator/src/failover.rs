@@ -1,0 +1,53 @@
+//! How long clients go unserved when one machine or one process is lost, with the settings as shipped.
+//!
+//! Simulated time is exact, so unlike a timed test this can hold a limit and never be flaky. It
+//! sees what timeouts and elections cost, and nothing of what processors do.
+
+use crate::run::Run;
+use protocol::{NodeId, Time};
+use std::time::Duration;
+
+const LIMIT: Duration = Duration::from_secs(1);
+const BUCKETS: [(u64, &str); 4] = [
+    (100, "failovers_within_100_ms_total"),
+    (300, "failovers_within_300_ms_total"),
+    (600, "failovers_within_600_ms_total"),
+    (1000, "failovers_within_1000_ms_total"),
+];
+
+impl Run {
+    pub fn fail_over(&mut self) {
+        self.open();
+        self.recover();
+        let settling = self.dice.millis(300..=600);
+        self.pass(settling);
+        self.stage.rush_until.set(Time::NEVER);
+        self.pass(Duration::from_millis(100));
+
+        let machine = self.dice.pick(&self.cluster.plan.machines);
+        let mut victims = self.on_machine(&machine);
+        if self.dice.percent(40) {
+            victims = Vec::from_iter(self.dice.pick_any(&victims));
+        }
+        self.take_away(&victims);
+        let gap = self.longest_gap(&victims);
+        let bucket = BUCKETS.iter().find(|(millis, _)| gap < Duration::from_millis(*millis));
+        self.stage.count(
+            bucket.unwrap_or_else(|| panic!("slow failover: a gateway commits nothing for {gap:?}")).1,
+        );
+    }
+
+    fn longest_gap(&mut self, victims: &[NodeId]) -> Duration {
+        let (start, mut longest) = (self.now(), Duration::ZERO);
+        loop {
+            self.pass(Duration::from_millis(5));
+            let survivors = self.gateways.iter().filter(|(id, _)| !victims.contains(id));
+            let served =
+                survivors.map(|(_, gateway)| gateway.times.served.get()).min().unwrap_or(Time::NEVER);
+            longest = longest.max(self.now() - served.max(start));
+            if served > start + LIMIT || longest > 5 * LIMIT {
+                return longest;
+            }
+        }
+    }
+}
