@@ -1,5 +1,6 @@
 //! Questions about types, the catalog and the session. The environment answers most of them.
 
+use super::rows;
 use crate::function::{Call, Table};
 use crate::{Result, Value};
 
@@ -11,6 +12,40 @@ pub(super) fn define(table: &mut Table) {
     for signature in INQUIRIES {
         table.scalar(signature, inquire);
     }
+    for signature in UNANSWERED {
+        table.scalar(signature, |_, _| Ok(Value::Null));
+    }
+    table.scalar("pg_function_is_visible,pg_collation_is_visible(oid) bool stable", |_, _| Ok(true.into()));
+    table.scalar("pg_relation_is_publishable(regclass) bool stable", |_, _| Ok(false.into()));
+    table.scalar("pg_is_in_recovery() bool stable", |_, _| Ok(false.into()));
+    table.scalar("pg_client_encoding,getdatabaseencoding() name stable", |_, _| Ok("UTF8".into()));
+    table.scalar("pg_encoding_to_char(int4) name stable", |number, _| {
+        Ok((number[0].int() == UTF8_NUMBER).then_some("UTF8").into())
+    });
+    table.scalar("pg_size_pretty(int8) text", |bytes, _| Ok(pretty_size(bytes[0].int()).into()));
+    table.set("pg_partition_ancestors(regclass) regclass stable relid:regclass", |_, _| rows([]));
+    table.set(
+        "pg_options_to_table(_text) record stable option_name:text option_value:text",
+        |options, call| {
+            let pair = |option: &Value| {
+                option.text().split_once('=').map(|(name, value)| call.record([name.into(), value.into()]))
+            };
+            rows(Vec::from_iter(options[0].elements().iter().filter_map(Value::non_null).filter_map(pair)))
+        },
+    );
+    // An array of numbers is all that drivers ever pass.
+    table.set("_pg_expandarray(T) record x:int2 n:int4 | int2vector _int2", |array, call| {
+        rows(Vec::from_iter((1..).zip(array[0].elements()).map(|(n, x)| call.record([x, Value::Int(n)]))))
+    });
+}
+
+const UTF8_NUMBER: i64 = 6;
+
+fn pretty_size(bytes: i64) -> String {
+    let units = ["bytes", "kB", "MB", "GB", "TB", "PB"];
+    let rounded = |unit: usize| (i128::from(bytes) * 2 / (1 << (10 * unit)) + i128::from(bytes.signum())) / 2;
+    let unit = (0..units.len() - 1).find(|&unit| rounded(unit).abs() < 10 << 10).unwrap_or(units.len() - 1);
+    format!("{} {}", rounded(unit), units[unit])
 }
 
 fn ranks(call: &Call) -> Vec<Value> {
@@ -29,4 +64,34 @@ const INQUIRIES: &[&str] = &[
     "current_setting(text, bool?) text stable",
     "set_config(text, text, bool) text lax volatile",
     "pg_backend_pid() int4 stable",
+    "format_type(oid, int4) text lax stable",
+    "to_regclass(text) regclass stable",
+    "to_regtype(text) regtype stable",
+    "to_regnamespace(text) regnamespace stable",
+    "to_regrole(text) regrole stable",
+    "pg_get_userbyid(oid) name stable",
+    "pg_get_expr(text, oid, bool?) text stable",
+    "pg_get_indexdef(oid, int4?, bool?) text stable",
+    "pg_get_constraintdef(oid, bool?) text stable",
+    "pg_get_viewdef(T, bool?) text stable | oid text",
+    "pg_get_serial_sequence(text, text) text stable",
+    "pg_table_is_visible,pg_type_is_visible(oid) bool stable",
+    "obj_description(oid, name?) text stable",
+    "col_description(oid, int4) text stable",
+    "acldefault(char, oid) _text stable",
+    "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(T, text) bool stable | text oid",
+    "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(name, T, text) bool stable | text oid",
+    "pg_has_role(T, text) bool stable | name oid",
+    "pg_has_role(name, T, text) bool stable | name oid",
+];
+
+/// Tools ask these about kinds of object that we have none of, or for sizes that no one node knows.
+const UNANSWERED: &[&str] = &[
+    "pg_get_triggerdef,pg_get_ruledef(oid, bool?) text stable",
+    "pg_get_partkeydef,pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
+    "pg_get_functiondef,pg_get_function_arguments,pg_get_function_identity_arguments,pg_get_function_result(oid) text stable",
+    "shobj_description(oid, name) text stable",
+    "pg_table_size,pg_indexes_size,pg_relation_size,pg_total_relation_size(regclass) int8 stable",
+    "pg_database_size(T) int8 stable | name oid",
+    "pg_tablespace_size(oid) int8 stable",
 ];

@@ -26,8 +26,8 @@ pub(super) fn define(table: &mut Table) {
         set "" "_array_elements" "(T) T value:T" => |json, _| each(json, "array", |_, node| Ok(node.value()));
         set "" "_array_elements_text" "(T) text value:text" => |json, _| each(json, "array", |_, node| as_text(Some(node)));
         set "" "_object_keys" "(T) text" => |json, _| each(json, "object", |key, _| Ok(key.into()));
-        set "" "_each" "(T) record key:text value:T" => |json, call| each(json, "object", |key, node| Ok(pair(key, node.value(), call)));
-        set "" "_each_text" "(T) record key:text value:text" => |json, call| each(json, "object", |key, node| Ok(pair(key, as_text(Some(node))?, call)));
+        set "" "_each" "(T) record key:text value:T" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), node.value()])));
+        set "" "_each_text" "(T) record key:text value:text" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), as_text(Some(node))?])));
     }
     table.scalar("row_to_json(record) json stable", convert);
     table.scalar("array_to_json(anyarray) json stable", convert);
@@ -151,11 +151,6 @@ fn as_text(node: Option<Node>) -> Result<Value> {
 fn each(json: &[Value], kind: &str, row: impl Fn(Option<Text>, Node) -> Result<Value>) -> Result<Rows> {
     let children = Node::of(&json[0]).children_of(kind)?;
     rows(children.into_iter().map(|(key, node)| row(key, node)).collect::<Result<Vec<_>>>()?)
-}
-
-fn pair(key: Option<Text>, value: Value, call: &Call) -> Value {
-    let fields = call.function.columns.iter().zip([key.into(), value]);
-    Value::Record(fields.map(|(&(name, ty), value)| Field { name: name.into(), ty, value }).collect())
 }
 
 fn document(text: &str, call: &Call) -> Result<Value> {

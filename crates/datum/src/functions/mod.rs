@@ -13,7 +13,7 @@ mod templates;
 mod time;
 
 use crate::function::{Call, Table};
-use crate::{Error, Result, Rows, Type, Value, code, to_text};
+use crate::{Error, Field, Result, Rows, Type, Value, code, to_text};
 
 pub(crate) fn define(table: &mut Table) {
     comparisons(table);
@@ -95,6 +95,12 @@ impl Call<'_> {
 
     fn argument(&self, index: usize) -> Type {
         self.function.arguments[index]
+    }
+
+    /// One row of a function that has several columns.
+    fn record<const N: usize>(&self, values: [Value; N]) -> Value {
+        let fields = self.function.columns.iter().zip(values);
+        Value::Record(fields.map(|(&(name, ty), value)| Field { name: name.into(), ty, value }).collect())
     }
 
     fn text_of(&self, arguments: &[Value], index: usize) -> Result<String> {

@@ -141,7 +141,13 @@ pub fn functions() -> Vec<Case> {
             let Ok(function) = resolve(name, &types) else { continue };
             let reads_clock = function.volatility == Volatility::Stable
                 && (types.is_empty() || name == "age" && types.len() == 1);
-            if function.arguments != types || function.volatility == Volatility::Volatile || reads_clock {
+            let asks_catalog =
+                function.volatility == Volatility::Stable && (name.contains("pg_") || name.contains("desc"));
+            if function.arguments != types
+                || asks_catalog
+                || function.volatility == Volatility::Volatile
+                || reads_clock
+            {
                 continue;
             }
             let columns: Vec<_> = types.iter().map(|&ty| arguments(ty)).collect();

@@ -81,6 +81,7 @@ const KNOWN: &[&str] = &[
     // A float is formatted as a numeric, which has no negative zero and overflows with all its places.
     "to_char('-0'",
     "::double precision, 'FM$",
+    "::double precision, '999",
     // An empty "char" is not padded there.
     "(''::\"char\")::character(3)",
 ];
