@@ -39,7 +39,7 @@ impl Default for Config {
             idle_interval: Duration::from_millis(100),
             wait_for_all: true,
             router_patience: Duration::from_millis(150),
-            checker_patience: Duration::from_millis(400),
+            checker_patience: Duration::from_millis(250),
             checker_probation: Duration::from_secs(2),
             most_storage_lag: Duration::from_secs(1),
             least_retention: Duration::from_secs(10),

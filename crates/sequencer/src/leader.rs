@@ -63,7 +63,7 @@ impl Leader {
             covered_at: None,
             has_news: false,
             watermark: Watermark::new(&state.topology, config.router_patience),
-            seating: Seating::new(&state.topology),
+            seating: Seating::new(&state.topology, config),
             retention: Retention::new(epoch),
             verdict: Verdict { throttled, unwanted, unneeded: unwanted },
             next_topology: None,
@@ -147,9 +147,7 @@ impl Leader {
         if self.watermark.streamed(topology, now).is_none() {
             self.seating.excuse_the_healthy(&self.config, now);
         }
-        if let Some(seats) =
-            self.seating.review(self.next_topology.as_ref().unwrap_or(topology), &self.config, now)
-        {
+        if let Some(seats) = self.seating.review(self.next_topology.as_ref().unwrap_or(topology), now) {
             self.next_topology.get_or_insert_with(|| Topology::clone(topology)).checkers = seats;
         }
     }

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 struct Checker {
     incarnation: u64,
     epoch: Option<Epoch>,
-    /// When it was last seen to keep up.
-    healthy_at: Time,
+    /// It counts as stalled after this, unless it is seen to keep up first.
+    healthy_until: Time,
     /// From when it may take seats off others who are doing well.
     trusted_at: Time,
 }
@@ -21,12 +21,13 @@ pub struct Seating {
 }
 
 impl Seating {
-    /// Whoever is seated starts with the benefit of the doubt.
-    pub fn new(topology: &Topology) -> Seating {
+    /// Whoever is seated starts with the benefit of the doubt. But only half of it, since it may
+    /// have failed together with the last leader, an election ago.
+    pub fn new(topology: &Topology, config: &Config) -> Seating {
         let checker = |seat: &CheckerSeat| Checker {
             incarnation: seat.incarnation,
             epoch: None,
-            healthy_at: Time::ZERO,
+            healthy_until: Time::ZERO + config.checker_patience / 2,
             trusted_at: Time::ZERO,
         };
         Seating {
@@ -45,41 +46,35 @@ impl Seating {
     ) {
         // Newcomers tend to arrive together, and one generation can seat them all.
         let trusted_at = now + config.idle_interval;
-        let newcomer = || Checker { incarnation: seat.incarnation, epoch: None, healthy_at: now, trusted_at };
+        let healthy_until = now + config.checker_patience;
+        let newcomer = || Checker { incarnation: seat.incarnation, epoch: None, healthy_until, trusted_at };
         let checker = self.checkers.entry(seat.node).or_insert_with(newcomer);
         if checker.incarnation != seat.incarnation {
             *checker = newcomer();
         }
         // It also moves back, when it is given a seat and replays that seat's recent history.
         if epoch.is_none_or(|epoch| epoch >= streamed) || epoch != checker.epoch {
-            if now - checker.healthy_at > config.checker_patience {
+            if now > checker.healthy_until {
                 checker.trusted_at = now + config.checker_probation;
             }
-            checker.healthy_at = now;
+            checker.healthy_until = healthy_until;
         }
         checker.epoch = epoch;
     }
 
     /// Nobody is to blame for a stream that the routers cannot carry.
     pub fn excuse_the_healthy(&mut self, config: &Config, now: Time) {
-        for checker in
-            self.checkers.values_mut().filter(|checker| now - checker.healthy_at <= config.checker_patience)
-        {
-            checker.healthy_at = now;
+        for checker in self.checkers.values_mut().filter(|checker| now <= checker.healthy_until) {
+            checker.healthy_until = now + config.checker_patience;
         }
     }
 
     /// The seats as they should be, if that is not as they are.
-    pub fn review(
-        &self,
-        topology: &Topology,
-        config: &Config,
-        now: Time,
-    ) -> Option<RangeMap<Option<CheckerSeat>>> {
+    pub fn review(&self, topology: &Topology, now: Time) -> Option<RangeMap<Option<CheckerSeat>>> {
         let is_fit = |node: &NodeId| {
             let is_wanted =
                 topology.nodes.get(node).is_some_and(|spec| spec.role == Role::Checker && !spec.draining);
-            is_wanted && now - self.checkers[node].healthy_at <= config.checker_patience
+            is_wanted && now <= self.checkers[node].healthy_until
         };
         let mut loads: BTreeMap<NodeId, usize> =
             self.checkers.keys().copied().filter(is_fit).map(|node| (node, 0)).collect();

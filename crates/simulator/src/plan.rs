@@ -210,7 +210,7 @@ impl Shrinker {
         shrink! { self, brisk;
             segment_bytes: count 512..=16_384,
             router_patience: millis 70..=150,
-            checker_patience: millis 250..=400,
+            checker_patience: millis 200..=400,
             checker_probation: millis 50..=500,
             most_storage_lag: millis 700..=1_000,
             cuts_bytes: count 64..=1_024,

@@ -260,8 +260,16 @@ impl Subscriber {
                 (Progress::Checker { incarnation, epoch }, config.checker_report_interval)
             }
         };
-        if let Some(router) = serving.or_else(|| self.routers.all().choose(&mut context.random)) {
-            context.send(router, ToRouter::Progress(progress));
+        let first = serving.or_else(|| self.routers.all().choose(&mut context.random));
+        // A checker whose word is held up loses its seats, so it goes by two ways.
+        let others = self.routers.all().filter(|router| Some(*router) != first);
+        let second = if matches!(progress, Progress::Checker { .. }) {
+            others.choose(&mut context.random)
+        } else {
+            None
+        };
+        for router in first.into_iter().chain(second) {
+            context.send(router, ToRouter::Progress(progress.clone()));
         }
         self.next_report = context.now + interval;
         self.next_report

@@ -36,7 +36,7 @@ fn short_pauses_start_no_generation() {
 fn a_stalled_checker_loses_its_seats_and_earns_them_back() {
     let mut cluster = Cluster::start();
     cluster.listener(CHECKERS[0]).polls = false;
-    assert!((300..600).contains(&cluster.run_until(|cluster| seats(cluster) == [0, 4])));
+    assert!((200..450).contains(&cluster.run_until(|cluster| seats(cluster) == [0, 4])));
     cluster.listener(CHECKERS[0]).polls = true;
     assert!((2000..2500).contains(&cluster.run_until(|cluster| seats(cluster) == [2, 2])));
 }
