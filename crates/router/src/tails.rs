@@ -80,7 +80,8 @@ impl Tails {
         let known = self.leaders.get(&journal).map_or(0, |(term, _)| *term);
         let Some(session) = self.sessions.get_mut(&journal).filter(|_| term >= known) else { return };
         self.leaders.insert(journal, (term, leader));
-        if term > known || session.replica != leader {
+        // A leader that was asked before it could serve has forgotten the question.
+        if term > known || session.replica != leader || session.received_bytes == 0 {
             *session = Session::open(leader, context);
             self.review();
         }

@@ -217,7 +217,7 @@ impl Client {
             .entry((self.gateway, version))
             .or_insert(found.clone())
             .clone();
-        assert_eq!(found, known, "stale schema: two definitions under version {version}");
+        assert!(found == known, "stale schema: two definitions under version {version}");
         if self.percent(15) {
             transaction.change_schema(SCRATCH);
             return transaction.set(&definition, self.row(0, 0));
@@ -271,7 +271,7 @@ impl Client {
         let mut savepoint = None;
         let statements = self.dice().between(1..=6);
         for _ in 0..statements {
-            let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=11));
+            let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=12));
             let (column, value) = (self.dice().between(FIRST..=SECOND), self.dice().between(0..=4));
             match choice {
                 0 | 1 => _ = transaction.get(&key, self.any_reading()).await?,
@@ -289,6 +289,7 @@ impl Client {
                         .statement(async || transaction.lock(&keys, mode, self.any_wait()).await)
                         .await?;
                 }
+                10 => self.add_and_lock(transaction, &key, column).await?,
                 _ => match savepoint.take() {
                     Some(savepoint) => transaction.rollback_to(savepoint),
                     None => savepoint = Some(transaction.savepoint()),
@@ -297,6 +298,16 @@ impl Client {
             self.dawdle().await;
         }
         Ok(())
+    }
+
+    /// One statement, so that a refresh finds a write to undo.
+    async fn add_and_lock(&self, transaction: &Audited<'_>, key: &Key, column: u16) -> Result<()> {
+        let other = [self.any_row(SCRATCH)];
+        let statement = transaction.statement(async || {
+            transaction.add(key, column, 1, 0..=4).await?;
+            transaction.lock(&other, LockMode::Update, self.any_wait()).await
+        });
+        statement.await
     }
 
     /// Read, perhaps wait for the row, and write, as `UPDATE` or an ORM would.
