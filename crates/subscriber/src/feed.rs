@@ -134,6 +134,13 @@ impl Feed {
         }
     }
 
+    /// A cut of `epoch` exists, so even a stream that is usually quiet should move soon.
+    pub fn expect(&mut self, epoch: Epoch, by: Time) {
+        if self.alarms == 0 && epoch > self.through {
+            self.alarm_at = self.alarm_at.min(by);
+        }
+    }
+
     pub fn lost(&mut self, router: NodeId) {
         // Later alarms keep their pace, or a dead router would be dialled in a tight loop.
         if self.alarms == 0 && self.serving.is_none_or(|serving| serving == router) {

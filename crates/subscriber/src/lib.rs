@@ -221,6 +221,10 @@ impl Subscriber {
     fn receive_snapshot(&mut self, request: u64, epoch: Epoch, now: Time) {
         let Some(answered) = self.snapshots.answer(request, now) else { return };
         for subscription in self.subscriptions.values_mut() {
+            subscription
+                .feeds()
+                .iter_mut()
+                .for_each(|feed| feed.expect(epoch, now + self.routers.config.least_patience));
             subscription.start_if_awaiting(answered.ticket, epoch, &self.routers.topology);
         }
         if answered.for_owner {
