@@ -8,40 +8,11 @@
 //! and the load goes back to where it belongs by itself.
 
 use crate::routers::{Patience, Routers};
-use protocol::message::stream::{Batch, Subscribe, ToRouter};
+use crate::session::Session;
+use protocol::message::stream::Batch;
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time, Topology};
 use std::collections::VecDeque;
 use std::sync::Arc;
-
-struct Session {
-    router: NodeId,
-    number: u64,
-    received_bytes: u64,
-    /// What the router was last told that we have consumed.
-    acknowledged_bytes: u64,
-    /// The router has said that it waits for credit.
-    exhausted: bool,
-    renew_at: Time,
-    may_replay: bool,
-    /// Something was lost, so its credit cannot be trusted and it must be replaced.
-    broken: bool,
-}
-
-impl Session {
-    fn open(router: NodeId, context: &mut Context) -> Session {
-        let number = Routers::fresh_number(context);
-        Session {
-            router,
-            number,
-            received_bytes: 0,
-            acknowledged_bytes: 0,
-            exhausted: false,
-            renew_at: Time::ZERO,
-            may_replay: true,
-            broken: false,
-        }
-    }
-}
 
 pub struct Feed {
     /// In order, never empty, and all in one shard.
@@ -168,34 +139,24 @@ impl Feed {
         } else if context.now >= self.alarm_at {
             self.sound_alarm(routers, context);
         }
-        let mut wake = self.alarm_at;
+        self.alarm_at.min(self.renew_sessions(routers, context))
+    }
+
+    fn renew_sessions(&mut self, routers: &mut Routers, context: &mut Context) -> Time {
+        let mut wake = Time::NEVER;
         for slot in [&mut self.home, &mut self.backup] {
-            if let Some(router) = slot.as_ref().filter(|session| session.broken).map(|session| session.router)
-            {
+            if let Some(Session { router, broken: true, .. }) = *slot {
                 replace(slot, Some(router), routers, context);
             }
-            let Some(session) = slot else { continue };
-            let consumed_bytes = session.received_bytes.saturating_sub(self.buffered_bytes);
-            let window_bytes = routers.config.window_bytes;
-            let worth_telling = if session.exhausted { 0 } else { window_bytes / 4 };
-            if context.now >= session.renew_at || consumed_bytes > session.acknowledged_bytes + worth_telling
-            {
-                let subscribe = Subscribe {
-                    session: session.number,
-                    ranges: self.ranges.clone(),
-                    after: self.through,
-                    consumed_bytes,
-                    // Or each fresh session would add a window to what the owner has not polled.
-                    window_bytes: window_bytes
-                        .saturating_sub(self.buffered_bytes.saturating_sub(session.received_bytes)),
-                    may_replay: session.may_replay,
-                    topology_version: routers.topology.version,
-                };
-                context.send(session.router, ToRouter::Subscribe(subscribe));
-                session.acknowledged_bytes = consumed_bytes;
-                session.renew_at = context.now + routers.config.renew_interval;
+            if let Some(session) = slot {
+                wake = wake.min(session.renew(
+                    &self.ranges,
+                    self.through,
+                    self.buffered_bytes,
+                    routers,
+                    context,
+                ));
             }
-            wake = wake.min(session.renew_at);
         }
         wake
     }

@@ -10,6 +10,7 @@
 
 mod feed;
 mod routers;
+mod session;
 mod snapshots;
 mod subscription;
 
