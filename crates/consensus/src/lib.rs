@@ -66,9 +66,9 @@ impl Timing {
     /// For a group whose silence everyone feels. It still sits out a stall of 100 ms.
     pub const URGENT: Timing =
         Timing { heartbeat: Duration::from_millis(25), election: Duration::from_millis(200) };
-    /// For one of many groups that can stand in for each other.
+    /// For one of many groups that stand in for each other, and should cost little while idle.
     pub const RELAXED: Timing =
-        Timing { heartbeat: Duration::from_millis(100), election: Duration::from_millis(600) };
+        Timing { heartbeat: Duration::from_millis(75), election: Duration::from_millis(250) };
 }
 
 /// Founds a group: called once for each of its first `voters`, with the same `genesis`, which is
