@@ -4,13 +4,19 @@
 use crate::archive::{Archive, Manifest, Part, Rows, Store};
 use crate::cluster::{Cluster, persist};
 use anyhow::Result;
-use protocol::message::read::Scan;
-use protocol::{Epoch, Key, KeyRange, TableId};
+use futures_util::future::join_all;
+use protocol::message::read::{Hold, Scan};
+use protocol::{Epoch, Key, KeyRange, Node, Role, TableId};
+use runtime::Call;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 use transaction::{Database, Isolation, Reading};
 
 /// A part is restored by one transaction, which should not hold up the stream for long.
 const PART_BYTES: usize = 1 << 20;
 const PAGE_ROWS: u32 = 4096;
+const HOLD_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn take(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
     let epoch = cluster.visit(async |database| {
@@ -19,12 +25,33 @@ pub fn take(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
     })?;
     let buckets: Vec<u8> = (0..=u8::MAX).collect();
     let progress = crate::progress("backing up", buckets.len());
-    let parts = cluster.for_each(archive, progress, &buckets, async |database, store, bucket| {
-        copy_bucket(database, store, epoch, *bucket).await
+    let parts = std::thread::scope(|scope| {
+        let (_copying, copied) = oneshot::channel();
+        scope.spawn(|| cluster.visit(async |database| hold(cluster, database, epoch, copied).await));
+        cluster.for_each(archive, progress, &buckets, async |database, store, bucket| {
+            copy_bucket(database, store, epoch, *bucket).await
+        })
     })?;
     let manifest = Manifest::new(epoch, parts.into_iter().flatten().collect());
     runtime::block_on(async { archive.open()?.put_manifest(&manifest).await })?;
     Ok(manifest)
+}
+
+/// Has storage keep the versions of `snapshot`, however old it gets, until `done`.
+async fn hold(
+    cluster: &Cluster,
+    database: &Database,
+    snapshot: Epoch,
+    mut done: oneshot::Receiver<()>,
+) -> Result<()> {
+    while timeout(HOLD_INTERVAL, &mut done).await.is_err() {
+        let topology = database.topology();
+        let tell =
+            async |node| Call::dial(&topology, node, &cluster.security).await?.send(Hold { snapshot }).await;
+        // A node that misses one is told again next time.
+        let _ = timeout(HOLD_INTERVAL, join_all(topology.nodes_in(Role::Storage).map(tell))).await;
+    }
+    Ok(())
 }
 
 /// All of SQL's rows in `bucket`. The keys before them are about this cluster's own transactions.
