@@ -58,8 +58,17 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
         }
         Role::Router => drive(router::Router::new(me, seed, Default::default()), endpoint),
         Role::Storage => {
-            let engine = storage::rocks::Rocks::open(&data, share.storage_memory_bytes)?;
-            drive(storage::Storage::new(me, seed, engine, storage::Config::default()), endpoint)
+            let cache_bytes = share.storage_memory_bytes / 2;
+            let engine = storage::rocks::Rocks::open(&data, share.storage_memory_bytes - cache_bytes)?;
+            drive(
+                storage::Storage::new(
+                    me,
+                    seed,
+                    engine,
+                    storage::Config { cache_bytes, ..Default::default() },
+                ),
+                endpoint,
+            )
         }
         role => anyhow::bail!("this version has no {role} role"),
     })

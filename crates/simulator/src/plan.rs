@@ -256,10 +256,18 @@ impl Shrinker {
         // Nothing is trimmed until storage flushes, which as shipped it would not do within a run.
         let flush_interval = self.dice.millis(20..=2_000);
         let (subscriber, idle_flush_interval) = (self.subscriber(), flush_interval * 2);
-        let brisk = storage::Config { subscriber, flush_interval, idle_flush_interval, ..Default::default() };
+        let cache_block_bytes = self.dice.spread(16..=1_024) as usize;
+        let brisk = storage::Config {
+            subscriber,
+            flush_interval,
+            idle_flush_interval,
+            cache_block_bytes,
+            ..Default::default()
+        };
         shrink! { self, brisk;
             retention: millis 300..=2_000,
             apply_bytes_per_turn: count 1..=256,
+            cache_bytes: count 1..=8_192,
             most_lag: millis 20..=200,
             most_waiting_reads: count 1..=4,
             short_scan_rows: count 1..=4,

@@ -8,11 +8,12 @@
 //! the node copies whatever it is assigned and does not hold.
 //!
 //! ```text
-//! stream ──▶ Store ◀── Copier ──▶ sisters      Storage, the node, joins these
+//! stream ──▶ Store ◀── Copier ──▶ sisters      Store = Cache over Engine
 //!            │  │
 //!      Flusher  Reader ◀── gateways, sisters, the Verifier
 //! ```
 
+mod cache;
 mod copier;
 pub mod engine;
 mod flusher;
@@ -40,6 +41,9 @@ pub struct Config {
     pub retention: Duration,
     /// About the most that is applied between two rounds of reads. An epoch is never divided.
     pub apply_bytes_per_turn: usize,
+    /// For the newest rows, besides what the engine uses.
+    pub cache_bytes: usize,
+    pub cache_block_bytes: usize,
 
     /// How long changes may stay in memory only: what a restart replays, and journals must keep.
     pub flush_interval: Duration,
@@ -73,6 +77,8 @@ impl Default for Config {
             subscriber: subscriber::Config::default(),
             retention: Duration::from_secs(300),
             apply_bytes_per_turn: 64 << 10,
+            cache_bytes: 64 << 20,
+            cache_block_bytes: 1024,
             flush_interval: Duration::from_secs(20),
             idle_flush_interval: Duration::from_secs(60),
             most_lag: Duration::from_millis(500),

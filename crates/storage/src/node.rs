@@ -1,6 +1,7 @@
 //! The storage node: follows its stream, and gives its parts their turns.
 
 use crate::Config;
+use crate::cache::Cache;
 use crate::copier::{Copier, Delivery};
 use crate::engine::{Engine, Error, Result};
 use crate::flusher::Flusher;
@@ -55,7 +56,11 @@ impl<E: Engine> Storage<E> {
     pub fn new(me: NodeId, seed: Arc<Topology>, engine: E, config: Config) -> Storage<E> {
         Storage {
             me,
-            store: Store::new(engine, Owner { format: FORMAT_VERSION, cluster: seed.cluster, node: me }),
+            store: Store::new(
+                engine,
+                Cache::new(config.cache_bytes, config.cache_block_bytes),
+                Owner { format: FORMAT_VERSION, cluster: seed.cluster, node: me },
+            ),
             subscriber: Subscriber::new(seed, config.subscriber.clone()),
             subscription: None,
             batch: None,
@@ -75,6 +80,10 @@ impl<E: Engine> Storage<E> {
         }
     }
 
+    pub fn applied(&self) -> Epoch {
+        self.store.applied()
+    }
+
     fn turn(&mut self, context: &mut Context) -> Result<Time> {
         if self.subscription.is_none() {
             self.open()?;
@@ -85,6 +94,7 @@ impl<E: Engine> Storage<E> {
         // While the engine is congested the stream waits, and reads go on.
         let writes = if self.congestion.0 { self.congestion.1 } else { self.write(context)? };
         let reads = self.reader.tick(&self.store, context)?;
+        self.store.fill_cache()?;
         self.take_stock(context.now);
         Ok(writes.min(reads))
     }
@@ -304,6 +314,8 @@ impl<E: Engine> Node for Storage<E> {
                 "storage_disk_bytes",
                 store.held().ranges().iter().map(|keys| store.engine.size_bytes(keys)).sum(),
             ),
+            ("storage_cache_bytes", store.cache.used_bytes() as u64),
+            ("storage_cache_misses_total", store.cache.misses.get()),
             ("storage_rows_written_total", self.rows_written),
             ("storage_flushes_total", self.flusher.flushes),
             ("storage_reads_total", counters.reads),

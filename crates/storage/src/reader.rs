@@ -129,7 +129,7 @@ impl Reader {
     ) -> Result<()> {
         match (subject, store.at(asker.snapshot)) {
             (Subject::Read(Lookup::Key(key)), Some(version)) if version.held.around(&key).is_some() => {
-                asker.answer(Answer::Row(version.rows.get(&key)?), context);
+                asker.answer(Answer::Row(store.rows(version, asker.snapshot).get(&key)?), context);
             }
             (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
                 self.start_scan(asker, Cursor::new(scan, Sink::Rows(Vec::new())), store, context)?;
@@ -205,7 +205,14 @@ impl Reader {
         let Config { page_rows, page_bytes, .. } = self.config;
         let Some(version) = store.at(asker.snapshot) else { return Ok(false) };
         let Some(keys) = cursor.next_keys(&version.held) else { return Ok(false) };
-        cursor.advance(&version.rows, &keys, page_rows.min(cursor.seen_rows + rows), page_bytes)?;
+        let most_rows = page_rows.min(cursor.seen_rows + rows);
+        match cursor.sink {
+            Sink::Rows(_) => {
+                cursor.advance(&store.rows(version, asker.snapshot), &keys, most_rows, page_bytes)?
+            }
+            // It is the disk that is to be checked.
+            Sink::Checksum(_) => cursor.advance(&version.rows, &keys, most_rows, page_bytes)?,
+        }
         let has_room = cursor.seen_rows < page_rows && cursor.seen_bytes < page_bytes;
         Ok(has_room && cursor.next_keys(&version.held).is_some())
     }

@@ -8,6 +8,7 @@
 //! The engine keeps one plain value for each key. Older versions are the engine's own snapshots,
 //! one for each epoch that changed anything, so they need no encoding and no garbage collector.
 
+use crate::cache::{Cache, Cached};
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::fold::{Outcome, by_key, divide, fold};
 use crate::key_set::KeySet;
@@ -97,8 +98,11 @@ fn read<T: DeserializeOwned>(snapshot: &impl Snapshot, key: &[u8]) -> Result<Opt
     Ok(snapshot.get(key)?.map(|bytes| codec::decode(&bytes)).transpose()?)
 }
 
+type Shared<E> = Arc<Version<<E as Engine>::Snapshot>>;
+
 pub struct Store<E: Engine> {
     pub engine: E,
+    pub cache: Cache,
     owner: Owner,
     applied: Epoch,
     held: Arc<KeySet>,
@@ -106,17 +110,18 @@ pub struct Store<E: Engine> {
     replicas: Vec<Replica>,
     topology_version: Option<u64>,
     /// Oldest first. Empty only until the store is loaded. At most one for each epoch of the retention.
-    versions: VecDeque<Arc<Version<E::Snapshot>>>,
+    versions: VecDeque<Shared<E>>,
     /// Snapshots that outlast the retention, each until some epoch. Beyond the most, none is added.
-    pinned: BTreeMap<Epoch, (Arc<Version<E::Snapshot>>, Epoch)>,
+    pinned: BTreeMap<Epoch, (Shared<E>, Epoch)>,
     commits: u64,
 }
 
 impl<E: Engine> Store<E> {
-    pub fn new(engine: E, owner: Owner) -> Store<E> {
+    pub fn new(engine: E, cache: Cache, owner: Owner) -> Store<E> {
         let (held, replicas, versions, pinned) = Default::default();
         Store {
             engine,
+            cache,
             owner,
             applied: Epoch(0),
             held,
@@ -155,6 +160,7 @@ impl<E: Engine> Store<E> {
     pub fn erase(&mut self) -> Result<()> {
         (self.held, self.replicas, self.versions, self.pinned, self.topology_version) = Default::default();
         self.applied = Epoch(0);
+        self.cache.forget(&KeyRange::all());
         self.engine.erase()
     }
 
@@ -166,6 +172,10 @@ impl<E: Engine> Store<E> {
         self.stage_assignment(topology);
         if epoch == Epoch(0) {
             self.set_held(self.assigned());
+            self.held
+                .ranges()
+                .iter()
+                .for_each(|keys| self.cache.cover(keys.clone(), std::iter::empty(), epoch));
         }
         self.publish(epoch)
     }
@@ -209,7 +219,7 @@ impl<E: Engine> Store<E> {
     }
 
     /// The store as of `epoch`, if that is between the oldest kept and the newest applied.
-    pub fn at(&self, epoch: Epoch) -> Option<&Arc<Version<E::Snapshot>>> {
+    pub fn at(&self, epoch: Epoch) -> Option<&Shared<E>> {
         if epoch > self.applied {
             return None;
         }
@@ -219,6 +229,20 @@ impl<E: Engine> Store<E> {
             0 => self.pinned.get(&epoch).map(|(version, _)| version),
             later => self.versions.get(later - 1),
         })
+    }
+
+    /// The rows of a version from [`Self::at`], through the cache.
+    pub fn rows<'a>(&'a self, version: &'a Version<E::Snapshot>, epoch: Epoch) -> Cached<'a, E::Snapshot> {
+        self.cache.over(&version.rows, epoch)
+    }
+
+    /// Brings into the cache what readers have been missing.
+    pub fn fill_cache(&mut self) -> Result<()> {
+        let Some(start) = self.cache.take_wish() else { return Ok(()) };
+        let (Some(run), Some(newest)) = (self.held.around(&start), self.versions.back()) else {
+            return Ok(());
+        };
+        self.cache.fill(KeyRange { start, end: run.end.clone() }, &newest.rows, newest.epoch)
     }
 
     pub fn pin(&mut self, epoch: Epoch, until: Epoch) {
@@ -238,6 +262,7 @@ impl<E: Engine> Store<E> {
         self.stage_assignment(topology);
         let dropped = self.held.without(&self.assigned());
         dropped.ranges().iter().for_each(|keys| self.engine.delete_range(keys));
+        dropped.ranges().iter().for_each(|keys| self.cache.forget(keys));
         self.set_held(self.held.without(&dropped));
         self.publish_between_epochs()?;
         Ok(before != self.replicas)
@@ -265,10 +290,16 @@ impl<E: Engine> Store<E> {
         let newest = &self.versions.back().expect("a store is loaded before it is used").rows;
         let mut written = 0;
         for (key, operations) in by_key(changes).filter(|(key, _)| self.held.around(key).is_some()) {
-            match fold(key, operations, || newest.get(key))? {
+            match fold(key, operations, || self.cache.over(newest, epoch).get(key))? {
                 Outcome::Unchanged => continue,
-                Outcome::Deleted => self.engine.delete(key),
-                Outcome::Row(row) => self.engine.put(key, &row),
+                Outcome::Deleted => {
+                    self.engine.delete(key);
+                    self.cache.write(key, None, epoch);
+                }
+                Outcome::Row(row) => {
+                    self.engine.put(key, &row);
+                    self.cache.write(key, Some(&row), epoch);
+                }
             }
             written += 1;
         }
@@ -299,6 +330,9 @@ impl<E: Engine> Store<E> {
         rows: Vec<(Key, Bytes)>,
         missed: &[(Epoch, Changes)],
     ) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
         let mut rows: BTreeMap<_, _> = rows.into_iter().collect();
         for (_, changes) in missed {
             for (key, operations) in by_key(&changes.slice(&keys)) {
@@ -309,7 +343,9 @@ impl<E: Engine> Store<E> {
                 }
             }
         }
-        rows.range::<Key, _>(&keys.start..&keys.end).for_each(|(key, row)| self.engine.put(key, row));
+        let rows = rows.range::<Key, _>(&keys.start..&keys.end);
+        rows.clone().for_each(|(key, row)| self.engine.put(key, row));
+        self.cache.cover(keys.clone(), rows, self.applied);
         self.set_held(self.held.with(keys));
         self.publish_between_epochs()
     }

@@ -11,11 +11,13 @@ use rand::Rng;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a replica that let a read down is passed over. It doubles each time, up to the most.
 const LEAST_SHUNNED: Duration = Duration::from_millis(10);
 const MOST_SHUNNED: Duration = Duration::from_secs(1);
+const MOST_TOPOLOGIES: usize = 32;
 
 #[derive(Default)]
 pub struct Reads {
@@ -29,6 +31,8 @@ pub struct Reads {
     reviews: VecDeque<(Time, u64)>,
     nodes: HashMap<NodeId, Load>,
     shunned: HashMap<(RangeId, NodeId), Shunned>,
+    /// Oldest first. Beyond the most, the oldest is forgotten.
+    topologies: VecDeque<Arc<Topology>>,
     last_id: u64,
     turn: u64,
     sent: u64,
@@ -135,7 +139,8 @@ impl Reads {
         }
     }
 
-    pub fn tick(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Time {
+    pub fn tick(&mut self, topology: &Arc<Topology>, config: &Config, context: &mut Context) -> Time {
+        self.remember(topology);
         self.turn += 1;
         let mut to_send = std::mem::take(&mut self.to_send);
         to_send.drain(..).for_each(|id| self.send(id, topology, config, context));
@@ -182,8 +187,9 @@ impl Reads {
         }
         let read = &self.pending[&id];
         let range = range_for(&read.lookup, topology);
+        let replicas = self.replicas_for(read, range);
         let ask_of = |node: NodeId| read.asks.iter().find(|ask| ask.node == node);
-        if range.replicas.iter().all(|&node| ask_of(node).is_some_and(|ask| ask.state == AskState::TooOld)) {
+        if replicas.iter().all(|&node| ask_of(node).is_some_and(|ask| ask.state == AskState::TooOld)) {
             return self.finish(id, Err(Error::SnapshotTooOld));
         }
         let may_ask = |node: &&NodeId| {
@@ -193,7 +199,7 @@ impl Reads {
             })
         };
         // Starting at random breaks ties.
-        let (head, tail) = range.replicas.split_at(context.random.random_range(0..=range.replicas.len()));
+        let (head, tail) = replicas.split_at(context.random.random_range(0..=replicas.len()));
         let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node, now));
         let Some(&node) = tail.iter().chain(head).filter(may_ask).min_by_key(cost) else { return };
 
@@ -207,6 +213,27 @@ impl Reads {
         load.outstanding += u32::from(earlier.is_none_or(|ask| ask.state != AskState::Waiting));
         asks.push(Ask { node, range, sent: now, state: AskState::Waiting });
         self.sent += 1;
+    }
+
+    /// A replica that joined after a snapshot cannot read it, and one that left after it still can.
+    /// The former replicas are tried as soon as a present one has declined.
+    fn replicas_for(&self, read: &Pending, range: &RangeSpec) -> SmallVec<[NodeId; 8]> {
+        let mut replicas = SmallVec::from_slice(&range.replicas);
+        if read.asks.iter().any(|ask| ask.state == AskState::Declined) {
+            let at_snapshot = self.topologies.iter().rfind(|topology| topology.since <= read.snapshot);
+            let former =
+                at_snapshot.or(self.topologies.front()).map(|it| &range_for(&read.lookup, it).replicas);
+            replicas
+                .extend(former.into_iter().flatten().copied().filter(|node| !range.replicas.contains(node)));
+        }
+        replicas
+    }
+
+    fn remember(&mut self, topology: &Arc<Topology>) {
+        if self.topologies.back().is_none_or(|last| last.version < topology.version) {
+            self.topologies.drain(..self.topologies.len().saturating_sub(MOST_TOPOLOGIES - 1));
+            self.topologies.push_back(topology.clone());
+        }
     }
 
     /// Prefers a replica that is not shunned, then the least loaded, then one that this turn is

@@ -42,6 +42,8 @@ pub fn tiny() -> Config {
         short_scan_rows: 2,
         long_scan_rows_per_turn: 3,
         page_rows: 8,
+        cache_bytes: 3000,
+        cache_block_bytes: 64,
         ..Config::default()
     }
 }
@@ -70,7 +72,7 @@ pub type Layout<'a> = &'a [(u16, &'a [u64], &'a [u64])];
 
 fn ranges(layout: Layout, since: impl Fn(&KeyRange) -> Epoch) -> RangeMap<RangeSpec> {
     let ids = |numbers: &[u64]| numbers.iter().copied().map(NodeId).collect();
-    let piece = |(index, (start, replicas, joining)): (usize, &(u16, _, &[u64]))| {
+    let piece = |(index, (start, replicas, joining)): (usize, &(u16, &[u64], &[u64]))| {
         let start = if index == 0 { Key::start() } else { key(*start) };
         let keys = KeyRange { start, end: layout.get(index + 1).map_or(Key::end(), |next| key(next.0)) };
         let (id, since) = (RangeId(index as u64), since(&keys));
@@ -79,7 +81,7 @@ fn ranges(layout: Layout, since: impl Fn(&KeyRange) -> Epoch) -> RangeMap<RangeS
             RangeSpec {
                 id,
                 since,
-                replicas: ids(*replicas),
+                replicas: ids(replicas),
                 joining: joining.iter().map(|node| Join { node: NodeId(*node), replaces: None }).collect(),
             },
         )
