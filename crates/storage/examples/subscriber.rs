@@ -56,7 +56,8 @@ impl Subject {
         let config = Config { cache_bytes: arguments.cache_mib << 20, ..Config::default() };
         let node = Storage::new(me, topology.clone(), engine, config);
         let context = Context::new(me, rand::random(), std::task::Waker::noop().clone());
-        let mut subject = Subject { node, context, started, session: None, streamed: Epoch(0), sent: Vec::new() };
+        let mut subject =
+            Subject { node, context, started, session: None, streamed: Epoch(0), sent: Vec::new() };
         while subject.session.is_none() {
             subject.turn(None);
         }
@@ -69,7 +70,9 @@ impl Subject {
         self.node.tick(&mut self.context).unwrap();
         for (_, message) in std::mem::take(&mut self.context.outbox) {
             match message {
-                Message::ToRouter(ToRouter::Subscribe(it)) => (self.session, self.streamed) = (Some(it.session), it.after),
+                Message::ToRouter(ToRouter::Subscribe(it)) => {
+                    (self.session, self.streamed) = (Some(it.session), it.after)
+                }
                 Message::ToRouter(ToRouter::GetSnapshot { request }) => {
                     self.turn(Some(FromRouter::Snapshot { request, epoch: Epoch(1) }.into()));
                 }
@@ -124,7 +127,11 @@ fn puts(rows: impl Iterator<Item = u64>, row_bytes: usize, random: &mut SmallRng
     rows.sort();
     for number in rows {
         random.fill_bytes(&mut row);
-        changes.push(Change { key: &key(2 * number), attempt: AttemptId::default(), operation: Operation::Put(&row) });
+        changes.push(Change {
+            key: &key(2 * number),
+            attempt: AttemptId::default(),
+            operation: Operation::Put(&row),
+        });
     }
     changes.finish()
 }
@@ -135,17 +142,21 @@ fn sell(subject: &mut Subject, arguments: &Arguments, random: &mut SmallRng) {
     let (mut micros, first) = (names.map(|_| Vec::new()), subject.streamed);
     let (started, rows) = (Instant::now(), arguments.rows);
     while started.elapsed().as_secs() < arguments.seconds {
-        let written: Vec<_> = (0..50).map(|n| random.random_range(0..if n < 20 { HOT_ROWS } else { rows })).collect();
+        let written: Vec<_> =
+            (0..50).map(|n| random.random_range(0..if n < 20 { HOT_ROWS } else { rows })).collect();
         let changes = puts(written.into_iter(), arguments.row_bytes, random);
         let mut pick = |rows: u64| 2 * random.random_range(0..rows - 10);
         let ten = |first| {
             let range = KeyRange { start: key(first), end: key(first + 20) };
             (Lookup::Scan(Scan { range, reverse: false, limit: 100, filters: Vec::new() }), 10)
         };
-        let gets = [(pick(rows), 1), (pick(rows) + 1, 0), (pick(HOT_ROWS), 1)].map(|(at, found)| (Lookup::Key(key(at)), found));
+        let gets = [(pick(rows), 1), (pick(rows) + 1, 0), (pick(HOT_ROWS), 1)]
+            .map(|(at, found)| (Lookup::Key(key(at)), found));
         let lookups = gets.into_iter().chain([ten(pick(rows)), ten(pick(HOT_ROWS))]);
         let mut lap = Instant::now();
-        let mut note = |kind: usize| micros[kind].push(std::mem::replace(&mut lap, Instant::now()).elapsed().as_secs_f64() * 1e6);
+        let mut note = |kind: usize| {
+            micros[kind].push(std::mem::replace(&mut lap, Instant::now()).elapsed().as_secs_f64() * 1e6)
+        };
         subject.apply(Epoch(subject.streamed.0 + 5), changes);
         note(0);
         for (kind, (lookup, found)) in (1..).zip(lookups) {
@@ -155,7 +166,9 @@ fn sell(subject: &mut Subject, arguments: &Arguments, random: &mut SmallRng) {
     }
     for (name, mut micros) in names.into_iter().zip(micros) {
         micros.sort_by(f64::total_cmp);
-        let (mean, at) = (micros.iter().sum::<f64>() / micros.len() as f64, |percent| micros[micros.len() * percent / 100]);
+        let (mean, at) = (micros.iter().sum::<f64>() / micros.len() as f64, |percent| {
+            micros[micros.len() * percent / 100]
+        });
         println!("{name}: mean {mean:.1} µs, p50 {:.1}, p99 {:.1}", at(50), at(99));
     }
 }
@@ -202,7 +215,10 @@ fn main() {
         subject.apply(Epoch(subject.streamed.0 + 5), puts(rows.into_iter(), arguments.row_bytes, random));
     }
     let rate = (subject.metric("storage_rows_written_total") - before) / arguments.seconds;
-    println!("applied {rate} random rows/s; {:.2} GB on disk", subject.metric("storage_disk_bytes") as f64 / 1e9);
+    println!(
+        "applied {rate} random rows/s; {:.2} GB on disk",
+        subject.metric("storage_disk_bytes") as f64 / 1e9
+    );
 
     drop(subject);
     let mut subject = start(1);

@@ -24,7 +24,7 @@ pub struct Subscribe {
 }
 
 /// Every committed change to a session's ranges in the epochs after `after`, up to `through`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
     pub session: u64,
     pub after: Epoch,
