@@ -127,7 +127,9 @@ impl Planner<'_> {
         }
         let dead = |node: &NodeId| self.survey.is_dead(*node) && !self.is_draining(*node);
         for checker in self.topology.nodes_in(Role::Checker).filter(dead).collect::<Vec<_>>() {
-            if recruit(self.topology, self.survey, Role::Checker, &[]).is_some() {
+            let others: Vec<_> = self.topology.nodes_in(Role::Checker).collect();
+            let mut recruit = |others| recruit(self.topology, self.survey, Role::Checker, others);
+            if recruit(&others).or_else(|| recruit(&[])).is_some() {
                 self.drain(checker);
                 self.steps.count("members_replaced");
             }

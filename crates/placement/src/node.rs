@@ -67,7 +67,7 @@ impl Placement {
     fn plan(&mut self, context: &mut Context) {
         self.plan_at = Time::NEVER;
         let Some(survey) = &mut self.survey else { return };
-        if !survey.close_round(self.host) {
+        if !survey.close_round(self.host, &self.topology) {
             return;
         }
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());

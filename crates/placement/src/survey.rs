@@ -57,12 +57,15 @@ impl Survey {
         self.contacts.entry(node).and_modify(|contact| contact.word = Some(Word::Load(load)));
     }
 
-    /// Returns whether the round can be trusted. If most nodes are silent, the fault is likelier to
-    /// be ours than theirs.
-    pub fn close_round(&mut self, sequencer: NodeId) -> bool {
+    /// Returns whether the round can be trusted. If most machines are silent, the fault is likelier
+    /// to be ours than theirs.
+    pub fn close_round(&mut self, sequencer: NodeId, topology: &Topology) -> bool {
         let Some(&Word::Report { epoch: Some(epoch), .. }) = self.word(sequencer) else { return false };
-        let expected = self.contacts.keys().filter(|node| !self.is_dead(**node));
-        if 2 * expected.clone().filter(|node| self.word(**node).is_some()).count() <= expected.count() {
+        let mut machines = BTreeMap::new();
+        for (node, spec) in topology.nodes.iter().filter(|(node, _)| !self.is_dead(**node)) {
+            *machines.entry(&spec.machine).or_insert(false) |= self.word(*node).is_some();
+        }
+        if 2 * machines.values().filter(|answers| **answers).count() <= machines.len() {
             return false;
         }
         self.epoch = epoch;

@@ -135,15 +135,16 @@ impl Cluster {
         }
     }
 
-    /// The topology that the cluster was born with, however stale, unless its nodes may all be gone.
+    /// The topology that the cluster was born with, however stale, unless nodes have come or gone.
     fn seed(&self) -> Arc<Topology> {
-        if self.plan.settings.placement.is_some() { self.topology() } else { self.plan.topology.clone() }
+        let (founding, newest) = (self.plan.topology.clone(), self.topology());
+        if founding.nodes == newest.nodes { founding } else { newest }
     }
 
     fn start_planner(&mut self, host: NodeId, seed: Arc<Topology>) {
         let config = self.plan.settings.placement.clone();
         if let Some(config) = config.filter(|_| seed.nodes[&host].role == Role::Sequencer) {
-            let id = self.visitor_id();
+            let id = planner_of(host);
             self.planners.insert(host, id);
             self.world.start(id, Box::new(placement::Placement::new(host, seed, config)), None);
         }
@@ -202,6 +203,11 @@ impl Cluster {
             grouped.chain(topology.nodes_in(Role::Checker)).chain(topology.nodes_in(Role::Storage)).collect();
         members.into_iter().filter(|id| !self.world.report(*id).is_some_and(|report| report.ready))
     }
+}
+
+/// The same in every life, so that a partition of the host outlasts a restart.
+pub fn planner_of(host: NodeId) -> NodeId {
+    NodeId::visitor(1 << 32 | host.0)
 }
 
 pub fn metric(report: &Report, name: &str) -> u64 {

@@ -4,7 +4,7 @@
 //! one limit is on forgetting what was synced: only one machine at a time may have a disk that is
 //! empty, old or corrupt, until it has caught up again ([`Damage`]).
 
-use crate::cluster::metric;
+use crate::cluster::{metric, planner_of};
 use crate::disk::Disk;
 use crate::network::{Disturbance, Effect};
 use crate::run::Run;
@@ -235,6 +235,12 @@ impl Run {
 
     fn disturb(&mut self, from: Vec<NodeId>, to: Vec<NodeId>, effect: Effect, until: Time) {
         self.note(format_args!("  {effect:?} from {from:?} to {to:?}"));
+        // Placement is a thread of the sequencer's process, and shares its network.
+        let sequencers: Vec<_> = self.supervised.nodes_in(Role::Sequencer).collect();
+        let [from, to] = [from, to].map(|side| {
+            let planners = side.iter().filter(|id| sequencers.contains(id)).map(|host| planner_of(*host));
+            planners.chain(side.iter().copied()).collect()
+        });
         self.cluster.world.network.disturb(Disturbance { from, to, effect, until });
     }
 

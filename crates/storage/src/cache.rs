@@ -26,9 +26,10 @@ use std::time::Duration;
 /// there are not too many. Then readers with an older snapshot lose the use of its block.
 const MOURNING: Duration = Duration::from_millis(200);
 const MOST_MOURNED: usize = 4096;
-/// Filling a block costs a few misses, so one miss in so many fills one. Whatever is hot soon gets in.
+/// A fill costs as much as a few misses, so one miss in so many makes one. Whatever is hot soon gets in.
 const MISSES_PER_FILL: u64 = 8;
 const MISSES_PER_FILL_WHEN_FULL: u64 = 64;
+const FILL_ROWS: usize = 32;
 /// A scan that finds more rows than this to be newer than its snapshot leaves the rest to the engine.
 const MOST_DETOURS: usize = 16;
 
@@ -135,23 +136,22 @@ impl Cache {
         self.wish.get_mut().take().filter(|key| self.block(key).is_none())
     }
 
-    /// Reads one block from the start of `keys`. The engine's `rows` hold from `since` until now.
+    /// Reads a few rows from the start of `keys`. The engine's `rows` hold from `since` until now.
     pub fn fill(&mut self, mut keys: KeyRange, rows: &impl Snapshot, since: Epoch) -> Result<()> {
         if let Some((next, _)) = self.blocks.range::<Key, _>(&keys.start..&keys.end).next() {
             keys.end = next.clone();
         }
-        let mut block = Block::new(keys.end.clone(), since);
+        let (mut found, mut bytes, mut end) = (Vec::new(), 0, keys.end.clone());
         rows.scan(&keys, Walk::default(), |key, row| {
-            if block.packed_bytes() > self.block_bytes * 3 / 4 {
-                block.end = key.into();
+            if found.len() == FILL_ROWS || bytes > FILL_ROWS * self.block_bytes {
+                end = key.into();
                 return ControlFlow::Break(());
             }
-            block.push(Entry { key, since: Epoch(0), row: Some(row) });
+            bytes += row.len();
+            found.push((Key::from(key), Bytes::copy_from_slice(row)));
             ControlFlow::Continue(())
         })?;
-        block.was_read.set(true);
-        self.insert(keys.start, block);
-        self.keep_within_bounds(since);
+        self.cover(KeyRange { end, ..keys }, found.iter().map(|(key, row)| (key, row)), since);
         Ok(())
     }
 
