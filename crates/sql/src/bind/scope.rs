@@ -1,0 +1,148 @@
+//! Which names an expression can see.
+
+use std::rc::Rc;
+
+use datum::{Error, Result, Text, Type, code};
+
+use super::window::PendingWindow;
+use super::{Binder, Output};
+use crate::catalog::Layout;
+use crate::expression::{Expr, Op, Slot};
+use crate::parse::ast;
+use crate::plan::{AggregateCall, SetCall};
+
+/// One SELECT, or one write.
+#[derive(Default)]
+pub struct Level {
+    pub relations: Vec<Relation>,
+    /// The part being bound, as errors call it.
+    pub clause: &'static str,
+    pub allows: Allows,
+    pub aggregates: Vec<AggregateCall>,
+    pub windows: Vec<PendingWindow>,
+    pub named_windows: Vec<ast::WindowDef>,
+    pub sets: Vec<SetCall>,
+    /// Slots from this one on belong to this level or to those within it.
+    pub first_slot: Slot,
+}
+
+/// Which special calls a clause may have. Each allows those before it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Allows {
+    #[default]
+    Scalars,
+    Aggregates,
+    Everything,
+}
+
+#[derive(Clone, Default)]
+pub struct Relation {
+    /// Empty for the columns of a join without an alias.
+    pub name: Text,
+    pub columns: Vec<Output>,
+    /// Its columns are shown through a join, and here only by their qualified names.
+    pub qualified_only: bool,
+    /// If it is a table: the table, and the slot of its first column.
+    pub table: Option<(Rc<Layout>, Slot)>,
+    /// It is a function with one column, for which its bare name stands.
+    pub is_scalar: bool,
+    pub is_join: bool,
+    /// It is a function, VALUES or a CTE, which FOR UPDATE passes over.
+    pub is_constant: bool,
+}
+
+impl Relation {
+    pub fn as_record(&self) -> Expr {
+        let names = self.columns.iter().map(|column| column.name.clone()).collect();
+        Expr::new(
+            Op::Record(names),
+            self.columns.iter().map(|column| column.value.clone()).collect(),
+            Type::RECORD,
+        )
+    }
+}
+
+/// The columns that `*` stands for.
+pub fn unqualified(relations: &[Relation]) -> impl Iterator<Item = &Output> {
+    relations.iter().filter(|relation| !relation.qualified_only).flat_map(|relation| &relation.columns)
+}
+
+pub fn only_match<'a>(columns: impl Iterator<Item = &'a Output>, name: &str) -> Result<Option<&'a Output>> {
+    let mut matches = columns.filter(|column| column.name == name);
+    match (matches.next(), matches.next()) {
+        (first, None) => Ok(first),
+        _ => Err(Error::new(code::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("expressions are bound within a level")
+    }
+
+    pub(super) fn within_level<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.check_size()?;
+        self.levels.push(Level { first_slot: self.slots.len(), ..Level::default() });
+        let bound = bind(self);
+        self.levels.pop();
+        bound
+    }
+
+    pub(super) fn within_clause<T>(
+        &mut self,
+        clause: &'static str,
+        allows: Allows,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let level = self.level();
+        let outer =
+            (std::mem::replace(&mut level.clause, clause), std::mem::replace(&mut level.allows, allows));
+        let bound = bind(self);
+        (self.level().clause, self.level().allows) = outer;
+        bound
+    }
+
+    /// Binds with the first `count` relations of this level out of sight.
+    pub(super) fn hiding<T>(&mut self, count: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let hidden: Vec<_> = self.level().relations.drain(..count).collect();
+        let bound = bind(self);
+        self.level().relations.splice(..0, hidden);
+        bound
+    }
+
+    pub(super) fn add_relation(&mut self, relation: Relation) -> Result<()> {
+        let relations = &mut self.level().relations;
+        if !relation.name.is_empty() && relations.iter().any(|other| other.name == relation.name) {
+            let message = format!("table name \"{}\" specified more than once", relation.name);
+            return Err(Error::new(code::DUPLICATE_ALIAS, message));
+        }
+        relations.push(relation);
+        Ok(())
+    }
+
+    pub(super) fn relation(&self, name: &str) -> Result<&Relation> {
+        let mut relations = self.levels.iter().rev().flat_map(|level| &level.relations);
+        relations.find(|relation| relation.name == name).ok_or_else(|| {
+            Error::new(code::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{name}\""))
+        })
+    }
+
+    pub(super) fn column(&self, names: &[&str]) -> Result<Expr> {
+        let missing = |name| Error::new(code::UNDEFINED_COLUMN, format!("column {name} does not exist"));
+        match *names {
+            [.., relation, name] => only_match(self.relation(relation)?.columns.iter(), name)?
+                .map(|column| column.value.clone())
+                .ok_or_else(|| missing(format!("{relation}.{name}"))),
+            [name] => {
+                for level in self.levels.iter().rev() {
+                    if let Some(column) = only_match(unqualified(&level.relations), name)? {
+                        return Ok(column.value.clone());
+                    }
+                }
+                let relation = self.relation(name).map_err(|_| missing(format!("\"{name}\"")))?;
+                Ok(if relation.is_scalar { relation.columns[0].value.clone() } else { relation.as_record() })
+            }
+            [] => Err(crate::parse::malformed()),
+        }
+    }
+}

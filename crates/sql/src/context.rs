@@ -1,0 +1,194 @@
+//! The part of a session that a running statement can see and change.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+
+use datum::{Enumeration, Environment, Error, Result, TimeZone, Type, Value, code};
+
+use crate::catalog::{Catalog, ForeignKey, Object, Oid};
+use crate::execute::Obligation;
+use crate::settings::{self, Settings};
+use crate::{Engine, system};
+
+pub struct Context {
+    pub engine: Rc<Engine>,
+    pub process_id: i32,
+    pub user: String,
+    pub database: String,
+    /// What RESET goes back to.
+    pub initial_settings: Rc<Settings>,
+    pub state: RefCell<Revocable>,
+    pub transaction_time: Cell<i64>,
+    pub statement_time: Cell<i64>,
+    /// The level as the client named it.
+    pub isolation: Cell<&'static str>,
+    /// The transaction has read something, so its level is fixed.
+    pub has_snapshot: Cell<bool>,
+    pub deferred: RefCell<Vec<Obligation>>,
+    /// Storage that this transaction's DDL has stopped using, to be emptied after it commits.
+    pub retired: RefCell<Vec<Oid>>,
+    /// For `currval`, with the most recently used sequence last.
+    pub sequence_values: RefCell<Vec<(Oid, i64)>>,
+    pub notices: RefCell<Vec<(&'static str, Error)>>,
+}
+
+/// What a rollback puts back.
+#[derive(Clone)]
+pub struct Revocable {
+    /// The transaction's, or between transactions the last that the session saw.
+    pub catalog: Rc<Catalog>,
+    pub settings: Rc<Settings>,
+    /// The settings without those of SET LOCAL.
+    pub lasting_settings: Rc<Settings>,
+    pub read_only: bool,
+    /// What SET CONSTRAINTS has said, in order: of which constraint or all, and whether it is deferred.
+    pub constraint_modes: Vec<(Option<Oid>, bool)>,
+}
+
+impl Context {
+    pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Context> {
+        let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
+        let user = given("user").unwrap_or_default();
+        let settings = Rc::new(Settings::at_startup(&user, startup)?);
+        let (catalog, constraint_modes, deferred, retired, sequence_values, notices) = Default::default();
+        let state = Revocable {
+            catalog,
+            settings: settings.clone(),
+            lasting_settings: settings.clone(),
+            read_only: false,
+            constraint_modes,
+        };
+        Ok(Context {
+            engine,
+            process_id,
+            database: given("database").unwrap_or(user.clone()),
+            user,
+            isolation: Cell::new(settings.isolation),
+            initial_settings: settings,
+            state: RefCell::new(state),
+            transaction_time: Cell::new(0),
+            statement_time: Cell::new(0),
+            has_snapshot: Cell::new(false),
+            deferred,
+            retired,
+            sequence_values,
+            notices,
+        })
+    }
+
+    pub fn catalog(&self) -> Rc<Catalog> {
+        self.state.borrow().catalog.clone()
+    }
+
+    pub fn settings(&self) -> Ref<'_, Rc<Settings>> {
+        Ref::map(self.state.borrow(), |state| &state.settings)
+    }
+
+    pub fn show(&self, name: &str) -> Result<String> {
+        Ok(match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" => self.isolation.get().into(),
+            "transaction_read_only" => settings::on_or_off(self.state.borrow().read_only),
+            _ => self.settings().get(name)?.into(),
+        })
+    }
+
+    /// Without a value, resets.
+    pub fn set(&self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let too_late = |what: &str| {
+            Err(Error::new(code::ACTIVE_SQL_TRANSACTION, format!("{what} must be set before any query")))
+        };
+        let mut state = self.state.borrow_mut();
+        match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" => {
+                let level = value.map_or(Ok(state.settings.isolation), settings::isolation_level)?;
+                if self.has_snapshot.get() && level != self.isolation.get() {
+                    return too_late("the isolation level");
+                }
+                self.isolation.set(level);
+            }
+            "transaction_read_only" => {
+                let read_only = value.map_or(Ok(false), |value| settings::boolean(name, value))?;
+                if self.has_snapshot.get() && state.read_only && !read_only {
+                    return too_late("transaction read-write mode");
+                }
+                state.read_only = read_only;
+            }
+            // Every read-only transaction already has the safe snapshot that DEFERRABLE waits for.
+            "transaction_deferrable" => {}
+            _ => {
+                let value = value.or(self.initial_settings.get(name).ok()).unwrap_or_default();
+                Rc::make_mut(&mut state.settings).set(name, value)?;
+                if !local {
+                    Rc::make_mut(&mut state.lasting_settings).set(name, value)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_writable(&self, what: &str) -> Result<()> {
+        if self.state.borrow().read_only {
+            return Err(Error::new(
+                code::READ_ONLY_SQL_TRANSACTION,
+                format!("cannot execute {what} in a read-only transaction"),
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn is_deferred(&self, key: &ForeignKey) -> bool {
+        let modes = &self.state.borrow().constraint_modes;
+        let said = modes.iter().rfind(|(constraint, _)| constraint.is_none_or(|oid| oid == key.oid));
+        key.deferrable && said.map_or(key.initially_deferred, |mode| mode.1)
+    }
+
+    pub fn notice(&self, message: String) {
+        if self.settings().shows_notices {
+            self.notices.borrow_mut().push(("NOTICE", Error::new("00000", message)));
+        }
+    }
+
+    pub fn warn(&self, code: &'static str, message: &str) {
+        self.notices.borrow_mut().push(("WARNING", Error::new(code, message)));
+    }
+}
+
+impl Environment for Context {
+    fn transaction_time(&self) -> i64 {
+        self.transaction_time.get()
+    }
+
+    fn statement_time(&self) -> i64 {
+        self.statement_time.get()
+    }
+
+    fn clock_time(&self) -> i64 {
+        self.engine.host.now_micros()
+    }
+
+    fn time_zone(&self) -> TimeZone {
+        self.settings().time_zone.clone()
+    }
+
+    fn random(&self) -> u64 {
+        self.engine.host.random()
+    }
+
+    fn enumeration(&self, ty: Type) -> Option<Rc<Enumeration>> {
+        let catalog = self.catalog();
+        let Object::Enum(found) = catalog.get(ty.enumeration_id()?)? else { return None };
+        Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels.clone() }))
+    }
+
+    fn object_name(&self, ty: Type, oid: u32) -> Option<String> {
+        system::object_name(self, ty, oid)
+    }
+
+    fn object_oid(&self, ty: Type, name: &str) -> Result<u32> {
+        system::object_oid(self, ty, name)
+    }
+
+    fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
+        system::inquire(self, function, arguments)
+    }
+}

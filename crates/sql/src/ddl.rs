@@ -1,0 +1,241 @@
+//! Changes of schema, which are ordinary transactions.
+//!
+//! A statement edits a copy of the catalog and publishes it to its own transaction. What it then has
+//! to do to existing rows is a [`Task`]. Within a transaction a task requires the table to stay
+//! unchanged until commit. A statement that stands alone instead commits first, so that every writer
+//! enforces the new index or constraint, and deals with the old rows afterwards, stopping nobody.
+
+mod alter;
+mod constraint;
+mod drop;
+mod object;
+mod rename;
+mod sequence;
+mod table;
+mod task;
+
+use std::rc::Rc;
+
+use datum::{Error, Result, code};
+use transaction::Transaction;
+
+pub use self::table::create_table_as;
+pub use self::task::{Task, sweep};
+
+use crate::bind::Binder;
+use crate::catalog::{Catalog, Object, Oid, Table, undefined_relation};
+use crate::context::Context;
+use crate::failure::Outcome;
+use crate::parse::{Name, Syntax, ast, refuse, required, unpack, unsupported};
+
+const LONGEST_NAME: usize = 63;
+
+struct Editor<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    catalog: Catalog,
+    /// What must be done once the catalog is published.
+    tasks: Vec<Task>,
+    /// The statement may leave one task until after its commit.
+    online: bool,
+}
+
+/// Returns the command's tag, and a task to finish after committing if the statement `is_alone`.
+pub async fn run(
+    context: &Context,
+    transaction: &Transaction,
+    statement: &Syntax,
+    is_alone: bool,
+) -> Outcome<(&'static str, Option<Task>)> {
+    let mut editor = Editor::new(context, transaction);
+    let tag = match statement {
+        Syntax::VacuumStmt(vacuum) => return Ok((editor.vacuum(vacuum)?, None)),
+        Syntax::LockStmt(lock) => return Ok((editor.lock(lock)?, None)),
+        Syntax::CreateStmt(create) => editor.create_table(create)?,
+        Syntax::IndexStmt(index) => {
+            if index.concurrent && !is_alone {
+                let message = "CREATE INDEX CONCURRENTLY cannot run inside a transaction block";
+                return Err(Error::new(code::ACTIVE_SQL_TRANSACTION, message).into());
+            }
+            editor.online = is_alone;
+            editor.create_index(index)?
+        }
+        Syntax::AlterTableStmt(alter) => Box::pin(editor.alter_table(alter, is_alone)).await?,
+        Syntax::DropStmt(drop) => editor.drop_objects(drop)?,
+        Syntax::TruncateStmt(truncate) => editor.truncate(truncate)?,
+        Syntax::RenameStmt(rename) => editor.rename(rename)?,
+        Syntax::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
+        Syntax::CreateSeqStmt(create) => editor.create_sequence(create)?,
+        Syntax::AlterSeqStmt(alter) => editor.alter_sequence(alter)?,
+        Syntax::ViewStmt(view) => editor.create_view(view)?,
+        Syntax::CreateSchemaStmt(create) => editor.create_schema(create)?,
+        Syntax::CreateEnumStmt(create) => editor.create_enum(create)?,
+        Syntax::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
+        Syntax::CommentStmt(comment) => editor.comment(comment)?,
+        other => return Err(unsupported(other).into()),
+    };
+    context.check_writable(tag)?;
+    let unfinished = if editor.online { editor.tasks.pop() } else { None };
+    editor.publish().await?;
+    Ok((tag, unfinished))
+}
+
+impl<'a> Editor<'a> {
+    fn new(context: &'a Context, transaction: &'a Transaction) -> Editor<'a> {
+        Editor {
+            context,
+            transaction,
+            catalog: Catalog::clone(&context.catalog()),
+            tasks: Vec::new(),
+            online: false,
+        }
+    }
+
+    fn binder(&self) -> Binder<'_> {
+        Binder::new(self.context, &self.catalog)
+    }
+
+    /// Writes the edits so far, makes them the transaction's catalog, and does their tasks.
+    async fn publish(&mut self) -> Outcome<()> {
+        let before = self.context.catalog();
+        if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
+            return Ok(());
+        }
+        let is_changed =
+            |table: &&Rc<Table>| !matches!(before.get(table.oid), Some(Object::Table(old)) if old == *table);
+        self.catalog.tables().filter(is_changed).try_for_each(|table| self.check_table(table))?;
+        self.catalog.save(&before, self.transaction)?;
+        let kept: protocol::HashSet<Oid> = self.catalog.storages().collect();
+        self.context.retired.borrow_mut().extend(before.storages().filter(|storage| !kept.contains(storage)));
+        self.context.state.borrow_mut().catalog = Rc::new(self.catalog.clone());
+        for task in std::mem::take(&mut self.tasks) {
+            task.run(self.context, self.transaction).await?;
+        }
+        Ok(())
+    }
+
+    /// Sees that all of a table's stored expressions still bind.
+    fn check_table(&self, table: &Rc<Table>) -> Result<()> {
+        let binder = self.binder();
+        binder.layout(table)?;
+        table.columns.iter().try_for_each(|column| binder.default_value(table, column).map(drop))
+    }
+
+    fn find(&self, name: Name) -> Option<&Object> {
+        self.catalog.find(name, &self.context.settings().search_path())
+    }
+
+    /// A copy to edit, and then to put back.
+    fn table(&self, relation: &ast::RangeVar) -> Result<Table> {
+        let name = Name::of(relation);
+        match self.find(name).ok_or_else(|| undefined_relation(name))? {
+            Object::Table(table) if table.name == name.name => Ok(Table::clone(table)),
+            _ => Err(wrong_kind(name, "table")),
+        }
+    }
+
+    /// Whether to skip a statement that says IF EXISTS.
+    fn is_absent(&self, name: Name, if_exists: bool) -> bool {
+        let absent = if_exists && self.find(name).is_none();
+        absent.then(|| self.context.notice(format!("\"{name}\" does not exist, skipping")));
+        absent
+    }
+
+    fn schema_for(&self, name: Name) -> Result<Oid> {
+        if let Some(schema) = name.schema {
+            return self.catalog.schema_oid(schema);
+        }
+        let first = self
+            .context
+            .settings()
+            .search_path()
+            .iter()
+            .find_map(|schema| self.catalog.schema_oid(schema).ok());
+        first.ok_or_else(|| Error::new(code::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))
+    }
+
+    /// The schema to create a relation in, or `None` if it is there and the statement allows that.
+    fn place_for(&self, relation: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
+        refuse([(relation.relpersistence == "t", "a temporary relation")])?;
+        let schema = self.schema_for(Name::of(relation))?;
+        Ok(self.is_free(schema, &relation.relname, if_not_exists)?.then_some(schema))
+    }
+
+    fn is_free(&self, schema: Oid, name: &str, if_not_exists: bool) -> Result<bool> {
+        let (code, kind) = match self.catalog.named(schema, name) {
+            None => return Ok(true),
+            Some(Object::Schema(_)) => ("42P06", "schema"),
+            Some(Object::Enum(_)) => (code::DUPLICATE_OBJECT, "type"),
+            Some(_) => (code::DUPLICATE_TABLE, "relation"),
+        };
+        if !if_not_exists {
+            return Err(Error::new(code, format!("{kind} \"{name}\" already exists")));
+        }
+        self.context.notice(format!("{kind} \"{name}\" already exists, skipping"));
+        Ok(false)
+    }
+
+    /// A name such as `orders_account_id_key`, shortened and numbered as PostgreSQL would.
+    fn invent_name(&self, table: &Table, columns: &[&str], label: &str) -> String {
+        let is_taken = |name: &String| {
+            self.catalog.named(table.schema, name).is_some()
+                || table
+                    .indexes
+                    .iter()
+                    .map(|index| &index.name)
+                    .chain(table.constraint_names())
+                    .any(|known| known == name)
+        };
+        let numbered = |number: usize| {
+            let label = if number == 0 { label.to_owned() } else { format!("{label}{number}") };
+            let (mut first, mut second) = (table.name.clone(), columns.join("_"));
+            while first.len() + second.len() + label.len() + 1 + usize::from(!second.is_empty())
+                > LONGEST_NAME
+            {
+                if first.len() > second.len() {
+                    first.pop()
+                } else {
+                    second.pop()
+                };
+            }
+            if second.is_empty() { format!("{first}_{label}") } else { format!("{first}_{second}_{label}") }
+        };
+        (0..).map(numbered).find(|name| !is_taken(name)).expect("some number is free")
+    }
+
+    /// Storage tidies itself, and the planner keeps no statistics.
+    fn vacuum(&self, vacuum: &ast::VacuumStmt) -> Result<&'static str> {
+        for relation in &vacuum.rels {
+            self.table(required(&unpack!(relation, VacuumRelation)?.relation)?)?;
+        }
+        Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
+    }
+
+    /// The weakest lock only keeps a table from vanishing, which a snapshot does already.
+    fn lock(&self, lock: &ast::LockStmt) -> Result<&'static str> {
+        refuse([(
+            lock.mode != pg_query::LockMode::AccessShareLock as i32,
+            "LOCK TABLE other than IN ACCESS SHARE MODE",
+        )])?;
+        for relation in &lock.relations {
+            let name = Name::of(unpack!(relation, RangeVar)?);
+            self.find(name).ok_or_else(|| undefined_relation(name))?;
+        }
+        Ok("LOCK TABLE")
+    }
+}
+
+fn wrong_kind(name: Name, kind: &str) -> Error {
+    Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}"))
+}
+
+/// Accepts the storage parameters that only tune PostgreSQL's heap.
+fn check_storage_options(options: &[ast::Node]) -> Result<()> {
+    for option in options {
+        let name = &unpack!(option, DefElem)?.defname;
+        if name != "fillfactor" && !name.starts_with("autovacuum_") {
+            return Err(Error::unsupported(format_args!("the option {name}")));
+        }
+    }
+    Ok(())
+}

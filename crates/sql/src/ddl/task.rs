@@ -1,0 +1,251 @@
+//! What a change of schema has to do to the rows that are already there.
+
+use std::rc::Rc;
+
+use datum::{Error, Value, code};
+use protocol::row::Columns;
+use protocol::{HashSet, TableId};
+use transaction::{Reading, Transaction};
+
+use super::Editor;
+use crate::bind::Binder;
+use crate::catalog::{Catalog, Layout, Object, Oid, Table};
+use crate::context::Context;
+use crate::execute::{
+    Change, Changes, Execution, Side, TableReader, complete_row, pace, unique_violation, verify, write_rows,
+};
+use crate::expression::Expr;
+use crate::failure::{Failure, Outcome};
+use crate::optimize;
+use crate::plan::{Node, Plan, Program};
+
+const BATCH_ROWS: usize = 8192;
+
+pub enum Task {
+    /// Give every row its entry in a new index.
+    Fill {
+        table: Oid,
+        index: Oid,
+    },
+    /// See that every row satisfies a CHECK or a foreign key.
+    Validate {
+        table: Oid,
+        constraint: Oid,
+    },
+    NotNull {
+        table: Oid,
+        column: usize,
+    },
+    /// Copy every row from where it was, computing each column from the old row.
+    Rewrite {
+        old: Rc<Layout>,
+        values: Vec<Expr>,
+    },
+}
+
+fn layout_of(context: &Context, table: Oid) -> datum::Result<Rc<Layout>> {
+    let catalog = context.catalog();
+    Binder::new(context, &catalog).layout(catalog.table(table))
+}
+
+impl Task {
+    fn table(&self) -> Oid {
+        match self {
+            Task::Fill { table, .. } | Task::Validate { table, .. } | Task::NotNull { table, .. } => *table,
+            Task::Rewrite { old, .. } => old.table.oid,
+        }
+    }
+
+    /// Within the transaction that made the change, which fails if the table is written meanwhile.
+    pub(super) async fn run(self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+        if let Task::Rewrite { old, values } = self {
+            let mut program = Program::internal(Plan::scan(old.clone(), 0), values, old.width());
+            optimize::program(&mut program);
+            if let Node::Scan(scan) = &mut program.plan.node {
+                scan.reading = Reading::Required(Columns::ALL);
+            }
+            return copy_rows(context, transaction, &program, &[], old.table.oid).await.map(drop);
+        }
+        let layout = layout_of(context, self.table())?;
+        let mut reader = TableReader::new(&layout, Reading::Required(Columns::ALL));
+        while let Some(rows) = reader.next(transaction, &layout).await? {
+            self.batch(context, transaction, &layout, &rows).await?;
+        }
+        Ok(())
+    }
+
+    /// After the change has committed, a transaction for each batch. These need not require the rows
+    /// to stay unchanged: a writer checks its own rows, and deletes the entry that it makes wrong.
+    pub async fn run_online(&self, context: &Context) -> Outcome<()> {
+        let layout = layout_of(context, self.table())?;
+        let mut reader = TableReader::new(&layout, Reading::Untracked);
+        while !reader.position().is_empty() {
+            let start = reader.position().clone();
+            let batch = context.engine.aside(async |transaction| {
+                reader.position().clone_from(&start);
+                let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
+                self.batch(context, transaction, &layout, &rows).await
+            });
+            batch.await?;
+        }
+        Ok(())
+    }
+
+    /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
+    pub async fn conclude(&self, context: &Context, done: Outcome<()>) -> Outcome<()> {
+        let (Task::Fill { index: oid, .. } | Task::Validate { constraint: oid, .. }) = *self else {
+            return done;
+        };
+        let succeeded = done.is_ok();
+        let concluded = context.engine.aside(async |transaction| {
+            context.state.borrow_mut().catalog = context.engine.catalog(transaction).await?;
+            let mut editor = Editor::new(context, transaction);
+            let Some(Object::Table(table)) = editor.catalog.get(self.table()) else { return Ok(()) };
+            let mut table = Table::clone(table);
+            table.indexes.iter_mut().for_each(|index| index.ready |= index.oid == oid);
+            table.checks.iter_mut().for_each(|check| check.validated |= check.oid == oid);
+            table.foreign_keys.iter_mut().for_each(|key| key.validated |= key.oid == oid);
+            if !succeeded {
+                super::drop::remove_part(&mut table, oid);
+            }
+            editor.catalog.put(table);
+            editor.publish().await
+        });
+        let concluded = concluded.await;
+        let retired = context.retired.take();
+        if concluded.is_ok() {
+            sweep(context, retired).await;
+        }
+        // The first transaction has committed, so the statement must not be run again.
+        done.and(concluded).map_err(|failure| Failure::Sql(failure.into_error(&context.catalog(), context)))
+    }
+
+    async fn batch(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        layout: &Layout,
+        rows: &[Vec<Value>],
+    ) -> Outcome<()> {
+        let table = &layout.table;
+        pace(context, rows.len() as u32).await;
+        match *self {
+            Task::Fill { index, .. } => {
+                let index = table
+                    .indexes
+                    .iter()
+                    .position(|known| known.oid == index)
+                    .expect("it has just been added");
+                fill(context, transaction, layout, index, rows).await?;
+            }
+            Task::Validate { constraint, .. } => {
+                for key in table.foreign_keys.iter().filter(|key| key.oid == constraint) {
+                    let keys =
+                        rows.iter().map(|row| key.columns.iter().map(|&place| row[place].clone()).collect());
+                    verify(context, transaction, table, key, Side::Child, keys.collect()).await?;
+                }
+                for (check, test) in
+                    table.checks.iter().zip(&layout.checks).filter(|(check, _)| check.oid == constraint)
+                {
+                    for row in rows {
+                        if test.compute(row, context)? == Value::Bool(false) {
+                            let message = format!(
+                                "check constraint \"{}\" of relation \"{}\" is violated by some row",
+                                check.name, table.name
+                            );
+                            return Err(Error::new(code::CHECK_VIOLATION, message).into());
+                        }
+                    }
+                }
+            }
+            Task::NotNull { column, .. } if rows.iter().any(|row| row[column].is_null()) => {
+                let message = format!(
+                    "column \"{}\" of relation \"{}\" contains null values",
+                    table.columns[column].name, table.name
+                );
+                return Err(Error::new(code::NOT_NULL_VIOLATION, message).into());
+            }
+            Task::NotNull { .. } | Task::Rewrite { .. } => {}
+        }
+        Ok(())
+    }
+}
+
+async fn fill(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    index: usize,
+    rows: &[Vec<Value>],
+) -> Outcome<()> {
+    let (mut scratch, mut entries) = (Vec::new(), Vec::new());
+    for row in rows {
+        let stored = Layout::encode_entry(&layout.row_key(row, &mut scratch));
+        entries.extend(layout.entry(index, row, context, &mut scratch)?.map(|entry| (entry, stored, row)));
+    }
+    let unique = || entries.iter().filter(|(entry, ..)| entry.unique);
+    let keys: Vec<_> = unique().map(|(entry, ..)| entry.key.clone()).collect();
+    let mut seen = HashSet::default();
+    for ((entry, own, row), found) in unique().zip(transaction.get(&keys, Columns::ALL).await?) {
+        if found.is_some_and(|found| found != *own) || !seen.insert(&entry.key) {
+            let mut error = unique_violation(layout, index, row, context);
+            error.message = format!("could not create unique index \"{}\"", layout.table.indexes[index].name);
+            error.detail =
+                error.detail.take().map(|detail| detail.replace("already exists", "is duplicated"));
+            return Err(error.into());
+        }
+    }
+    transaction.guard_schema(TableId(layout.table.oid));
+    Ok(entries.into_iter().try_for_each(|(entry, stored, _)| transaction.put(entry.key, stored))?)
+}
+
+/// Writes a query's rows into an empty table. If they are a column short, that is the row id.
+pub(super) async fn copy_rows(
+    context: &Context,
+    transaction: &Transaction,
+    query: &Program,
+    parameters: &[Value],
+    table: Oid,
+) -> Outcome<u64> {
+    let execution = Execution::new(context, transaction, query, parameters);
+    let (mut cursor, mut count) = (execution.start(), 0);
+    let mut changes = Changes { layout: layout_of(context, table)?, rows: Vec::new() };
+    loop {
+        changes.rows.clear();
+        while changes.rows.len() < BATCH_ROWS && cursor.next().await? {
+            let mut row = Vec::new();
+            execution.output(&mut row).await?;
+            row.resize_with(changes.layout.width(), || context.engine.row_id());
+            complete_row(&changes.layout, &mut row, context)?;
+            changes.rows.push(Change::Row { old: None, new: Some(row) });
+        }
+        if changes.rows.is_empty() {
+            return Ok(count);
+        }
+        count += changes.rows.len() as u64;
+        write_rows(context, transaction, &changes).await?;
+    }
+}
+
+/// Deletes the rows of tables and indexes that are gone. Nothing can read or write them any more,
+/// so a failure here only wastes space.
+pub async fn sweep(context: &Context, retired: Vec<Oid>) {
+    let catalog: Rc<Catalog> = context.catalog();
+    for storage in retired.into_iter().filter(|&storage| catalog.has_retired(storage)) {
+        let mut reader = TableReader::of_storage(TableId(storage), Reading::Untracked);
+        while !reader.position().is_empty() {
+            let start = reader.position().clone();
+            let batch = context.engine.aside(async |transaction| {
+                reader.position().clone_from(&start);
+                let rows = reader.next_stored(transaction).await?.unwrap_or_default();
+                Ok(rows.into_iter().try_for_each(|(key, _)| transaction.delete(key))?)
+            });
+            if batch.await.is_err() {
+                return context.warn(
+                    "01000",
+                    "some rows of a dropped table or index could not be removed from storage",
+                );
+            }
+        }
+    }
+}

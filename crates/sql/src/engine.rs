@@ -1,0 +1,198 @@
+//! What the sessions of one thread share: the database, and caches of catalogs and statements.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use datum::{Result, Type, Value};
+use protocol::{Epoch, HashMap};
+use transaction::{Database, Transaction};
+
+use crate::Host;
+use crate::bind;
+use crate::catalog::Catalog;
+use crate::context::Context;
+use crate::execute::SequenceBlocks;
+use crate::failure::Outcome;
+use crate::parse::{Syntax, parse};
+use crate::plan::Program;
+
+/// When the texts in the cache of statements come to this many bytes, it is emptied. Prepared
+/// statements keep their plans regardless.
+const CACHED_TEXT_BYTES: usize = 256 << 10;
+const CACHED_CATALOGS: usize = 4;
+const PLANS_PER_STATEMENT: usize = 4;
+/// How often a transaction that nobody has seen is tried before its conflict is reported.
+const ATTEMPTS: u32 = 64;
+
+pub struct Engine {
+    pub(crate) database: Database,
+    pub(crate) host: Rc<dyn Host>,
+    pub(crate) sequences: SequenceBlocks,
+    pub(crate) rows_since_turn: Cell<u32>,
+    /// A buffer to borrow by taking it, and to put back.
+    pub(crate) scratch: Cell<Vec<u8>>,
+    /// By schema version, most recently loaded last.
+    catalogs: RefCell<Vec<(Epoch, Rc<Catalog>)>>,
+    /// After a change of schema, one session loads the catalog while the others wait.
+    loading: futures_util::lock::Mutex<()>,
+    statements: RefCell<HashMap<Box<str>, Rc<[Rc<Statement>]>>>,
+    cached_text_bytes: Cell<usize>,
+    /// The last row id: a time that only rises, and this engine's own random number.
+    row_id: Cell<(i64, u64)>,
+}
+
+pub(crate) struct Statement {
+    pub syntax: Syntax,
+    plans: RefCell<Vec<CachedPlan>>,
+}
+
+struct CachedPlan {
+    catalog: Weak<Catalog>,
+    settings: Rc<str>,
+    declared: Vec<Type>,
+    program: Rc<Program>,
+}
+
+impl Engine {
+    /// Its sessions must run on a thread with [`crate::STACK_BYTES`] of stack.
+    pub fn new(database: Database, host: Rc<dyn Host>) -> Rc<Engine> {
+        Rc::new(Engine {
+            database,
+            row_id: Cell::new((0, host.random())),
+            host,
+            sequences: SequenceBlocks::default(),
+            rows_since_turn: Cell::new(0),
+            scratch: Cell::default(),
+            catalogs: RefCell::default(),
+            loading: Default::default(),
+            statements: RefCell::default(),
+            cached_text_bytes: Cell::new(0),
+        })
+    }
+
+    pub(crate) fn parse(&self, text: &str) -> Result<Rc<[Rc<Statement>]>> {
+        if let Some(statements) = self.statements.borrow().get(text) {
+            return Ok(statements.clone());
+        }
+        let statements: Rc<[_]> = parse(text)?.into_iter().map(Statement::new).collect();
+        if text.len() < CACHED_TEXT_BYTES / 16 {
+            self.cached_text_bytes.set(self.cached_text_bytes.get() + text.len());
+            if self.cached_text_bytes.get() > CACHED_TEXT_BYTES {
+                self.statements.borrow_mut().clear();
+                self.cached_text_bytes.set(text.len());
+            }
+            self.statements.borrow_mut().insert(text.into(), statements.clone());
+        }
+        Ok(statements)
+    }
+
+    /// The catalog at the snapshot of a transaction that has not changed it.
+    pub(crate) async fn catalog(&self, transaction: &Transaction) -> Outcome<Rc<Catalog>> {
+        let version = transaction.schema_version().await?;
+        match self.cached_catalog(version) {
+            Some(catalog) => Ok(catalog),
+            None => Box::pin(self.load_catalog(transaction, version)).await,
+        }
+    }
+
+    fn cached_catalog(&self, version: Epoch) -> Option<Rc<Catalog>> {
+        self.catalogs.borrow().iter().rfind(|cached| cached.0 == version).map(|cached| cached.1.clone())
+    }
+
+    async fn load_catalog(&self, transaction: &Transaction, version: Epoch) -> Outcome<Rc<Catalog>> {
+        let _turn = self.loading.lock().await;
+        if let Some(catalog) = self.cached_catalog(version) {
+            return Ok(catalog);
+        }
+        let catalog = Rc::new(Catalog::load(transaction).await?);
+        let mut catalogs = self.catalogs.borrow_mut();
+        if catalogs.len() == CACHED_CATALOGS {
+            catalogs.remove(0);
+        }
+        catalogs.push((version, catalog.clone()));
+        Ok(catalog)
+    }
+
+    /// Runs `work` in a transaction of its own, as often as it takes to get past its rivals.
+    pub(crate) async fn aside<T>(&self, mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>) -> Outcome<T> {
+        let mut attempt = 0;
+        loop {
+            let transaction = self.database.begin_errand();
+            let done = loop {
+                match work(&transaction).await {
+                    Err(failure) if failure.is_rerun() => {}
+                    Err(failure) => break Err(failure),
+                    Ok(result) => break transaction.commit().await.map(|_| result).map_err(Into::into),
+                }
+            };
+            drop(transaction);
+            match done {
+                Err(failure) if failure.is_conflict() && self.back_off(&mut attempt).await => {}
+                done => return done,
+            }
+        }
+    }
+
+    /// Waits before another attempt, unless there have been enough.
+    pub(crate) async fn back_off(&self, attempt: &mut u32) -> bool {
+        *attempt += 1;
+        if (2..ATTEMPTS).contains(attempt) {
+            let most_micros = 250u64 << (*attempt).min(8);
+            self.database.sleep(Duration::from_micros(self.host.random() % most_micros)).await;
+        }
+        *attempt < ATTEMPTS
+    }
+
+    /// Ids rise with time, so a table without a key tends to be read in the order it was written.
+    pub(crate) fn row_id(&self) -> Value {
+        let (last, own) = self.row_id.get();
+        let time = (self.host.now_micros() << 8).max(last + 1);
+        self.row_id.set((time, own));
+        [time.to_be_bytes(), own.to_be_bytes()].as_flattened().into()
+    }
+}
+
+impl Statement {
+    pub fn new(syntax: Syntax) -> Rc<Statement> {
+        Rc::new(Statement { syntax, plans: RefCell::default() })
+    }
+
+    /// The query or write that this statement is, or is about.
+    pub fn query(&self) -> Option<&Syntax> {
+        match &self.syntax {
+            Syntax::SelectStmt(_) | Syntax::InsertStmt(_) | Syntax::UpdateStmt(_) | Syntax::DeleteStmt(_) => {
+                Some(&self.syntax)
+            }
+            Syntax::ExplainStmt(explain) => explain.query.as_ref()?.node.as_ref(),
+            Syntax::DeclareCursorStmt(declare) => declare.query.as_ref()?.node.as_ref(),
+            Syntax::CreateTableAsStmt(create) => create.query.as_ref()?.node.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// The plan of [`Self::query`] under the session's catalog and settings.
+    pub fn plan(&self, parameters: &[Type], context: &Context) -> Result<Rc<Program>> {
+        let (catalog, settings) = (context.catalog(), context.settings().for_plans.clone());
+        let mut plans = self.plans.borrow_mut();
+        let fits = |plan: &&CachedPlan| {
+            plan.catalog.as_ptr() == Rc::as_ptr(&catalog)
+                && (plan.program.parameters == parameters || plan.declared == parameters)
+                && plan.settings == settings
+        };
+        if let Some(plan) = plans.iter().rfind(fits) {
+            return Ok(plan.program.clone());
+        }
+        let program = Rc::new(bind::compile(self.query().unwrap_or(&self.syntax), parameters, context)?);
+        if plans.len() == PLANS_PER_STATEMENT {
+            plans.remove(0);
+        }
+        plans.push(CachedPlan {
+            catalog: Rc::downgrade(&catalog),
+            settings,
+            declared: parameters.to_vec(),
+            program: program.clone(),
+        });
+        Ok(program)
+    }
+}

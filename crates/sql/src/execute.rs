@@ -1,0 +1,271 @@
+//! The executor.
+//!
+//! Each operator is an async function that leaves a row in the frame and calls `emit`, which
+//! suspends it until its consumer asks for the next. So operators read as plain loops, stream, and
+//! cost one allocation each rather than one for each row.
+//!
+//! Invariant: a statement reads the database as it was when the statement began. Its writes are
+//! gathered, and reach the transaction only in [`Execution::finish`].
+
+mod apply;
+mod effect;
+mod evaluate;
+mod foreign;
+mod group;
+mod join;
+mod lock;
+mod memory;
+mod operators;
+mod reader;
+mod scan;
+mod sequence;
+mod sort;
+mod window;
+mod write;
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use datum::Value;
+use futures_util::future::LocalBoxFuture;
+use protocol::{HashMap, HashSet, Key};
+use transaction::Transaction;
+
+pub use apply::{Change, Changes, apply, complete_row, unique_violation, write as write_rows};
+pub use effect::parse_snapshot;
+pub use foreign::{Obligation, Side, check_deferred, verify};
+pub use reader::TableReader;
+pub use sequence::SequenceBlocks;
+
+use crate::context::Context;
+use crate::expression::{Expr, Slot};
+use crate::failure::Outcome;
+use crate::plan::{JoinMethod, Node, Plan, Program};
+
+/// After this many rows of work, the thread's other sessions get a turn.
+const ROWS_BETWEEN_TURNS: u32 = 4096;
+
+/// One run of one statement.
+pub struct Execution<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    program: &'a Program,
+    parameters: &'a [Value],
+    /// Never borrowed across an await.
+    frame: RefCell<Vec<Value>>,
+    /// Tells a consumer that the operator it has just polled is suspended with a row, not waiting.
+    emitted: Cell<bool>,
+    memory_bytes: Cell<usize>,
+    /// For each subquery, the outer values of its last run and its answer.
+    answers: RefCell<HashMap<usize, (Vec<Value>, Value)>>,
+    ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
+    generations: Cell<i64>,
+    changes: RefCell<Vec<Changes>>,
+    /// The keys of rows that the statement has changed, where it could meet one again.
+    changed: RefCell<HashSet<Key>>,
+    /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
+    pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
+}
+
+/// A running operator.
+pub struct Cursor<'a> {
+    operator: Option<LocalBoxFuture<'a, Outcome<()>>>,
+    emitted: &'a Cell<bool>,
+}
+
+impl Cursor<'_> {
+    /// Whether there is another row, which is then in the frame.
+    #[inline]
+    pub fn next(&mut self) -> impl Future<Output = Outcome<bool>> {
+        poll_fn(|task| {
+            let Some(operator) = &mut self.operator else { return Poll::Ready(Ok(false)) };
+            match operator.as_mut().poll(task) {
+                Poll::Ready(ended) => {
+                    self.operator = None;
+                    Poll::Ready(ended.map(|()| false))
+                }
+                Poll::Pending if self.emitted.replace(false) => Poll::Ready(Ok(true)),
+                Poll::Pending => Poll::Pending,
+            }
+        })
+    }
+}
+
+impl<'a> Execution<'a> {
+    pub fn new(
+        context: &'a Context,
+        transaction: &'a Transaction,
+        program: &'a Program,
+        parameters: &'a [Value],
+    ) -> Self {
+        Execution {
+            context,
+            transaction,
+            program,
+            parameters,
+            frame: RefCell::new(vec![Value::Null; program.slot_names.len()]),
+            emitted: Cell::new(false),
+            memory_bytes: Cell::new(0),
+            answers: RefCell::default(),
+            ctes: RefCell::default(),
+            generations: Cell::new(0),
+            changes: RefCell::default(),
+            changed: RefCell::default(),
+            counts: None,
+        }
+    }
+
+    pub fn start(&self) -> Cursor<'_> {
+        self.open(&self.program.plan)
+    }
+
+    /// The statement's outputs for the row that [`Self::start`]'s cursor is at.
+    pub async fn output(&self, row: &mut Vec<Value>) -> Outcome<()> {
+        self.evaluate_all(&self.program.outputs, row).await
+    }
+
+    /// Makes the statement's writes, once all its rows have been taken.
+    pub async fn finish(&self) -> Outcome<()> {
+        for cte in (0..self.program.ctes.len()).filter(|&cte| self.program.ctes[cte].writes) {
+            Box::pin(self.cte_rows(cte)).await?;
+        }
+        let changes = self.changes.take();
+        if changes.is_empty() {
+            Ok(())
+        } else {
+            Box::pin(apply(self.context, self.transaction, changes)).await
+        }
+    }
+
+    /// Runs the statement to its end, and returns its outputs.
+    pub async fn collect(&self) -> Outcome<Vec<Vec<Value>>> {
+        let rows = self.collect_rows(&self.program.plan, &self.program.outputs).await?;
+        self.finish().await?;
+        Ok(rows)
+    }
+
+    async fn collect_rows(&self, plan: &Plan, outputs: &[Expr]) -> Outcome<Vec<Vec<Value>>> {
+        let (mut cursor, mut rows, mut memory) = (self.open(plan), Vec::new(), self.reservation());
+        while cursor.next().await? {
+            let mut row = Vec::new();
+            self.evaluate_all(outputs, &mut row).await?;
+            memory.add_row(&row)?;
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    fn open<'b>(&'b self, plan: &'b Plan) -> Cursor<'b> {
+        let input = || &plan.inputs[0];
+        let operator: LocalBoxFuture<'b, Outcome<()>> = match &plan.node {
+            Node::Unit => Box::pin(async {
+                self.emit().await;
+                Ok(())
+            }),
+            Node::Values { rows, slots } => Box::pin(self.values(rows, slots)),
+            Node::Scan(scan) => Box::pin(self.scan(scan)),
+            Node::System { table, first } => Box::pin(self.system(table, *first)),
+            Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),
+            Node::With { cte, generation, .. } => Box::pin(self.with(*cte, *generation, input())),
+            Node::CteScan { cte, slots, .. } => Box::pin(self.cte_scan(*cte, slots)),
+            Node::Recursive { work, generation, distinct, union } => {
+                Box::pin(self.recursive(*work, *generation, *distinct, union, &plan.inputs))
+            }
+            Node::Filter(conjuncts) => Box::pin(self.filter(conjuncts, input())),
+            Node::Project(values) => Box::pin(self.project(values, input())),
+            Node::Join(join) => match &join.method {
+                JoinMethod::Loop => Box::pin(self.loop_join(join, &plan.inputs)),
+                JoinMethod::Hash { left, right } => {
+                    Box::pin(self.hash_join(join, [left, right], &plan.inputs))
+                }
+                JoinMethod::Lookup => Box::pin(self.lookup_join(join, &plan.inputs)),
+            },
+            Node::Aggregate { keys, calls } => Box::pin(self.aggregate(keys, calls, input())),
+            Node::Window(window) => Box::pin(self.window(window, input())),
+            Node::Sort { keys, keep } => Box::pin(self.sort(keys, keep, input())),
+            Node::Distinct(keys) => Box::pin(self.distinct(keys, input())),
+            Node::Limit(limit) => Box::pin(self.limit(limit, input())),
+            Node::Append(union) => Box::pin(self.append(union, &plan.inputs)),
+            Node::Compare { keep_matches, all, union } => {
+                Box::pin(self.compare(*keep_matches, *all, union, &plan.inputs))
+            }
+            Node::Lock(lock) => Box::pin(self.lock(lock, input())),
+            Node::Write(write) => self.write(write, input()),
+        };
+        let cursor = Cursor { operator: Some(operator), emitted: &self.emitted };
+        let Some(counts) = &self.counts else { return cursor };
+        Cursor { operator: Some(Box::pin(self.count(cursor, plan, counts))), emitted: &self.emitted }
+    }
+
+    async fn count(
+        &self,
+        mut cursor: Cursor<'_>,
+        plan: &Plan,
+        counts: &RefCell<HashMap<*const Plan, (u64, u64)>>,
+    ) -> Outcome<()> {
+        counts.borrow_mut().entry(plan).or_default().0 += 1;
+        while cursor.next().await? {
+            counts.borrow_mut().entry(plan).or_default().1 += 1;
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    /// Hands the row in the frame to the consumer, and returns when it wants another.
+    #[inline]
+    fn emit(&self) -> impl Future<Output = ()> {
+        let mut taken = false;
+        poll_fn(move |_| {
+            if std::mem::replace(&mut taken, true) {
+                return Poll::Ready(());
+            }
+            self.emitted.set(true);
+            Poll::Pending
+        })
+    }
+
+    #[inline]
+    async fn pace(&self) {
+        pace(self.context, 1).await;
+    }
+
+    fn get(&self, slot: Slot) -> Value {
+        self.frame.borrow()[slot].clone()
+    }
+
+    fn set(&self, slot: Slot, value: Value) {
+        self.frame.borrow_mut()[slot] = value;
+    }
+
+    fn save(&self, slots: &[Slot], row: &mut Vec<Value>) {
+        let frame = self.frame.borrow();
+        row.extend(slots.iter().map(|&slot| frame[slot].clone()));
+    }
+
+    fn restore(&self, slots: &[Slot], row: &[Value]) {
+        let mut frame = self.frame.borrow_mut();
+        slots.iter().zip(row).for_each(|(&slot, value)| frame[slot].clone_from(value));
+    }
+
+    fn set_row(&self, first: Slot, row: &[Value]) {
+        self.frame.borrow_mut()[first..first + row.len()].clone_from_slice(row);
+    }
+
+    fn clear(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.set(slot, Value::Null));
+    }
+}
+
+/// Every loop whose length the client controls calls this, which is also where a cancel takes hold.
+#[inline]
+pub async fn pace(context: &Context, rows: u32) {
+    let done = &context.engine.rows_since_turn;
+    done.set(done.get() + rows);
+    if done.get() >= ROWS_BETWEEN_TURNS {
+        done.set(0);
+        Box::pin(context.engine.database.sleep(Duration::ZERO)).await;
+    }
+}

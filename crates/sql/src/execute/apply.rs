@@ -1,0 +1,174 @@
+//! Makes a statement's changes: rows, index entries, uniqueness and foreign keys.
+//!
+//! Invariant: every write of a row goes through here, with all of its index entries. Old keys are
+//! removed before new ones are probed, so uniqueness is judged at the end of the statement.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use datum::{Environment, Error, Result, Value, code};
+use protocol::row::Columns;
+use protocol::{HashSet, Key, TableId};
+use transaction::{Addition, Transaction};
+
+use super::{foreign, pace};
+use crate::catalog::{Entry, IndexKind, KeySource, Layout};
+use crate::context::Context;
+use crate::failure::{Outcome, show};
+
+pub struct Changes {
+    pub layout: Rc<Layout>,
+    pub rows: Vec<Change>,
+}
+
+pub enum Change {
+    Row { old: Option<Vec<Value>>, new: Option<Vec<Value>> },
+    Add { key: Key, additions: Vec<Addition> },
+}
+
+/// Computes a new row's generated columns, and tests it against NOT NULL and CHECK.
+pub fn complete_row(layout: &Layout, row: &mut [Value], environment: &dyn Environment) -> Result<()> {
+    for (place, value) in &layout.generated {
+        row[*place] = value.compute(row, environment)?;
+    }
+    let table = &layout.table;
+    let failing = |code, message: String| {
+        let values: Vec<_> =
+            table.visible().map(|(place, column)| show(&row[place], column.ty, environment)).collect();
+        Error::new(code, message)
+            .with_detail(format!("Failing row contains ({}).", values.join(", ")))
+            .with_table(&table.name)
+    };
+    if let Some((column, _)) =
+        table.columns.iter().zip(&*row).find(|(column, value)| column.not_null && value.is_null())
+    {
+        let message = format!(
+            "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+            column.name, table.name
+        );
+        return Err(failing(code::NOT_NULL_VIOLATION, message).with_column(&column.name));
+    }
+    for (test, check) in layout.checks.iter().zip(&table.checks) {
+        if matches!(test.compute(row, environment)?, Value::Bool(false)) {
+            let message = format!(
+                "new row for relation \"{}\" violates check constraint \"{}\"",
+                table.name, check.name
+            );
+            return Err(failing(code::CHECK_VIOLATION, message).with_constraint(&check.name));
+        }
+    }
+    Ok(())
+}
+
+pub async fn apply(context: &Context, transaction: &Transaction, changes: Vec<Changes>) -> Outcome<()> {
+    let mut related = Vec::new();
+    for changes in changes {
+        write(context, transaction, &changes).await?;
+        if changes.layout.is_referenced || !changes.layout.table.foreign_keys.is_empty() {
+            related.push(changes);
+        }
+    }
+    if related.is_empty() { Ok(()) } else { Box::pin(foreign::enforce(context, transaction, related)).await }
+}
+
+/// A key that no row may have yet.
+struct Probe {
+    change: usize,
+    index: usize,
+}
+
+/// Writes rows and their index entries, but knows nothing of foreign keys.
+pub async fn write(context: &Context, transaction: &Transaction, changes: &Changes) -> Outcome<()> {
+    let layout = &*changes.layout;
+    transaction.guard_schema(TableId(layout.table.oid));
+    let mut scratch = context.engine.scratch.take();
+    let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
+    for (place, change) in changes.rows.iter().enumerate() {
+        pace(context, 1).await;
+        let (old, new) = match change {
+            Change::Row { old, new } => (old.as_deref(), new.as_deref()),
+            Change::Add { key, additions } => {
+                transaction.add(key.clone(), additions)?;
+                continue;
+            }
+        };
+        let mut row_keys = [None, None];
+        for (index, definition) in layout.table.indexes.iter().enumerate() {
+            let mut entry = |row: Option<&[Value]>| {
+                row.map_or(Ok(None), |row| layout.entry(index, row, context, &mut scratch))
+            };
+            let (before, after) = (entry(old)?, entry(new)?);
+            if index == 0 {
+                row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
+            }
+            let moves = before != after;
+            if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
+                && (definition.ready || Box::pin(is_own(transaction, &before, row_key)).await?)
+            {
+                transaction.delete(before.key)?;
+            }
+            let (Some(after), Some(new), Some(row_key)) = (after, new, &row_keys[1]) else { continue };
+            if moves && after.unique && definition.kind != IndexKind::RowId {
+                probes.push(Probe { change: place, index });
+                probed.push(after.key.clone());
+            }
+            if index == 0 {
+                puts.push((after.key, layout.encode(new, &mut scratch)));
+            } else if moves || row_keys[0] != row_keys[1] {
+                puts.push((after.key, Layout::encode_entry(row_key)));
+            }
+        }
+    }
+    context.engine.scratch.set(scratch);
+    if !probed.is_empty() {
+        let (found, mut seen) = (transaction.get(&probed, Columns::NONE).await?, HashSet::default());
+        let mut is_taken =
+            |place: usize| found[place].is_some() || probed.len() > 1 && !seen.insert(&probed[place]);
+        if let Some(Probe { change, index }) =
+            (0..probed.len()).find(|&place| is_taken(place)).map(|place| &probes[place])
+            && let Change::Row { new: Some(row), .. } = &changes.rows[*change]
+        {
+            return Err(unique_violation(layout, *index, row, context).into());
+        }
+    }
+    for (key, stored) in puts {
+        pace(context, 1).await;
+        transaction.put(key, stored)?;
+    }
+    Ok(())
+}
+
+/// While a unique index is being filled, a row's key in it may be held by a duplicate of the row.
+/// An absent entry is deleted all the same, which conflicts with a filling that is about to add it.
+async fn is_own(transaction: &Transaction, entry: &Entry, row_key: &Key) -> Outcome<bool> {
+    if !entry.unique {
+        return Ok(true);
+    }
+    let stored = transaction.get(std::slice::from_ref(&entry.key), Columns::ALL).await?.remove(0);
+    Ok(stored.is_none_or(|stored| stored == Layout::encode_entry(row_key)))
+}
+
+pub fn unique_violation(
+    layout: &Layout,
+    index: usize,
+    row: &[Value],
+    environment: &dyn Environment,
+) -> Error {
+    let (table, definition) = (&layout.table, &layout.table.indexes[index]);
+    let name = |source: &KeySource| match source {
+        KeySource::Column(place) => datum::quote_identifier(&table.columns[*place].name),
+        KeySource::Expression(text) => text.clone(),
+    };
+    let names: Vec<_> = definition.keys.iter().map(|key| name(&key.source)).collect();
+    let keys = layout.indexes[index].keys.iter();
+    let values: Vec<_> = keys
+        .map(|key| show(&key.compute(row, environment).unwrap_or_default(), key.ty, environment))
+        .collect();
+    Error::new(
+        code::UNIQUE_VIOLATION,
+        format!("duplicate key value violates unique constraint \"{}\"", definition.name),
+    )
+    .with_detail(format!("Key ({})=({}) already exists.", names.join(", "), values.join(", ")))
+    .with_table(&table.name)
+    .with_constraint(&definition.name)
+}

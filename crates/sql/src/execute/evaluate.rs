@@ -1,0 +1,366 @@
+//! Evaluates expressions.
+//!
+//! Evaluation is synchronous, because nearly all of it can be. When it meets a subquery or a
+//! sequence it stops and says what it needs. The answer is fetched and noted, and evaluation starts
+//! over. Invariant: whatever could give another value the second time is noted too.
+
+use std::cmp::Ordering;
+
+use datum::{Environment, Error, Field, Result, Value, Volatility, code};
+use smallvec::SmallVec;
+
+use super::Execution;
+use crate::expression::{Comparison, Expr, Op, Subquery, SubqueryKind};
+use crate::failure::Outcome;
+
+/// The values that some nodes of one expression have had for the current row.
+type Notes<'e> = Vec<(&'e Expr, Value)>;
+
+struct Evaluator<'a, 'e> {
+    frame: &'a [Value],
+    environment: &'a dyn Environment,
+    execution: Option<&'a Execution<'a>>,
+    notes: Notes<'e>,
+    operand: Value,
+    /// Why it stopped, if not for an error: this node needs waiting for, with these arguments.
+    request: Option<(&'e Expr, Vec<Value>)>,
+}
+
+/// The error is `None` if there is a request instead.
+type Step<T> = std::result::Result<T, Option<Error>>;
+
+type Suspended<'e> = Box<((&'e Expr, Vec<Value>), Notes<'e>)>;
+
+impl Expr {
+    /// For an expression that has no parameters and never waits.
+    pub fn compute(&self, row: &[Value], environment: &dyn Environment) -> Result<Value> {
+        let mut evaluator = Evaluator {
+            frame: row,
+            environment,
+            execution: None,
+            notes: Vec::new(),
+            operand: Value::Null,
+            request: None,
+        };
+        evaluator.value(self).map_err(|error| error.expect("the binder lets nothing here wait"))
+    }
+}
+
+impl Execution<'_> {
+    #[inline]
+    pub(super) async fn evaluate(&self, expr: &Expr) -> Outcome<Value> {
+        match self.attempt(expr, Vec::new())? {
+            Ok(value) => Ok(value),
+            Err(suspended) => Box::pin(self.resume(expr, suspended)).await,
+        }
+    }
+
+    /// Replaces the contents of `values`.
+    pub(super) async fn evaluate_all(&self, exprs: &[Expr], values: &mut Vec<Value>) -> Outcome<()> {
+        values.clear();
+        values.reserve_exact(exprs.len());
+        for expr in exprs {
+            values.push(if let Op::Slot(slot) = expr.op {
+                self.get(slot)
+            } else {
+                self.evaluate(expr).await?
+            });
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) async fn passes(&self, conjuncts: &[Expr]) -> Outcome<bool> {
+        for conjunct in conjuncts {
+            if !matches!(self.evaluate(conjunct).await?, Value::Bool(true)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    #[inline]
+    fn attempt<'e>(
+        &self,
+        expr: &'e Expr,
+        notes: Notes<'e>,
+    ) -> Result<std::result::Result<Value, Suspended<'e>>> {
+        let (frame, environment) = (&self.frame.borrow(), self.context);
+        let mut evaluator = Evaluator {
+            frame,
+            environment,
+            execution: Some(self),
+            notes,
+            operand: Value::Null,
+            request: None,
+        };
+        match evaluator.value(expr) {
+            Ok(value) => Ok(Ok(value)),
+            Err(Some(error)) => Err(error),
+            Err(None) => Ok(Err(Box::new((evaluator.request.expect("it stopped to ask"), evaluator.notes)))),
+        }
+    }
+
+    async fn resume<'e>(&self, expr: &'e Expr, mut suspended: Suspended<'e>) -> Outcome<Value> {
+        loop {
+            let ((node, arguments), mut notes) = *suspended;
+            let answer = match &node.op {
+                Op::Subquery(subquery) => self.subquery(subquery, arguments).await?,
+                Op::Effect(effect) => self.effect(*effect, &arguments).await?,
+                other => unreachable!("{other:?} never waits"),
+            };
+            notes.push((node, answer));
+            match self.attempt(expr, notes)? {
+                Ok(value) => return Ok(value),
+                Err(again) => suspended = again,
+            }
+        }
+    }
+
+    async fn subquery(&self, subquery: &Subquery, outer: Vec<Value>) -> Outcome<Value> {
+        let (mut cursor, mut values, mut memory) =
+            (self.open(&subquery.plan), Vec::new(), self.reservation());
+        while cursor.next().await? {
+            if subquery.kind == SubqueryKind::Scalar && !values.is_empty() {
+                let message = "more than one row returned by a subquery used as an expression";
+                return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
+            }
+            let value = self.evaluate(&subquery.output).await?;
+            memory.add(value.size_bytes())?;
+            values.push(value);
+            if subquery.kind == SubqueryKind::Exists {
+                break;
+            }
+        }
+        let answer = match subquery.kind {
+            SubqueryKind::Scalar => values.pop().unwrap_or_default(),
+            SubqueryKind::Exists => Value::Bool(!values.is_empty()),
+            SubqueryKind::Array => Value::new_array(values)?,
+            SubqueryKind::Set => {
+                values.sort_unstable();
+                values.dedup();
+                values.into()
+            }
+        };
+        // Equal numbers can be written differently, as 1.0 and 1.00, and the answer may show which.
+        let is_exact = |value: &Value| {
+            matches!(value, Value::Null | Value::Bool(_) | Value::Int(_) | Value::Text(_) | Value::Bytes(_))
+        };
+        if outer.is_empty() || !subquery.volatile && outer.iter().all(is_exact) {
+            self.answers.borrow_mut().insert(subquery.id, (outer, answer.clone()));
+        }
+        Ok(answer)
+    }
+}
+
+impl<'a, 'e> Evaluator<'a, 'e> {
+    /// A value that is already somewhere.
+    #[inline]
+    fn at_hand<'x>(&self, expr: &'x Expr) -> Option<&'x Value>
+    where
+        'a: 'x,
+    {
+        match &expr.op {
+            Op::Slot(slot) => Some(&self.frame[*slot]),
+            Op::Constant(value) => Some(value),
+            Op::Parameter(place) => Some(&self.execution?.parameters[*place]),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn value(&mut self, expr: &'e Expr) -> Step<Value> {
+        if let Some(value) = self.at_hand(expr) {
+            return Ok(value.clone());
+        }
+        if let (Op::Compare(comparison), [left, right]) = (&expr.op, &expr.arguments[..])
+            && let (Some(left), Some(right)) = (self.at_hand(left), self.at_hand(right))
+        {
+            return Ok(compare(*comparison, left, right));
+        }
+        self.compound(expr)
+    }
+
+    fn values(&mut self, exprs: &'e [Expr]) -> Step<SmallVec<[Value; 3]>> {
+        let mut values = SmallVec::with_capacity(exprs.len());
+        for expr in exprs {
+            values.push(self.value(expr)?);
+        }
+        Ok(values)
+    }
+
+    fn compound(&mut self, expr: &'e Expr) -> Step<Value> {
+        let arguments = &expr.arguments[..];
+        Ok(match &expr.op {
+            Op::Constant(_) | Op::Parameter(_) | Op::Slot(_) => unreachable!("these are at hand"),
+            Op::Call(function) if function.volatility == Volatility::Volatile => return self.noted(expr),
+            Op::Subquery(_) | Op::Effect(_) => return self.noted(expr),
+            Op::Call(function) => function.call(&self.values(arguments)?, self.environment)?,
+            Op::Cast(cast) => cast.apply(self.value(&arguments[0])?, self.environment)?,
+            Op::Compare(comparison) => {
+                compare(*comparison, &self.value(&arguments[0])?, &self.value(&arguments[1])?)
+            }
+            Op::CompareRows(comparison) => {
+                compare_rows(*comparison, &self.value(&arguments[0])?, &self.value(&arguments[1])?)
+            }
+            Op::And => decide(false, arguments.iter().map(|argument| self.value(argument)))?,
+            Op::Or => decide(true, arguments.iter().map(|argument| self.value(argument)))?,
+            Op::Not => self.value(&arguments[0])?.non_null().map(|truth| !truth.bool()).into(),
+            Op::IsNull => self.value(&arguments[0])?.is_null().into(),
+            Op::FieldsAreNull(wanted) => match self.value(&arguments[0])? {
+                Value::Record(fields) => fields.iter().all(|field| field.value.is_null() == *wanted).into(),
+                _ => (*wanted).into(),
+            },
+            Op::IsDistinct => (self.value(&arguments[0])? != self.value(&arguments[1])?).into(),
+            Op::Case => {
+                let (otherwise, branches) = arguments.split_last().expect("CASE has an ELSE");
+                for branch in branches.chunks(2) {
+                    if matches!(self.value(&branch[0])?, Value::Bool(true)) {
+                        return self.value(&branch[1]);
+                    }
+                }
+                self.value(otherwise)?
+            }
+            Op::Coalesce => {
+                let mut values = arguments.iter().map(|argument| self.value(argument));
+                values.find(|value| !matches!(value, Ok(Value::Null))).transpose()?.unwrap_or_default()
+            }
+            Op::Extreme(wanted) => {
+                let present = self.values(arguments)?.into_iter().filter(|value| !value.is_null());
+                present
+                    .reduce(|best, next| if next.cmp(&best) == *wanted { next } else { best })
+                    .unwrap_or_default()
+            }
+            Op::Let => {
+                let operand = self.value(&arguments[0])?;
+                let outer = std::mem::replace(&mut self.operand, operand);
+                let value = self.value(&arguments[1]);
+                self.operand = outer;
+                value?
+            }
+            Op::Operand => self.operand.clone(),
+            Op::Quantified { test, all, sorted } => {
+                let (value, array) = (self.value(&arguments[0])?, self.value(&arguments[1])?);
+                self.quantified(test, *all, *sorted, &value, &array)?
+            }
+            Op::Array | Op::Record(_) | Op::Field(_) | Op::Subscript | Op::Slice => {
+                structure(expr, &self.values(arguments)?)?
+            }
+        })
+    }
+
+    fn noted(&mut self, expr: &'e Expr) -> Step<Value> {
+        if let Some((_, value)) = self.notes.iter().rfind(|(node, _)| std::ptr::eq(*node, expr)) {
+            return Ok(value.clone());
+        }
+        let arguments = self.values(&expr.arguments)?;
+        match (&expr.op, self.execution) {
+            (Op::Call(function), _) => {
+                let value = function.call(&arguments, self.environment)?;
+                self.notes.push((expr, value.clone()));
+                return Ok(value);
+            }
+            (Op::Subquery(subquery), Some(execution)) => {
+                if let Some((_, answer)) =
+                    execution.answers.borrow().get(&subquery.id).filter(|last| last.0 == arguments[..])
+                {
+                    return Ok(answer.clone());
+                }
+            }
+            _ => {}
+        }
+        self.request = Some((expr, arguments.into_vec()));
+        Err(None)
+    }
+
+    fn quantified(&self, test: &Op, all: bool, sorted: bool, value: &Value, array: &Value) -> Result<Value> {
+        let Value::Array(items) = array else { return Ok(Value::Null) };
+        let membership = if all { Comparison::NotEqual } else { Comparison::Equal };
+        if sorted && !items.is_empty() && !value.is_null() {
+            let is_whole = |row: &Value| row.record().iter().all(|field| !field.value.is_null());
+            match test {
+                Op::Compare(comparison) if *comparison == membership => {
+                    let found = items.binary_search(value).is_ok();
+                    return Ok((found || !items[items.len() - 1].is_null()).then_some(found != all).into());
+                }
+                Op::CompareRows(comparison)
+                    if *comparison == membership && is_whole(value) && items.binary_search(value).is_ok() =>
+                {
+                    return Ok((!all).into());
+                }
+                _ => {}
+            }
+        }
+        let flattened = (!sorted && matches!(items.first(), Some(Value::Array(_)))).then(|| array.elements());
+        let results = flattened.as_deref().unwrap_or(items).iter().map(|item| match test {
+            Op::Compare(comparison) => Ok(compare(*comparison, value, item)),
+            Op::CompareRows(comparison) => Ok(compare_rows(*comparison, value, item)),
+            Op::Call(function) => function.call(&[value.clone(), item.clone()], self.environment),
+            other => unreachable!("{other:?} is not a test"),
+        });
+        decide(!all, results)
+    }
+}
+
+/// Builds an array or a record, or takes one apart.
+fn structure(expr: &Expr, values: &[Value]) -> Result<Value> {
+    Ok(match &expr.op {
+        Op::Array => Value::new_array(values.to_vec())?,
+        Op::Record(names) => {
+            let fields = names.iter().zip(&expr.arguments).zip(values);
+            let field = |((name, argument), value): ((&datum::Text, &Expr), &Value)| Field {
+                name: name.clone(),
+                ty: argument.ty,
+                value: value.clone(),
+            };
+            Value::Record(fields.map(field).collect())
+        }
+        _ if values.iter().any(Value::is_null) => Value::Null,
+        Op::Field(place) => values[0].record()[*place].value.clone(),
+        Op::Subscript => datum::subscript(&values[0], expr.arguments[0].ty, &values[1..]),
+        _ => {
+            let bounds: Vec<_> = values[1..].chunks(2).map(|pair| (pair[0].int(), pair[1].int())).collect();
+            datum::slice(&values[0], expr.arguments[0].ty, &bounds)
+        }
+    })
+}
+
+#[inline]
+fn compare(comparison: Comparison, left: &Value, right: &Value) -> Value {
+    if left.is_null() || right.is_null() {
+        Value::Null
+    } else {
+        Value::Bool(comparison.holds(left.cmp(right)))
+    }
+}
+
+fn compare_rows(comparison: Comparison, left: &Value, right: &Value) -> Value {
+    let mut unknown = false;
+    for (left, right) in left.record().iter().zip(right.record()) {
+        if left.value.is_null() || right.value.is_null() {
+            if !matches!(comparison, Comparison::Equal | Comparison::NotEqual) {
+                return Value::Null;
+            }
+            unknown = true;
+        } else if left.value != right.value {
+            return comparison.holds(left.value.cmp(&right.value)).into();
+        }
+    }
+    (!unknown).then(|| comparison.holds(Ordering::Equal)).into()
+}
+
+/// OR if the `decisive` truth is true, and AND if it is false, with NULL as the unknown.
+fn decide<E>(
+    decisive: bool,
+    truths: impl Iterator<Item = std::result::Result<Value, E>>,
+) -> std::result::Result<Value, E> {
+    let mut verdict = Value::Bool(!decisive);
+    for truth in truths {
+        match truth? {
+            Value::Bool(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
+            Value::Null => verdict = Value::Null,
+            _ => {}
+        }
+    }
+    Ok(verdict)
+}

@@ -1,0 +1,292 @@
+//! Foreign keys.
+//!
+//! Both sides come down to one rule for each key that a statement touches: a parent has it, or no
+//! child does. Whichever read shows that is required to be unchanged at commit, so the rule holds
+//! under any concurrency and at any isolation level.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use datum::{Error, Type, Value, code};
+use protocol::row::Columns;
+use transaction::{Reading, Transaction};
+
+use super::Execution;
+use super::apply::{Change, Changes, complete_row, write};
+use crate::bind::Binder;
+use crate::catalog::{Catalog, ForeignKey, Layout, Oid, ReferentialAction, Table};
+use crate::context::Context;
+use crate::expression::{Comparison, Expr, Op};
+use crate::failure::{Outcome, show};
+use crate::optimize;
+use crate::plan::{Node, Plan, Program};
+
+type Keys = BTreeSet<Vec<Value>>;
+
+/// Which table was changed, which decides how a violation is worded.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Side {
+    Child,
+    Parent,
+}
+
+/// Keys whose check has been put off until commit.
+#[derive(Clone)]
+pub struct Obligation {
+    constraint: Oid,
+    side: Side,
+    keys: Keys,
+}
+
+fn key_of(columns: &[usize], row: &[Value]) -> Vec<Value> {
+    columns.iter().map(|&place| row[place].clone()).collect()
+}
+
+/// Each row's key before and after, where that changed.
+fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
+    let keys = changes.rows.iter().filter_map(move |change| match change {
+        Change::Row { old, new } => Some([old, new].map(|row| row.as_ref().map(|row| key_of(columns, row)))),
+        Change::Add { .. } => None,
+    });
+    keys.filter(|[old, new]| old != new)
+}
+
+/// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
+pub(super) async fn enforce(
+    context: &Context,
+    transaction: &Transaction,
+    mut changes: Vec<Changes>,
+) -> Outcome<()> {
+    let catalog = context.catalog();
+    let mut done = 0;
+    while done < changes.len() {
+        for (child, key) in catalog.references_to(changes[done].layout.table.oid) {
+            let cascaded = act(context, transaction, child, key, &changes[done]).await?;
+            changes.extend(cascaded);
+        }
+        done += 1;
+    }
+    for changes in &changes {
+        let table = &changes.layout.table;
+        let as_child = table.foreign_keys.iter().map(|key| (table, key, Side::Child));
+        for (child, key, side) in
+            as_child.chain(catalog.references_to(table.oid).map(|(child, key)| (child, key, Side::Parent)))
+        {
+            let keys: Keys = match side {
+                Side::Child => moves(changes, &key.columns).filter_map(|[_, new]| new).collect(),
+                Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
+            };
+            if !keys.is_empty() && context.is_deferred(key) {
+                context.deferred.borrow_mut().push(Obligation { constraint: key.oid, side, keys });
+            } else {
+                verify(context, transaction, child, key, side, keys).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checks what was put off, but for constraints that are `still_deferred`.
+pub async fn check_deferred(
+    context: &Context,
+    transaction: &Transaction,
+    still_deferred: impl Fn(&ForeignKey) -> bool,
+) -> Outcome<()> {
+    let (catalog, obligations) = (context.catalog(), context.deferred.borrow().clone());
+    for (child, key) in
+        catalog.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
+    {
+        for side in [Side::Child, Side::Parent].into_iter().filter(|_| !still_deferred(key)) {
+            let due = obligations
+                .iter()
+                .filter(|obligation| obligation.constraint == key.oid && obligation.side == side);
+            verify(
+                context,
+                transaction,
+                child,
+                key,
+                side,
+                due.flat_map(|due| due.keys.iter().cloned()).collect(),
+            )
+            .await?;
+        }
+    }
+    Ok(())
+}
+
+pub async fn verify(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    side: Side,
+    mut keys: Keys,
+) -> Outcome<()> {
+    let catalog = context.catalog();
+    let is_mixed =
+        |values: &&Vec<Value>| values.iter().any(Value::is_null) && !values.iter().all(Value::is_null);
+    if let Some(values) = keys.iter().find(is_mixed).filter(|_| key.match_full && side == Side::Child) {
+        let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+        return Err(violation(context, &catalog, child, key, side, values).with_detail(detail).into());
+    }
+    keys.retain(|values| !values.iter().any(Value::is_null));
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let parent = Binder::new(context, &catalog).layout(catalog.table(key.parent))?;
+    let index = parent
+        .table
+        .indexes
+        .iter()
+        .position(|index| index.oid == key.parent_index)
+        .expect("it cannot be dropped");
+    let place_in_key =
+        |key_part: &Expr| key.parent_columns.iter().position(|&place| Some(place) == key_part.as_slot());
+    let order: Vec<usize> = parent.indexes[index].keys.iter().filter_map(place_in_key).collect();
+    let mut scratch = Vec::new();
+    let parent_keys: Vec<_> = keys
+        .iter()
+        .map(|values| parent.indexes[index].key(order.iter().map(|&place| &values[place]), &mut scratch))
+        .collect();
+    let found = transaction.get(&parent_keys, Reading::Required(Columns::NONE)).await?;
+    let missing = keys
+        .into_iter()
+        .zip(found)
+        .filter(|(_, parent)| parent.is_none())
+        .map(|(values, _)| values)
+        .collect();
+    match children(context, transaction, child, key, &missing).await?.1.first() {
+        Some(orphan) => {
+            Err(violation(context, &catalog, child, key, side, &key_of(&key.columns, orphan)).into())
+        }
+        None => Ok(()),
+    }
+}
+
+/// Changes the children of the parents in `changes` that were deleted or given another key.
+async fn act(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    changes: &Changes,
+) -> Outcome<Option<Changes>> {
+    let action = |new: &Option<Vec<Value>>| if new.is_some() { key.on_update } else { key.on_delete };
+    let moved = moves(changes, &key.parent_columns).filter_map(|[old, new]| Some((old?, new)));
+    let moved: BTreeMap<_, _> = moved
+        .filter(|(old, new)| action(new) != ReferentialAction::NoAction && !old.iter().any(Value::is_null))
+        .collect();
+    if moved.is_empty() {
+        return Ok(None);
+    }
+    let catalog = context.catalog();
+    let (layout, found) =
+        children(context, transaction, child, key, &moved.keys().cloned().collect()).await?;
+    let mut rows = Vec::new();
+    for old in found {
+        let old_key = key_of(&key.columns, &old);
+        let values = match (action(&moved[&old_key]), &moved[&old_key]) {
+            (ReferentialAction::Cascade, None) => {
+                rows.push(Change::Row { old: Some(old), new: None });
+                continue;
+            }
+            (ReferentialAction::Cascade, Some(new_key)) => {
+                let parent_types =
+                    key.parent_columns.iter().map(|&place| changes.layout.table.columns[place].ty);
+                let mut values = Vec::new();
+                for ((value, from), &place) in new_key.iter().zip(parent_types).zip(&key.columns) {
+                    let column = &child.columns[place];
+                    values.push(datum::Cast::explicit(from, column.ty)?.apply(value.clone(), context)?);
+                    let fit = datum::Cast::find(column.ty, column.ty, datum::Coercion::Assignment);
+                    fit.map(|fit| fit.with_modifier(column.modifier).apply(value.clone(), context))
+                        .transpose()?;
+                }
+                values
+            }
+            (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()],
+            (ReferentialAction::SetDefault, _) => {
+                let binder = Binder::new(context, &catalog);
+                let defaults =
+                    key.columns.iter().map(|&place| binder.default_value(child, &child.columns[place]));
+                let program = Program::internal(Plan::default(), defaults.collect::<Result<_, _>>()?, 0);
+                Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?.remove(0)
+            }
+            _ => return Err(violation(context, &catalog, child, key, Side::Parent, &old_key).into()),
+        };
+        let mut new = old.clone();
+        key.columns.iter().zip(values).for_each(|(&place, value)| new[place] = value);
+        complete_row(&layout, &mut new, context)?;
+        rows.push(Change::Row { old: Some(old), new: Some(new) });
+    }
+    let changes = Changes { layout, rows };
+    write(context, transaction, &changes).await?;
+    Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
+}
+
+/// The rows of `child` that have any of these keys.
+async fn children(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    keys: &Keys,
+) -> Outcome<(Rc<Layout>, Vec<Vec<Value>>)> {
+    let layout = Binder::new(context, &context.catalog()).layout(child)?;
+    if keys.is_empty() {
+        return Ok((layout, Vec::new()));
+    }
+    let column = |place: usize| Expr::slot(place, child.columns[place].ty);
+    let is_listed = |(part, &place): (usize, &usize)| {
+        let values: BTreeSet<_> = keys.iter().map(|values| values[part].clone()).collect();
+        let any = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all: false, sorted: true };
+        Expr::test(
+            any,
+            vec![column(place), Expr::constant(values.into_iter().collect::<Value>(), Type::ANYARRAY)],
+        )
+    };
+    let plan = Plan::scan(layout.clone(), 0).filter(key.columns.iter().enumerate().map(is_listed).collect());
+    let mut program = Program::internal(plan, (0..layout.width()).map(column).collect(), layout.width());
+    optimize::program(&mut program);
+    let Node::Scan(scan) = &mut program.plan.node else { unreachable!("the filter moves into the scan") };
+    scan.reading = Reading::Required(key.columns.iter().map(|&place| place as u16).collect());
+    let mut rows = Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?;
+    rows.retain(|row| keys.contains(&key_of(&key.columns, row)));
+    Ok((layout, rows))
+}
+
+fn violation(
+    context: &Context,
+    catalog: &Catalog,
+    child: &Table,
+    key: &ForeignKey,
+    side: Side,
+    values: &[Value],
+) -> Error {
+    let parent = catalog.table(key.parent);
+    let (table, columns) =
+        if side == Side::Child { (child, &key.columns) } else { (&**parent, &key.parent_columns) };
+    let names: Vec<_> = columns.iter().map(|&place| table.columns[place].name.as_str()).collect();
+    let values: Vec<_> = columns
+        .iter()
+        .zip(values)
+        .map(|(&place, value)| show(value, table.columns[place].ty, context))
+        .collect();
+    let (shown, constraint) = (format!("Key ({})=({})", names.join(", "), values.join(", ")), &key.name);
+    let (child, parent) = (&child.name, &parent.name);
+    let (message, detail) = match side {
+        Side::Child => (
+            format!("insert or update on table \"{child}\" violates foreign key constraint \"{constraint}\""),
+            format!("{shown} is not present in table \"{parent}\"."),
+        ),
+        Side::Parent => (
+            format!(
+                "update or delete on table \"{parent}\" violates foreign key constraint \"{constraint}\" on table \"{child}\""
+            ),
+            format!("{shown} is still referenced from table \"{child}\"."),
+        ),
+    };
+    Error::new(code::FOREIGN_KEY_VIOLATION, message)
+        .with_detail(detail)
+        .with_table(child)
+        .with_constraint(constraint)
+}

@@ -1,0 +1,201 @@
+//! Sequences, which are no hot spot: each thread takes a block of values in a transaction of its own.
+//!
+//! Invariant: a value is handed out only after a commit has moved the stored position past it.
+//! A sequence that is used slowly takes one value at a time, and so counts exactly as in PostgreSQL.
+//! Blocks grow while they are used up quickly.
+
+use std::cell::{Cell as Flag, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use datum::{Error, Field, Result, Type, Value, code};
+use protocol::row::{self, Cell, Columns};
+use protocol::{HashMap, Key};
+use transaction::{LockMode, Transaction, Wait};
+
+use crate::catalog::{Object, SEQUENCES, Sequence, corrupt};
+use crate::context::Context;
+use crate::expression::Effect;
+use crate::failure::Outcome;
+
+/// A block is not used for longer than this, which bounds how long a `setval` elsewhere goes unseen.
+const BLOCK_LIFE_MICROS: i64 = 250_000;
+const LARGEST_BLOCK: i64 = 65_536;
+/// So many values must be taken in quick succession before blocks start to grow.
+const PATIENCE: i64 = 16;
+
+/// By the sequence's incarnation.
+#[derive(Default)]
+pub struct SequenceBlocks(RefCell<HashMap<u64, Rc<Block>>>);
+
+#[derive(Default)]
+struct Block {
+    /// The last value handed out, and the last that is ours.
+    range: Flag<Option<(i64, i64)>>,
+    taken_at: Flag<i64>,
+    /// How many values have been used without a pause.
+    streak: Flag<i64>,
+    /// One session refills while the thread's others wait.
+    refilling: futures_util::lock::Mutex<()>,
+}
+
+/// `last` has been handed out if `called`, and is next if not.
+#[derive(Clone, Copy, PartialEq)]
+struct Position {
+    last: i64,
+    called: bool,
+}
+
+pub(super) async fn call(context: &Context, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
+    let undefined = |what: String| {
+        Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, what + " is not yet defined in this session")
+    };
+    let Some(oid) = arguments.first().map(|oid| oid.int() as u32) else {
+        return Ok(context
+            .sequence_values
+            .borrow()
+            .last()
+            .ok_or_else(|| undefined("lastval".into()))?
+            .1
+            .into());
+    };
+    let Some(Object::Sequence(sequence)) = context.catalog().get(oid).cloned() else {
+        return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
+    };
+    let block = context.engine.sequences.0.borrow_mut().entry(sequence.incarnation).or_default().clone();
+    let remember = |value: i64| {
+        let mut values = context.sequence_values.borrow_mut();
+        values.retain(|known| known.0 != oid);
+        values.push((oid, value));
+    };
+    match effect {
+        Effect::NextValue => {
+            context.check_writable("nextval()")?;
+            let value = next(context, &sequence, &block).await?;
+            remember(value);
+            Ok(value.into())
+        }
+        Effect::SetValue => {
+            context.check_writable("setval()")?;
+            let position =
+                Position { last: arguments[1].int(), called: arguments.get(2).is_none_or(Value::bool) };
+            set(context, &sequence, &block, position).await?;
+            position.called.then(|| remember(position.last));
+            Ok(position.last.into())
+        }
+        Effect::SequenceState => {
+            let Position { last, called } =
+                context.engine.aside(async |transaction| read(transaction, &sequence).await).await?;
+            let field = |ty, value| Field { name: Default::default(), ty, value };
+            Ok(Value::Record(
+                [
+                    field(Type::INT8, last.into()),
+                    field(Type::INT8, 0.into()),
+                    field(Type::BOOL, called.into()),
+                ]
+                .into(),
+            ))
+        }
+        _ => {
+            let known =
+                context.sequence_values.borrow().iter().find(|known| known.0 == oid).map(|known| known.1);
+            Ok(known.ok_or_else(|| undefined(format!("currval of sequence \"{}\"", sequence.name)))?.into())
+        }
+    }
+}
+
+async fn next(context: &Context, sequence: &Sequence, block: &Block) -> Outcome<i64> {
+    let host = &context.engine.host;
+    let is_fresh = || (0..BLOCK_LIFE_MICROS).contains(&(host.now_micros() - block.taken_at.get()));
+    let _turn = block.refilling.lock().await;
+    block.streak.set(if is_fresh() { block.streak.get() + 1 } else { 0 });
+    if let Some((used, end)) = block.range.get().filter(|(used, end)| used != end && is_fresh())
+        && let Some(value) = used
+            .checked_add(sequence.increment)
+            .filter(|&value| (value <= end) == (used < end) || value == end)
+    {
+        block.range.set(Some((value, end)));
+        return Ok(value);
+    }
+    let size = if block.streak.get() < PATIENCE { 1 } else { block.streak.get().min(LARGEST_BLOCK) };
+    let leftover = block.range.take();
+    let range = context.engine.aside(async |transaction| {
+        let mut position = read(transaction, sequence).await?;
+        transaction.lock(&[key(sequence)], LockMode::Write, Wait::Forever).await?;
+        // If nobody has taken a block since ours, what we left of it need not become a gap.
+        if let Some((used, _)) = leftover.filter(|&(_, end)| position == Position { last: end, called: true })
+        {
+            position.last = used;
+        }
+        let (first, last) = take(sequence, position, size)?;
+        write(transaction, sequence, Position { last, called: true })?;
+        Ok((first, last))
+    });
+    let range = range.await?;
+    block.range.set(Some(range));
+    block.taken_at.set(host.now_micros());
+    Ok(range.0)
+}
+
+/// The first and last of up to `size` values after `position`.
+fn take(sequence: &Sequence, position: Position, size: i64) -> Result<(i64, i64)> {
+    let Sequence { increment, minimum, maximum, .. } = *sequence;
+    let (origin, limit, word) =
+        if increment > 0 { (minimum, maximum, "maximum") } else { (maximum, minimum, "minimum") };
+    let next = position.last.checked_add(if position.called { increment } else { 0 });
+    let first = next.filter(|next| (minimum..=maximum).contains(next)).or(sequence.cycle.then_some(origin));
+    let first = first.ok_or_else(|| {
+        Error::new(
+            "2200H",
+            format!("nextval: reached {word} value of sequence \"{}\" ({limit})", sequence.name),
+        )
+    })?;
+    let steps = ((i128::from(limit) - i128::from(first)) / i128::from(increment)).min(i128::from(size) - 1);
+    Ok((first, (i128::from(first) + steps * i128::from(increment)) as i64))
+}
+
+async fn set(context: &Context, sequence: &Sequence, block: &Block, position: Position) -> Outcome<()> {
+    let Sequence { minimum, maximum, name, .. } = sequence;
+    if !(*minimum..=*maximum).contains(&position.last) {
+        let message = format!(
+            "setval: value {} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})",
+            position.last
+        );
+        return Err(Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
+    }
+    let _turn = block.refilling.lock().await;
+    block.range.set(None);
+    block.streak.set(0);
+    let was_used = context.engine.aside(async |transaction| {
+        let before = read(transaction, sequence).await?;
+        write(transaction, sequence, position)?;
+        Ok(before.last.abs_diff(sequence.first) >= PATIENCE as u64)
+    });
+    // Other threads may hold blocks. Outlast them.
+    if was_used.await? {
+        context.engine.database.sleep(Duration::from_micros(BLOCK_LIFE_MICROS as u64)).await;
+    }
+    Ok(())
+}
+
+fn key(sequence: &Sequence) -> Key {
+    let columns = sequence.incarnation.to_be_bytes();
+    Key::new(Key::bucket_for(SEQUENCES, &columns), SEQUENCES, &columns)
+}
+
+async fn read(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
+    let Some(stored) = transaction.get(&[key(sequence)], Columns::ALL).await?.remove(0) else {
+        return Ok(Position { last: sequence.first, called: false });
+    };
+    match row::cells(&stored).collect::<Vec<_>>()[..] {
+        [Ok(Cell::Number { mantissa, .. }), Ok(called)] => {
+            Ok(Position { last: mantissa as i64, called: called != Cell::Null })
+        }
+        _ => Err(corrupt("a sequence cannot be read").into()),
+    }
+}
+
+fn write(transaction: &Transaction, sequence: &Sequence, position: Position) -> Outcome<()> {
+    let called = if position.called { Cell::integer(1) } else { Cell::Null };
+    Ok(transaction.put(key(sequence), row::from_cells([Cell::integer(position.last), called]))?)
+}

@@ -1,0 +1,95 @@
+//! Why a statement stopped, sorted by what the session does next.
+
+use datum::{Environment, Error, code, to_text};
+use protocol::Key;
+
+use crate::catalog::{Catalog, IndexKind, KeySource};
+
+pub type Outcome<T> = Result<T, Failure>;
+
+#[derive(Debug)]
+pub enum Failure {
+    /// Tell the client.
+    Sql(Error),
+    /// Run the statement or the transaction again if that can go unseen, or else tell the client.
+    Transaction(Box<transaction::Error>),
+    /// The value of a counter matters after all. Run the statement again without deltas.
+    CounterMatters,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        Failure::Sql(error)
+    }
+}
+
+impl From<transaction::Error> for Failure {
+    fn from(error: transaction::Error) -> Failure {
+        Failure::Transaction(Box::new(error))
+    }
+}
+
+impl Failure {
+    pub fn is_rerun(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if **error == transaction::Error::Rerun)
+    }
+
+    /// Whether the transaction lost to another, and a fresh one would likely get through.
+    pub fn is_conflict(&self) -> bool {
+        use transaction::Error::{Conflict, Deadlock, SchemaChanged};
+        matches!(self, Failure::Transaction(error) if matches!(**error, Conflict(_) | Deadlock(_) | SchemaChanged))
+    }
+
+    pub fn into_error(self, catalog: &Catalog, environment: &dyn Environment) -> Error {
+        use transaction::Error as Cause;
+        let cause = match self {
+            Failure::Sql(error) => return error,
+            Failure::Transaction(cause) => *cause,
+            Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
+        };
+        let (code, key) = match &cause {
+            Cause::Conflict(key) => (code::SERIALIZATION_FAILURE, Some(key)),
+            Cause::Deadlock(key) => (code::DEADLOCK_DETECTED, Some(key)),
+            Cause::LockNotAvailable(key) => (code::LOCK_NOT_AVAILABLE, Some(key)),
+            Cause::TooLarge(_) => (code::PROGRAM_LIMIT_EXCEEDED, None),
+            Cause::InTheFuture(_) => (code::INVALID_PARAMETER_VALUE, None),
+            Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),
+            _ => (code::SERIALIZATION_FAILURE, None),
+        };
+        let error = Error::new(code, cause.to_string());
+        match key.and_then(|key| describe(key, catalog, environment)) {
+            Some((table, detail)) => error.with_table(table).with_detail(detail),
+            None => error,
+        }
+    }
+}
+
+/// The table that a key belongs to, and the key in SQL's terms.
+fn describe(key: &Key, catalog: &Catalog, environment: &dyn Environment) -> Option<(String, String)> {
+    let storage = key.table()?.0;
+    let (table, index) = catalog
+        .tables()
+        .find_map(|table| Some((table, table.indexes.iter().find(|index| index.storage == storage)?)))?;
+    let (mut rest, mut names, mut values) = (key.columns(), Vec::new(), Vec::new());
+    for key in index.keys.iter().filter(|_| index.kind != IndexKind::RowId) {
+        let KeySource::Column(place) = key.source else { break };
+        let column = &table.columns[place];
+        let Ok(value) = datum::key::decode(column.ty, false, &mut rest) else { break };
+        names.push(column.name.as_str());
+        values.push(show(&value, column.ty, environment));
+    }
+    let detail = match names[..] {
+        [] => format!("A row of table \"{}\".", table.name),
+        _ => format!("Key ({})=({}) of table \"{}\".", names.join(", "), values.join(", "), table.name),
+    };
+    Some((table.name.clone(), detail))
+}
+
+/// A value as an error's detail gives it.
+pub fn show(value: &datum::Value, ty: datum::Type, environment: &dyn Environment) -> String {
+    if value.is_null() {
+        "null".into()
+    } else {
+        to_text(value, ty, environment).unwrap_or_default().to_string()
+    }
+}

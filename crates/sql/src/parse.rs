@@ -1,0 +1,248 @@
+//! PostgreSQL's own parser, and small helpers for its trees.
+//!
+//! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`STACK_BYTES`].
+
+use datum::{Error, Result, code};
+use pg_query::protobuf::Token;
+
+pub use pg_query::NodeEnum as Syntax;
+pub use pg_query::protobuf as ast;
+
+/// The stack that a thread needs to run any statement that the parser accepts.
+pub const STACK_BYTES: usize = 256 << 20;
+
+const MAX_DEPTH: usize = 4000;
+
+pub fn parse(text: &str) -> Result<Vec<Syntax>> {
+    if text.len() > MAX_DEPTH && depth_bound(text)? > MAX_DEPTH {
+        return Err(Error::new(code::STATEMENT_TOO_COMPLEX, "statement is nested too deeply"));
+    }
+    let statements = pg_query::parse(text, 0).map_err(from_parser)?.protobuf.stmts;
+    Ok(statements.into_iter().filter_map(|statement| statement.stmt?.node).collect())
+}
+
+fn from_parser(error: pg_query::Error) -> Error {
+    match error {
+        pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => syntax_error(message),
+        other => syntax_error(other.to_string()),
+    }
+}
+
+/// An upper bound on the depth of the tree, found without building it. Each token may add a level,
+/// except that lists are flat.
+fn depth_bound(text: &str) -> Result<usize> {
+    #[derive(Default)]
+    struct Group {
+        /// Joins and set operations, which nest across the items of lists.
+        chain: usize,
+        item: usize,
+        inner: usize,
+        deepest: usize,
+        in_between: bool,
+    }
+    let close = |group: Group| group.chain + group.deepest.max(group.item + group.inner);
+    let (mut group, mut outer, mut deepest) = (Group::default(), Vec::new(), 0);
+    for token in pg_query::scan_tokens(text).map_err(from_parser)? {
+        match token.token() {
+            Token::Ascii40 | Token::Ascii91 | Token::Case => outer.push(std::mem::take(&mut group)),
+            Token::Ascii41 | Token::Ascii93 | Token::EndP if !outer.is_empty() => {
+                let depth = close(std::mem::replace(&mut group, outer.pop().unwrap_or_default()));
+                group.inner = group.inner.max(depth + 1);
+            }
+            Token::Ascii59 if outer.is_empty() => deepest = deepest.max(close(std::mem::take(&mut group))),
+            Token::Join | Token::Union | Token::Intersect | Token::Except => group.chain += 1,
+            Token::Between => group.in_between = true,
+            Token::And if group.in_between => group.in_between = false,
+            Token::Ascii44 | Token::And | Token::Or | Token::When | Token::Select => {
+                group.deepest = group.deepest.max(group.item + group.inner);
+                (group.item, group.inner) = (0, 0);
+            }
+            _ => group.item += 1,
+        }
+    }
+    Ok(deepest.max(close(group) + outer.len()))
+}
+
+/// Reads back what [`expression_text`] wrote.
+pub fn parse_expression(text: &str) -> Result<ast::Node> {
+    if let Some(Syntax::SelectStmt(mut select)) = parse(&format!("SELECT {text}"))?.pop()
+        && let Some(Syntax::ResTarget(target)) = select.target_list.pop().and_then(|target| target.node)
+        && let Some(value) = target.val
+    {
+        return Ok(*value);
+    }
+    Err(malformed())
+}
+
+pub fn expression_text(expression: &ast::Node) -> Result<String> {
+    let target = ast::ResTarget { val: Some(Box::new(expression.clone())), ..Default::default() };
+    let select = ast::SelectStmt {
+        target_list: vec![node(Syntax::ResTarget(Box::new(target)))],
+        op: ast::SetOperation::SetopNone.into(),
+        limit_option: ast::LimitOption::Default.into(),
+        ..Default::default()
+    };
+    Ok(statement_text(&Syntax::SelectStmt(Box::new(select)))?.split_off("SELECT ".len()))
+}
+
+pub fn statement_text(statement: &Syntax) -> Result<String> {
+    statement.deparse(Default::default()).map_err(from_parser)
+}
+
+/// An expression's text with every mention of one column renamed.
+pub fn rename_column(text: &str, old: &str, new: &str) -> Result<String> {
+    let tokens = pg_query::scan_tokens(text).map_err(from_parser)?;
+    let (old, new) = (datum::quote_identifier(old), datum::quote_identifier(new));
+    let mut renamed = text.to_owned();
+    for (place, token) in tokens.iter().enumerate().rev() {
+        let span = token.start as usize..token.end as usize;
+        let is_type = place > 0 && matches!(tokens[place - 1].token(), Token::Typecast | Token::As);
+        let next = tokens.get(place + 1).map(ast::ScanToken::token);
+        if text[span.clone()] == *old && !is_type && !matches!(next, Some(Token::Ascii40 | Token::Ascii46)) {
+            renamed.replace_range(span, &new);
+        }
+    }
+    Ok(renamed)
+}
+
+pub fn node(syntax: Syntax) -> ast::Node {
+    ast::Node { node: Some(syntax) }
+}
+
+pub fn syntax_error(message: impl Into<String>) -> Error {
+    Error::new(code::SYNTAX_ERROR, message)
+}
+
+/// The tree is not of a shape that the grammar makes.
+pub fn malformed() -> Error {
+    Error::new(code::INTERNAL_ERROR, "unexpected shape of parse tree")
+}
+
+/// A part of the tree that the grammar always fills in.
+pub fn required<T>(part: &Option<T>) -> Result<&T> {
+    part.as_ref().ok_or_else(malformed)
+}
+
+/// The contents of a node that the grammar gives one kind.
+macro_rules! unpack {
+    ($node:expr, $kind:ident) => {
+        match &$node.node {
+            Some($crate::parse::Syntax::$kind(inner)) => Ok(inner),
+            _ => Err($crate::parse::malformed()),
+        }
+    };
+}
+pub(crate) use unpack;
+
+/// Refuses the first feature in the list that the statement uses.
+pub fn refuse<const N: usize>(features: [(bool, &str); N]) -> Result<()> {
+    features.iter().find(|feature| feature.0).map_or(Ok(()), |feature| Err(Error::unsupported(feature.1)))
+}
+
+/// Refuses a kind of syntax by its name in the grammar: `CreateTrigStmt` is "CREATE TRIG".
+pub fn unsupported(syntax: &impl std::fmt::Debug) -> Error {
+    let mut words = String::new();
+    let debug = format!("{syntax:?}");
+    let name = debug.split(['(', ' ']).next().unwrap_or_default();
+    let name = name.replace("Trig", "Trigger").replace("Triggerger", "Trigger").replace("Stmt", "");
+    for letter in name.trim_start_matches("Object").trim_start_matches("At").chars() {
+        if letter.is_uppercase() && !words.is_empty() {
+            words.push(' ');
+        }
+        words.push(letter.to_ascii_uppercase());
+    }
+    Error::unsupported(words)
+}
+
+pub fn strings(nodes: &[ast::Node]) -> Result<Vec<&str>> {
+    nodes.iter().map(|node| Ok(unpack!(node, String)?.sval.as_str())).collect()
+}
+
+/// A name that may be qualified by its schema.
+#[derive(Clone, Copy, Debug)]
+pub struct Name<'a> {
+    pub schema: Option<&'a str>,
+    pub name: &'a str,
+}
+
+impl<'a> Name<'a> {
+    pub fn from_parts(parts: &[&'a str]) -> Result<Name<'a>> {
+        match *parts {
+            [name] => Ok(Name { schema: None, name }),
+            [schema, name] | [_, schema, name] => Ok(Name { schema: Some(schema), name }),
+            _ => Err(syntax_error(format!("improper qualified name: {}", parts.join(".")))),
+        }
+    }
+
+    pub fn from_nodes(nodes: &'a [ast::Node]) -> Result<Name<'a>> {
+        Name::from_parts(&strings(nodes)?)
+    }
+
+    pub fn of(relation: &'a ast::RangeVar) -> Name<'a> {
+        Name {
+            schema: Some(relation.schemaname.as_str()).filter(|name| !name.is_empty()),
+            name: &relation.relname,
+        }
+    }
+}
+
+impl std::fmt::Display for Name<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.schema.iter().try_for_each(|schema| write!(formatter, "{schema}."))?;
+        formatter.write_str(self.name)
+    }
+}
+
+/// Splits a name given as a string, such as `public."Seats"` or a search path, at `separator`.
+pub fn split_identifiers(text: &str, separator: char) -> Vec<String> {
+    let (mut parts, mut part, mut quoted, mut previous) = (Vec::new(), String::new(), false, ' ');
+    for letter in text.chars() {
+        match letter {
+            '"' => {
+                part.extend((!quoted && previous == '"').then_some('"'));
+                quoted = !quoted;
+            }
+            _ if quoted => part.push(letter),
+            _ if letter == separator => parts.push(std::mem::take(&mut part)),
+            _ if letter.is_whitespace() => {}
+            _ => part.push(letter.to_ascii_lowercase()),
+        }
+        previous = letter;
+    }
+    parts.push(part);
+    parts
+}
+
+/// The value of an option or a setting, as text.
+pub fn literal_text(node: &ast::Node) -> Result<String> {
+    use ast::a_const::Val;
+    Ok(match required(&node.node)? {
+        Syntax::String(text) | Syntax::AConst(ast::AConst { val: Some(Val::Sval(text)), .. }) => {
+            text.sval.clone()
+        }
+        Syntax::Float(number) | Syntax::AConst(ast::AConst { val: Some(Val::Fval(number)), .. }) => {
+            number.fval.clone()
+        }
+        Syntax::Integer(number) | Syntax::AConst(ast::AConst { val: Some(Val::Ival(number)), .. }) => {
+            number.ival.to_string()
+        }
+        Syntax::Boolean(truth) => truth.boolval.to_string(),
+        Syntax::TypeCast(cast) => literal_text(required(&cast.arg)?)?,
+        other => return Err(unsupported(other)),
+    })
+}
+
+pub fn parse_boolean(text: &str) -> Option<bool> {
+    match text.to_ascii_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "1" => Some(true),
+        "off" | "false" | "f" | "no" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+/// An option that is on if it is merely named.
+pub fn boolean_option(option: &ast::DefElem) -> Result<bool> {
+    let Some(value) = &option.arg else { return Ok(true) };
+    parse_boolean(&literal_text(value)?)
+        .ok_or_else(|| syntax_error(format!("{} requires a Boolean value", option.defname)))
+}

@@ -1,0 +1,378 @@
+//! One connection: its prepared statements, portals and transaction.
+//!
+//! Invariant: a transaction is run again only if the client cannot tell. Either all of its output is
+//! taken back, or the second run gives exactly the output of the first.
+
+mod control;
+mod run;
+mod sink;
+mod utility;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use datum::{Error, Result, Text, Type, Value, code};
+use protocol::HashMap;
+
+use self::control::Open;
+use self::run::Step;
+use self::sink::Sink;
+use crate::context::Context;
+use crate::engine::Statement;
+use crate::failure::{Failure, Outcome};
+use crate::parse::syntax_error;
+use crate::settings::{REPORTED, Settings};
+use crate::{Canceller, Client, Completion, Engine, Formats, OutputColumn};
+
+/// The most prepared statements, or portals, that a session may have. One more is an error.
+const MOST_NAMES: usize = 65_536;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// In no transaction, or in an implicit one.
+    Idle,
+    InTransaction,
+    Failed,
+}
+
+/// Dropping it rolls its transaction back.
+pub struct Session {
+    context: Context,
+    status: Status,
+    open: Option<Open>,
+    /// What the transaction has run, while that may all be run again: until the next Sync.
+    history: Option<Vec<Step>>,
+    prepared: HashMap<Text, Rc<Prepared>>,
+    portals: Vec<Portal>,
+    canceller: Canceller,
+    reported: Option<Rc<Settings>>,
+}
+
+struct Prepared {
+    /// `None` for an empty query.
+    statement: Option<Rc<Statement>>,
+    parameters: Vec<Type>,
+    columns: Option<Rc<[OutputColumn]>>,
+}
+
+struct Portal {
+    name: Text,
+    prepared: Rc<Prepared>,
+    parameters: Vec<Value>,
+    formats: Formats,
+    /// Once it has run: the rows that have not been fetched, and how it ended.
+    rest: Option<(VecDeque<Vec<Value>>, Completion)>,
+    /// It is a cursor WITH HOLD, which outlives its transaction.
+    held: bool,
+}
+
+/// A statement with what it needs in order to run.
+#[derive(Clone, Copy)]
+struct Call<'a> {
+    statement: &'a Statement,
+    /// What the client was told to expect, if the statement was prepared.
+    prepared: Option<&'a Prepared>,
+    parameters: &'a [Value],
+    /// It ends the implicit transaction, if it runs in one.
+    is_last: bool,
+}
+
+impl Session {
+    pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
+        let context = Context::new(engine, process_id, startup)?;
+        let (open, history, prepared, portals, canceller, reported) = Default::default();
+        Ok(Session { context, status: Status::Idle, open, history, prepared, portals, canceller, reported })
+    }
+
+    pub fn status(&self) -> Status {
+        self.status
+    }
+
+    pub fn canceller(&self) -> Canceller {
+        self.canceller.clone()
+    }
+
+    /// The reported settings that have changed since the last call, or at first all of them.
+    pub fn parameter_changes(&mut self) -> Vec<(&'static str, String)> {
+        let settings = self.context.settings();
+        if self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, &settings)) {
+            return Vec::new();
+        }
+        let known = self.reported.replace(settings.clone());
+        let changed = REPORTED
+            .iter()
+            .filter(|name| known.as_ref().is_none_or(|known| known.get(name) != settings.get(name)));
+        changed.filter_map(|&name| Some((name, settings.get(name).ok()?.to_owned()))).collect()
+    }
+
+    /// Runs every statement of a Query message.
+    pub async fn simple(&mut self, text: &str, client: &mut dyn Client) -> Result<()> {
+        self.canceller.reset();
+        self.history = None;
+        let done = self.run_script(text, client).await;
+        self.conclude(done).map_err(|error| in_characters(error, text))
+    }
+
+    async fn run_script(&mut self, text: &str, client: &mut dyn Client) -> Outcome<()> {
+        let statements = self.context.engine.parse(text)?;
+        if statements.is_empty() {
+            client.empty();
+        }
+        // The statement that began the transaction, if it is in this script, and where its output starts.
+        let (mut restart, mut attempt, mut next) = (None, 0, 0);
+        while let Some(statement) = statements.get(next) {
+            if self.open.is_none() && self.status == Status::Idle {
+                restart = Some((next, client.position()));
+            }
+            let call =
+                Call { statement, prepared: None, parameters: &[], is_last: next + 1 == statements.len() };
+            match (self.run(call, &mut Sink::new(client, &Formats::default(), true)).await, restart) {
+                (Ok(completion), _) => {
+                    client.complete(completion);
+                    next += 1;
+                }
+                (Err(failure), Some((first, position)))
+                    if failure.is_conflict()
+                        && statements[first..=next].iter().all(|statement| run::can_repeat(statement))
+                        && self.make_way(&mut attempt).await
+                        && client.rewind(position) =>
+                {
+                    self.rollback();
+                    next = first;
+                }
+                (Err(failure), _) => return Err(failure),
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn prepare(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
+        self.canceller.reset();
+        let done = async {
+            let statements = self.context.engine.parse(text)?;
+            if statements.len() > 1 {
+                return Err(syntax_error("cannot insert multiple commands into a prepared statement").into());
+            }
+            let type_of = |&oid: &u32| match Type::from_oid(oid) {
+                None if oid == 0 => Ok(Type::UNKNOWN),
+                ty => {
+                    ty.filter(|ty| ty.category() != datum::Category::Pseudo || *ty == Type::VOID).ok_or_else(
+                        || Error::unsupported(format_args!("a parameter of the type with OID {oid}")),
+                    )
+                }
+            };
+            let types = parameter_oids.iter().map(type_of).collect::<Result<_>>()?;
+            self.define(name, statements.first().cloned(), types).await
+        };
+        let done = done.await;
+        self.conclude(done).map_err(|error| in_characters(error, text))
+    }
+
+    async fn define(
+        &mut self,
+        name: &str,
+        statement: Option<Rc<Statement>>,
+        mut parameters: Vec<Type>,
+    ) -> Outcome<()> {
+        if !name.is_empty() && self.prepared.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
+        }
+        check_room(self.prepared.len(), "prepared statements")?;
+        let mut columns = None;
+        if let Some(statement) = &statement {
+            self.check_not_failed(statement)?;
+            if statement.query().is_some() {
+                self.begin();
+                self.load_catalog().await?;
+                let program = statement.plan(&parameters, &self.context)?;
+                (parameters, columns) = (program.parameters.clone(), program.columns.clone());
+            }
+            columns = self.result_columns(statement, columns);
+        }
+        self.prepared.insert(name.into(), Rc::new(Prepared { statement, parameters, columns }));
+        Ok(())
+    }
+
+    fn find_prepared(&self, name: &str) -> Result<&Rc<Prepared>> {
+        let missing = || format!("prepared statement \"{name}\" does not exist");
+        self.prepared.get(name).ok_or_else(|| Error::new(code::INVALID_SQL_STATEMENT_NAME, missing()))
+    }
+
+    fn find_portal(&self, name: &str) -> Result<usize> {
+        let missing = || Error::new(code::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"));
+        self.portals.iter().position(|portal| portal.name == name).ok_or_else(missing)
+    }
+
+    pub fn describe_statement(&self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
+        let prepared = self.find_prepared(name)?;
+        Ok((&prepared.parameters, prepared.columns.as_deref()))
+    }
+
+    pub fn describe_portal(&self, name: &str) -> Result<Option<(&[OutputColumn], &Formats)>> {
+        let portal = &self.portals[self.find_portal(name)?];
+        Ok(portal.prepared.columns.as_deref().map(|columns| (columns, &portal.formats)))
+    }
+
+    pub fn bind(
+        &mut self,
+        portal: &str,
+        statement: &str,
+        parameters: &[Option<&[u8]>],
+        parameter_formats: &Formats,
+        result_formats: Formats,
+    ) -> Result<()> {
+        let prepared = self.find_prepared(statement)?.clone();
+        prepared.statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
+        let (given, wanted) = (parameters.len(), prepared.parameters.len());
+        let fits = |formats: &Formats, count: usize| formats.0.len() <= 1 || formats.0.len() == count;
+        if given != wanted {
+            let message = format!(
+                "bind message supplies {given} parameters, but prepared statement \"{statement}\" requires {wanted}"
+            );
+            return Err(Error::new(code::PROTOCOL_VIOLATION, message));
+        }
+        if !fits(parameter_formats, given)
+            || prepared.columns.as_ref().is_some_and(|columns| !fits(&result_formats, columns.len()))
+        {
+            return Err(Error::new(code::PROTOCOL_VIOLATION, "bind message has the wrong number of formats"));
+        }
+        // A parameter may say 'now'.
+        self.begin();
+        let mut values = Vec::with_capacity(given);
+        for (place, (bytes, &ty)) in parameters.iter().zip(&prepared.parameters).enumerate() {
+            values.push(match bytes {
+                None => Value::Null,
+                Some(bytes) if parameter_formats.is_binary(place) => {
+                    datum::parse_binary(ty, bytes, &self.context)?
+                }
+                Some(bytes) => datum::parse_text(ty, datum::utf8(bytes)?, &self.context)?,
+            });
+        }
+        self.add_portal(Portal {
+            name: portal.into(),
+            prepared,
+            parameters: values,
+            formats: result_formats,
+            rest: None,
+            held: false,
+        })
+    }
+
+    fn add_portal(&mut self, portal: Portal) -> Result<()> {
+        check_room(self.portals.len(), "portals")?;
+        match self.portals.iter_mut().find(|known| known.name == portal.name) {
+            None => self.portals.push(portal),
+            Some(unnamed) if portal.name.is_empty() => *unnamed = portal,
+            Some(_) => {
+                return Err(Error::new(
+                    code::DUPLICATE_CURSOR,
+                    format!("cursor \"{}\" already exists", portal.name),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// With `max_rows` of zero, sends all rows. If `sync_follows`, an implicit transaction commits now.
+    pub async fn execute(
+        &mut self,
+        portal: &str,
+        max_rows: u32,
+        sync_follows: bool,
+        client: &mut dyn Client,
+    ) -> Result<()> {
+        self.canceller.reset();
+        let mut portal = self.portals.swap_remove(self.find_portal(portal)?);
+        let done = self.run_portal(&mut portal, max_rows as usize, sync_follows, client).await;
+        if self.open.is_some() || portal.held {
+            self.portals.push(portal);
+        }
+        self.conclude(done)
+    }
+
+    async fn run_portal(
+        &mut self,
+        portal: &mut Portal,
+        max_rows: usize,
+        is_last: bool,
+        client: &mut dyn Client,
+    ) -> Outcome<()> {
+        let Some(statement) = &portal.prepared.statement else {
+            client.empty();
+            return Ok(());
+        };
+        self.check_not_failed(statement)?;
+        let mut sink = Sink::new(client, &portal.formats, false);
+        let (rows, completion) = match &mut portal.rest {
+            Some(rest) => rest,
+            unstarted => {
+                sink.kept = (max_rows > 0).then(VecDeque::new);
+                let call = Call {
+                    statement,
+                    prepared: Some(&portal.prepared),
+                    parameters: &portal.parameters,
+                    is_last,
+                };
+                let completion = self.run_in_pipeline(call, &portal.prepared, &mut sink).await?;
+                let Some(rows) = sink.kept.take().filter(|_| portal.prepared.columns.is_some()) else {
+                    *unstarted = Some((VecDeque::new(), completion));
+                    client.complete(completion);
+                    return Ok(());
+                };
+                unstarted.insert((rows, completion))
+            }
+        };
+        let count = if max_rows == 0 { rows.len() } else { max_rows.min(rows.len()) };
+        let (completion, suspended) = (*completion, count == max_rows && count > 0);
+        let columns = portal.prepared.columns.as_deref().unwrap_or_default();
+        Box::pin(sink.send_all(rows.drain(..count), columns, &self.context)).await?;
+        match completion.tag {
+            _ if suspended => client.suspended(),
+            "SELECT" => client.complete(Completion { rows: Some(count as u64), ..completion }),
+            _ => client.complete(completion),
+        }
+        Ok(())
+    }
+
+    /// Commits the implicit transaction.
+    pub async fn sync(&mut self, client: &mut dyn Client) -> Result<()> {
+        let mut done = Ok(());
+        if self.status == Status::Idle && self.open.is_some() {
+            done = Box::pin(self.commit_pipeline(client)).await;
+        }
+        self.history = None;
+        self.conclude(done)
+    }
+
+    pub fn close_statement(&mut self, name: &str) {
+        self.prepared.remove(name);
+    }
+
+    pub fn close_portal(&mut self, name: &str) {
+        self.portals.retain(|portal| portal.name != name);
+    }
+
+    fn conclude(&mut self, done: Outcome<()>) -> Result<()> {
+        done.map_err(|failure: Failure| {
+            let error = failure.into_error(&self.context.catalog(), &self.context);
+            self.fail();
+            error
+        })
+    }
+}
+
+fn check_room(count: usize, what: &str) -> Result<()> {
+    if count < MOST_NAMES {
+        Ok(())
+    } else {
+        Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, format!("too many {what}")))
+    }
+}
+
+/// The parser counts bytes, and clients count characters.
+fn in_characters(mut error: Error, text: &str) -> Error {
+    error.position =
+        error.position.and_then(|byte| Some(text.get(..byte as usize - 1)?.chars().count() as u32 + 1));
+    error
+}

@@ -1,0 +1,208 @@
+//! Beginning and ending transactions, and savepoints.
+
+use std::rc::Rc;
+
+use datum::{Error, Result, code};
+use transaction::{Isolation, Savepoint, Transaction};
+
+use super::{Session, Status};
+use crate::context::Revocable;
+use crate::engine::Statement;
+use crate::failure::Outcome;
+use crate::parse::{Syntax, ast, literal_text, required, unpack};
+use crate::{ddl, execute};
+
+/// The session's transaction, implicit or not.
+pub struct Open {
+    pub transaction: Rc<Transaction>,
+    /// It has run no statement yet.
+    pub is_fresh: bool,
+    before: Revocable,
+    savepoints: Vec<(String, Savepoint, Revocable)>,
+}
+
+impl Session {
+    /// Opens a transaction, unless one is open.
+    pub(super) fn begin(&mut self) -> &mut Open {
+        let context = &self.context;
+        self.open.get_or_insert_with(|| {
+            let mut state = context.state.borrow_mut();
+            state.read_only = state.settings.read_only;
+            context.isolation.set(state.settings.isolation);
+            context.transaction_time.set(context.engine.host.now_micros());
+            let transaction = Rc::new(context.engine.database.begin(Isolation::Snapshot));
+            Open { transaction, is_fresh: true, before: state.clone(), savepoints: Vec::new() }
+        })
+    }
+
+    /// Takes the transaction's snapshot, if it has none, and the catalog that goes with it.
+    pub(super) async fn load_catalog(&mut self) -> Outcome<Rc<Transaction>> {
+        let (context, open) = (&self.context, self.open.as_mut().expect("a statement runs in a transaction"));
+        if !context.has_snapshot.get() {
+            if context.isolation.get() == "serializable" {
+                open.transaction.set_isolation(Isolation::Serializable);
+            }
+            let catalog = context.engine.catalog(&open.transaction).await?;
+            context.has_snapshot.set(true);
+            let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
+            saved
+                .chain([&mut open.before, &mut *context.state.borrow_mut()])
+                .for_each(|state| state.catalog = catalog.clone());
+        }
+        Ok(open.transaction.clone())
+    }
+
+    /// Ends the transaction, whether or not it commits.
+    pub(super) async fn commit(&mut self) -> Outcome<()> {
+        let Some(open) = &self.open else { return Ok(()) };
+        let committed = async {
+            if !self.context.deferred.borrow().is_empty() {
+                Box::pin(execute::check_deferred(&self.context, &open.transaction, |_| false)).await?;
+            }
+            Ok(open.transaction.commit().await?)
+        };
+        if let Err(failure) = committed.await {
+            self.rollback();
+            return Err(failure);
+        }
+        let retired = self.context.retired.take();
+        self.end();
+        if !retired.is_empty() {
+            Box::pin(ddl::sweep(&self.context, retired)).await;
+        }
+        Ok(())
+    }
+
+    pub(super) fn rollback(&mut self) {
+        if let Some(open) = self.open.take() {
+            *self.context.state.borrow_mut() = open.before;
+            self.portals.retain(|portal| portal.held);
+        }
+        self.end();
+    }
+
+    fn end(&mut self) {
+        (self.open, self.status) = (None, Status::Idle);
+        self.portals.retain(|portal| portal.held);
+        let mut state = self.context.state.borrow_mut();
+        state.settings = state.lasting_settings.clone();
+        state.constraint_modes.clear();
+        self.context.has_snapshot.set(false);
+        self.context.deferred.borrow_mut().clear();
+        self.context.retired.borrow_mut().clear();
+    }
+
+    /// To be called after any error. It frees the transaction's claims, if no savepoint can save it.
+    pub fn fail(&mut self) {
+        let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
+        if self.open.as_ref().is_none_or(|open| open.savepoints.is_empty()) {
+            self.rollback();
+        }
+        self.context.notices.borrow_mut().clear();
+        (self.status, self.history) = (status, None);
+    }
+
+    pub(super) fn check_not_failed(&self, statement: &Statement) -> Result<()> {
+        use ast::TransactionStmtKind::*;
+        match &statement.syntax {
+            _ if self.status != Status::Failed => Ok(()),
+            Syntax::TransactionStmt(control)
+                if matches!(control.kind(), TransStmtCommit | TransStmtRollback | TransStmtRollbackTo) =>
+            {
+                Ok(())
+            }
+            _ => Err(Error::new(
+                code::IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block",
+            )),
+        }
+    }
+
+    /// Returns the command's tag.
+    pub(super) async fn control(&mut self, control: &ast::TransactionStmt) -> Outcome<&'static str> {
+        use ast::TransactionStmtKind::*;
+        let kind = control.kind();
+        match kind {
+            TransStmtBegin | TransStmtStart => {
+                if self.status == Status::InTransaction {
+                    self.context
+                        .warn(code::ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+                }
+                self.status = Status::InTransaction;
+                self.set_characteristics("", &control.options)?;
+                Ok(if kind == TransStmtBegin { "BEGIN" } else { "START TRANSACTION" })
+            }
+            TransStmtCommit | TransStmtRollback => {
+                if control.chain {
+                    self.require_block("AND CHAIN")?;
+                } else if self.status == Status::Idle {
+                    self.context.warn(code::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+                }
+                let commits = kind == TransStmtCommit && self.status != Status::Failed;
+                let characteristics = (self.context.isolation.get(), self.context.state.borrow().read_only);
+                if commits {
+                    self.commit().await?
+                } else {
+                    self.rollback()
+                }
+                if control.chain {
+                    self.begin();
+                    self.status = Status::InTransaction;
+                    self.context.isolation.set(characteristics.0);
+                    self.context.state.borrow_mut().read_only = characteristics.1;
+                }
+                Ok(if commits { "COMMIT" } else { "ROLLBACK" })
+            }
+            TransStmtSavepoint | TransStmtRelease | TransStmtRollbackTo => {
+                Ok(self.savepoint(kind, &control.savepoint_name)?)
+            }
+            _ => Err(Error::unsupported("two-phase commit").into()),
+        }
+    }
+
+    /// Applies ISOLATION LEVEL and the like to the settings whose names have this prefix.
+    pub(super) fn set_characteristics(&self, prefix: &str, options: &[ast::Node]) -> Result<()> {
+        for option in options {
+            let option = unpack!(option, DefElem)?;
+            self.context.set(
+                &format!("{prefix}{}", option.defname),
+                Some(&literal_text(required(&option.arg)?)?),
+                false,
+            )?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn require_block(&self, what: &str) -> Result<()> {
+        let message = || format!("{what} can only be used in transaction blocks");
+        if self.status == Status::Idle {
+            Err(Error::new(code::NO_ACTIVE_SQL_TRANSACTION, message()))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn savepoint(&mut self, kind: ast::TransactionStmtKind, name: &str) -> Result<&'static str> {
+        self.require_block("SAVEPOINT")?;
+        let state = self.context.state.borrow().clone();
+        let Open { transaction, savepoints, .. } = self.begin();
+        if kind == ast::TransactionStmtKind::TransStmtSavepoint {
+            super::check_room(savepoints.len(), "savepoints")?;
+            savepoints.push((name.into(), transaction.savepoint(), state));
+            return Ok("SAVEPOINT");
+        }
+        let place = savepoints.iter().rposition(|savepoint| savepoint.0 == name);
+        let place =
+            place.ok_or_else(|| Error::new("3B001", format!("savepoint \"{name}\" does not exist")))?;
+        if kind == ast::TransactionStmtKind::TransStmtRelease {
+            savepoints.truncate(place);
+            return Ok("RELEASE");
+        }
+        savepoints.truncate(place + 1);
+        transaction.rollback_to(savepoints[place].1);
+        let state = savepoints[place].2.clone();
+        *self.context.state.borrow_mut() = state;
+        self.status = Status::InTransaction;
+        Ok("ROLLBACK")
+    }
+}

@@ -1,0 +1,277 @@
+//! Runs one statement, and runs it or its transaction again when that is called for.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+
+use datum::{Error, Value, code};
+use transaction::Transaction;
+
+use super::sink::Sink;
+use super::{Call, Prepared, Session, Status};
+use crate::context::Context;
+use crate::engine::Statement;
+use crate::execute::Execution;
+use crate::failure::{Failure, Outcome};
+use crate::parse::{Syntax, ast};
+use crate::plan::Program;
+use crate::{Client, Completion, Formats};
+
+/// A longer pipeline is not run again: its conflict goes to the client.
+const LONGEST_HISTORY: usize = 4096;
+
+/// A statement of a pipeline, and what it gave.
+pub struct Step {
+    prepared: Rc<Prepared>,
+    parameters: Vec<Value>,
+    result: (Completion, Option<u64>),
+}
+
+/// Whether rolling back undoes all that the statement did.
+pub fn can_repeat(statement: &Statement) -> bool {
+    match &statement.syntax {
+        Syntax::CopyStmt(copy) => !copy.is_from,
+        Syntax::TransactionStmt(control) => !control.chain,
+        Syntax::PrepareStmt(_) | Syntax::DeallocateStmt(_) | Syntax::DiscardStmt(_) => false,
+        Syntax::DeclareCursorStmt(_) | Syntax::FetchStmt(_) | Syntax::ClosePortalStmt(_) => false,
+        _ => true,
+    }
+}
+
+impl Session {
+    /// Runs a statement, and commits if it is the last of an implicit transaction.
+    pub(super) async fn run(&mut self, call: Call<'_>, sink: &mut Sink<'_>) -> Outcome<Completion> {
+        self.check_not_failed(call.statement)?;
+        let is_first = std::mem::take(&mut self.begin().is_fresh);
+        let is_alone = is_first && call.is_last && self.status == Status::Idle;
+        let context = &self.context;
+        context.statement_time.set(if is_first {
+            context.transaction_time.get()
+        } else {
+            context.engine.host.now_micros()
+        });
+        let done = async {
+            let completion = match &call.statement.syntax {
+                Syntax::TransactionStmt(control) => {
+                    Completion { tag: self.control(control).await?, rows: None }
+                }
+                Syntax::SelectStmt(_)
+                | Syntax::InsertStmt(_)
+                | Syntax::UpdateStmt(_)
+                | Syntax::DeleteStmt(_) => self.query(call, is_alone, sink).await?,
+                _ => Box::pin(self.utility(call, is_alone, sink)).await?,
+            };
+            if call.is_last && self.status == Status::Idle {
+                self.commit().await?;
+            }
+            Ok(completion)
+        };
+        let done = done.await;
+        match done {
+            Ok(_) => sink.send_notices(&self.context),
+            Err(_) => drop(sink.retract()),
+        }
+        done
+    }
+
+    pub(super) async fn plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
+        let transaction = self.load_catalog().await?;
+        let program =
+            call.statement.plan(call.prepared.map_or(&[], |prepared| &prepared.parameters), &self.context)?;
+        if program.parameters.len() > call.parameters.len() {
+            let message = format!("there is no parameter ${}", program.parameters.len());
+            return Err(Error::new(code::UNDEFINED_PARAMETER, message).into());
+        }
+        Ok((transaction, program))
+    }
+
+    pub(super) async fn query(
+        &mut self,
+        call: Call<'_>,
+        is_alone: bool,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
+        let (transaction, program) = self.plan(call).await?;
+        if let (Some(Prepared { columns: Some(told), .. }), Some(columns)) = (call.prepared, &program.columns)
+            && !Rc::ptr_eq(told, columns)
+            && !told.iter().map(|column| column.ty).eq(columns.iter().map(|column| column.ty))
+        {
+            return Err(
+                Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type").into()
+            );
+        }
+        if is_alone && !program.writes {
+            transaction.stop_tracking();
+        }
+        let context = &self.context;
+        let rows = self.as_statement(&transaction, &program, async |program| {
+            sink.retract();
+            stream(context, &transaction, program, call.parameters, sink).await
+        });
+        Ok(Completion { tag: program.tag, rows: Some(rows.await?) })
+    }
+
+    /// Calls `run` with the program, again whenever the snapshot moves on or deltas will not do.
+    pub(super) async fn as_statement<T>(
+        &self,
+        transaction: &Transaction,
+        mut program: &Program,
+        mut run: impl AsyncFnMut(&Program) -> Outcome<T>,
+    ) -> Outcome<T> {
+        if program.writes {
+            self.context.check_writable(program.tag.trim_end_matches(" 0"))?;
+        }
+        transaction.begin_statement();
+        let done = self.interruptible(async {
+            loop {
+                match (run(program).await, &program.without_deltas) {
+                    (Err(Failure::CounterMatters), Some(plain)) => program = plain,
+                    (Err(failure), _) if failure.is_rerun() => {}
+                    (done, _) => return done,
+                }
+            }
+        });
+        let done = done.await;
+        transaction.end_statement();
+        done
+    }
+
+    /// Gives `work` up if the client cancels it or `statement_timeout` passes. Never used for a commit.
+    pub(super) async fn interruptible<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let mut work = pin!(work);
+        let mut timer = self
+            .context
+            .settings()
+            .statement_timeout
+            .map(|time| Box::pin(self.context.engine.database.sleep(time)));
+        let cancelled = |why| {
+            Poll::Ready(Err(
+                Error::new(code::QUERY_CANCELED, format!("canceling statement due to {why}")).into()
+            ))
+        };
+        poll_fn(|task| match work.as_mut().poll(task) {
+            Poll::Pending if self.canceller.poll(task.waker()) => cancelled("user request"),
+            Poll::Pending if timer.as_mut().is_some_and(|timer| timer.as_mut().poll(task).is_ready()) => {
+                cancelled("statement timeout")
+            }
+            polled => polled,
+        })
+        .await
+    }
+
+    /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has
+    /// been tried enough, and then it stays failed.
+    pub(super) async fn make_way(&mut self, attempt: &mut u32) -> bool {
+        self.fail();
+        let engine = &self.context.engine;
+        Box::pin(self.interruptible(async { Ok(engine.back_off(attempt).await) })).await.unwrap_or(false)
+    }
+
+    /// Runs a statement of the extended protocol, whose earlier results cannot be taken back.
+    pub(super) async fn run_in_pipeline(
+        &mut self,
+        call: Call<'_>,
+        prepared: &Rc<Prepared>,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
+        let begins = self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh);
+        let history = if begins { Some(Vec::new()) } else { self.history.take() };
+        let history = history.filter(|history| history.len() < LONGEST_HISTORY && can_repeat(call.statement));
+        sink.digest = (history.is_some() && !call.is_last).then_some(0);
+        let mut attempt = 0;
+        let completion = loop {
+            match (self.run(call, sink).await, &history) {
+                (Err(failure), Some(history)) if failure.is_conflict() && sink.retract() => {
+                    Box::pin(self.replay(failure, history, &mut attempt, sink.client)).await?;
+                }
+                (done, _) => break done?,
+            }
+        };
+        let is_rolled_back = matches!(&call.statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
+        self.history = history.filter(|_| !call.is_last && self.open.is_some() && !is_rolled_back);
+        if let Some(history) = &mut self.history {
+            history.push(Step {
+                prepared: prepared.clone(),
+                parameters: call.parameters.to_vec(),
+                result: (completion, sink.digest),
+            });
+        }
+        Ok(completion)
+    }
+
+    pub(super) async fn commit_pipeline(&mut self, client: &mut dyn Client) -> Outcome<()> {
+        let (history, mut attempt) = (self.history.take(), 0);
+        loop {
+            match (self.commit().await, &history) {
+                (Err(failure), Some(history)) if failure.is_conflict() => {
+                    self.replay(failure, history, &mut attempt, client).await?
+                }
+                (done, _) => return done,
+            }
+        }
+    }
+
+    /// Brings a new transaction to where the one that met `conflict` was. Fails with the conflict if
+    /// any result is different.
+    async fn replay(
+        &mut self,
+        conflict: Failure,
+        history: &[Step],
+        attempt: &mut u32,
+        client: &mut dyn Client,
+    ) -> Outcome<()> {
+        let (time, formats) = (self.context.transaction_time.get(), Formats::default());
+        let portals = std::mem::take(&mut self.portals);
+        'attempts: while self.make_way(attempt).await {
+            self.rollback();
+            self.begin();
+            self.context.transaction_time.set(time);
+            for Step { prepared, parameters, result } in history {
+                let statement = prepared.statement.as_ref().expect("an empty query is never run");
+                let mut sink = Sink::new(client, &formats, false);
+                (sink.kept, sink.digest) = (Some(VecDeque::new()), Some(0));
+                match self
+                    .run(Call { statement, prepared: Some(prepared), parameters, is_last: false }, &mut sink)
+                    .await
+                {
+                    Ok(completion) if (completion, sink.digest) == *result => {}
+                    Err(failure) if failure.is_conflict() => continue 'attempts,
+                    _ => break 'attempts,
+                }
+            }
+            self.portals = portals;
+            return Ok(());
+        }
+        Err(conflict)
+    }
+}
+
+/// Sends a program's rows and makes its writes. Returns how many rows there were.
+async fn stream(
+    context: &Context,
+    transaction: &Transaction,
+    program: &Program,
+    parameters: &[Value],
+    sink: &mut Sink<'_>,
+) -> Outcome<u64> {
+    let execution = Execution::new(context, transaction, program, parameters);
+    let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
+    // The rows of a write stay unsent, since it may yet fail or be run again.
+    let (holds_rows, mut memory) = (program.writes || sink.kept.is_some(), execution.reservation());
+    program.columns.iter().for_each(|columns| sink.begin(columns));
+    while cursor.next().await? {
+        count += 1;
+        let Some(columns) = &program.columns else { continue };
+        execution.output(&mut row).await?;
+        sink.send(&row, columns, context)?;
+        if holds_rows {
+            memory.add_row(&row)?;
+        } else if sink.client.is_full() {
+            sink.client.flush().await?;
+        }
+    }
+    execution.finish().await?;
+    Ok(count)
+}

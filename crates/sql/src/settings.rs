@@ -1,0 +1,249 @@
+//! SET and SHOW.
+//!
+//! Invariant: a setting that is accepted is obeyed, or cannot change any answer. One that we obey
+//! only at its default refuses other values.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use datum::{Error, Result, TimeZone, calendar, code};
+
+use crate::parse::{parse_boolean, split_identifiers};
+
+#[derive(Clone, Copy)]
+enum Kind {
+    ReadOnly,
+    /// The default, also spelled in any of these ways.
+    Only(&'static [&'static str]),
+    Boolean,
+    Text,
+}
+
+/// Each with its default.
+const DEFINITIONS: &[(&str, &str, Kind)] = &[
+    ("application_name", "", Kind::Text),
+    ("bytea_output", "hex", Kind::Only(&[])),
+    ("check_function_bodies", "on", Kind::Boolean),
+    ("client_encoding", "UTF8", Kind::Only(&["utf-8", "unicode", "sql_ascii", "'utf-8'", "'utf8'"])),
+    ("client_min_messages", "notice", Kind::Text),
+    ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso,mdy", "mdy", "iso, us"])),
+    ("default_table_access_method", "heap", Kind::Only(&[])),
+    ("default_tablespace", "", Kind::Only(&[])),
+    ("default_transaction_deferrable", "off", Kind::Boolean),
+    ("default_transaction_isolation", "read committed", Kind::Text),
+    ("default_transaction_read_only", "off", Kind::Boolean),
+    ("default_with_oids", "off", Kind::Only(&["false"])),
+    ("escape_string_warning", "on", Kind::Boolean),
+    ("extra_float_digits", "1", Kind::Only(&["2", "3"])),
+    ("idle_in_transaction_session_timeout", "0", Kind::Only(&[])),
+    ("in_hot_standby", "off", Kind::ReadOnly),
+    ("integer_datetimes", "on", Kind::ReadOnly),
+    ("IntervalStyle", "postgres", Kind::Only(&[])),
+    ("is_superuser", "on", Kind::ReadOnly),
+    ("jit", "off", Kind::Boolean),
+    ("lc_collate", "C", Kind::ReadOnly),
+    ("lc_ctype", "C", Kind::ReadOnly),
+    ("lock_timeout", "0", Kind::Text),
+    ("maintenance_work_mem", "64MB", Kind::Text),
+    ("max_identifier_length", "63", Kind::ReadOnly),
+    ("max_index_keys", "32", Kind::ReadOnly),
+    ("max_prepared_transactions", "0", Kind::ReadOnly),
+    ("row_security", "on", Kind::Boolean),
+    ("search_path", "\"$user\", public", Kind::Text),
+    ("server_encoding", "UTF8", Kind::ReadOnly),
+    ("server_version", concat!("15.0 (Ledgerline ", env!("CARGO_PKG_VERSION"), ")"), Kind::ReadOnly),
+    ("server_version_num", "150000", Kind::ReadOnly),
+    ("session_authorization", "", Kind::ReadOnly),
+    ("standard_conforming_strings", "on", Kind::Only(&["true"])),
+    ("statement_memory_limit", "1GB", Kind::Text),
+    ("statement_timeout", "0", Kind::Text),
+    ("synchronize_seqscans", "on", Kind::Boolean),
+    ("synchronous_commit", "on", Kind::Only(&["true", "off", "local", "remote_write", "remote_apply"])),
+    ("TimeZone", "UTC", Kind::Text),
+    ("transaction_timeout", "0", Kind::Only(&[])),
+    ("work_mem", "4MB", Kind::Text),
+    ("xmloption", "content", Kind::Only(&[])),
+];
+
+/// The settings whose changes a client is told of.
+pub const REPORTED: &[&str] = &[
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+const MILLISECONDS: &[(&str, u64)] =
+    &[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+const KILOBYTES: &[(&str, u64)] = &[("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
+/// The most settings of its own, such as `app.tenant`, that a session may make.
+const MOST_SETTINGS: usize = 1024;
+
+#[derive(Clone)]
+pub struct Settings {
+    /// Those that have been set, by their names in lower case.
+    values: BTreeMap<String, String>,
+    search_path: Rc<[String]>,
+    pub time_zone: TimeZone,
+    /// Equal for settings under which a statement has the same plan.
+    pub for_plans: Rc<str>,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub statement_memory_bytes: usize,
+    pub isolation: &'static str,
+    pub read_only: bool,
+    pub shows_notices: bool,
+}
+
+impl Settings {
+    pub fn at_startup(user: &str, startup: &[(String, String)]) -> Result<Settings> {
+        let mut settings = Settings {
+            values: BTreeMap::from([("session_authorization".into(), user.into())]),
+            search_path: Rc::new([]),
+            time_zone: TimeZone::UTC,
+            for_plans: "".into(),
+            statement_timeout: None,
+            lock_timeout: None,
+            statement_memory_bytes: 1 << 30,
+            isolation: "read committed",
+            read_only: false,
+            shows_notices: true,
+        };
+        settings.set("search_path", "\"$user\", public")?;
+        for (name, value) in startup {
+            match name.as_str() {
+                "user" | "database" => {}
+                "options" => settings.set_options(value)?,
+                _ => settings.set(name, value)?,
+            }
+        }
+        Ok(settings)
+    }
+
+    /// Reads `-c name=value --name=value`, where a backslash protects a space.
+    fn set_options(&mut self, options: &str) -> Result<()> {
+        for word in options.replace("\\ ", "\0").split_whitespace().filter(|&word| word != "-c") {
+            let word = word.trim_start_matches("-c").trim_start_matches("--").replace('\0', " ");
+            let (name, value) = word.split_once('=').ok_or_else(|| invalid("options", &word))?;
+            self.set(&name.replace('-', "_"), value)?;
+        }
+        Ok(())
+    }
+
+    pub fn search_path(&self) -> Rc<[String]> {
+        self.search_path.clone()
+    }
+
+    pub fn get(&self, name: &str) -> Result<&str> {
+        let set = self.values.get(&name.to_ascii_lowercase()).map(String::as_str);
+        set.or(definition(name).map(|definition| definition.1)).ok_or_else(|| unrecognized(name))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        DEFINITIONS.iter().filter_map(|definition| Some((definition.0, self.get(definition.0).ok()?)))
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        let is = |other: &&str| other.eq_ignore_ascii_case(value);
+        let mut value = match definition(&name) {
+            None if name.contains('.') && self.values.len() < MOST_SETTINGS => value.to_owned(),
+            None => return Err(unrecognized(&name)),
+            Some((.., Kind::ReadOnly)) if self.get(&name)? == value => return Ok(()),
+            Some((.., Kind::ReadOnly)) => {
+                return Err(Error::new("55P02", format!("parameter \"{name}\" cannot be changed")));
+            }
+            Some((_, default, Kind::Only(spellings))) if is(default) || spellings.iter().any(is) => {
+                (*default).to_owned()
+            }
+            Some((.., Kind::Only(_))) => return Err(Error::unsupported(format_args!("{name} = {value}"))),
+            Some((.., Kind::Boolean)) => on_or_off(boolean(&name, value)?),
+            Some((.., Kind::Text)) => value.to_owned(),
+        };
+        let mut timeout = || {
+            quantity(&name, &mut value, MILLISECONDS)
+                .map(|time| (time > 0).then(|| Duration::from_millis(time)))
+        };
+        match name.as_str() {
+            "statement_timeout" => self.statement_timeout = timeout()?,
+            "lock_timeout" => self.lock_timeout = timeout()?,
+            "statement_memory_limit" => {
+                self.statement_memory_bytes = (quantity(&name, &mut value, KILOBYTES)? << 10) as usize
+            }
+            "timezone" => self.time_zone = calendar::time_zone(&value)?,
+            "client_min_messages" => self.shows_notices = !["warning", "error"].iter().any(is),
+            "default_transaction_read_only" => self.read_only = value == "on",
+            "default_transaction_isolation" => {
+                self.isolation = isolation_level(&value)?;
+                value = self.isolation.into();
+            }
+            "search_path" => {
+                let user = self.get("session_authorization")?;
+                let schemas = split_identifiers(&value, ',').into_iter();
+                self.search_path =
+                    schemas.map(|schema| if schema == "$user" { user.into() } else { schema }).collect();
+            }
+            _ => {}
+        }
+        self.values.insert(name, value);
+        self.for_plans = format!("{}\0{}", self.get("timezone")?, self.search_path.join("\0")).into();
+        Ok(())
+    }
+}
+
+fn definition(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
+    DEFINITIONS.iter().find(|definition| definition.0.eq_ignore_ascii_case(name))
+}
+
+/// The name as SHOW spells it.
+pub fn proper_name(name: &str) -> &str {
+    definition(name).map_or(name, |definition| definition.0)
+}
+
+/// Reads a number with one of `units`, or in the last of them, and rewrites it in the largest that fits.
+fn quantity(name: &str, text: &mut String, units: &[(&str, u64)]) -> Result<u64> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let scale = units.iter().find(|known| known.0 == unit.trim() || unit.is_empty() && known.1 == 1);
+    let amount =
+        scale.zip(number.trim().parse::<f64>().ok()).map(|(scale, number)| (number * scale.1 as f64).round());
+    let amount = amount
+        .filter(|amount| (0.0..=f64::from(i32::MAX)).contains(amount))
+        .ok_or_else(|| invalid(name, text))? as u64;
+    let fitting = units.iter().find(|unit| amount > 0 && amount.is_multiple_of(unit.1));
+    *text = fitting.map_or("0".into(), |(unit, scale)| format!("{}{unit}", amount / scale));
+    Ok(amount)
+}
+
+pub fn isolation_level(text: &str) -> Result<&'static str> {
+    let levels = ["serializable", "repeatable read", "read committed", "read uncommitted"];
+    levels
+        .into_iter()
+        .find(|level| level.eq_ignore_ascii_case(text))
+        .ok_or_else(|| invalid("transaction_isolation", text))
+}
+
+pub fn boolean(name: &str, text: &str) -> Result<bool> {
+    parse_boolean(text).ok_or_else(|| invalid(name, text))
+}
+
+pub fn on_or_off(truth: bool) -> String {
+    if truth { "on" } else { "off" }.into()
+}
+
+fn invalid(name: &str, value: &str) -> Error {
+    Error::new(code::INVALID_PARAMETER_VALUE, format!("invalid value for parameter \"{name}\": \"{value}\""))
+}
+
+fn unrecognized(name: &str) -> Error {
+    Error::new(code::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+}
