@@ -7,6 +7,7 @@ use consensus::FileDisk;
 use protocol::{Fatal, Node, NodeId, Role, Topology};
 use runtime::Endpoint;
 use rustix::process::{Pid, Signal};
+use std::os::fd::AsFd;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,6 +43,16 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let share = Share::of(&seed, &site);
     let endpoint = Endpoint::member(me, listener, security.clone());
     Ok(match spec.role {
+        Role::Gateway => gateway::run(gateway::Config {
+            seed,
+            endpoint,
+            // The supervisor keeps the port open across our restarts.
+            client_listener: std::io::stdin().as_fd().try_clone_to_owned()?.into(),
+            workers: share.gateway_workers,
+            security,
+            transactions: Default::default(),
+            client_tls: site.credentials.map(|it| it.console_guard()).transpose()?.map(|guard| guard.tls),
+        }),
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),
         Role::Journal => {
             let disk = Box::new(FileDisk::open(&data)?);
@@ -70,7 +81,6 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 endpoint,
             )
         }
-        role => anyhow::bail!("this version has no {role} role"),
     })
 }
 

@@ -10,3 +10,4 @@ mod peer;
 mod promises;
 mod sale;
 mod security;
+mod wire;

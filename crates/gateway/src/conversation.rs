@@ -1,0 +1,121 @@
+//! One client's messages, answered in order.
+//!
+//! Invariant: each Query and each Sync is answered by one ReadyForQuery, and after an error in the
+//! extended protocol nothing is done until the next Sync. However the connection ends, the session is
+//! dropped, which rolls back its transaction.
+
+use std::rc::Rc;
+
+use datum::{Error, Result, code};
+use sql::{Formats, Session};
+
+use crate::backend::Signal;
+use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
+use crate::socket::{CONNECTION_FAILURE, Socket};
+use crate::startup::{self, STARTUP_TIME};
+use crate::worker::{Seat, Worker};
+
+pub async fn serve(socket: std::net::TcpStream, _seat: Seat, worker: Rc<Worker>) {
+    let Ok(socket) = Socket::new(socket) else { return };
+    let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
+    let Ok(Some((socket, session, key))) = greeting.await else { return };
+    worker.list(key, session.canceller(), socket.stream.clone());
+    let mut conversation = Conversation { socket, session, worker: &worker };
+    let outcome = conversation.run().await;
+    let Conversation { mut socket, session, .. } = conversation;
+    drop(session);
+    worker.unlist(key);
+    if let Err(error) = outcome {
+        socket.error("FATAL", &error);
+        let _ = tokio::time::timeout(STARTUP_TIME, socket.flush()).await;
+    }
+}
+
+struct Conversation<'a> {
+    socket: Socket,
+    session: Session,
+    worker: &'a Worker,
+}
+
+impl Conversation<'_> {
+    /// An error from here ends the connection.
+    async fn run(&mut self) -> Result<()> {
+        let mut skipping = false;
+        loop {
+            let (tag, body) = self.socket.receive(MAX_MESSAGE_BYTES).await?;
+            match tag {
+                frontend::TERMINATE => return Ok(()),
+                frontend::SYNC => skipping = false,
+                _ if skipping => continue,
+                _ => {}
+            }
+            let outcome = match Request::read(tag, &body) {
+                Ok(Some(request)) => self.answer(request).await,
+                Ok(None) => return Err(frontend::violation(format!("invalid frontend message type {tag}"))),
+                Err(error) => Err(error),
+            };
+            let ends_exchange = matches!(tag, frontend::SYNC | frontend::QUERY | frontend::FUNCTION_CALL);
+            if let Err(error) = outcome {
+                self.fail(error)?;
+                skipping = !ends_exchange;
+            }
+            if ends_exchange {
+                self.socket.ready(&mut self.session);
+            }
+            if ends_exchange || self.socket.is_full() {
+                self.socket.flush().await?;
+            }
+        }
+    }
+
+    async fn answer(&mut self, request: Request<'_>) -> Result<()> {
+        let Conversation { socket, session, worker } = self;
+        match request {
+            Request::Query(text) => {
+                worker.counters.statements.update(|count| count + 1);
+                session.simple(text, socket).await?;
+            }
+            Request::Parse { name, text, parameter_oids } => {
+                session.prepare(name, text, &parameter_oids).await?;
+                socket.signal(Signal::ParseComplete);
+            }
+            Request::Bind(Bind { portal, statement, parameter_formats, parameters, result_formats }) => {
+                session.bind(portal, statement, &parameters, &parameter_formats, result_formats)?;
+                socket.signal(Signal::BindComplete);
+            }
+            Request::Describe(Target::Statement(name)) => {
+                let (types, columns) = session.describe_statement(name)?;
+                socket.parameter_types(types);
+                socket.describe(columns.zip(Some(&Formats::default())));
+            }
+            Request::Describe(Target::Portal(name)) => socket.describe(session.describe_portal(name)?),
+            Request::Execute { portal, max_rows } => {
+                worker.counters.statements.update(|count| count + 1);
+                session.execute(portal, max_rows, socket.peek() == Some(frontend::SYNC), socket).await?;
+            }
+            Request::Close(target) => {
+                match target {
+                    Target::Statement(name) => session.close_statement(name),
+                    Target::Portal(name) => session.close_portal(name),
+                }
+                socket.signal(Signal::CloseComplete);
+            }
+            Request::Flush => socket.flush().await?,
+            Request::Sync => session.sync(socket).await?,
+            Request::LateCopy => {}
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, error: Error) -> Result<()> {
+        let counter = match error.code {
+            CONNECTION_FAILURE => return Err(error),
+            code::SERIALIZATION_FAILURE | code::DEADLOCK_DETECTED => &self.worker.counters.retries,
+            _ => &self.worker.counters.errors,
+        };
+        counter.update(|count| count + 1);
+        self.socket.error("ERROR", &error);
+        self.session.fail();
+        Ok(())
+    }
+}

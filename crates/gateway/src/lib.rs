@@ -1,0 +1,98 @@
+//! The gateway process: PostgreSQL's wire protocol on a thread for each core.
+//!
+//! Workers share nothing. Each has its own sessions, plans and connections to the cluster, which sees
+//! it as a visitor of its own, so a statement runs from socket to socket without a lock. The first
+//! thread only hands each new client to the worker with the fewest, and answers for the process.
+
+mod backend;
+mod conversation;
+mod frontend;
+mod socket;
+mod startup;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
+use runtime::{Endpoint, Security};
+use tokio::net::TcpListener;
+pub use tokio_rustls::TlsAcceptor;
+
+use crate::worker::{Command, Crew};
+
+pub struct Config {
+    pub seed: Arc<Topology>,
+    /// The process's own place in the topology.
+    pub endpoint: Endpoint,
+    pub client_listener: std::net::TcpListener,
+    pub workers: usize,
+    pub security: Security,
+    pub transactions: transaction::Config,
+    /// If set, clients must use TLS.
+    pub client_tls: Option<TlsAcceptor>,
+}
+
+/// Serves clients until something fails for good.
+pub fn run(config: Config) -> Fatal {
+    runtime::block_on(async {
+        let (crew, mut failures) = match Crew::start(&config) {
+            Ok(started) => started,
+            Err(error) => return error.into(),
+        };
+        tokio::select! {
+            fatal = runtime::drive(Spokesman(crew.clone()), config.endpoint) => fatal,
+            Err(error) = accept(config.client_listener, &crew) => error.into(),
+            Some(fatal) = failures.recv() => fatal,
+        }
+    })
+}
+
+/// While the chosen worker's queue is full, clients wait in the kernel's backlog.
+async fn accept(listener: std::net::TcpListener, crew: &Arc<Crew>) -> std::io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(listener)?;
+    loop {
+        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            Ok(socket) => {
+                let seat = crew.seat();
+                crew.tell(seat.worker, Command::Serve(socket, seat)).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// The gateway as a member of the topology. It only tells operators how its workers are.
+struct Spokesman(Arc<Crew>);
+
+impl Node for Spokesman {
+    fn receive(&mut self, _: NodeId, _: Message, _: &mut Context) {}
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        Ok(context.now + Duration::from_secs(1))
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        let topologies = self.0.statuses().map(|status| status.topology.clone());
+        topologies.max_by_key(|topology| topology.version).expect("there is a worker")
+    }
+
+    fn report(&self) -> Report {
+        let reports: Vec<_> = self.0.statuses().map(|status| status.report.clone()).collect();
+        let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.0.clients() as u64)]);
+        for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
+            *metrics.entry(name.clone()).or_default() += value;
+        }
+        Report {
+            ready: reports.iter().all(|report| report.ready),
+            leader: false,
+            epoch: reports.iter().map(|report| report.epoch).min().flatten(),
+            metrics: metrics.into_iter().collect(),
+        }
+    }
+}
