@@ -26,6 +26,9 @@ pub enum Signal {
 #[derive(Clone, Copy)]
 pub enum Authentication {
     Ok = 0,
+    Mechanisms = 10,
+    Challenge = 11,
+    Signature = 12,
 }
 
 /// A zero byte would end the string early, and the rest would be read as more of the message.

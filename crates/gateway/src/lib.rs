@@ -7,6 +7,7 @@
 mod backend;
 mod conversation;
 mod frontend;
+mod scram;
 mod socket;
 mod startup;
 mod worker;
@@ -30,8 +31,21 @@ pub struct Config {
     pub workers: usize,
     pub security: Security,
     pub transactions: transaction::Config,
-    /// If set, clients must use TLS.
-    pub client_tls: Option<TlsAcceptor>,
+    /// If set, clients must use TLS and give a password.
+    pub guard: Option<Guard>,
+}
+
+#[derive(Clone)]
+pub struct Guard {
+    tls: TlsAcceptor,
+    initial: sql::Verifier,
+}
+
+impl Guard {
+    /// `password` is the first superuser's, until it is changed in SQL.
+    pub fn new(tls: TlsAcceptor, password: &str, cluster: &Topology) -> Guard {
+        Guard { tls, initial: sql::Verifier::new(password, format!("{:016x}", cluster.cluster).into_bytes()) }
+    }
 }
 
 /// Serves clients until something fails for good.

@@ -7,6 +7,7 @@ use sql::Session;
 
 use crate::backend::Authentication;
 use crate::frontend::Reader;
+use crate::scram;
 use crate::socket::Socket;
 use crate::worker::{CancelKey, Worker};
 
@@ -30,11 +31,11 @@ pub async fn greet(mut socket: Socket, worker: &Worker) -> Option<(Socket, Sessi
             Err(error) => break Err(error),
         };
         let mut body = Reader(&body);
-        match (body.u32(), &worker.crew.tls) {
-            (Ok(TLS_REQUEST), Some(acceptor)) if !encrypted => {
+        match (body.u32(), &worker.crew.guard) {
+            (Ok(TLS_REQUEST), Some(guard)) if !encrypted => {
                 socket.output.push(b'S');
                 socket.flush().await.ok()?;
-                (socket, encrypted) = (socket.encrypt(acceptor).await.ok()?, true);
+                (socket, encrypted) = (socket.encrypt(&guard.tls).await.ok()?, true);
             }
             (Ok(TLS_REQUEST | GSS_REQUEST), _) => socket.output.push(b'N'),
             (Ok(CANCEL_REQUEST), _) => {
@@ -79,6 +80,9 @@ async fn open(
     }
     let key = worker.new_key();
     let mut session = Session::new(worker.engine.clone(), key.process_id, &parameters)?;
+    if let Some(guard) = &worker.crew.guard {
+        session.log_in(&guard.initial, async |verifier| scram::challenge(socket, verifier).await).await?;
+    }
     socket.authentication(Authentication::Ok, &[]);
     socket.cancel_key(key);
     socket.ready(&mut session);

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use transaction::Database;
 
 use crate::socket::Stream;
-use crate::{Config, TlsAcceptor, conversation};
+use crate::{Config, Guard, conversation};
 
 /// When a worker's queue is full, whoever has a command for it waits.
 const QUEUED_COMMANDS: usize = 256;
@@ -38,7 +38,7 @@ pub struct CancelKey {
 /// All the workers, as any thread sees them.
 pub struct Crew {
     members: Vec<Member>,
-    pub tls: Option<TlsAcceptor>,
+    pub guard: Option<Guard>,
 }
 
 struct Member {
@@ -73,7 +73,7 @@ impl Crew {
             (Member { commands, clients: AtomicUsize::new(0), status }, inbox)
         };
         let (members, inboxes): (_, Vec<_>) = (0..config.workers.max(1)).map(member).unzip();
-        let crew = Arc::new(Crew { members, tls: config.client_tls.clone() });
+        let crew = Arc::new(Crew { members, guard: config.guard.clone() });
         let (failed, failures) = mpsc::channel(1);
         for (index, inbox) in inboxes.into_iter().enumerate() {
             let (crew, failed, span) = (crew.clone(), failed.clone(), tracing::Span::current());

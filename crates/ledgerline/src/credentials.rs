@@ -58,6 +58,11 @@ impl Credentials {
         Ok(console::Guard { tls: tls.map_err(|error| anyhow!(error))?, password: self.password()? })
     }
 
+    pub fn gateway_guard(&self, cluster: &protocol::Topology) -> Result<gateway::Guard> {
+        let console::Guard { tls, password } = self.console_guard()?;
+        Ok(gateway::Guard::new(tls, &password, cluster))
+    }
+
     pub fn password(&self) -> Result<String> {
         Ok(self.read(PASSWORD)?.trim_end().to_owned())
     }

@@ -44,6 +44,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let endpoint = Endpoint::member(me, listener, security.clone());
     Ok(match spec.role {
         Role::Gateway => gateway::run(gateway::Config {
+            guard: site.credentials.map(|it| it.gateway_guard(&seed)).transpose()?,
             seed,
             endpoint,
             // The supervisor keeps the port open across our restarts.
@@ -51,7 +52,6 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             workers: share.gateway_workers,
             security,
             transactions: Default::default(),
-            client_tls: site.credentials.map(|it| it.console_guard()).transpose()?.map(|guard| guard.tls),
         }),
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),
         Role::Journal => {

@@ -26,7 +26,7 @@ pub use self::write::check_distinct;
 use self::cte::CteName;
 use self::scope::Level;
 use crate::OutputColumn;
-use crate::catalog::{Catalog, Oid, ViewSource};
+use crate::catalog::{Catalog, Oid, Privileges, ViewSource};
 use crate::context::Context;
 use crate::expression::{Expr, Op, Slot};
 use crate::optimize;
@@ -40,6 +40,8 @@ pub struct Binder<'a> {
     context: &'a Context,
     catalog: &'a Catalog,
     search_path: Rc<[String]>,
+    /// Whose rights count: the session's, or within a view its owner's.
+    role: Oid,
     slots: Vec<SlotInfo>,
     /// UNKNOWN until a use decides.
     parameters: Vec<Type>,
@@ -110,6 +112,7 @@ impl<'a> Binder<'a> {
             context,
             catalog,
             search_path: context.settings().search_path(),
+            role: context.role(catalog),
             slots: Vec::new(),
             parameters: Vec::new(),
             levels: Vec::new(),
@@ -190,6 +193,10 @@ impl<'a> Binder<'a> {
                 (self.slots[source].origin, self.slots[source].fields);
         }
         slot
+    }
+
+    fn require(&self, privileges: Privileges, object: Oid) -> Result<()> {
+        self.catalog.require(self.role, privileges, object)
     }
 
     fn check_size(&self) -> Result<()> {

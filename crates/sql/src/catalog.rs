@@ -5,6 +5,7 @@
 
 mod layout;
 mod object;
+mod role;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use transaction::{Reading, Transaction};
 
 pub use layout::{Entry, IndexLayout, Layout, corrupt};
 pub use object::*;
+pub use role::*;
 
 use crate::failure::Outcome;
 use crate::parse::Name;
@@ -46,6 +48,7 @@ impl Default for Catalog {
     fn default() -> Catalog {
         let mut catalog = Catalog::empty();
         catalog.put(Schema { oid: PUBLIC_SCHEMA, name: "public".into(), comment: None });
+        Role::founding().into_iter().for_each(|role| catalog.put(role));
         catalog
     }
 }

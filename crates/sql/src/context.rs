@@ -5,15 +5,18 @@ use std::rc::Rc;
 
 use datum::{Enumeration, Environment, Error, Result, TimeZone, Type, Value, code};
 
-use crate::catalog::{Catalog, ForeignKey, Object, Oid};
+use crate::Engine;
+use crate::catalog::{Catalog, EVERYONE, FOUNDER, ForeignKey, Object, Oid};
 use crate::execute::Obligation;
 use crate::settings::{self, Settings};
-use crate::{Engine, system};
+use crate::system::Sight;
 
 pub struct Context {
     pub engine: Rc<Engine>,
     pub process_id: i32,
     pub user: String,
+    /// The role whose password was given. None on a cluster without passwords.
+    pub login: Cell<Option<Oid>>,
     pub database: String,
     /// What RESET goes back to.
     pub initial_settings: Rc<Settings>,
@@ -61,6 +64,7 @@ impl Context {
         Ok(Context {
             engine,
             process_id,
+            login: Cell::new(None),
             database: given("database").unwrap_or(user.clone()),
             user,
             isolation: Cell::new(settings.isolation),
@@ -78,6 +82,14 @@ impl Context {
 
     pub fn catalog(&self) -> Rc<Catalog> {
         self.state.borrow().catalog.clone()
+    }
+
+    /// Whose rights the session has. Without passwords, a user who is no role has the founder's.
+    pub fn role(&self, catalog: &Catalog) -> Oid {
+        match self.login.get() {
+            Some(oid) => catalog.role(oid).map_or(EVERYONE, |role| role.oid),
+            None => catalog.role_named(&self.user).map_or(FOUNDER, |role| role.oid),
+        }
     }
 
     pub fn settings(&self) -> Ref<'_, Rc<Settings>> {
@@ -181,14 +193,14 @@ impl Environment for Context {
     }
 
     fn object_name(&self, ty: Type, oid: u32) -> Option<String> {
-        system::object_name(self, ty, oid)
+        Sight::of(self).object_name(ty, oid)
     }
 
     fn object_oid(&self, ty: Type, name: &str) -> Result<u32> {
-        system::object_oid(self, ty, name)
+        Sight::of(self).object_oid(ty, name)
     }
 
     fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
-        system::inquire(self, function, arguments)
+        Sight::of(self).inquire(function, arguments)
     }
 }

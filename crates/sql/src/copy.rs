@@ -8,7 +8,7 @@ use transaction::Transaction;
 use self::format::{Decoder, Format};
 use crate::Client;
 use crate::bind::{self, Binder, check_distinct};
-use crate::catalog::{Generated, Table};
+use crate::catalog::{Generated, Privileges, Table};
 use crate::context::Context;
 use crate::execute::{Change, Changes, Execution, apply, complete_row, pace};
 use crate::expression::Expr;
@@ -51,8 +51,8 @@ pub async fn run(
             (program, names)
         }
         None => {
-            let layout =
-                Binder::new(context, &context.catalog()).writable_table(required(&copy.relation)?)?;
+            let layout = Binder::new(context, &context.catalog())
+                .table_for(Privileges::SELECT, required(&copy.relation)?)?;
             let (places, columns) = (places(&layout.table, copy)?, &layout.table.columns);
             let outputs = places.iter().map(|&place| Expr::slot(place, columns[place].ty)).collect();
             let mut program = Program::internal(Plan::scan(layout.clone(), 0), outputs, layout.width());
@@ -128,7 +128,7 @@ async fn copy_in(
     context.check_writable("COPY FROM")?;
     let catalog = context.catalog();
     let binder = Binder::new(context, &catalog);
-    let layout = binder.writable_table(required(&copy.relation)?)?;
+    let layout = binder.table_for(Privileges::INSERT, required(&copy.relation)?)?;
     let (table, places) = (&layout.table, places(&layout.table, copy)?);
     let default = |(place, column)| {
         if places.contains(&place) {

@@ -5,6 +5,7 @@
 //! unchanged until commit. A statement that stands alone instead commits first, so that every writer
 //! enforces the new index or constraint, and deals with the old rows afterwards, stopping nobody.
 
+mod access;
 mod alter;
 mod constraint;
 mod drop;
@@ -72,6 +73,12 @@ pub async fn run(
         Syntax::CreateEnumStmt(create) => editor.create_enum(create)?,
         Syntax::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
         Syntax::CommentStmt(comment) => editor.comment(comment)?,
+        Syntax::CreateRoleStmt(create) => editor.create_role(create)?,
+        Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
+        Syntax::DropRoleStmt(drop) => editor.drop_roles(drop)?,
+        Syntax::GrantRoleStmt(grant) => editor.grant_roles(grant)?,
+        Syntax::GrantStmt(grant) => editor.grant(grant)?,
+        Syntax::AlterOwnerStmt(alter) => editor.alter_owner(alter)?,
         other => return Err(unsupported(other).into()),
     };
     context.check_writable(tag)?;
@@ -101,6 +108,7 @@ impl<'a> Editor<'a> {
         if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
             return Ok(());
         }
+        self.authorize()?;
         let is_changed =
             |table: &&Rc<Table>| !matches!(before.get(table.oid), Some(Object::Table(old)) if old == *table);
         self.catalog.tables().filter(is_changed).try_for_each(|table| self.check_table(table))?;

@@ -50,6 +50,8 @@ pub(crate) struct Statement {
 struct CachedPlan {
     catalog: Weak<Catalog>,
     settings: Rc<str>,
+    /// A plan is also a permission, and a role may be dropped and its name reused.
+    login: Option<u32>,
     declared: Vec<Type>,
     program: Rc<Program>,
 }
@@ -179,6 +181,7 @@ impl Statement {
             plan.catalog.as_ptr() == Rc::as_ptr(&catalog)
                 && (plan.program.parameters == parameters || plan.declared == parameters)
                 && plan.settings == settings
+                && plan.login == context.login.get()
         };
         if let Some(plan) = plans.iter().rfind(fits) {
             return Ok(plan.program.clone());
@@ -190,6 +193,7 @@ impl Statement {
         plans.push(CachedPlan {
             catalog: Rc::downgrade(&catalog),
             settings,
+            login: context.login.get(),
             declared: parameters.to_vec(),
             program: program.clone(),
         });

@@ -17,12 +17,13 @@ use protocol::HashMap;
 use self::control::Open;
 use self::run::Step;
 use self::sink::Sink;
+use crate::catalog::{EVERYONE, FOUNDER};
 use crate::context::Context;
 use crate::engine::Statement;
 use crate::failure::{Failure, Outcome};
 use crate::parse::syntax_error;
 use crate::settings::{REPORTED, Settings};
-use crate::{Canceller, Client, Completion, Engine, Formats, OutputColumn};
+use crate::{Canceller, Client, Completion, Engine, Formats, OutputColumn, Verifier};
 
 /// The most prepared statements, or portals, that a session may have. One more is an error.
 const MOST_NAMES: usize = 65_536;
@@ -82,6 +83,26 @@ impl Session {
         let context = Context::new(engine, process_id, startup)?;
         let (open, history, prepared, portals, canceller, reported) = Default::default();
         Ok(Session { context, status: Status::Idle, open, history, prepared, portals, canceller, reported })
+    }
+
+    /// Has the client prove who it is, by `challenge`. The founder's password is `initial` until it is changed.
+    pub async fn log_in(
+        &mut self,
+        initial: &Verifier,
+        challenge: impl AsyncFnOnce(&Verifier) -> Result<bool>,
+    ) -> Result<()> {
+        let (context, engine) = (&self.context, &self.context.engine);
+        let catalog = engine.aside(async |transaction| engine.catalog(transaction).await).await;
+        let catalog = catalog.map_err(|failure| failure.into_error(&context.catalog(), context))?;
+        let role = catalog.role_named(&context.user).filter(|role| role.login);
+        let verifier = role.and_then(|role| match &role.verifier {
+            Some(text) => Verifier::parse(text),
+            None => (role.oid == FOUNDER).then(|| initial.clone()),
+        });
+        let is_proven = challenge(&verifier.unwrap_or_else(|| initial.decoy(&context.user))).await?;
+        context.login.set(Some(role.filter(|_| is_proven).map_or(EVERYONE, |role| role.oid)));
+        let message = || format!("password authentication failed for user \"{}\"", context.user);
+        is_proven.then_some(()).ok_or_else(|| Error::new(code::INVALID_PASSWORD, message()))
     }
 
     pub fn status(&self) -> Status {

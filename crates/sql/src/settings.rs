@@ -49,6 +49,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("max_identifier_length", "63", Kind::ReadOnly),
     ("max_index_keys", "32", Kind::ReadOnly),
     ("max_prepared_transactions", "0", Kind::ReadOnly),
+    ("role", "none", Kind::Only(&[])),
     ("row_security", "on", Kind::Boolean),
     ("search_path", "\"$user\", public", Kind::Text),
     ("server_encoding", "UTF8", Kind::ReadOnly),
@@ -196,7 +197,13 @@ impl Settings {
             _ => {}
         }
         self.values.insert(name, value);
-        self.for_plans = format!("{}\0{}", self.get("timezone")?, self.search_path.join("\0")).into();
+        self.for_plans = format!(
+            "{}\0{}\0{}",
+            self.get("session_authorization")?,
+            self.get("timezone")?,
+            self.search_path.join("\0")
+        )
+        .into();
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use super::expression::at;
 use super::query::column_name;
 use super::scope::{Allows, Relation, only_match, unqualified};
 use super::{Binder, Output, Query};
-use crate::catalog::{Column, ColumnState, Layout, Object, View, ViewSource, undefined_relation};
+use crate::catalog::{Column, ColumnState, Layout, Object, Privileges, View, ViewSource, undefined_relation};
 use crate::expression::{Expr, Op, Slot};
 use crate::parse::{Name, Syntax, ast, malformed, parse, refuse, required, strings, unpack, unsupported};
 use crate::plan::{JoinKind, Node, Plan, SetCall};
@@ -88,6 +88,7 @@ impl Binder<'_> {
                 self.catalog.find(name, &self.search_path).filter(|object| object.identity().2 == name.name)
             }
         };
+        object.into_iter().try_for_each(|object| self.require(Privileges::SELECT, object.oid()))?;
         let (plan, mut relation, columns) = match object.ok_or_else(|| undefined_relation(name))? {
             Object::Table(table) => {
                 let (layout, first) = (self.layout(table)?, self.slots.len());
@@ -160,8 +161,9 @@ impl Binder<'_> {
         let path = std::mem::replace(&mut self.search_path, path);
         let sources = self.view_sources.replace(view.sources.clone());
         let ctes = std::mem::take(&mut self.cte_names);
+        let role = std::mem::replace(&mut self.role, self.catalog.owner(view.oid));
         let query = self.select(&select);
-        (self.search_path, self.view_sources, self.cte_names) = (path, sources, ctes);
+        (self.search_path, self.view_sources, self.cte_names, self.role) = (path, sources, ctes, role);
         let mut query = self.materialize_outputs(query?)?;
         for (output, column) in query.outputs.iter_mut().zip(&view.columns) {
             output.name = column.name.as_str().into();

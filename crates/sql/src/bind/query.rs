@@ -9,6 +9,7 @@ use super::expression::star_qualifier;
 use super::scope::{Allows, only_match, unqualified};
 use super::types::check_comparable;
 use super::{Binder, Output, Query};
+use crate::catalog::Privileges;
 use crate::expression::{Expr, Op, Slot};
 use crate::parse::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use crate::plan::{JoinKind, Limit, Lock, LockWait, Node, Plan, Slots, SortKey, Union};
@@ -342,6 +343,7 @@ impl Binder<'_> {
         if tables.is_empty() {
             return Ok(plan);
         }
+        tables.iter().try_for_each(|(layout, _)| self.require(Privileges::UPDATE, layout.table.oid))?;
         self.writes = true;
         let exclusive = clause.strength() >= ast::LockClauseStrength::LcsFornokeyupdate;
         Ok(plan.then(Node::Lock(Lock { tables, exclusive, wait, limit })))

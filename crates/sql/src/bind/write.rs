@@ -9,7 +9,7 @@ use super::expression::at;
 use super::from::aliased;
 use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
-use crate::catalog::{Column, Generated, Layout, Object, Table, undefined_relation};
+use crate::catalog::{Column, Generated, Layout, Object, Privileges, Table, undefined_relation};
 use crate::expression::{Expr, Slot};
 use crate::parse::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use crate::plan::{Action, Node, OnConflict, Plan, Update, Write};
@@ -18,13 +18,15 @@ use crate::system;
 const GENERATED_ALWAYS: &str = "428C9";
 
 impl Binder<'_> {
-    pub fn writable_table(&self, written: &ast::RangeVar) -> Result<Rc<Layout>> {
+    pub fn table_for(&self, purpose: Privileges, written: &ast::RangeVar) -> Result<Rc<Layout>> {
         let name = Name::of(written);
         if system::find(name, &self.search_path).is_some() {
             return Err(Error::unsupported("changing a system catalog"));
         }
         match self.catalog.find(name, &self.search_path) {
-            Some(Object::Table(table)) if table.name == name.name => self.layout(table),
+            Some(Object::Table(table)) if table.name == name.name => {
+                self.require(purpose, table.oid).and_then(|()| self.layout(table))
+            }
             Some(Object::View(_)) => Err(Error::unsupported("writing through a view")),
             Some(_) => Err(Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))),
             None => Err(at(written.location)(undefined_relation(name))),
@@ -32,13 +34,18 @@ impl Binder<'_> {
     }
 
     /// Brings the table that is written into this level.
-    fn target(&mut self, written: &Option<ast::RangeVar>) -> Result<(Rc<Layout>, Slot)> {
+    fn target(&mut self, purpose: Privileges, written: &Option<ast::RangeVar>) -> Result<(Rc<Layout>, Slot)> {
         let written = required(written)?;
-        let (layout, first) = (self.writable_table(written)?, self.slots.len());
+        let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
         let relation = aliased(self.table_relation(layout.clone(), &written.relname), &written.alias)?;
         self.add_relation(relation)?;
         self.writes = true;
         Ok((layout, first))
+    }
+
+    /// A write that can tell its rows apart, or shows them, also reads them.
+    fn require_select_if(&self, looks: bool, layout: &Layout) -> Result<()> {
+        if looks { self.require(Privileges::SELECT, layout.table.oid) } else { Ok(()) }
     }
 
     fn returning(&mut self, clause: &Option<ast::ReturningClause>) -> Result<Vec<Output>> {
@@ -49,12 +56,13 @@ impl Binder<'_> {
 
     pub(super) fn insert(&mut self, insert: &ast::InsertStmt) -> Result<Query> {
         self.within_level(|binder| {
-            let (layout, first) = binder.target(&insert.relation)?;
+            let (layout, first) = binder.target(Privileges::INSERT, &insert.relation)?;
             let (source, values) = binder.hiding(1, |binder| binder.insert_source(insert, &layout.table))?;
             let on_conflict =
                 insert.on_conflict_clause.as_ref().map(|clause| binder.on_conflict(clause, &layout, first));
             let mut on_conflict = on_conflict.transpose()?;
             let outputs = binder.returning(&insert.returning_clause)?;
+            binder.require_select_if(!outputs.is_empty(), &layout)?;
             if let Some(OnConflict { update: Some(update), .. }) = &mut on_conflict {
                 binder.try_deltas(update, &mut Vec::new(), &layout, first, &outputs);
             }
@@ -160,6 +168,7 @@ impl Binder<'_> {
         if !updates {
             return Ok(OnConflict { arbiters, excluded, update: None });
         }
+        self.require(Privileges::SELECT | Privileges::UPDATE, layout.table.oid)?;
         let relation = self.table_relation(layout.clone(), "excluded");
         self.add_relation(Relation { table: None, ..relation })?;
         let assignments = self.assignments(&clause.target_list, &layout.table)?;
@@ -264,11 +273,18 @@ impl Binder<'_> {
 
     pub(super) fn update(&mut self, statement: &ast::UpdateStmt) -> Result<Query> {
         self.within_level(|binder| {
-            let (layout, first) = binder.target(&statement.relation)?;
+            let (layout, first) = binder.target(Privileges::UPDATE, &statement.relation)?;
             let rows = binder.rows_to_change(&layout, first, &statement.from_clause)?;
             let mut filter = binder.condition("WHERE", &statement.where_clause)?;
             let outputs = binder.returning(&statement.returning_clause)?;
             let assignments = binder.assignments(&statement.target_list, &layout.table)?;
+            let reads_row = assignments
+                .iter()
+                .any(|(_, value)| value.waits() || value.reads(|slot| layout.slots(first).contains(&slot)));
+            binder.require_select_if(
+                reads_row || !filter.is_empty() || !outputs.is_empty() || !statement.from_clause.is_empty(),
+                &layout,
+            )?;
             let mut update = Update { assignments, ..Update::default() };
             let mut rows = rows;
             if rows.read().range(layout.slots(first)).next().is_none() {
@@ -294,10 +310,14 @@ impl Binder<'_> {
 
     pub(super) fn delete(&mut self, delete: &ast::DeleteStmt) -> Result<Query> {
         self.within_level(|binder| {
-            let (layout, first) = binder.target(&delete.relation)?;
+            let (layout, first) = binder.target(Privileges::DELETE, &delete.relation)?;
             let rows = binder.rows_to_change(&layout, first, &delete.using_clause)?;
             let rows = rows.filter(binder.condition("WHERE", &delete.where_clause)?);
             let outputs = binder.returning(&delete.returning_clause)?;
+            binder.require_select_if(
+                delete.where_clause.is_some() || !outputs.is_empty() || !delete.using_clause.is_empty(),
+                &layout,
+            )?;
             Ok(Query {
                 plan: rows.then(Node::Write(Box::new(Write { layout, first, action: Action::Delete }))),
                 outputs,

@@ -5,6 +5,8 @@ use std::rc::Rc;
 use datum::Type;
 use serde::{Deserialize, Serialize};
 
+use super::{ROLES, Role};
+
 /// Identifies an object. The ids of stored rows, `protocol::TableId`, come from the same counter.
 pub type Oid = u32;
 
@@ -15,6 +17,7 @@ pub enum Object {
     View(Rc<View>),
     Sequence(Rc<Sequence>),
     Enum(Rc<Enum>),
+    Role(Rc<Role>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -211,6 +214,7 @@ impl Object {
             Object::View(view) => (view.oid, view.schema, &view.name),
             Object::Sequence(sequence) => (sequence.oid, sequence.schema, &sequence.name),
             Object::Enum(enumeration) => (enumeration.oid, enumeration.schema, &enumeration.name),
+            Object::Role(role) => (role.oid, ROLES, &role.name),
         }
     }
 
@@ -221,6 +225,7 @@ impl Object {
             Object::View(_) => "view",
             Object::Sequence(_) => "sequence",
             Object::Enum(_) => "type",
+            Object::Role(_) => "role",
         }
     }
 }
@@ -235,7 +240,7 @@ macro_rules! into_object {
     )*};
 }
 
-into_object!(Schema, Table, View, Sequence, Enum);
+into_object!(Schema, Table, View, Sequence, Enum, Role);
 
 impl Table {
     /// The columns that SQL can see, with their places.

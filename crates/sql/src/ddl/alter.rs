@@ -30,7 +30,12 @@ impl Editor<'_> {
         for command in &alter.cmds {
             // Each command sees the rows as the last left them.
             self.publish().await?;
-            let (command, mut table) = (unpack!(command, AlterTableCmd)?, self.table(relation)?);
+            let command = unpack!(command, AlterTableCmd)?;
+            if let Some(owner) = &command.newowner {
+                self.change_relation_owner(Name::of(relation), owner)?;
+                continue;
+            }
+            let mut table = self.table(relation)?;
             self.online = is_alone
                 && alter.cmds.len() == 1
                 && command.subtype() == ast::AlterTableType::AtAddConstraint;

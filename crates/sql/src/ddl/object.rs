@@ -71,6 +71,9 @@ impl Editor<'_> {
         if self.is_free(0, &create.schemaname, create.if_not_exists)? {
             let oid = self.catalog.allocate_oid();
             self.catalog.put(Schema { oid, name: create.schemaname.clone(), comment: None });
+            if let Some(owner) = &create.authrole {
+                self.give(oid, self.new_owner(owner)?);
+            }
         }
         Ok("CREATE SCHEMA")
     }
@@ -156,6 +159,7 @@ impl Editor<'_> {
             Object::View(view) => &mut Rc::make_mut(view).comment,
             Object::Sequence(sequence) => &mut Rc::make_mut(sequence).comment,
             Object::Enum(enumeration) => &mut Rc::make_mut(enumeration).comment,
+            Object::Role(_) => return Err(Error::unsupported("a comment on a role")),
         };
         *comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
         self.catalog.put(object);

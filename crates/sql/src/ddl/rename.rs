@@ -85,6 +85,7 @@ impl Editor<'_> {
             self.catalog.sequences().filter(|sequence| sequence.oid == oid || sequence.schema == oid);
         let drawn: Vec<_> = sequences.map(|sequence| (sequence.oid, self.users_of(sequence))).collect();
         match &mut object {
+            Object::Role(_) => return Err(Error::unsupported("renaming a role")),
             Object::Schema(own) => Rc::make_mut(own).name = check_schema_name(name).map(|()| name.into())?,
             Object::Table(table) => {
                 let mut moving = table.indexes.iter().filter(|_| schema != table.schema);

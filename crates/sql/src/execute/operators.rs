@@ -28,7 +28,7 @@ impl Execution<'_> {
     }
 
     pub(super) async fn system(&self, table: &SystemTable, first: Slot) -> Outcome<()> {
-        for row in (table.rows)(self.context)? {
+        for row in table.rows(self.context)? {
             self.pace().await;
             self.set_row(first, &row);
             self.emit().await;

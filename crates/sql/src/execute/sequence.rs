@@ -13,7 +13,7 @@ use protocol::row::{self, Cell, Columns};
 use protocol::{HashMap, Key};
 use transaction::{LockMode, Transaction, Wait};
 
-use crate::catalog::{Object, SEQUENCES, Sequence, corrupt};
+use crate::catalog::{Object, Privileges, SEQUENCES, Sequence, corrupt};
 use crate::context::Context;
 use crate::expression::Effect;
 use crate::failure::Outcome;
@@ -62,6 +62,7 @@ pub(super) async fn call(context: &Context, effect: Effect, arguments: &[Value])
     let Some(Object::Sequence(sequence)) = context.catalog().get(oid).cloned() else {
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
+    authorize(context, effect, &sequence)?;
     let block = context.engine.sequences.0.borrow_mut().entry(sequence.incarnation).or_default().clone();
     let remember = |value: i64| {
         let mut values = context.sequence_values.borrow_mut();
@@ -198,4 +199,16 @@ async fn read(transaction: &Transaction, sequence: &Sequence) -> Outcome<Positio
 fn write(transaction: &Transaction, sequence: &Sequence, position: Position) -> Outcome<()> {
     let called = if position.called { Cell::integer(1) } else { Cell::Null };
     Ok(transaction.put(key(sequence), row::from_cells([Cell::integer(position.last), called]))?)
+}
+
+/// Whoever may insert into a table may draw from its own sequences.
+fn authorize(context: &Context, effect: Effect, sequence: &Sequence) -> datum::Result<()> {
+    let catalog = context.catalog();
+    let require = |privileges, object| catalog.require(context.role(&catalog), privileges, object);
+    match effect {
+        Effect::SetValue => require(Privileges::UPDATE, sequence.oid),
+        Effect::SequenceState => Ok(()),
+        _ if sequence.owner.is_some_and(|(table, _)| require(Privileges::INSERT, table).is_ok()) => Ok(()),
+        _ => require(Privileges::USAGE, sequence.oid),
+    }
 }

@@ -1,0 +1,75 @@
+//! What is kept of a password for SCRAM-SHA-256 (RFC 5802): enough to check a client's proof, and
+//! not enough to make one.
+
+use std::fmt;
+use std::num::NonZeroU32;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ring::{digest, hmac, pbkdf2};
+use subtle::ConstantTimeEq;
+
+const PREFIX: &str = "SCRAM-SHA-256$";
+const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+
+type Key = [u8; 32];
+
+#[derive(Clone)]
+pub struct Verifier {
+    pub iterations: NonZeroU32,
+    pub salt: Vec<u8>,
+    stored_key: Key,
+    server_key: Key,
+}
+
+fn sign(key: &Key, message: &str) -> Key {
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), message.as_bytes());
+    tag.as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+fn hash(key: &[u8]) -> Key {
+    digest::digest(&digest::SHA256, key).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+impl Verifier {
+    pub fn new(password: &str, salt: Vec<u8>) -> Verifier {
+        let (password, mut salted) =
+            (stringprep::saslprep(password).unwrap_or(password.into()), Key::default());
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATIONS, &salt, password.as_bytes(), &mut salted);
+        let (stored_key, server_key) = (hash(&sign(&salted, "Client Key")), sign(&salted, "Server Key"));
+        Verifier { iterations: ITERATIONS, salt, stored_key, server_key }
+    }
+
+    /// One that no password satisfies, but that looks like a real user's, the same every time. With it
+    /// a stranger cannot tell which users exist.
+    pub fn decoy(&self, user: &str) -> Verifier {
+        let salt = sign(&self.server_key, &format!("decoy {user}"))[..16].to_vec();
+        Verifier { salt, stored_key: Key::default(), ..self.clone() }
+    }
+
+    pub fn parse(text: &str) -> Option<Verifier> {
+        let parts: Vec<_> = text.strip_prefix(PREFIX)?.split([':', '$']).collect();
+        let [iterations, salt, stored_key, server_key] = parts[..] else { return None };
+        let bytes = |text| BASE64_STANDARD.decode(text).ok();
+        Some(Verifier {
+            iterations: iterations.parse().ok()?,
+            salt: bytes(salt)?,
+            stored_key: bytes(stored_key)?.try_into().ok()?,
+            server_key: bytes(server_key)?.try_into().ok()?,
+        })
+    }
+
+    /// If the client's proof over the exchange's `transcript` is right, returns ours.
+    pub fn check(&self, transcript: &str, proof: &[u8]) -> Option<Key> {
+        let client_key: Vec<_> =
+            proof.iter().zip(sign(&self.stored_key, transcript)).map(|(left, right)| left ^ right).collect();
+        bool::from(hash(&client_key).ct_eq(&self.stored_key)).then(|| sign(&self.server_key, transcript))
+    }
+}
+
+impl fmt::Display for Verifier {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let [salt, stored, server] =
+            [&self.salt[..], &self.stored_key, &self.server_key].map(|it| BASE64_STANDARD.encode(it));
+        write!(formatter, "{PREFIX}{}:{salt}${stored}:{server}", self.iterations)
+    }
+}
