@@ -194,7 +194,8 @@ fn a_hot_event_is_spread_within_ten_seconds_and_gathered_again() {
 
 #[test]
 fn a_thousand_machines_with_three_terabytes() {
-    let mut fleet = selling(1000, 3, 3000.0 * GB);
+    let mut fleet = Fleet::new(1000, 48, 3);
+    fleet.data_bytes = 3000.0 * GB;
     let seconds = fleet.settle(600);
     let ranges = fleet.topology().ranges.pieces().len();
     println!("even in {seconds} s: {ranges} ranges, {:.2?} full, {:?}", fleet.fullness(), fleet.steps());
@@ -208,7 +209,7 @@ fn a_thousand_machines_with_three_terabytes() {
         fleet.silent.iter().all(|machine| !uses(&fleet, machine)) && is_spread_over_zones(fleet.topology())
     );
 
-    fleet.hot_share = 0.25;
+    (fleet.reads_per_second, fleet.hot_share) = (5e6, 0.25);
     let busiest: Vec<_> = (0..12).map(|_| (fleet.run(1), fleet.busiest()).1).collect();
     println!("{busiest:.1?}, {:?}", fleet.steps());
     assert!(busiest[11] < 2.0);
