@@ -37,7 +37,7 @@ impl Default for Config {
             segment_bytes: 4 << 20,
             tick: None,
             idle_interval: Duration::from_millis(100),
-            wait_for_all: true,
+            wait_for_all: false,
             router_patience: Duration::from_millis(150),
             checker_patience: Duration::from_millis(250),
             checker_probation: Duration::from_secs(2),

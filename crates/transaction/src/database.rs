@@ -62,7 +62,7 @@ impl Default for Config {
             commit_patience: Duration::from_secs(5),
             renew_claims_every: Duration::from_millis(100),
             idle_claims_lapse_after: Duration::from_secs(5),
-            first_committer_wins: true,
+            first_committer_wins: false,
         }
     }
 }
