@@ -5,22 +5,29 @@
 //! dropped, which rolls back its transaction.
 
 use std::rc::Rc;
+use std::time::Instant;
 
 use datum::{Error, Result, code};
+use protocol::HashMap;
 use sql::{Formats, Session};
 
 use crate::backend::Signal;
 use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
+use crate::metrics::Shape;
 use crate::socket::{CONNECTION_FAILURE, Socket};
 use crate::startup::{self, STARTUP_TIME};
 use crate::worker::{Seat, Worker};
+
+/// A session's prepared statements beyond this many are not timed.
+const MAX_TIMED: usize = 4096;
 
 pub async fn serve(socket: std::net::TcpStream, _seat: Seat, worker: Rc<Worker>) {
     let Ok(socket) = Socket::new(socket) else { return };
     let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
     let Ok(Some((socket, session, key))) = greeting.await else { return };
     worker.list(key, session.canceller(), socket.stream.clone());
-    let mut conversation = Conversation { socket, session, worker: &worker };
+    let mut conversation =
+        Conversation { socket, session, worker: &worker, shapes: HashMap::default(), bound: None };
     let outcome = conversation.run().await;
     let Conversation { mut socket, session, .. } = conversation;
     drop(session);
@@ -35,6 +42,10 @@ struct Conversation<'a> {
     socket: Socket,
     session: Session,
     worker: &'a Worker,
+    /// Of the prepared statements, by name.
+    shapes: HashMap<Box<str>, Rc<Shape>>,
+    /// Of the statement that was bound last, which is nearly always the one that is executed.
+    bound: Option<Rc<Shape>>,
 }
 
 impl Conversation<'_> {
@@ -69,18 +80,25 @@ impl Conversation<'_> {
     }
 
     async fn answer(&mut self, request: Request<'_>) -> Result<()> {
-        let Conversation { socket, session, worker } = self;
+        let Conversation { socket, session, worker, shapes, bound } = self;
         match request {
             Request::Query(text) => {
                 worker.counters.statements.update(|count| count + 1);
-                session.simple(text, socket).await?;
+                let (shape, started) = (worker.timings.shape_of(text), Instant::now());
+                let outcome = session.simple(text, socket).await;
+                worker.timings.record(&shape, started.elapsed(), session.status());
+                outcome?;
             }
             Request::Parse { name, text, parameter_oids } => {
                 session.prepare(name, text, &parameter_oids).await?;
+                if shapes.len() < MAX_TIMED || shapes.contains_key(name) {
+                    shapes.insert(name.into(), worker.timings.shape_of(text));
+                }
                 socket.signal(Signal::ParseComplete);
             }
             Request::Bind(Bind { portal, statement, parameter_formats, parameters, result_formats }) => {
                 session.bind(portal, statement, &parameters, &parameter_formats, result_formats)?;
+                *bound = shapes.get(statement).cloned();
                 socket.signal(Signal::BindComplete);
             }
             Request::Describe(Target::Statement(name)) => {
@@ -91,11 +109,19 @@ impl Conversation<'_> {
             Request::Describe(Target::Portal(name)) => socket.describe(session.describe_portal(name)?),
             Request::Execute { portal, max_rows } => {
                 worker.counters.statements.update(|count| count + 1);
-                session.execute(portal, max_rows, socket.peek() == Some(frontend::SYNC), socket).await?;
+                let (sync_follows, started) = (socket.peek() == Some(frontend::SYNC), Instant::now());
+                let outcome = session.execute(portal, max_rows, sync_follows, socket).await;
+                bound
+                    .iter()
+                    .for_each(|shape| worker.timings.record(shape, started.elapsed(), session.status()));
+                outcome?;
             }
             Request::Close(target) => {
                 match target {
-                    Target::Statement(name) => session.close_statement(name),
+                    Target::Statement(name) => {
+                        shapes.remove(name);
+                        session.close_statement(name);
+                    }
                     Target::Portal(name) => session.close_portal(name),
                 }
                 socket.signal(Signal::CloseComplete);

@@ -7,6 +7,7 @@
 mod backend;
 mod conversation;
 mod frontend;
+mod metrics;
 mod scram;
 mod socket;
 mod startup;
@@ -99,6 +100,7 @@ impl Node for Spokesman {
     fn report(&self) -> Report {
         let reports: Vec<_> = self.0.statuses().map(|status| status.report.clone()).collect();
         let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.0.clients() as u64)]);
+        metrics.extend(self.0.rankings().metrics());
         for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
             *metrics.entry(name.clone()).or_default() += value;
         }

@@ -13,12 +13,15 @@ use sql::{Canceller, Engine};
 use tokio::sync::mpsc;
 use transaction::Database;
 
+use crate::metrics::{Rankings, Timings};
 use crate::socket::Stream;
 use crate::{Config, Guard, conversation};
 
 /// When a worker's queue is full, whoever has a command for it waits.
 const QUEUED_COMMANDS: usize = 256;
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
+/// How many of its most contended rows a worker names each time.
+const RANKED_ROWS: usize = 8;
 /// A statement whose client has hung up is cancelled after one to two of these.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
 
@@ -38,6 +41,7 @@ pub struct CancelKey {
 /// All the workers, as any thread sees them.
 pub struct Crew {
     members: Vec<Member>,
+    rankings: Mutex<Rankings>,
     pub guard: Option<Guard>,
 }
 
@@ -73,7 +77,7 @@ impl Crew {
             (Member { commands, clients: AtomicUsize::new(0), status }, inbox)
         };
         let (members, inboxes): (_, Vec<_>) = (0..config.workers.max(1)).map(member).unzip();
-        let crew = Arc::new(Crew { members, guard: config.guard.clone() });
+        let crew = Arc::new(Crew { members, rankings: Mutex::default(), guard: config.guard.clone() });
         let (failed, failures) = mpsc::channel(1);
         for (index, inbox) in inboxes.into_iter().enumerate() {
             let (crew, failed, span) = (crew.clone(), failed.clone(), tracing::Span::current());
@@ -111,6 +115,10 @@ impl Crew {
         self.tell(key.process_id as usize % self.members.len(), Command::Cancel(key)).await;
     }
 
+    pub fn rankings(&self) -> MutexGuard<'_, Rankings> {
+        self.rankings.lock().expect("nothing panics while it holds the rankings")
+    }
+
     pub fn statuses(&self) -> impl Iterator<Item = MutexGuard<'_, Status>> {
         self.members.iter().map(Member::status)
     }
@@ -126,6 +134,7 @@ pub struct Worker {
     pub crew: Arc<Crew>,
     pub engine: Rc<Engine>,
     pub counters: Counters,
+    pub timings: Timings,
     index: usize,
     database: Database,
     sessions: RefCell<BTreeMap<i32, Listing>>,
@@ -151,8 +160,8 @@ struct Listing {
 impl Worker {
     fn new(crew: Arc<Crew>, index: usize, database: Database) -> Rc<Worker> {
         let engine = Engine::new(database.clone(), Rc::new(Machine));
-        let (counters, sessions, serial) = Default::default();
-        Rc::new(Worker { crew, engine, counters, index, database, sessions, serial })
+        let (counters, timings, sessions, serial) = Default::default();
+        Rc::new(Worker { crew, engine, counters, timings, index, database, sessions, serial })
     }
 
     async fn run(self: Rc<Worker>, inbox: mpsc::Receiver<Command>, endpoint: Endpoint) -> Fatal {
@@ -192,7 +201,22 @@ impl Worker {
         let (mut report, Counters { statements, errors, retries }) = (self.database.report(), &self.counters);
         let counters = [("statements", statements), ("errors", errors), ("retryable_errors", retries)];
         report.metrics.extend(counters.map(|(name, count)| (format!("gateway_{name}_total"), count.get())));
+        report.metrics.extend(self.timings.histograms().chain([("gateway_workers".to_owned(), 1)]));
         *self.crew.members[self.index].status() = Status { report, topology: self.database.topology() };
+        self.rank();
+    }
+
+    fn rank(&self) {
+        let mut contended: Vec<_> = self.database.take_contended().into_iter().collect();
+        contended.sort_unstable_by_key(|(_, count)| std::cmp::Reverse(*count));
+        let named = contended
+            .iter()
+            .take(RANKED_ROWS)
+            .filter_map(|(key, count)| Some((self.engine.name_row(key)?, *count)));
+        let named: Vec<_> = named.collect();
+        let mut rankings = self.crew.rankings();
+        named.iter().for_each(|(row, count)| rankings.add_contention(row, *count));
+        self.timings.collect_into(&mut rankings);
     }
 
     /// An idle session sees a hang-up for itself. This finds the busy ones, at no cost to a statement.

@@ -2,7 +2,7 @@
 
 use crate::directory::{Directory, Place};
 use crate::plan::Counts;
-use crate::{node, ports, status, up};
+use crate::{node, status, up};
 use anyhow::{Result, ensure};
 use backup::{Archive, Cluster, Manifest};
 use protocol::Node;
@@ -56,8 +56,7 @@ pub fn restore(Restore { directory, from, counts }: Restore) -> Result<()> {
         let unfinished = directory.unfinished_restore();
         drop(directory.lock()?);
         File::create(&unfinished)?.sync_all()?;
-        let port = ports::listen_on_spare(rand::random())?.local_addr()?.port();
-        up::serve(up::Arguments { directory, port, counts, credentials: None }, async |_| {
+        up::serve(up::Arguments { directory, port: 0, counts, credentials: None }, async |_| {
             crate::on_thread(load).await?;
             Ok(fs::remove_file(&unfinished)?)
         })?;

@@ -23,8 +23,11 @@ pub fn is_loopback(host: &str) -> bool {
 }
 
 /// Listens on a spare port of 127.0.0.1. One `seed` leads to the same ports while they are free,
-/// so a reopened cluster keeps its URLs, and neighbouring seeds lead far apart.
+/// so a reopened cluster keeps its URLs, and neighbouring seeds lead far apart. Zero leaves it to the kernel.
 pub fn listen_on_spare(seed: u16) -> Result<TcpListener> {
+    if seed == 0 {
+        return Ok(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
+    }
     let first = usize::from(seed) * 4099 % SPARE.len();
     let mut ports = SPARE.cycle().skip(first).take(SPARE.len());
     ports.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()).context("no port is free")

@@ -175,9 +175,10 @@ async fn listen(listener: TcpListener, network: Rc<Network>) {
         match listener.accept().await {
             Ok((socket, address)) => {
                 let greeting = tokio::time::timeout(GREETING_TIME, greet(socket, network.clone()));
+                let complainer = network.clone();
                 network.spawn(async move {
                     match greeting.await {
-                        Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                        Ok(Err(error)) if complainer.should_log(&error) => {
                             tracing::warn!(%address, %error, "refused a caller");
                         }
                         _ => {}

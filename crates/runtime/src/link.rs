@@ -12,7 +12,7 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -21,6 +21,8 @@ use tokio::task::JoinSet;
 const MAX_QUEUE_BYTES: usize = 64 << 20;
 const MIN_BACK_OFF: Duration = Duration::from_millis(5);
 const MAX_BACK_OFF: Duration = Duration::from_millis(100);
+/// A misconfigured peer keeps redialling, and must not flood the log.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub enum Event {
     Received(NodeId, Message),
@@ -38,6 +40,7 @@ pub struct Network {
     pub driver: Cell<Option<Waker>>,
     links: RefCell<HashMap<NodeId, Rc<RefCell<Link>>>>,
     tasks: RefCell<JoinSet<()>>,
+    last_complaint: Cell<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -85,6 +88,7 @@ impl Network {
             driver: Cell::default(),
             links: RefCell::default(),
             tasks: RefCell::default(),
+            last_complaint: Cell::default(),
         })
     }
 
@@ -112,6 +116,16 @@ impl Network {
         let mut tasks = self.tasks.borrow_mut();
         while tasks.try_join_next().is_some() {}
         tasks.spawn_local(task);
+    }
+
+    /// Connections break all the time. Only a peer that says something wrong is worth a warning.
+    pub fn should_log(&self, error: &io::Error) -> bool {
+        let is_due = self.last_complaint.get().is_none_or(|last| last.elapsed() > COMPLAINT_INTERVAL);
+        let should = is_due && error.kind() == io::ErrorKind::InvalidData;
+        if should {
+            self.last_complaint.set(Some(Instant::now()));
+        }
+        should
     }
 
     pub fn close(&self) {
@@ -146,7 +160,6 @@ struct Tender {
 impl Tender {
     async fn run(self) {
         let mut back_off = MIN_BACK_OFF;
-        let mut refusal_logged = false;
         while self.is_wanted() {
             let error = match self.connect().await {
                 Ok(mut connection) => {
@@ -155,7 +168,7 @@ impl Tender {
                 }
                 Err(error) => error,
             };
-            if error.kind() == io::ErrorKind::InvalidData && !std::mem::replace(&mut refusal_logged, true) {
+            if self.network.should_log(&error) {
                 tracing::warn!(peer = %self.peer, %error, "dropped a connection");
             } else {
                 tracing::debug!(peer = %self.peer, %error, "lost a connection");

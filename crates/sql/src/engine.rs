@@ -73,6 +73,13 @@ impl Engine {
         })
     }
 
+    /// The row that has `key`, in words for an operator.
+    pub fn name_row(&self, key: &protocol::Key) -> Option<String> {
+        let catalog = self.catalogs.borrow().last()?.1.clone();
+        let (table, key) = crate::failure::describe(key, &catalog, &datum::Fixed::default())?;
+        Some(format!("{table} {}", key.unwrap_or_default()))
+    }
+
     pub(crate) fn parse(&self, text: &str) -> Result<Rc<[Rc<Statement>]>> {
         if let Some(statements) = self.statements.borrow().get(text) {
             return Ok(statements.clone());

@@ -58,14 +58,23 @@ impl Failure {
         };
         let error = Error::new(code, cause.to_string());
         match key.and_then(|key| describe(key, catalog, environment)) {
-            Some((table, detail)) => error.with_table(table).with_detail(detail),
+            Some((table, Some(key))) => {
+                error.with_detail(format!("Key {key} of table \"{table}\".")).with_table(table)
+            }
+            Some((table, None)) => {
+                error.with_detail(format!("A row of table \"{table}\".")).with_table(table)
+            }
             None => error,
         }
     }
 }
 
 /// The table that a key belongs to, and the key in SQL's terms.
-fn describe(key: &Key, catalog: &Catalog, environment: &dyn Environment) -> Option<(String, String)> {
+pub fn describe(
+    key: &Key,
+    catalog: &Catalog,
+    environment: &dyn Environment,
+) -> Option<(String, Option<String>)> {
     let storage = key.table()?.0;
     let (table, index) = catalog
         .tables()
@@ -78,11 +87,8 @@ fn describe(key: &Key, catalog: &Catalog, environment: &dyn Environment) -> Opti
         names.push(column.name.as_str());
         values.push(show(&value, column.ty, environment));
     }
-    let detail = match names[..] {
-        [] => format!("A row of table \"{}\".", table.name),
-        _ => format!("Key ({})=({}) of table \"{}\".", names.join(", "), values.join(", "), table.name),
-    };
-    Some((table.name.clone(), detail))
+    let key = (!names.is_empty()).then(|| format!("({})=({})", names.join(", "), values.join(", ")));
+    Some((table.name.clone(), key))
 }
 
 /// A value as an error's detail gives it.
