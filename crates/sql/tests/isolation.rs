@@ -1,0 +1,258 @@
+//! The table of anomalies in `docs/isolation.md`, and what happens on hot rows.
+//!
+//! Each line of a story is `session statement => answer`. Sessions are letters, each on its own
+//! gateway. An answer of `…` means that the statement waits, and `session … => answer` collects it.
+
+mod support;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::{Either, LocalBoxFuture, join_all, select};
+use support::{Connection, World};
+
+const LEVELS: [&str; 3] = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
+const SETUP: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0), note text);
+    CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t, code text UNIQUE);
+    INSERT INTO t VALUES (1, 10), (2, 20)";
+
+/// An answer may have two forms, `below SERIALIZABLE / at it`.
+fn tell(story: &str) {
+    for level in LEVELS {
+        let mut world = World::new();
+        world.set_up(SETUP);
+        let mut idle = BTreeMap::<&str, Connection>::new();
+        let mut waiting = BTreeMap::<&str, LocalBoxFuture<(Connection, String)>>::new();
+        for line in story.trim().lines() {
+            let (step, expected) = line.split_once("=>").unwrap_or((line, "*"));
+            let (name, text) = step.trim().split_once(' ').unwrap();
+            let text = text.replace("BEGIN", &format!("BEGIN ISOLATION LEVEL {level}"));
+            let running = waiting.remove(name).unwrap_or_else(|| {
+                let mut connection = idle.remove(name).unwrap_or_else(|| world.connect());
+                Box::pin(async move {
+                    let answer = connection.ask(&text).await;
+                    (connection, answer)
+                })
+            });
+            let patience = Duration::from_millis(if expected.trim() == "…" { 100 } else { 1500 });
+            let patience = Box::pin(world.cluster.clock().sleep(patience));
+            let answer = match world.cluster.block_on(select(running, patience)) {
+                Either::Left(((connection, answer), _)) => idle.insert(name, connection).map_or(answer, |_| unreachable!()),
+                Either::Right(((), running)) => waiting.insert(name, running).map_or("…".into(), |_| unreachable!()),
+            };
+            let forms: Vec<_> = expected.split('/').map(str::trim).collect();
+            let expected = forms[if level == "SERIALIZABLE" { forms.len() - 1 } else { 0 }];
+            let is_fine = expected == "*" && !answer.starts_with("ERROR") && answer != "…";
+            assert!(is_fine || answer == expected, "at {level}: {} gave {answer}", line.trim());
+        }
+    }
+}
+
+#[test]
+fn no_dirty_write() {
+    tell("
+        a BEGIN; UPDATE t SET n = 11 WHERE id = 1
+        b BEGIN; UPDATE t SET n = 12 WHERE id = 1   => …
+        a UPDATE t SET n = 21 WHERE id = 2; COMMIT
+        b …                                         => BEGIN; UPDATE 1
+        b UPDATE t SET n = 22 WHERE id = 2; COMMIT
+        c SELECT n FROM t                           => 12; 22");
+}
+
+#[test]
+fn no_dirty_or_intermediate_read() {
+    tell("
+        a BEGIN; UPDATE t SET n = 11 WHERE id = 1
+        b SELECT n FROM t WHERE id = 1              => 10
+        a UPDATE t SET n = 12 WHERE id = 1; ROLLBACK
+        b SELECT n FROM t WHERE id = 1              => 10");
+}
+
+#[test]
+fn no_read_skew_and_no_phantom() {
+    tell("
+        a BEGIN; SELECT n FROM t WHERE id = 1
+        b UPDATE t SET n = 15; INSERT INTO t VALUES (3, 30)
+        a SELECT n FROM t                           => 10; 20
+        a COMMIT                                    => COMMIT");
+}
+
+#[test]
+fn no_lost_update() {
+    tell("
+        a BEGIN; SELECT n FROM t WHERE id = 1
+        b BEGIN; SELECT n FROM t WHERE id = 1
+        a UPDATE t SET n = 11 WHERE id = 1; COMMIT
+        b UPDATE t SET n = 11 WHERE id = 1          => ERROR 40001");
+}
+
+#[test]
+fn looking_at_a_counter_makes_its_update_an_ordinary_one() {
+    tell("
+        a BEGIN; SELECT n FROM t WHERE id = 1
+        a UPDATE t SET n = n + 1 WHERE id = 1
+        b UPDATE t SET n = n + 1 WHERE id = 1
+        a COMMIT                                    => ERROR 40001");
+}
+
+#[test]
+fn write_skew_only_below_serializable() {
+    tell("
+        a BEGIN; SELECT sum(n) FROM t
+        b BEGIN; SELECT sum(n) FROM t
+        a UPDATE t SET n = 0 WHERE id = 1
+        b UPDATE t SET n = 0 WHERE id = 2
+        a COMMIT
+        b COMMIT                                    => COMMIT / ERROR 40001");
+}
+
+#[test]
+fn write_skew_on_a_predicate_only_below_serializable() {
+    tell("
+        a BEGIN; SELECT count(*) FROM t WHERE n = 30
+        b BEGIN; SELECT count(*) FROM t WHERE n = 30
+        a INSERT INTO t VALUES (3, 30); COMMIT
+        b INSERT INTO t VALUES (4, 30)
+        b COMMIT                                    => COMMIT / ERROR 40001");
+}
+
+#[test]
+fn read_only_anomaly_only_below_serializable() {
+    tell("
+        a BEGIN; SELECT n FROM t
+        b UPDATE t SET n = 25 WHERE id = 2
+        c SELECT n FROM t                           => 10; 25
+        a UPDATE t SET n = 0 WHERE id = 1
+        a COMMIT                                    => COMMIT / ERROR 40001");
+}
+
+#[test]
+fn a_counter_bumped_to_serialise_other_reads_does_so() {
+    tell("
+        a BEGIN; UPDATE t SET n = n + 1 WHERE id = 1; SELECT count(*) FROM child
+        b BEGIN; UPDATE t SET n = n + 1 WHERE id = 1; SELECT count(*) FROM child
+        a INSERT INTO child VALUES (1); COMMIT
+        b INSERT INTO child VALUES (2)
+        b COMMIT                                    => ERROR 40001");
+}
+
+#[test]
+fn deltas_pass_one_another_down_to_the_bound() {
+    tell("
+        a BEGIN; UPDATE t SET n = n - 4 WHERE id = 1
+        b BEGIN; UPDATE t SET n = n - 6 WHERE id = 1 AND n >= 6
+        c BEGIN; INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = t.n - excluded.n
+        b COMMIT
+        a COMMIT
+        c COMMIT                                    => ERROR 40001
+        c UPDATE t SET n = n - 1 WHERE id = 1       => ERROR 23514
+        c UPDATE t SET n = n - 1 WHERE id = 1 AND n > 0 => UPDATE 0");
+}
+
+#[test]
+fn the_loser_of_a_seat_waits_and_finds_it_taken() {
+    tell("
+        a BEGIN; UPDATE t SET note = 'a' WHERE id = 1 AND note IS NULL
+        b BEGIN
+        b UPDATE t SET note = 'b' WHERE id = 1 AND note IS NULL => …
+        a COMMIT
+        b …                                         => UPDATE 0");
+}
+
+#[test]
+fn locks_can_be_skipped_refused_shared_and_timed() {
+    tell("
+        a BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE
+        b SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED => 2
+        b SELECT id FROM t FOR SHARE NOWAIT         => ERROR 55P03
+        b SET lock_timeout = '20ms'; DELETE FROM t  => ERROR 55P03
+        b SET statement_timeout = '20ms'; DELETE FROM t => ERROR 57014
+        a ROLLBACK; BEGIN; SELECT FROM t FOR SHARE
+        b SELECT id FROM t FOR SHARE NOWAIT         => 1; 2");
+}
+
+#[test]
+fn a_deadlock_ends_one_side() {
+    tell("
+        a BEGIN; DELETE FROM t WHERE id = 1
+        b BEGIN; DELETE FROM t WHERE id = 2
+        a DELETE FROM t WHERE id = 2                => …
+        b DELETE FROM t WHERE id = 1                => ERROR 40P01
+        a …                                         => DELETE 1");
+}
+
+#[test]
+fn keys_hold_against_rivals() {
+    tell("
+        a BEGIN; INSERT INTO child VALUES (1, 1, 'x')
+        b BEGIN; INSERT INTO child VALUES (2, 2, 'x')
+        c BEGIN; DELETE FROM t WHERE id = 1
+        a COMMIT
+        b COMMIT                                    => ERROR 40001
+        c COMMIT                                    => ERROR 40001
+        a BEGIN; INSERT INTO child VALUES (3, 2)
+        c DELETE FROM t WHERE id = 2
+        a COMMIT                                    => ERROR 40001");
+}
+
+#[test]
+fn a_writer_cannot_miss_a_new_index_or_constraint() {
+    tell("
+        a BEGIN; INSERT INTO t VALUES (3, 30)
+        b CREATE INDEX ON t (n)
+        a COMMIT                                    => ERROR 40001
+        b CREATE TABLE orphans (parent int); INSERT INTO orphans VALUES (1)
+        a BEGIN; DELETE FROM t WHERE id = 1
+        b ALTER TABLE orphans ADD FOREIGN KEY (parent) REFERENCES t
+        a COMMIT                                    => ERROR 40001
+        b BEGIN; ALTER TABLE t ADD CHECK (n < 25)
+        a INSERT INTO t VALUES (3, 30)
+        b COMMIT                                    => ERROR 40001");
+}
+
+#[test]
+fn a_conflict_names_its_row() {
+    let mut world = World::new();
+    let (mut first, mut second) = (world.set_up(SETUP), world.connect());
+    world.ask(&mut first, "BEGIN; INSERT INTO child VALUES (1, 1, 'x')");
+    world.ask(&mut second, "INSERT INTO child VALUES (2, 2, 'x')");
+    let error = world.cluster.block_on(first.run("COMMIT")).unwrap_err();
+    assert_eq!(error.detail.as_deref(), Some("Key (code)=(x) of table \"child\"."));
+}
+
+#[test]
+fn a_crowd_sees_no_conflicts_while_indexes_are_built() {
+    let mut world = World::new();
+    let mut builder = world.set_up(
+        "CREATE TABLE seats (id serial PRIMARY KEY, owner int, code int);
+         CREATE TABLE stock (id int PRIMARY KEY, remaining int CHECK (remaining >= 0));
+         INSERT INTO stock VALUES (1, 300);
+         INSERT INTO seats (code) SELECT generate_series(1, 20000)",
+    );
+    let crowd = (0..8).map(|fan| (fan, world.connect())).map(async |(fan, mut connection)| {
+        let mut sold = 0;
+        for round in 0..50 {
+            let seat = 1 + (fan * 7 + round * 13) % 40;
+            let script = format!(
+                "UPDATE seats SET owner = {fan}, code = code + 100000 WHERE id = {seat};
+                 INSERT INTO seats (owner) VALUES ({fan});
+                 UPDATE stock SET remaining = remaining - 1 WHERE id = 1 AND remaining > 0"
+            );
+            sold += usize::from(connection.run(&script).await.unwrap()[2] == "UPDATE 1");
+        }
+        sold
+    });
+    let crowd = join_all(crowd.collect::<Vec<_>>());
+    let building = async {
+        builder.run("CREATE INDEX ON seats (owner)").await.unwrap();
+        builder.run("ALTER TABLE seats ADD UNIQUE (code)").await.unwrap();
+        builder.run("ALTER TABLE seats ADD COLUMN price int DEFAULT 5").await.unwrap();
+    };
+    let (sold, ()) = world.cluster.block_on(futures_util::future::join(crowd, building));
+    assert_eq!(sold.iter().sum::<usize>(), 300);
+    for (indexed, scanned) in [("owner IN (0, 1, 2, 3, 4, 5, 6, 7)", "owner + 0 >= 0"), ("code = ANY (SELECT code FROM seats)", "code + 0 > 0")] {
+        let mut digest = |test| world.ask(&mut builder, &format!("SELECT count(*), sum(id) FROM seats WHERE {test}"));
+        assert_eq!(digest(indexed), digest(scanned));
+    }
+}

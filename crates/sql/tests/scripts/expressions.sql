@@ -1,0 +1,107 @@
+SELECT 1, 1.5, 'a', NULL, true, 2147483648, -2147483648, 1e3, 99999999999999999999;
+--> ?column?:int4 | ?column?:numeric | ?column?:text | ?column?:text | ?column?:bool | ?column?:int8 | ?column?:int4 | ?column?:numeric | ?column?:numeric
+--> 1 | 1.5 | a | NULL | t | 2147483648 | -2147483648 | 1000 | 99999999999999999999
+SELECT 1 + 2 * 3, 7 / 2, 7 % 3, 7.0 / 2, -(3), 2 ^ 3;
+--> ?column?:int4 | ?column?:int4 | ?column?:int4 | ?column?:numeric | ?column?:int4 | ?column?:float8
+--> 7 | 3 | 1 | 3.5000000000000000 | -3 | 8
+SELECT 2147483647 + 1;
+--> ERROR 22003
+SELECT 1 / 0;
+--> ERROR 22012
+SELECT 'a' + 1;
+--> ERROR 22P02
+SELECT true + 1;
+--> ERROR 42883
+SELECT NULL AND false, NULL AND true, NULL OR true, NULL OR false, NOT NULL::bool;
+--> ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+--> f | NULL | t | NULL | NULL
+SELECT 1 AND true;
+--> ERROR 42804
+SELECT NULL IS NULL, 1 IS NOT NULL, NULL::bool IS TRUE, NULL::bool IS NOT FALSE, NULL::bool IS UNKNOWN, true IS NOT UNKNOWN;
+--> ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+--> t | t | f | t | t | t
+SELECT 1 IS DISTINCT FROM NULL, NULL IS NOT DISTINCT FROM NULL, 1 IS DISTINCT FROM 1.0, (1, NULL) IS DISTINCT FROM (1, NULL);
+--> ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+--> t | t | f | f
+SELECT 2 BETWEEN 1 AND 3, 2 NOT BETWEEN 3 AND 1, 2 BETWEEN SYMMETRIC 3 AND 1, NULL BETWEEN 1 AND 2, 5 BETWEEN NULL AND 2;
+--> ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+--> t | t | t | NULL | f
+SELECT 1 IN (1, 2), 3 IN (1, NULL), 1 IN (1, NULL), 3 NOT IN (1, NULL), 3 NOT IN (1, 2), 1.0 IN (1, 2), 'a' IN ('a'), NULL IN (1, 2);
+--> ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+--> t | NULL | t | NULL | t | t | t | NULL
+SELECT 1 = ANY ('{1,2}'), 1 <> ALL (ARRAY[2, 3]), 1 > ALL ('{}'::int[]), NULL::int = ANY ('{}'::int[]), 1 = ANY (NULL::int[]), 3 = ANY ('{{1,2},{3,4}}');
+--> ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+--> t | t | t | f | NULL | t
+SELECT 'abc' LIKE ANY (ARRAY['x%', 'a%']), 'abc' NOT LIKE 'a%', 'ABC' ILIKE 'a_c', 'abc' SIMILAR TO '(a|b)%', 'a%' LIKE 'a#%' ESCAPE '#';
+--> ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+--> t | f | t | t | t
+SELECT (1, 2) < (1, 3), (1, NULL) < (2, 0), (1, NULL) < (1, 0), (1, NULL) = (2, 1), (1, NULL) <> (1, 1), (2, 2, 2) >= (2, 2, 2), (NULL, 1) > (1, 2);
+--> ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+--> t | t | NULL | f | NULL | t | NULL
+SELECT (1, 2) IN ((1, 2), (3, 4)), (1, NULL) IN ((1, 2)), (5, NULL) NOT IN ((1, 2), (3, 4));
+--> ?column?:bool | ?column?:bool | ?column?:bool
+--> t | NULL | t
+SELECT (1, 2) = (1, 2, 3);
+--> ERROR 42601
+SELECT ROW(1, 'a', NULL), ROW(NULL, NULL) IS NULL, ROW(1, NULL) IS NULL, ROW(1, NULL) IS NOT NULL;
+--> row:record | ?column?:bool | ?column?:bool | ?column?:bool
+--> (1,a,) | t | f | f
+SELECT CASE WHEN false THEN 1 / 0 ELSE 2.5 END, CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' END, CASE NULL::int WHEN NULL THEN 1 END;
+--> case:numeric | case:text | case:int4
+--> 2.5 | b | NULL
+SELECT CASE 1 WHEN CASE 2 WHEN 2 THEN 3 END THEN 'inner' WHEN 1 THEN 'outer' END;
+--> case:text
+--> outer
+SELECT CASE WHEN true THEN 1 ELSE 'a'::text END;
+--> ERROR 42804
+SELECT coalesce(NULL, 1, 1 / 0), nullif(1, 1), nullif(1, 2.0), nullif('a', 'b'), greatest(1, NULL, 3.5), least('b', 'a'), greatest(NULL::int);
+--> coalesce:int4 | nullif:int4 | nullif:numeric | nullif:text | greatest:numeric | least:text | greatest:int4
+--> 1 | NULL | 1 | a | 3.5 | a | NULL
+SELECT '12'::int, 12.5::int, 1::text, CAST('2020-01-02' AS date), 'abcdef'::varchar(3), 1.256::numeric(4, 2), 'a'::char(3), int4(2.5), text(1);
+--> int4:int4 | int4:int4 | text:text | date:date | varchar:varchar | numeric:numeric | bpchar:bpchar | int4:int4 | text:text
+--> 12 | 13 | 1 | 2020-01-02 | abc | 1.26 | a   | 3 | 1
+SELECT 'x'::int;
+--> ERROR 22P02
+SELECT 1::date;
+--> ERROR 42846
+SELECT 1::nothing;
+--> ERROR 42704
+SELECT ARRAY[1, 2.5], ARRAY[[1, 2], [3, 4]], ARRAY[]::text[], ARRAY['1']::int[], ARRAY[NULL], ARRAY(SELECT generate_series(1, 3));
+--> array:numeric[] | array:int4[] | array:text[] | array:int4[] | array:text[] | array:int4[]
+--> {1,2.5} | {{1,2},{3,4}} | {} | {1} | {NULL} | {1,2,3}
+SELECT (ARRAY[1, 2, 3])[2], (ARRAY[1, 2, 3])[2:], (ARRAY[1, 2, 3])[:1], (ARRAY[[1, 2], [3, 4]])[2][1], (ARRAY[1])[5], (ARRAY[1])[NULL];
+--> array:int4 | array:int4[] | array:int4[] | array:int4 | array:int4 | array:int4
+--> 2 | {2,3} | {1} | 3 | NULL | NULL
+SELECT ('{"a": [1, 2]}'::jsonb)['a'][1], '{"a": 1}'::jsonb ->> 'a';
+--> jsonb:jsonb | ?column?:text
+--> 2 | 1
+SELECT date '2020-01-01' + 1, timestamp '2020-01-01 10:00' + interval '1 day', extract(year FROM date '2020-01-01'), date '2020-01-01' < timestamp '2020-01-01 01:00';
+--> ?column?:date | ?column?:timestamp | extract:numeric | ?column?:bool
+--> 2020-01-02 | 2020-01-02 10:00:00 | 2020 | t
+SELECT substring('abcdef' FROM 2 FOR 3), trim(BOTH 'x' FROM 'xax'), position('c' IN 'abc'), 'a' || 1, 'a' COLLATE "C" < 'B';
+--> substring:text | btrim:text | position:int4 | ?column?:text | ?column?:bool
+--> bcd | a | 3 | a1 | f
+SELECT current_date = now()::date, current_timestamp = now(), localtimestamp = now()::timestamp;
+--> ?column?:bool | ?column?:bool | ?column?:bool
+--> t | t | t
+SELECT nothing;
+--> ERROR 42703
+SELECT nothing(1);
+--> ERROR 42883
+SELECT $1;
+--> ERROR 42P02
+SELEC 1;
+--> ERROR 42601
+SET TIME ZONE 'Europe/Oslo';
+--> SET
+SELECT '2020-06-01 12:00Z'::timestamptz, '2020-06-01 12:00'::timestamptz AT TIME ZONE 'UTC';
+--> timestamptz:timestamptz | timezone:timestamp
+--> 2020-06-01 14:00:00+02 | 2020-06-01 10:00:00
+SHOW timezone;
+--> TimeZone:text
+--> Europe/Oslo
+RESET timezone;
+--> RESET
+SELECT '2020-06-01 12:00Z'::timestamptz, '2020-06-01 12:00'::timestamptz AT TIME ZONE 'UTC';
+--> timestamptz:timestamptz | timezone:timestamp
+--> 2020-06-01 12:00:00+00 | 2020-06-01 12:00:00
