@@ -6,9 +6,13 @@
 mod support;
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::Poll;
 use std::time::Duration;
 
-use futures_util::future::{Either, LocalBoxFuture, join_all, select};
+use futures_util::FutureExt;
+use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
 use support::{Connection, World};
 
 const LEVELS: [&str; 3] = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
@@ -22,25 +26,29 @@ fn tell(story: &str) {
     for level in LEVELS {
         let mut world = World::new();
         world.set_up(SETUP);
-        let mut idle = BTreeMap::<&str, Connection>::new();
-        let mut waiting = BTreeMap::<&str, LocalBoxFuture<(Connection, String)>>::new();
+        let mut sessions = BTreeMap::<&str, MaybeDone<LocalBoxFuture<(Connection, String)>>>::new();
         for line in story.trim().lines() {
             let (step, expected) = line.split_once("=>").unwrap_or((line, "*"));
             let (name, text) = step.trim().split_once(' ').unwrap();
-            let text = text.replace("BEGIN", &format!("BEGIN ISOLATION LEVEL {level}"));
-            let running = waiting.remove(name).unwrap_or_else(|| {
-                let mut connection = idle.remove(name).unwrap_or_else(|| world.connect());
-                Box::pin(async move {
+            if text != "…" {
+                let text = text.replace("BEGIN", &format!("BEGIN ISOLATION LEVEL {level}"));
+                let idle = sessions.get_mut(name).map(|last| Pin::new(last).take_output().unwrap().0);
+                let mut connection = idle.unwrap_or_else(|| world.connect());
+                let running = async move {
                     let answer = connection.ask(&text).await;
                     (connection, answer)
-                })
-            });
+                };
+                sessions.insert(name, maybe_done(Box::pin(running)));
+            }
             let patience = Duration::from_millis(if expected.trim() == "…" { 100 } else { 1500 });
-            let patience = Box::pin(world.cluster.clock().sleep(patience));
-            let answer = match world.cluster.block_on(select(running, patience)) {
-                Either::Left(((connection, answer), _)) => idle.insert(name, connection).map_or(answer, |_| unreachable!()),
-                Either::Right(((), running)) => waiting.insert(name, running).map_or("…".into(), |_| unreachable!()),
-            };
+            let mut patience = pin!(world.cluster.clock().sleep(patience));
+            let answer = world.cluster.block_on(poll_fn(|task| {
+                sessions.values_mut().for_each(|session| _ = session.poll_unpin(task));
+                match &sessions[name] {
+                    MaybeDone::Done((_, answer)) => Poll::Ready(answer.clone()),
+                    _ => patience.as_mut().poll(task).map(|()| "…".to_owned()),
+                }
+            }));
             let forms: Vec<_> = expected.split('/').map(str::trim).collect();
             let expected = forms[if level == "SERIALIZABLE" { forms.len() - 1 } else { 0 }];
             let is_fine = expected == "*" && !answer.starts_with("ERROR") && answer != "…";
@@ -51,95 +59,114 @@ fn tell(story: &str) {
 
 #[test]
 fn no_dirty_write() {
-    tell("
+    tell(
+        "
         a BEGIN; UPDATE t SET n = 11 WHERE id = 1
         b BEGIN; UPDATE t SET n = 12 WHERE id = 1   => …
         a UPDATE t SET n = 21 WHERE id = 2; COMMIT
         b …                                         => BEGIN; UPDATE 1
         b UPDATE t SET n = 22 WHERE id = 2; COMMIT
-        c SELECT n FROM t                           => 12; 22");
+        c SELECT n FROM t                           => 12; 22",
+    );
 }
 
 #[test]
 fn no_dirty_or_intermediate_read() {
-    tell("
+    tell(
+        "
         a BEGIN; UPDATE t SET n = 11 WHERE id = 1
         b SELECT n FROM t WHERE id = 1              => 10
         a UPDATE t SET n = 12 WHERE id = 1; ROLLBACK
-        b SELECT n FROM t WHERE id = 1              => 10");
+        b SELECT n FROM t WHERE id = 1              => 10",
+    );
 }
 
 #[test]
 fn no_read_skew_and_no_phantom() {
-    tell("
+    tell(
+        "
         a BEGIN; SELECT n FROM t WHERE id = 1
         b UPDATE t SET n = 15; INSERT INTO t VALUES (3, 30)
         a SELECT n FROM t                           => 10; 20
-        a COMMIT                                    => COMMIT");
+        a COMMIT                                    => COMMIT",
+    );
 }
 
 #[test]
 fn no_lost_update() {
-    tell("
+    tell(
+        "
         a BEGIN; SELECT n FROM t WHERE id = 1
         b BEGIN; SELECT n FROM t WHERE id = 1
         a UPDATE t SET n = 11 WHERE id = 1; COMMIT
-        b UPDATE t SET n = 11 WHERE id = 1          => ERROR 40001");
+        b UPDATE t SET n = 11 WHERE id = 1          => ERROR 40001",
+    );
 }
 
 #[test]
 fn looking_at_a_counter_makes_its_update_an_ordinary_one() {
-    tell("
+    tell(
+        "
         a BEGIN; SELECT n FROM t WHERE id = 1
         a UPDATE t SET n = n + 1 WHERE id = 1
         b UPDATE t SET n = n + 1 WHERE id = 1
-        a COMMIT                                    => ERROR 40001");
+        a COMMIT                                    => ERROR 40001",
+    );
 }
 
 #[test]
 fn write_skew_only_below_serializable() {
-    tell("
+    tell(
+        "
         a BEGIN; SELECT sum(n) FROM t
         b BEGIN; SELECT sum(n) FROM t
         a UPDATE t SET n = 0 WHERE id = 1
         b UPDATE t SET n = 0 WHERE id = 2
         a COMMIT
-        b COMMIT                                    => COMMIT / ERROR 40001");
+        b COMMIT                                    => COMMIT / ERROR 40001",
+    );
 }
 
 #[test]
 fn write_skew_on_a_predicate_only_below_serializable() {
-    tell("
+    tell(
+        "
         a BEGIN; SELECT count(*) FROM t WHERE n = 30
         b BEGIN; SELECT count(*) FROM t WHERE n = 30
         a INSERT INTO t VALUES (3, 30); COMMIT
         b INSERT INTO t VALUES (4, 30)
-        b COMMIT                                    => COMMIT / ERROR 40001");
+        b COMMIT                                    => COMMIT / ERROR 40001",
+    );
 }
 
 #[test]
 fn read_only_anomaly_only_below_serializable() {
-    tell("
+    tell(
+        "
         a BEGIN; SELECT n FROM t
         b UPDATE t SET n = 25 WHERE id = 2
         c SELECT n FROM t                           => 10; 25
         a UPDATE t SET n = 0 WHERE id = 1
-        a COMMIT                                    => COMMIT / ERROR 40001");
+        a COMMIT                                    => COMMIT / ERROR 40001",
+    );
 }
 
 #[test]
 fn a_counter_bumped_to_serialise_other_reads_does_so() {
-    tell("
+    tell(
+        "
         a BEGIN; UPDATE t SET n = n + 1 WHERE id = 1; SELECT count(*) FROM child
         b BEGIN; UPDATE t SET n = n + 1 WHERE id = 1; SELECT count(*) FROM child
         a INSERT INTO child VALUES (1); COMMIT
         b INSERT INTO child VALUES (2)
-        b COMMIT                                    => ERROR 40001");
+        b COMMIT                                    => ERROR 40001",
+    );
 }
 
 #[test]
 fn deltas_pass_one_another_down_to_the_bound() {
-    tell("
+    tell(
+        "
         a BEGIN; UPDATE t SET n = n - 4 WHERE id = 1
         b BEGIN; UPDATE t SET n = n - 6 WHERE id = 1 AND n >= 6
         c BEGIN; INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = t.n - excluded.n
@@ -147,44 +174,52 @@ fn deltas_pass_one_another_down_to_the_bound() {
         a COMMIT
         c COMMIT                                    => ERROR 40001
         c UPDATE t SET n = n - 1 WHERE id = 1       => ERROR 23514
-        c UPDATE t SET n = n - 1 WHERE id = 1 AND n > 0 => UPDATE 0");
+        c UPDATE t SET n = n - 1 WHERE id = 1 AND n > 0 => UPDATE 0",
+    );
 }
 
 #[test]
 fn the_loser_of_a_seat_waits_and_finds_it_taken() {
-    tell("
+    tell(
+        "
         a BEGIN; UPDATE t SET note = 'a' WHERE id = 1 AND note IS NULL
         b BEGIN
         b UPDATE t SET note = 'b' WHERE id = 1 AND note IS NULL => …
         a COMMIT
-        b …                                         => UPDATE 0");
+        b …                                         => UPDATE 0",
+    );
 }
 
 #[test]
 fn locks_can_be_skipped_refused_shared_and_timed() {
-    tell("
+    tell(
+        "
         a BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE
         b SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED => 2
         b SELECT id FROM t FOR SHARE NOWAIT         => ERROR 55P03
         b SET lock_timeout = '20ms'; DELETE FROM t  => ERROR 55P03
         b SET statement_timeout = '20ms'; DELETE FROM t => ERROR 57014
         a ROLLBACK; BEGIN; SELECT FROM t FOR SHARE
-        b SELECT id FROM t FOR SHARE NOWAIT         => 1; 2");
+        b SELECT id FROM t FOR SHARE NOWAIT         => 1; 2",
+    );
 }
 
 #[test]
 fn a_deadlock_ends_one_side() {
-    tell("
+    tell(
+        "
         a BEGIN; DELETE FROM t WHERE id = 1
         b BEGIN; DELETE FROM t WHERE id = 2
         a DELETE FROM t WHERE id = 2                => …
         b DELETE FROM t WHERE id = 1                => ERROR 40P01
-        a …                                         => DELETE 1");
+        a …                                         => DELETE 1",
+    );
 }
 
 #[test]
 fn keys_hold_against_rivals() {
-    tell("
+    tell(
+        "
         a BEGIN; INSERT INTO child VALUES (1, 1, 'x')
         b BEGIN; INSERT INTO child VALUES (2, 2, 'x')
         c BEGIN; DELETE FROM t WHERE id = 1
@@ -193,12 +228,14 @@ fn keys_hold_against_rivals() {
         c COMMIT                                    => ERROR 40001
         a BEGIN; INSERT INTO child VALUES (3, 2)
         c DELETE FROM t WHERE id = 2
-        a COMMIT                                    => ERROR 40001");
+        a COMMIT                                    => ERROR 40001",
+    );
 }
 
 #[test]
 fn a_writer_cannot_miss_a_new_index_or_constraint() {
-    tell("
+    tell(
+        "
         a BEGIN; INSERT INTO t VALUES (3, 30)
         b CREATE INDEX ON t (n)
         a COMMIT                                    => ERROR 40001
@@ -208,7 +245,8 @@ fn a_writer_cannot_miss_a_new_index_or_constraint() {
         a COMMIT                                    => ERROR 40001
         b BEGIN; ALTER TABLE t ADD CHECK (n < 25)
         a INSERT INTO t VALUES (3, 30)
-        b COMMIT                                    => ERROR 40001");
+        b COMMIT                                    => ERROR 40001",
+    );
 }
 
 #[test]
@@ -251,8 +289,12 @@ fn a_crowd_sees_no_conflicts_while_indexes_are_built() {
     };
     let (sold, ()) = world.cluster.block_on(futures_util::future::join(crowd, building));
     assert_eq!(sold.iter().sum::<usize>(), 300);
-    for (indexed, scanned) in [("owner IN (0, 1, 2, 3, 4, 5, 6, 7)", "owner + 0 >= 0"), ("code = ANY (SELECT code FROM seats)", "code + 0 > 0")] {
-        let mut digest = |test| world.ask(&mut builder, &format!("SELECT count(*), sum(id) FROM seats WHERE {test}"));
+    for (indexed, scanned) in [
+        ("owner IN (0, 1, 2, 3, 4, 5, 6, 7)", "owner + 0 >= 0"),
+        ("code = ANY (SELECT code FROM seats)", "code + 0 > 0"),
+    ] {
+        let mut digest =
+            |test| world.ask(&mut builder, &format!("SELECT count(*), sum(id) FROM seats WHERE {test}"));
         assert_eq!(digest(indexed), digest(scanned));
     }
 }
