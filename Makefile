@@ -11,6 +11,7 @@ demo: build
 
 test: lint
 	cargo test --release --locked --workspace
+	tests/clients/run
 
 lint:
 	@scripts/install-packages test

@@ -67,6 +67,9 @@ impl Function {
         resolve(name, arguments, false).map_err(|failure| {
             let types: Vec<_> = arguments.iter().map(Type::to_string).collect();
             let call = format!("function {name}({})", types.join(", "));
+            if Self::kind_of(name).is_none() && functions::is_missing(name) {
+                return Error::unsupported(call);
+            }
             failure.error(format!("{call} does not exist"), format!("{call} is not unique"))
         })
     }

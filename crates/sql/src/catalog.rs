@@ -223,5 +223,9 @@ impl Catalog {
 }
 
 pub fn undefined_relation(name: impl std::fmt::Display) -> Error {
+    let name = name.to_string();
+    if name.starts_with("pg_") || name.starts_with("information_schema.") {
+        return Error::unsupported(format_args!("the system table {name}"));
+    }
     Error::new(code::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
 }

@@ -12,6 +12,7 @@ pub(super) fn define(table: &mut Table) {
         .aggregate("count(any?) int8", tally, |state, _| Ok(state.first().cloned().unwrap_or(Value::Int(0))));
     sums(table);
     spreads(table);
+    regressions(table);
     macro_rules! ordered {
         ($name:literal) => {
             concat!($name, "(T) T | int2 int4 int8 numeric float4 float8 oid xid8 text date time timestamp timestamptz interval anyenum anyarray")
@@ -205,6 +206,38 @@ fn float_moments(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()> 
 fn float_variance(state: &[Value], sample: bool) -> Option<f64> {
     let degrees = state.first()?.float() - f64::from(sample);
     (degrees > 0.0).then(|| state[2].float() / degrees)
+}
+
+/// The state is a count, the sums of y and x, and the sums of their deviations' products: yy, xx and xy.
+fn regressions(table: &mut Table) {
+    macro_rules! statistic {
+        ($name:literal, |$n:pat_param, $sy:pat_param, $sx:pat_param, $yy:pat_param, $xx:pat_param, $xy:pat_param| $value:expr) => {
+            table.aggregate(concat!($name, "(float8, float8) float8"), paired_moments, |state, _| {
+                let Ok(state) = <&[Value; 6]>::try_from(state) else { return Ok(Value::Null) };
+                let [$n, $sy, $sx, $yy, $xx, $xy] = state.each_ref().map(Value::float);
+                Ok(Value::from($value))
+            });
+        };
+    }
+    statistic!("covar_pop", |n, _, _, _, _, xy| xy / n);
+    statistic!("covar_samp", |n, _, _, _, _, xy| (n > 1.0).then(|| xy / (n - 1.0)));
+    statistic!("corr", |_, _, _, yy, xx, xy| (xx != 0.0 && yy != 0.0).then(|| xy / (xx * yy).sqrt()));
+    statistic!("regr_slope", |_, _, _, _, xx, xy| (xx != 0.0).then(|| xy / xx));
+    statistic!("regr_intercept", |n, sy, sx, _, xx, xy| (xx != 0.0).then(|| (sy - sx * xy / xx) / n));
+}
+
+fn paired_moments(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()> {
+    let count = state.first().map_or(0.0, Value::float);
+    let [y, x] = [0, 1].map(|side| {
+        let value = row[side].float();
+        state.get(side + 1).map_or(value * 0.0, |sum| value * (count + 1.0) - (sum.float() + value))
+    });
+    let scale = 1.0 / (count.max(1.0) * (count + 1.0));
+    fold(
+        state,
+        &[1.0, row[0].float(), row[1].float(), y * y * scale, x * x * scale, x * y * scale].map(Value::Float),
+        add,
+    )
 }
 
 /// `string_agg`: each value but the first follows its own row's delimiter.

@@ -91,6 +91,13 @@ fn building(table: &mut Table) {
             all[0].non_null().map_or(Ok(Value::Null), |array| map(array, &mut replace))
         },
     );
+    table.scalar("trim_array(anyarray, int4) anyarray", |all, _| {
+        let kept = all[0].array().len().checked_sub(all[1].int() as usize);
+        let kept = kept.ok_or_else(|| {
+            Error::new(code::ARRAY_SUBSCRIPT_ERROR, "number of elements to trim is out of range")
+        })?;
+        Ok(all[0].array()[..kept].to_vec().into())
+    });
     table.scalar("array_fill(anynonarray, _int4) anyarray lax", |all, _| {
         let lengths = all[1].non_null().map_or(vec![Value::Null], Value::elements);
         let mut size = size_of::<Value>();

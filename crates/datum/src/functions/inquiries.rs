@@ -2,6 +2,7 @@
 
 use super::rows;
 use crate::function::{Call, Table};
+use crate::text::KEYWORDS;
 use crate::{Result, Value};
 
 pub(super) fn define(table: &mut Table) {
@@ -15,7 +16,18 @@ pub(super) fn define(table: &mut Table) {
     for signature in UNANSWERED {
         table.scalar(signature, |_, _| Ok(Value::Null));
     }
-    table.scalar("pg_function_is_visible,pg_collation_is_visible(oid) bool stable", |_, _| Ok(true.into()));
+    table.scalar(ALWAYS_VISIBLE, |_, _| Ok(true.into()));
+    table.scalar("has_database_privilege(T, text) bool stable | text oid", |all, _| {
+        Ok(all[1].text().eq_ignore_ascii_case("connect").into())
+    });
+    table.scalar("pg_my_temp_schema() oid stable", |_, _| Ok(0.into()));
+    table.scalar("pg_is_other_temp_schema(oid) bool stable", |_, _| Ok(false.into()));
+    table.scalar("pg_char_to_encoding(name) int4 stable", |name, _| {
+        Ok(name[0].text().eq_ignore_ascii_case("utf8").then_some(UTF8_NUMBER).into())
+    });
+    table.set("pg_get_keywords() record stable word:text", |_, call| {
+        rows(Vec::from_iter(KEYWORDS.split(' ').map(|word| call.record([word.into()]))))
+    });
     table.scalar("pg_relation_is_publishable(regclass) bool stable", |_, _| Ok(false.into()));
     table.scalar("pg_is_in_recovery() bool stable", |_, _| Ok(false.into()));
     table.scalar("pg_client_encoding,getdatabaseencoding() name stable", |_, _| Ok("UTF8".into()));
@@ -39,6 +51,10 @@ pub(super) fn define(table: &mut Table) {
     });
 }
 
+/// Any such object is built in.
+const ALWAYS_VISIBLE: &str = "pg_function_is_visible,pg_collation_is_visible,pg_conversion_is_visible,pg_opclass_is_visible,\
+    pg_opfamily_is_visible,pg_operator_is_visible,pg_statistics_obj_is_visible,pg_ts_config_is_visible,\
+    pg_ts_dict_is_visible,pg_ts_parser_is_visible,pg_ts_template_is_visible(oid) bool stable";
 const UTF8_NUMBER: i64 = 6;
 
 fn pretty_size(bytes: i64) -> String {
@@ -79,6 +95,8 @@ const INQUIRIES: &[&str] = &[
     "obj_description(oid, name?) text stable",
     "col_description(oid, int4) text stable",
     "acldefault(char, oid) _text stable",
+    "has_column_privilege(T, text, text) bool stable | text oid",
+    "has_column_privilege(T, int2, text) bool stable | text oid",
     "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(T, text) bool stable | text oid",
     "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(name, T, text) bool stable | text oid",
     "pg_has_role(T, text) bool stable | name oid",
@@ -89,6 +107,7 @@ const INQUIRIES: &[&str] = &[
 const UNANSWERED: &[&str] = &[
     "pg_get_triggerdef,pg_get_ruledef(oid, bool?) text stable",
     "pg_get_partkeydef,pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
+    "pg_get_function_sqlbody(oid) text stable",
     "pg_get_functiondef,pg_get_function_arguments,pg_get_function_identity_arguments,pg_get_function_result(oid) text stable",
     "shobj_description(oid, name) text stable",
     "pg_table_size,pg_indexes_size,pg_relation_size,pg_total_relation_size(regclass) int8 stable",

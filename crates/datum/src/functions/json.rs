@@ -325,6 +325,9 @@ fn editing(table: &mut Table) {
             Edit::Insert { new: all[2].json().clone(), after: all.get(3).is_some_and(Value::bool) },
         )
     });
+    table.scalar("json_strip_nulls(json) json", |json, _| {
+        compact_without_nulls(Node::of(&json[0])).map(Value::from)
+    });
     table.scalar("jsonb_strip_nulls(jsonb) jsonb", |json, _| Ok(strip_nulls(json[0].json()).into()));
 }
 
@@ -349,6 +352,20 @@ fn strip_nulls(json: &Json) -> Json {
         }
         scalar => scalar.clone(),
     }
+}
+
+fn compact_without_nulls(node: Node) -> Result<String> {
+    let kept = node.children()?.into_iter().filter(|(key, child)| key.is_none() || child.kind() != "null");
+    let child = |(key, child): (Option<Text>, Node)| {
+        Ok(key.map_or(String::new(), |key| string(&key) + ":") + &compact_without_nulls(child)?)
+    };
+    let children = kept.map(child).collect::<Result<Vec<_>>>()?.join(",");
+    Ok(match node.kind() {
+        "object" => format!("{{{children}}}"),
+        "array" => format!("[{children}]"),
+        "string" => string(as_text(Some(node))?.text()),
+        _ => node.value().text().into(),
+    })
 }
 
 fn edited(json: &Value, path: &[Value], edit: Edit) -> Result<Value> {

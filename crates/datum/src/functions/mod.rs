@@ -28,6 +28,13 @@ pub(crate) fn define(table: &mut Table) {
     time::define(table);
 }
 
+/// Whether PostgreSQL has a function of this name that we lack. It is then refused, not unknown.
+pub(crate) fn is_missing(name: &str) -> bool {
+    let names =
+        |pattern: &str| pattern.strip_suffix('*').map_or(pattern == name, |prefix| name.starts_with(prefix));
+    include_str!("missing.txt").split_whitespace().any(names)
+}
+
 fn comparisons(table: &mut Table) {
     // Within a family the representation is shared, so neither side needs a cast that would hide an index.
     let families: [&[Type]; 3] =

@@ -106,6 +106,13 @@ fn numerics(table: &mut Table) {
     table.scalar("scale(numeric) int4", |x, _| {
         Ok(x[0].numeric().is_finite().then(|| x[0].numeric().scale()).into())
     });
+    table.scalar("min_scale(numeric) int4", |x, _| {
+        Ok(x[0].numeric().is_finite().then(|| x[0].numeric().trim_scale().scale()).into())
+    });
+    table.scalar("factorial(int8) numeric", |n, _| match n[0].int() {
+        n @ 0..=32_177 => Ok(Numeric::new((1..=n).product(), 0)?.into()),
+        _ => Err(Error::out_of_range("factorial")),
+    });
     table.scalar("trim_scale(numeric) numeric", |x, _| Ok(x[0].numeric().trim_scale().into()));
     table.set("generate_series(numeric, numeric, numeric?) numeric", |arguments, _| {
         if !arguments.iter().all(|argument| argument.numeric().is_finite()) {
@@ -212,6 +219,9 @@ fn transcendentals(table: &mut Table) {
     table.scalar("asin(float8) float8", |x, _| partial(x, f64::asin));
     table.scalar("acos(float8) float8", |x, _| partial(x, f64::acos));
     table.scalar("atan(float8) float8", |x, _| partial(x, f64::atan));
+    table.scalar("sinh(float8) float8", |x, _| partial(x, f64::sinh));
+    table.scalar("cosh(float8) float8", |x, _| partial(x, f64::cosh));
+    table.scalar("tanh(float8) float8", |x, _| partial(x, f64::tanh));
     table.scalar("atan2(float8, float8) float8", |sides, _| {
         Ok(sides[0].float().atan2(sides[1].float()).into())
     });

@@ -44,6 +44,16 @@ pub(super) fn define(table: &mut Table) {
     table.scalar("substring(text, text) text", |all, _| {
         Ok(matches(all, "")?.first().map(|found| groups(all[0].text(), found).array()[0].clone()).into())
     });
+    table.scalar("regexp_substr(text, text) text", |all, _| {
+        Ok(matches(all, "")?.first().map(|found| &all[0].text()[whole(found)]).into())
+    });
+    table.scalar("regexp_instr(text, text) int4", |all, _| {
+        Ok(count(
+            matches(all, "")?
+                .first()
+                .map_or(0, |found| all[0].text()[..whole(found).start].chars().count() + 1),
+        ))
+    });
     table.scalar("regexp_replace(text, text, text, text?) text", |all, _| replace(all).map(Value::from));
     table.scalar("regexp_split_to_array(text, text, text?) _text", |all, _| split(all).map(Value::from));
     table.set("regexp_split_to_table(text, text, text?) text", |all, _| rows(split(all)?));

@@ -280,6 +280,8 @@ fn binary(table: &mut Table) {
     table.scalar("md5(text) text", |text, _| Ok(hex::encode(md5::Md5::digest(text[0].text())).into()));
     table.scalar("md5(bytea) text", |bytes, _| Ok(hex::encode(md5::Md5::digest(bytes[0].bytes())).into()));
     table.scalar("sha256(bytea) bytea", |bytes, _| Ok(sha2::Sha256::digest(bytes[0].bytes())[..].into()));
+    table.scalar("sha224(bytea) bytea", |bytes, _| Ok(sha2::Sha224::digest(bytes[0].bytes())[..].into()));
+    table.scalar("sha384(bytea) bytea", |bytes, _| Ok(sha2::Sha384::digest(bytes[0].bytes())[..].into()));
     table.scalar("sha512(bytea) bytea", |bytes, _| Ok(sha2::Sha512::digest(bytes[0].bytes())[..].into()));
     table.scalar("gen_random_uuid() uuid volatile", |_, call| {
         let mut bytes = [(); 2].map(|()| call.environment.random().to_be_bytes()).concat();

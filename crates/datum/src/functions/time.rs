@@ -127,6 +127,9 @@ fn timestamps(table: &mut Table) {
     table.scalar("isfinite(T) bool | timestamp timestamptz", |moment, _| {
         Ok(is_finite(moment[0].int()).into())
     });
+    table.scalar("overlaps(T, T, T, T) bool lax | time timestamp timestamptz", |ends, _| {
+        Ok(overlaps(ends).into())
+    });
     table.scalar("date_bin(interval, T, T) T | timestamp timestamptz", date_bin);
     table.set("generate_series(T, T, interval) T stable | timestamp timestamptz", |all, call| {
         let (step, zone) = (all[2].interval(), call.zone());
@@ -163,6 +166,18 @@ fn age(later: i64, earlier: i64) -> Result<Interval> {
     let (months, days) = ((to.year - from.year) * 12 + to.month - from.month, to.day - from.day + borrowed);
     let (months, days) = if days < 0 { (months - 1, days + from.days_in_month()) } else { (months, days) };
     Interval::new(months.into(), days.into(), micros.into())
+}
+
+/// Two periods overlap if they start together, or the later starts before the earlier ends. None if NULLs hide that.
+fn overlaps(ends: &[Value]) -> Option<bool> {
+    let mut periods =
+        [&ends[..2], &ends[2..]].map(|ends| ((&ends[0]).min(&ends[1]), (&ends[0]).max(&ends[1])));
+    periods.sort();
+    let [(first_start, first_end), (second_start, second_end)] = periods;
+    match (second_start.non_null()? == first_start, second_start < first_end.non_null()?) {
+        (false, true) => Some(true),
+        (together, _) => second_end.non_null().map(|_| together),
+    }
 }
 
 fn date_bin(arguments: &[Value], _: &Call) -> Result<Value> {

@@ -141,8 +141,12 @@ pub fn functions() -> Vec<Case> {
             let Ok(function) = resolve(name, &types) else { continue };
             let reads_clock = function.volatility == Volatility::Stable
                 && (types.is_empty() || name == "age" && types.len() == 1);
-            let asks_catalog =
-                function.volatility == Volatility::Stable && (name.contains("pg_") || name.contains("desc"));
+            let asks_catalog = function.volatility == Volatility::Stable
+                && (name.contains("pg_")
+                    || name.contains("desc")
+                    || name.contains("has_")
+                    || name.starts_with("to_reg")
+                    || ["acldefault", "format_type", "current_setting", "current_schemas"].contains(&name));
             if function.arguments != types
                 || asks_catalog
                 || function.volatility == Volatility::Volatile

@@ -289,6 +289,13 @@ impl Binder<'_> {
                 self.operator("->", vec![document, key])
             });
         }
+        if let (Type::NAME, [step], false) = (array.ty, &steps[..], is_slice) {
+            // A name is an array of "char" that counts from 0.
+            let (index, one) = (self.operand(&step.uidx)?, Expr::constant(1, Type::INT4));
+            let position = self.operator("+", vec![index, one.clone()])?;
+            let letter = self.function("substr", vec![array, position, one])?;
+            return self.cast(letter, Type::CHAR, datum::NO_MODIFIER);
+        }
         let Some(element) = array.ty.element() else {
             let message =
                 format!("cannot subscript type {} because it does not support subscripting", array.ty);

@@ -69,6 +69,9 @@ impl Sight<'_> {
             "has_table_privilege" | "has_any_column_privilege" | "has_sequence_privilege" => {
                 self.has_privilege(Type::REGCLASS, arguments)?.into()
             }
+            "has_column_privilege" => {
+                self.has_privilege(Type::REGCLASS, &[arguments[0].clone(), arguments[2].clone()])?.into()
+            }
             "has_schema_privilege" => self.has_privilege(Type::REGNAMESPACE, arguments)?.into(),
             "pg_has_role" => {
                 let (role, [group, _]) = self.subject(arguments)?;
