@@ -127,10 +127,14 @@ impl World {
 
     /// A connection to a gateway of its own.
     pub fn connect(&mut self) -> Connection {
+        self.connect_as("ledgerline")
+    }
+
+    pub fn connect_as(&mut self, user: &str) -> Connection {
         self.engines += 1;
         let host = SimulatedHost { clock: self.cluster.clock(), draws: Cell::new(self.engines) };
         let engine = Engine::new(self.cluster.add_gateway(), Rc::new(host));
-        let session = Session::new(engine, 1, &[("user".into(), "ledgerline".into())]).unwrap();
+        let session = Session::new(engine, 1, &[("user".into(), user.into())]).unwrap();
         Connection { session, clock: self.cluster.clock() }
     }
 
