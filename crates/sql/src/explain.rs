@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::execute::Execution;
 use crate::expression::{Expr, Op, Slot};
 use crate::failure::Outcome;
-use crate::parse::{ast, boolean_option, literal_text, required, unpack};
+use crate::parse::{ast, boolean_option, text_option, unpack};
 use crate::plan::{Action, JoinMethod, KeyValues, Node, Plan, Program, Scan, Write};
 
 type Counts = HashMap<*const Plan, (u64, u64)>;
@@ -22,7 +22,7 @@ pub fn analyzes(statement: &ast::ExplainStmt) -> Result<bool> {
         match option.defname.as_str() {
             "analyze" => analyzes = boolean_option(option)?,
             "verbose" | "costs" | "timing" | "summary" | "buffers" => {}
-            "format" if literal_text(required(&option.arg)?)? == "text" => {}
+            "format" if text_option(option)? == "text" => {}
             other => return Err(Error::unsupported(format_args!("this use of EXPLAIN's option {other}"))),
         }
     }

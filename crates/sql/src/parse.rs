@@ -246,3 +246,8 @@ pub fn boolean_option(option: &ast::DefElem) -> Result<bool> {
     parse_boolean(&literal_text(value)?)
         .ok_or_else(|| syntax_error(format!("{} requires a Boolean value", option.defname)))
 }
+
+pub fn text_option(option: &ast::DefElem) -> Result<String> {
+    let missing = || syntax_error(format!("{} requires a parameter", option.defname));
+    literal_text(option.arg.as_ref().ok_or_else(missing)?)
+}

@@ -3,7 +3,7 @@
 use datum::{Cast, Coercion, Environment, Error, Result, Type, Value, code};
 
 use crate::catalog::Column;
-use crate::parse::{ast, boolean_option, literal_text, required, unpack};
+use crate::parse::{ast, boolean_option, text_option, unpack};
 
 const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 const LONGEST_ROW_BYTES: usize = 64 << 20;
@@ -33,7 +33,7 @@ impl Format {
         let (mut delimiter, mut null, mut quote, mut escape) = (None, None, None, None);
         for option in options {
             let option = unpack!(option, DefElem)?;
-            let text = || literal_text(required(&option.arg)?);
+            let text = || text_option(option);
             let byte = || match text()?.as_bytes() {
                 &[byte] if !matches!(byte, b'\n' | b'\r') => Ok(Some(byte)),
                 _ => Err(Error::unsupported(format_args!("a COPY {} other than one byte", option.defname))),
