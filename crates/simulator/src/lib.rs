@@ -26,6 +26,7 @@ mod nonsense;
 mod oracle;
 mod plan;
 mod run;
+mod sessions;
 mod trace;
 mod workload;
 mod world;

@@ -2,11 +2,15 @@
 //!
 //! They live in `mutants.txt`, so production code has no switch that turns a rule off.
 
+use crate::Scenario;
+use clap::ValueEnum;
 use std::path::Path;
 
 #[derive(Debug, Default)]
 pub struct Mutant {
     pub name: &'static str,
+    /// The scenario that should catch it.
+    pub scenario: Scenario,
     /// Each is a file under `crates/`, some text in it, and what replaces that text.
     edits: Vec<(&'static str, &'static str, &'static str)>,
 }
@@ -18,7 +22,8 @@ impl Mutant {
             let (marker, rest) = line.split_once(' ').unwrap_or((line, ""));
             match (marker, mutants.last_mut()) {
                 ("" | "#", _) => {}
-                ("*", _) => mutants.push(Mutant { name: rest, edits: Vec::new() }),
+                ("*", _) => mutants.push(Mutant { name: rest, ..Mutant::default() }),
+                ("under", Some(mutant)) => mutant.scenario = Scenario::from_str(rest, false).expect(line),
                 ("in", _) => file = rest,
                 ("-", _) => text = rest,
                 ("+", Some(mutant)) => mutant.edits.push((file, text, rest)),

@@ -5,6 +5,7 @@
 //! empty, old or corrupt, until it has caught up again ([`Damage`]).
 
 use crate::cluster::{metric, planner_of};
+use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::network::{Disturbance, Effect};
 use crate::run::Run;
@@ -92,6 +93,8 @@ impl Run {
         let faults: Vec<Fault> = (0..self.dice.between(1..=5)).map(|_| self.dice.pick(FAULTS)).collect();
         let count = if self.dice.percent(3) { self.dice.between(20..=60) } else { self.dice.between(2..=10) };
         let longest_gap = self.dice.pick(&[100, 400, 1_500]);
+        // Faults that all fall on one group get much deeper into its protocol.
+        let focus = self.dice.percent(40).then(|| self.dice.number());
         // Sometimes the first fault comes while the cluster is being born.
         let opening = self.dice.millis(20..=600);
         self.pass(opening);
@@ -105,8 +108,15 @@ impl Run {
             let fault = self.dice.pick(&faults);
             let longest = if self.dice.percent(5) { 8_000 } else { 1_500 };
             let length = self.dice.millis(if fault.is_felt_at_once() { 5 } else { 40 }..=longest);
-            self.strike(fault, self.now() + length);
+            let mut aim = focus.filter(|_| self.dice.percent(85)).map_or_else(|| self.dice.fork(), Dice::new);
+            let victims = self.victims(&mut aim);
+            self.strike(fault, victims, length);
             self.pass(gap);
+        }
+        match self.dice.between(0..=11) {
+            0 => self.ambush_a_range(),
+            1 => self.ambush_a_group(),
+            _ => {}
         }
         let last_repair = self.repairs.iter().map(|(time, _)| *time).max().unwrap_or_default();
         self.pass(last_repair - self.now() + Duration::from_millis(30));
@@ -116,8 +126,40 @@ impl Run {
         self.stage.rush_until.set(self.now() + self.dice.millis(40..=300));
     }
 
-    fn strike(&mut self, fault: Fault, until: Time) {
-        let victims = self.victims();
+    /// Lets trimming rely on as few flushes as it will, and then takes away all that it may.
+    fn ambush_a_range(&mut self) {
+        let mut replicas = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas;
+        self.dice.shuffle(&mut replicas);
+        let (length, flushing) = (self.dice.millis(500..=4_000), self.dice.between(0..=2));
+        self.strike(Fault::StalledDisk, replicas[flushing..].to_vec(), length + Duration::from_millis(1));
+        self.rush();
+        self.pass(length);
+        let length = self.dice.millis(10..=300);
+        self.strike(Fault::LostDisk, replicas[..1].to_vec(), length);
+        self.strike(Fault::PowerLoss, replicas, length);
+    }
+
+    /// Lets a leader commit with one follower, makes that one forget, and leaves it alone with the other.
+    fn ambush_a_group(&mut self) {
+        let topology = self.cluster.topology();
+        let groups =
+            topology.journals.values().map(|spec| spec.replicas.clone()).chain([topology.sequencer.clone()]);
+        let mut followers = self.dice.pick(&groups.collect::<Vec<_>>());
+        self.dice.shuffle(&mut followers);
+        let leader = self.leader_of(&followers);
+        followers.retain(|id| *id != leader);
+        let length = self.dice.millis(30..=300);
+        self.disturb(vec![leader], vec![followers[0]], Effect::Cut, self.now() + length);
+        self.rush();
+        self.pass(length);
+        let (fault, outage) =
+            (self.dice.pick(&[Fault::Kill, Fault::Pause, Fault::Partition]), self.dice.millis(300..=1_500));
+        self.strike(fault, vec![leader], outage);
+        self.strike(Fault::LostDisk, vec![followers[1]], length / 4);
+    }
+
+    fn strike(&mut self, fault: Fault, victims: Vec<NodeId>, length: Duration) {
+        let until = self.now() + length;
         self.note(format_args!("FAULT {fault:?} of {victims:?} until {} ms", until.micros / 1000));
         self.stage.count("faults_total");
         self.repairs.push((until, Repair::Rush));
@@ -136,30 +178,32 @@ impl Run {
         }
     }
 
-    fn victims(&mut self) -> Vec<NodeId> {
+    /// `aim` picks the group, and our own dice the victims in it.
+    fn victims(&mut self, aim: &mut Dice) -> Vec<NodeId> {
         let (topology, everyone) = (self.cluster.topology(), self.everyone());
-        let leader = |run: &Run, group: &[NodeId]| {
-            let leads = |id: &NodeId| run.cluster.world.report(*id).is_some_and(|report| report.leader);
-            group.iter().copied().find(leads).unwrap_or(group[0])
-        };
         let journals: Vec<_> = topology.journals.values().map(|spec| spec.replicas.clone()).collect();
         let checkers: Vec<_> = topology.nodes_in(Role::Checker).collect();
-        let group = match self.dice.between(0..=11) {
+        let group = match aim.between(0..=11) {
             0..=2 => topology.sequencer.clone(),
-            3..=5 => self.dice.pick(&journals),
-            6 | 7 => self.dice.pick(topology.shards.pieces()).1,
+            3..=5 => aim.pick(&journals),
+            6 | 7 => aim.pick(topology.shards.pieces()).1,
             8 => checkers,
-            9 => self.dice.pick(topology.ranges.pieces()).1.replicas,
+            9 => aim.pick(topology.ranges.pieces()).1.replicas,
             10 if !self.gateways.is_empty() => self.gateways.keys().copied().collect(),
             _ => everyone,
         };
         match self.dice.between(0..=9) {
-            0..=2 => vec![leader(self, &group)],
+            0..=2 => vec![self.leader_of(&group)],
             3 | 4 => vec![self.dice.pick(&group)],
-            5..=7 => self.on_machine(&self.machine_of(leader(self, &group))),
+            5..=7 => self.on_machine(&self.machine_of(self.leader_of(&group))),
             8 => self.dice.subset(&group),
             _ => group,
         }
+    }
+
+    fn leader_of(&self, group: &[NodeId]) -> NodeId {
+        let leads = |id: &NodeId| self.cluster.world.report(*id).is_some_and(|report| report.leader);
+        group.iter().copied().find(leads).unwrap_or(group[0])
     }
 
     fn everyone(&self) -> Vec<NodeId> {
@@ -200,13 +244,18 @@ impl Run {
         }
     }
 
-    /// From all the others or from some, and in one direction or in both.
+    /// From all the others, from some or from one role, and in one direction or in both.
     fn partition(&mut self, victims: Vec<NodeId>, until: Time) {
         let others: Vec<_> = self.everyone().into_iter().filter(|id| !victims.contains(id)).collect();
-        let others = match others.is_empty() {
-            true => victims.clone(),
-            false if self.dice.percent(30) => self.dice.subset(&others),
-            false => others,
+        let topology = self.cluster.topology();
+        let role_of = |id: &NodeId| topology.nodes.get(id).map(|spec| spec.role);
+        let (own, any) = (role_of(&victims[0]), role_of(&self.dice.pick(&self.everyone())));
+        let others = match self.dice.between(0..=9) {
+            _ if others.is_empty() => victims.clone(),
+            0 | 1 => self.dice.subset(&others),
+            2 | 3 => self.everyone().into_iter().filter(|id| role_of(id) == own).collect(),
+            4 | 5 => self.everyone().into_iter().filter(|id| role_of(id) == any).collect(),
+            _ => others,
         };
         let effect = self.dice.pick(&[Effect::Cut, Effect::Cut, Effect::Hold]);
         let (outward, inward) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
@@ -289,8 +338,10 @@ impl Run {
 
     /// Empties, rolls back or corrupts the victims' disks on one machine, if the fault model allows.
     fn lose_disks(&mut self, victims: &[NodeId], until: Time) {
+        // An ambush takes long enough for its victim to be replaced.
+        let Some(first) = self.everyone().into_iter().find(|id| victims.contains(id)) else { return };
         if self.damage.wounds.is_empty() {
-            self.damage.machine = self.machine_of(victims[0]);
+            self.damage.machine = self.machine_of(first);
         }
         for id in self.on_machine(&self.damage.machine).into_iter().filter(|id| victims.contains(id)) {
             let Some(disk) = self.cluster.disks.get(&id).cloned() else { continue };

@@ -11,6 +11,7 @@ use crate::dice::Dice;
 use crate::inspector::Inspector;
 use crate::nemesis::{Damage, Repair};
 use crate::plan::Plan;
+use crate::sessions::on_sale::Sale;
 use crate::trace::{Trace, Verbosity};
 use crate::workload::{Client, GatewayTimes, Mix, Stage};
 use futures_util::FutureExt;
@@ -39,30 +40,44 @@ pub enum Scenario {
     /// Transactions under every fault, held to the five promises
     #[default]
     Storm,
+    /// The same faults, under an on-sale in SQL
+    OnSale,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
     /// Garbled messages, which no node may panic at
     Nonsense,
+    /// Garbled SQL, which must get rows or an SQLSTATE
+    Gibberish,
+}
+
+impl std::fmt::Display for Scenario {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(clap::ValueEnum::to_possible_value(self).expect("none is skipped").get_name())
+    }
 }
 
 /// Returns the broken promise, or the node's own panic, with the simulated time at which it came.
 pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
-    let trace = Trace::new(verbosity);
-    catch_unwind(AssertUnwindSafe(|| {
-        // After a panic its parts are in no state to be dropped.
-        let mut run = ManuallyDrop::new(Run::new(scenario, seed, trace.clone()));
-        match scenario {
-            Scenario::Storm => run.play(),
-            Scenario::Failover => run.fail_over(),
-            Scenario::Nonsense => run.talk_nonsense(),
-        }
-        ManuallyDrop::into_inner(run).summary()
-    }))
-    .map_err(|panic| {
-        let text =
-            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        format!("{} (at {} ms)", text.unwrap_or("a panic"), trace.clock.now().micros / 1000)
-    })
+    let play = move || {
+        let trace = Trace::new(verbosity);
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            // After a panic its parts are in no state to be dropped.
+            let mut run = ManuallyDrop::new(Run::new(scenario, seed, trace.clone()));
+            match scenario {
+                Scenario::Storm | Scenario::OnSale => run.play(),
+                Scenario::Failover => run.fail_over(),
+                Scenario::Nonsense => run.talk_nonsense(),
+                Scenario::Gibberish => run.talk_gibberish(),
+            }
+            ManuallyDrop::into_inner(run).summary()
+        }));
+        result.map_err(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            format!("{} (at {} ms)", text.unwrap_or("a panic"), trace.clock.now().micros / 1000)
+        })
+    };
+    let thread = std::thread::Builder::new().stack_size(sql::STACK_BYTES).spawn(play);
+    thread.expect("a thread can be started").join().expect("its panics are caught")
 }
 
 pub struct Run {
@@ -78,6 +93,8 @@ pub struct Run {
     pub watch_disks_until: Time,
     /// The topology whose nodes have been started.
     pub supervised: Arc<Topology>,
+    /// `None` if clients use transactions directly, without SQL.
+    sale: Option<Rc<Sale>>,
     gateways_started: u64,
 }
 
@@ -90,8 +107,12 @@ impl Run {
     fn new(scenario: Scenario, seed: u64, trace: Trace) -> Run {
         let mut dice = Dice::new(seed);
         let (mut plan, mut mix) = (Plan::draw(&mut dice.fork()), Mix::draw(&mut dice.fork()));
-        if scenario == Scenario::Failover {
-            (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady());
+        match scenario {
+            Scenario::Failover => (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady()),
+            // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
+            Scenario::OnSale => plan.settings.journal.piece_bytes *= 40,
+            Scenario::Gibberish => plan = Plan::ordinary(),
+            _ => {}
         }
         trace.note(format_args!("{plan:?}\n{mix:?}"));
         let cluster = Cluster::found(plan, dice.fork(), trace.clone());
@@ -105,6 +126,7 @@ impl Run {
             damage: Damage::default(),
             excused: BTreeSet::new(),
             watch_disks_until: Time::ZERO,
+            sale: (scenario == Scenario::OnSale).then(Rc::default),
             gateways_started: 0,
         }
     }
@@ -244,7 +266,11 @@ impl Run {
                 dice: RefCell::new(self.dice.fork()),
                 times: times.clone(),
             };
-            (0..clients).map(client).map(|client| client.run().boxed_local()).collect()
+            let clients = (0..clients).map(client);
+            match &self.sale {
+                Some(sale) => sale.attend(clients.collect()),
+                None => clients.map(|client| client.run().boxed_local()).collect(),
+            }
         });
         self.note(format_args!("gateway {gateway} starts on {machine} as {id}"));
         self.gateways.insert(id, GatewayProcess { machine, times });

@@ -149,7 +149,7 @@ impl Client {
     }
 
     /// Waits for the next rush, or for `leisure` if that is sooner.
-    async fn rest(&self, leisure: Duration) {
+    pub async fn rest(&self, leisure: Duration) {
         let until = self.now() + leisure;
         loop {
             let is_rush = self.now() < self.stage.rush_until.get();
@@ -169,11 +169,11 @@ impl Client {
         }
     }
 
-    fn dice(&self) -> Dice {
+    pub fn dice(&self) -> Dice {
         self.dice.borrow_mut().fork()
     }
 
-    fn percent(&self, chance: u32) -> bool {
+    pub fn percent(&self, chance: u32) -> bool {
         self.dice().percent(chance)
     }
 
@@ -185,7 +185,7 @@ impl Client {
         self.stage.trace.clock.now()
     }
 
-    fn note(&self, line: Arguments<'_>) {
+    pub fn note(&self, line: Arguments<'_>) {
         self.stage.trace.note(format_args!("  client {}.{} {line}", self.gateway, self.number));
     }
 }

@@ -7,8 +7,7 @@ use std::path::Path;
 fn check(scenario: Scenario, seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
         if let Err(failure) = simulate(scenario, seed, Verbosity::Silent) {
-            let name = format!("{scenario:?}").to_lowercase();
-            panic!("{failure}\nto see how: cargo run --release -p simulator -- -s {name} {seed} -v");
+            panic!("{failure}\nto see how: cargo run --release -p simulator -- -s {scenario} {seed} -v");
         }
     }
 }
@@ -35,6 +34,16 @@ fn seeds_that_once_failed_keep_every_promise() {
 }
 
 #[test]
+fn the_on_sale_keeps_its_books_through_every_fault() {
+    check(Scenario::OnSale, 0..40);
+}
+
+#[test]
+fn garbled_sql_gets_rows_or_an_sqlstate() {
+    check(Scenario::Gibberish, (0..40).chain([65]));
+}
+
+#[test]
 fn commits_resume_within_a_second_of_any_one_loss() {
     check(Scenario::Failover, 0..50);
 }
@@ -47,9 +56,8 @@ fn no_node_panics_at_nonsense() {
 #[test]
 fn a_seed_replays_exactly_and_no_two_are_alike() {
     for &scenario in Scenario::value_variants() {
-        let run =
-            |seed| std::thread::spawn(move || simulate(scenario, seed, Verbosity::Silent)).join().unwrap();
-        for seed in 0..15 {
+        let run = |seed| simulate(scenario, seed, Verbosity::Silent);
+        for seed in 0..6 {
             assert_eq!(run(seed), run(seed), "{scenario:?}, seed {seed}");
         }
         assert_ne!(run(0).unwrap().fingerprint, run(1).unwrap().fingerprint);

@@ -36,7 +36,7 @@ fn main() -> Result<()> {
     };
     let mut missed = 0;
     for mutant in Mutant::all().into_iter().filter(is_chosen) {
-        let verdict = build(&mutant, &arguments.scratch).and_then(|()| hunt(&arguments));
+        let verdict = build(&mutant, &arguments.scratch).and_then(|()| hunt(mutant.scenario, &arguments));
         missed += usize::from(verdict.is_err());
         println!("{:58} {}", mutant.name, verdict.unwrap_or_else(|error| format!("NOT CAUGHT: {error}")));
     }
@@ -54,15 +54,16 @@ fn build(mutant: &Mutant, scratch: &Path) -> Result<()> {
     built
 }
 
-fn hunt(arguments: &Arguments) -> Result<String> {
+fn hunt(scenario: Scenario, arguments: &Arguments) -> Result<String> {
     let mut simulator = Command::new(arguments.scratch.join("target/release/simulator"));
     simulator.args(["0", "--failures", "1", "--seeds", &arguments.seeds.to_string()]);
+    simulator.arg(format!("--scenario={scenario}"));
     simulator.args(arguments.threads.map(|threads| format!("--threads={threads}")));
     let output = String::from_utf8(simulator.output()?.stdout)?;
     let failures = output.lines().filter_map(|line| line.strip_prefix("seed ")?.split_once(": "));
     let failures = failures.filter_map(|(seed, failure)| Some((seed.parse().ok()?, failure)));
     let (seed, failure) = failures.min().with_context(|| output.trim().to_owned())?;
-    ensure!(simulate(Scenario::Storm, seed, Verbosity::Silent).is_ok(), "seed {seed} fails without it too");
+    ensure!(simulate(scenario, seed, Verbosity::Silent).is_ok(), "seed {seed} fails without it too");
     Ok(format!("seed {seed:5}  {:.40}", failure.split(':').next().unwrap_or(failure)))
 }
 

@@ -329,7 +329,7 @@ impl Client {
         statement.await
     }
 
-    async fn dawdle(&self) {
+    pub async fn dawdle(&self) {
         if self.percent(self.stage.mix.dawdle_percent) {
             let longest = if self.percent(5) { 1_500 } else { 20 };
             let pause = self.dice().millis(1..=longest);
