@@ -13,12 +13,15 @@ use crate::Config;
 use crate::node::Steps;
 use crate::survey::Survey;
 use draft::Draft;
-use protocol::{HashMap, NodeId, RangeId, Topology};
+use protocol::{HashMap, Key, NodeId, RangeId, Topology};
+use std::ops::RangeInclusive;
 
-/// For how many rounds in a row things have been as they are. Losing it only delays a decision.
+/// What earlier rounds showed. Losing it only delays a decision.
 #[derive(Default)]
 pub struct History {
     hot_rounds: HashMap<NodeId, u32>,
+    /// Where the middle half of each busy range's reads fell in the last round.
+    hot_spots: HashMap<RangeId, RangeInclusive<Key>>,
     cool_rounds: HashMap<RangeId, u32>,
 }
 

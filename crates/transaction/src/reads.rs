@@ -199,7 +199,7 @@ impl Reads {
             })
         };
         // Starting at random breaks ties.
-        let (head, tail) = replicas.split_at(context.random.random_range(0..=replicas.len()));
+        let (head, tail) = replicas.split_at(context.random.random_range(0..replicas.len().max(1)));
         let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node, now));
         let Some(&node) = tail.iter().chain(head).filter(may_ask).min_by_key(cost) else { return };
 

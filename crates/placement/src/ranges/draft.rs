@@ -21,7 +21,7 @@ pub struct Piece {
     pub middle: Option<Key>,
     /// Per second, over all replicas.
     pub reads: f64,
-    /// Keys, each with the reads that it stands for.
+    /// Keys in order, each with the reads that it stands for.
     pub samples: Vec<(Key, f64)>,
     /// It was cut in this round, so its size is a guess.
     pub is_new: bool,
@@ -282,5 +282,6 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
             piece.samples.push((key.clone(), reads));
         }
     }
+    pieces.iter_mut().for_each(|piece| piece.samples.sort_by(|left, right| left.0.cmp(&right.0)));
     pieces
 }

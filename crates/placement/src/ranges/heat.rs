@@ -38,17 +38,34 @@ pub fn spread(draft: &mut Draft, history: &mut History) {
         |node: &NodeId| (*node, history.hot_rounds.get(node).map_or(1, |rounds| rounds.saturating_add(1)));
     history.hot_rounds = hot.iter().map(streak).collect();
     for node in hot.into_iter().filter(|node| history.hot_rounds[node] >= draft.config.rounds_until_hot) {
-        relieve(draft, node);
+        relieve(draft, node, history);
     }
+    let busy = draft.pieces.iter().filter(|piece| piece.reads_each() > sliver_reads(draft));
+    history.hot_spots =
+        busy.map(|piece| (piece.spec.id, quantile(piece, 0.25)..=quantile(piece, 0.75))).collect();
 }
 
-fn relieve(draft: &mut Draft, node: NodeId) {
+/// The key below which this share of a busy piece's reads fall.
+fn quantile(piece: &Piece, share: f64) -> Key {
+    let mut below = 0.0;
+    let found = piece.samples.iter().find(|(_, reads)| {
+        below += reads;
+        below >= share * piece.reads
+    });
+    found.map_or(&piece.keys.start, |(key, _)| key).clone()
+}
+
+fn relieve(draft: &mut Draft, node: NodeId, history: &History) {
     // The most reads for the fewest bytes come first.
     let mut pieces = draft.keepers[&node].pieces.clone();
-    let density = |index: usize| draft.pieces[index].reads_each() / (1e6 + draft.pieces[index].size_bytes);
+    let density = |index: usize| draft.pieces[index].reads_each() / (1e6 + draft.bulk(index));
     pieces.sort_by(|left, right| density(*right).total_cmp(&density(*left)));
     // What has been cut is moved in the next round, when its size is known.
     let mut deferred = 0.0;
+    // A bulk load or an audit is hot too, but would be gone before it could be spread.
+    let has_stayed = |piece: &Piece| {
+        history.hot_spots.get(&piece.spec.id).is_some_and(|spot| spot.contains(&quantile(piece, 0.5)))
+    };
     for index in pieces {
         let (piece, sliver) = (&draft.pieces[index], sliver_reads(draft));
         let reads = piece.reads_each();
@@ -60,7 +77,8 @@ fn relieve(draft: &mut Draft, node: NodeId) {
             continue;
         } else if reads <= 2.0 * sliver {
             move_to_coolest(draft, index, node);
-        } else if coolest_for(draft, index, node, sliver).is_some() && !cut(draft, index) {
+        } else if has_stayed(piece) && coolest_for(draft, index, node, sliver).is_some() && !cut(draft, index)
+        {
             widen(draft, index);
         } else {
             deferred += reads;
@@ -95,9 +113,7 @@ fn cut(draft: &mut Draft, index: usize) -> bool {
 
 /// Keys inside a piece that divide it into parts of about `reads` each.
 fn cuts(piece: &Piece, reads: f64, is_small: bool) -> Vec<Key> {
-    let mut samples: Vec<_> = piece.samples.iter().collect();
-    samples.sort_by_key(|(key, _)| key);
-    let same_key = samples.chunk_by(|left, right| left.0 == right.0);
+    let same_key = piece.samples.chunk_by(|left, right| left.0 == right.0);
     let keys: Vec<_> =
         same_key.map(|run| (&run[0].0, run.iter().map(|sample| sample.1).sum::<f64>())).collect();
     let is_narrow = is_small && super::draft::buckets(&piece.keys).is_empty();
