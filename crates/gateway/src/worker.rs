@@ -168,6 +168,7 @@ impl Worker {
         tokio::task::spawn_local(self.clone().obey(inbox));
         tokio::task::spawn_local(self.clone().every(PUBLISH_EVERY, Worker::publish));
         tokio::task::spawn_local(self.clone().every(SWEEP_EVERY, Worker::sweep));
+        tokio::task::spawn_local(self.engine.clone().tidy());
         // As a task of its own, the node's turn queues behind the sessions that are ready, and so batches their requests.
         let driver = tokio::task::spawn_local(runtime::drive(self.database.clone(), endpoint));
         driver.await.unwrap_or_else(|error| Fatal(error.to_string()))

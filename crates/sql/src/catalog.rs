@@ -5,6 +5,7 @@
 
 mod layout;
 mod object;
+mod retired;
 mod role;
 
 use std::cell::RefCell;
@@ -135,11 +136,6 @@ impl Catalog {
         }
     }
 
-    /// Whether `storage` was once in use and is no longer.
-    pub(crate) fn has_retired(&self, storage: Oid) -> bool {
-        storage < self.next_oid && !self.storages().any(|used| used == storage)
-    }
-
     pub(crate) fn storages(&self) -> impl Iterator<Item = Oid> {
         self.tables().flat_map(|table| &table.indexes).map(|index| index.storage)
     }
@@ -201,6 +197,11 @@ impl Catalog {
         self.allocate_oid();
         transaction.put(key(COUNTER), row::from_cells([Cell::integer(self.next_oid.into())]))?;
         transaction.change_schema(CATALOG);
+        let kept: protocol::HashSet<Oid> = self.storages().collect();
+        before
+            .storages()
+            .filter(|storage| !kept.contains(storage))
+            .try_for_each(|storage| retired::retire(transaction, storage))?;
         for (&oid, object) in stored.iter().filter(|(oid, object)| self.get(**oid) != Some(object)) {
             transaction.delete(key(oid))?;
             if let Object::Table(_) = object {

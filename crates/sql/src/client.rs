@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 
 use bytes::Bytes;
 use datum::{Environment, Error, Result, Text, Type, Value};
@@ -95,24 +95,34 @@ pub trait Client {
 
 /// Cancels the statement that a session is running, if it is running one.
 #[derive(Clone, Default)]
-pub struct Canceller(Rc<(Cell<bool>, Cell<Option<Waker>>)>);
+pub struct Canceller(pub(crate) Rc<Signal>);
 
 impl Canceller {
     pub fn cancel(&self) {
-        self.0.0.set(true);
-        if let Some(waker) = self.0.1.take() {
-            waker.wake();
-        }
+        self.0.raise();
+    }
+}
+
+/// A flag that one task can wait for.
+#[derive(Default)]
+pub(crate) struct Signal {
+    raised: Cell<bool>,
+    waiter: Cell<Option<Waker>>,
+}
+
+impl Signal {
+    pub fn raise(&self) {
+        self.raised.set(true);
+        self.waiter.take().into_iter().for_each(Waker::wake);
     }
 
-    pub(crate) fn reset(&self) {
-        self.0.0.set(false);
+    pub fn lower(&self) {
+        self.raised.set(false);
     }
 
-    /// If not cancelled yet, arranges for `waker` to be woken when it is.
-    pub(crate) fn poll(&self, waker: &Waker) -> bool {
-        let known = self.0.1.take().filter(|known| known.will_wake(waker));
-        self.0.1.set(Some(known.unwrap_or_else(|| waker.clone())));
-        self.0.0.get()
+    pub fn poll(&self, task: &std::task::Context) -> Poll<()> {
+        let known = self.waiter.take().filter(|known| known.will_wake(task.waker()));
+        self.waiter.set(Some(known.unwrap_or_else(|| task.waker().clone())));
+        if self.raised.get() { Poll::Ready(()) } else { Poll::Pending }
     }
 }

@@ -28,8 +28,7 @@ pub struct Context {
     /// The transaction has read something, so its level is fixed.
     pub has_snapshot: Cell<bool>,
     pub deferred: RefCell<Vec<Obligation>>,
-    /// Storage that this transaction's DDL has stopped using, to be emptied after it commits.
-    pub retired: RefCell<Vec<Oid>>,
+
     /// For `currval`, with the most recently used sequence last.
     pub sequence_values: RefCell<Vec<(Oid, i64)>>,
     pub notices: RefCell<Vec<(&'static str, Error)>>,
@@ -53,7 +52,7 @@ impl Context {
         let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
         let user = given("user").unwrap_or_default();
         let settings = Rc::new(Settings::at_startup(&user, startup)?);
-        let (catalog, constraint_modes, deferred, retired, sequence_values, notices) = Default::default();
+        let (catalog, constraint_modes, deferred, sequence_values, notices) = Default::default();
         let state = Revocable {
             catalog,
             settings: settings.clone(),
@@ -74,7 +73,6 @@ impl Context {
             statement_time: Cell::new(0),
             has_snapshot: Cell::new(false),
             deferred,
-            retired,
             sequence_values,
             notices,
         })

@@ -21,7 +21,7 @@ use datum::{Error, Result, code};
 use transaction::Transaction;
 
 pub use self::table::create_table_as;
-pub use self::task::{Task, sweep};
+pub use self::task::Task;
 
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Object, Oid, Table, undefined_relation};
@@ -113,8 +113,7 @@ impl<'a> Editor<'a> {
             |table: &&Rc<Table>| !matches!(before.get(table.oid), Some(Object::Table(old)) if old == *table);
         self.catalog.tables().filter(is_changed).try_for_each(|table| self.check_table(table))?;
         self.catalog.save(&before, self.transaction)?;
-        let kept: protocol::HashSet<Oid> = self.catalog.storages().collect();
-        self.context.retired.borrow_mut().extend(before.storages().filter(|storage| !kept.contains(storage)));
+
         self.context.state.borrow_mut().catalog = Rc::new(self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {
             task.run(self.context, self.transaction).await?;

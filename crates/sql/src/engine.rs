@@ -11,6 +11,7 @@ use transaction::{Database, Transaction};
 use crate::Host;
 use crate::bind;
 use crate::catalog::Catalog;
+use crate::client::Signal;
 use crate::context::Context;
 use crate::execute::SequenceBlocks;
 use crate::failure::Outcome;
@@ -24,23 +25,29 @@ const CACHED_CATALOGS: usize = 4;
 const PLANS_PER_STATEMENT: usize = 4;
 /// How often a transaction that nobody has seen is tried before its conflict is reported.
 const ATTEMPTS: u32 = 64;
+/// How many reads may time out before a change of schema gives up. Unlike a query, it can wait.
+pub(crate) const TIMEOUTS: u32 = 15;
 
 pub struct Engine {
     pub(crate) database: Database,
     pub(crate) host: Rc<dyn Host>,
     pub(crate) sequences: SequenceBlocks,
     pub(crate) rows_since_turn: Cell<u32>,
+    /// Raised after a change of schema, for [`Self::tidy`].
+    pub(crate) untidy: Signal,
     /// A buffer to borrow by taking it, and to put back.
     pub(crate) scratch: Cell<Vec<u8>>,
     /// By schema version, most recently loaded last.
     catalogs: RefCell<Vec<(Epoch, Rc<Catalog>)>>,
     /// After a change of schema, one session loads the catalog while the others wait.
     loading: futures_util::lock::Mutex<()>,
-    statements: RefCell<HashMap<Box<str>, Rc<[Rc<Statement>]>>>,
+    statements: RefCell<HashMap<Box<str>, Script>>,
     cached_text_bytes: Cell<usize>,
     /// The last row id: a time that only rises, and this engine's own random number.
     row_id: Cell<(i64, u64)>,
 }
+
+type Script = Rc<[Rc<Statement>]>;
 
 pub(crate) struct Statement {
     pub syntax: Syntax,
@@ -65,6 +72,7 @@ impl Engine {
             host,
             sequences: SequenceBlocks::default(),
             rows_since_turn: Cell::new(0),
+            untidy: Signal::default(),
             scratch: Cell::default(),
             catalogs: RefCell::default(),
             loading: Default::default(),
@@ -80,7 +88,7 @@ impl Engine {
         Some(format!("{table} {}", key.unwrap_or_default()))
     }
 
-    pub(crate) fn parse(&self, text: &str) -> Result<Rc<[Rc<Statement>]>> {
+    pub(crate) fn parse(&self, text: &str) -> Result<Script> {
         if let Some(statements) = self.statements.borrow().get(text) {
             return Ok(statements.clone());
         }
@@ -143,6 +151,20 @@ impl Engine {
         }
     }
 
+    /// As [`Self::aside`], for long work that a slow moment should not throw away.
+    pub(crate) async fn patiently<T>(
+        &self,
+        mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+    ) -> Outcome<T> {
+        for _ in 0..TIMEOUTS {
+            match self.aside(&mut work).await {
+                Err(failure) if failure.is_timeout() => self.database.sleep(Duration::from_millis(100)).await,
+                done => return done,
+            }
+        }
+        self.aside(work).await
+    }
+
     /// Waits before another attempt, unless there have been enough.
     pub(crate) async fn back_off(&self, attempt: &mut u32) -> bool {
         *attempt += 1;
@@ -178,6 +200,19 @@ impl Statement {
             Syntax::CreateTableAsStmt(create) => create.query.as_ref()?.node.as_ref(),
             _ => None,
         }
+    }
+
+    /// Whether it is maintenance, which nobody expects to be answered at once.
+    pub fn can_wait(&self) -> bool {
+        matches!(
+            self.syntax,
+            Syntax::CreateStmt(_)
+                | Syntax::AlterTableStmt(_)
+                | Syntax::IndexStmt(_)
+                | Syntax::DropStmt(_)
+                | Syntax::TruncateStmt(_)
+                | Syntax::VacuumStmt(_)
+        )
     }
 
     /// The plan of [`Self::query`] under the session's catalog and settings.

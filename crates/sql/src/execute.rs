@@ -43,7 +43,7 @@ pub use sequence::SequenceBlocks;
 use crate::context::Context;
 use crate::expression::{Expr, Slot};
 use crate::failure::Outcome;
-use crate::plan::{JoinMethod, Node, Plan, Program};
+use crate::plan::{JoinMethod, Node, Plan, Program, Scan};
 
 /// After this many rows of work, the thread's other sessions get a turn.
 const ROWS_BETWEEN_TURNS: u32 = 4096;
@@ -63,6 +63,8 @@ pub struct Execution<'a> {
     answers: RefCell<HashMap<usize, (Vec<Value>, Value)>>,
     ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
     generations: Cell<i64>,
+    /// For each scan that repeats, a reader with all of its rows, or `None` if they are too many.
+    rescans: RefCell<HashMap<*const Scan, Option<reader::Reader>>>,
     changes: RefCell<Vec<Changes>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
     changed: RefCell<HashSet<Key>>,
@@ -112,6 +114,7 @@ impl<'a> Execution<'a> {
             answers: RefCell::default(),
             ctes: RefCell::default(),
             generations: Cell::new(0),
+            rescans: RefCell::default(),
             changes: RefCell::default(),
             changed: RefCell::default(),
             counts: None,

@@ -40,6 +40,11 @@ impl Failure {
         matches!(self, Failure::Transaction(error) if matches!(**error, Conflict(_) | Deadlock(_) | SchemaChanged))
     }
 
+    pub fn is_timeout(&self) -> bool {
+        use transaction::Error::{Overloaded, Unavailable};
+        matches!(self, Failure::Transaction(error) if matches!(**error, Unavailable(_) | Overloaded))
+    }
+
     pub fn into_error(self, catalog: &Catalog, environment: &dyn Environment) -> Error {
         use transaction::Error as Cause;
         let cause = match self {

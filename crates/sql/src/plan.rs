@@ -155,6 +155,8 @@ pub struct Scan {
     pub reading: Reading,
     /// The parts of `filter` that storage can apply, each with its column.
     pub pushed: Vec<(u16, Pushed)>,
+    /// It may run many times in one statement, always over the same ranges.
+    pub repeats: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -396,9 +398,18 @@ impl Plan {
     }
 
     pub fn scan(layout: Rc<Layout>, first: Slot) -> Plan {
-        let (filter, access, limit, decoded, pushed) = Default::default();
-        let scan =
-            Scan { layout, first, filter, access, limit, decoded, reading: Columns::ALL.into(), pushed };
+        let (filter, access, limit, decoded, pushed, repeats) = Default::default();
+        let scan = Scan {
+            layout,
+            first,
+            filter,
+            access,
+            limit,
+            decoded,
+            reading: Columns::ALL.into(),
+            pushed,
+            repeats,
+        };
         Plan::leaf(Node::Scan(Box::new(scan)))
     }
 

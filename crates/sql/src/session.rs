@@ -19,7 +19,7 @@ use self::run::Step;
 use self::sink::Sink;
 use crate::catalog::{EVERYONE, FOUNDER};
 use crate::context::Context;
-use crate::engine::Statement;
+use crate::engine::{Statement, TIMEOUTS};
 use crate::failure::{Failure, Outcome};
 use crate::parse::syntax_error;
 use crate::settings::{REPORTED, Settings};
@@ -128,7 +128,7 @@ impl Session {
 
     /// Runs every statement of a Query message.
     pub async fn simple(&mut self, text: &str, client: &mut dyn Client) -> Result<()> {
-        self.canceller.reset();
+        self.canceller.0.lower();
         self.history = None;
         let done = self.run_script(text, client).await;
         self.conclude(done).map_err(|error| in_characters(error, text))
@@ -153,7 +153,8 @@ impl Session {
                     next += 1;
                 }
                 (Err(failure), Some((first, position)))
-                    if failure.is_conflict()
+                    if (failure.is_conflict()
+                        || failure.is_timeout() && statement.can_wait() && attempt < TIMEOUTS)
                         && statements[first..=next].iter().all(|statement| run::can_repeat(statement))
                         && self.make_way(&mut attempt).await
                         && client.rewind(position) =>
@@ -168,7 +169,7 @@ impl Session {
     }
 
     pub async fn prepare(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
-        self.canceller.reset();
+        self.canceller.0.lower();
         let done = async {
             let statements = self.context.engine.parse(text)?;
             if statements.len() > 1 {
@@ -303,7 +304,7 @@ impl Session {
         sync_follows: bool,
         client: &mut dyn Client,
     ) -> Result<()> {
-        self.canceller.reset();
+        self.canceller.0.lower();
         let mut portal = self.portals.swap_remove(self.find_portal(portal)?);
         let done = self.run_portal(&mut portal, max_rows as usize, sync_follows, client).await;
         if self.open.is_some() || portal.held {

@@ -75,7 +75,8 @@ impl Editor<'_> {
             (|| required(&command.def), command.behavior() == ast::DropBehavior::DropCascade);
         let skip = |why: Error| {
             if command.missing_ok {
-                Ok(self.context.notice(format!("{}, skipping", why.message)))
+                self.context.notice(format!("{}, skipping", why.message));
+                Ok(())
             } else {
                 Err(why)
             }

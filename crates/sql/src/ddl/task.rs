@@ -9,7 +9,7 @@ use transaction::{Reading, Transaction};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{Catalog, Layout, Object, Oid, Table};
+use crate::catalog::{Layout, Object, Oid, Table};
 use crate::context::Context;
 use crate::execute::{
     Change, Changes, Execution, Side, TableReader, complete_row, pace, unique_violation, verify, write_rows,
@@ -81,7 +81,13 @@ impl Task {
         let mut reader = TableReader::new(&layout, Reading::Untracked);
         while !reader.position().is_empty() {
             let start = reader.position().clone();
-            let batch = context.engine.aside(async |transaction| {
+            let batch = context.engine.patiently(async |transaction| {
+                // A table that has been emptied or rewritten since was given all its entries then.
+                let now = context.engine.catalog(transaction).await?;
+                if !now.storages().any(|storage| storage == layout.indexes[0].storage.0) {
+                    reader.position().clear();
+                    return Ok(());
+                }
                 reader.position().clone_from(&start);
                 let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
                 self.batch(context, transaction, &layout, &rows).await
@@ -97,7 +103,7 @@ impl Task {
             return done;
         };
         let succeeded = done.is_ok();
-        let concluded = context.engine.aside(async |transaction| {
+        let concluded = context.engine.patiently(async |transaction| {
             context.state.borrow_mut().catalog = context.engine.catalog(transaction).await?;
             let mut editor = Editor::new(context, transaction);
             let Some(Object::Table(table)) = editor.catalog.get(self.table()) else { return Ok(()) };
@@ -112,10 +118,7 @@ impl Task {
             editor.publish().await
         });
         let concluded = concluded.await;
-        let retired = context.retired.take();
-        if concluded.is_ok() {
-            sweep(context, retired).await;
-        }
+        context.engine.untidy.raise();
         // The first transaction has committed, so the statement must not be run again.
         done.and(concluded).map_err(|failure| Failure::Sql(failure.into_error(&context.catalog(), context)))
     }
@@ -224,28 +227,5 @@ pub(super) async fn copy_rows(
         }
         count += changes.rows.len() as u64;
         write_rows(context, transaction, &changes).await?;
-    }
-}
-
-/// Deletes the rows of tables and indexes that are gone. Nothing can read or write them any more,
-/// so a failure here only wastes space.
-pub async fn sweep(context: &Context, retired: Vec<Oid>) {
-    let catalog: Rc<Catalog> = context.catalog();
-    for storage in retired.into_iter().filter(|&storage| catalog.has_retired(storage)) {
-        let mut reader = TableReader::of_storage(TableId(storage), Reading::Untracked);
-        while !reader.position().is_empty() {
-            let start = reader.position().clone();
-            let batch = context.engine.aside(async |transaction| {
-                reader.position().clone_from(&start);
-                let rows = reader.next_stored(transaction).await?.unwrap_or_default();
-                Ok(rows.into_iter().try_for_each(|(key, _)| transaction.delete(key))?)
-            });
-            if batch.await.is_err() {
-                return context.warn(
-                    "01000",
-                    "some rows of a dropped table or index could not be removed from storage",
-                );
-            }
-        }
     }
 }

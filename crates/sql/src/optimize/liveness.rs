@@ -4,7 +4,7 @@ use transaction::Reading;
 
 use super::each_subquery;
 use crate::expression::{Expr, Slot};
-use crate::plan::{Action, Cte, LockWait, Node, Plan, Program, Slots};
+use crate::plan::{Action, Cte, JoinMethod, KeyBounds, LockWait, Node, Plan, Program, Slots};
 
 pub(super) fn annotate(program: &mut Program) {
     let looked_at = looked_at(&mut program.plan, &mut program.outputs, &mut program.ctes);
@@ -41,7 +41,21 @@ fn annotate_query(plan: &mut Plan, outputs: &mut [Expr], looked_at: &Slots) {
     let mut needed = Slots::new();
     outputs.iter().for_each(|output| output.add_slots_to(&mut needed));
     mark(plan, &needed, looked_at);
-    each_subquery(plan, outputs, &mut |plan, output| annotate_query(plan, output, looked_at));
+    each_subquery(plan, outputs, &mut |plan, output| {
+        if !plan.free(output).is_empty() {
+            mark_repeated(plan);
+        }
+        annotate_query(plan, output, looked_at);
+    });
+}
+
+fn mark_repeated(plan: &mut Plan) {
+    plan.walk(&mut |plan| {
+        if let Node::Scan(scan) = &mut plan.node {
+            let mut keys = scan.access.ranges.iter_mut().flat_map(KeyBounds::expressions);
+            scan.repeats = !keys.any(|key| key.reads(|_| true));
+        }
+    });
 }
 
 /// `needed` holds the slots that are read above `plan`.
@@ -64,7 +78,13 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
             Action::Insert { .. } => {}
             Action::Update(_) | Action::Delete => below.extend(write.layout.slots(write.first)),
         },
-        Node::Join(_) => below.extend(plan.inputs[1].free(&[])),
+        Node::Join(join) => {
+            below.extend(plan.inputs[1].free(&[]));
+            if matches!(join.method, JoinMethod::Loop) {
+                mark_repeated(&mut plan.inputs[1]);
+            }
+        }
+        Node::Recursive { .. } => mark_repeated(&mut plan.inputs[1]),
         Node::Limit(limit) if limit.is_plain() => {
             if let Node::Sort { keep, .. } = &mut plan.inputs[0].node {
                 *keep = Some(limit.clone());

@@ -8,9 +8,9 @@ use transaction::{Isolation, Savepoint, Transaction};
 use super::{Session, Status};
 use crate::context::Revocable;
 use crate::engine::Statement;
+use crate::execute;
 use crate::failure::Outcome;
 use crate::parse::{Syntax, ast, literal_text, required, unpack};
-use crate::{ddl, execute};
 
 /// The session's transaction, implicit or not.
 pub struct Open {
@@ -42,6 +42,9 @@ impl Session {
             if context.isolation.get() == "serializable" {
                 open.transaction.set_isolation(Isolation::Serializable);
             }
+            if context.state.borrow().read_only && open.savepoints.is_empty() {
+                open.transaction.stop_tracking();
+            }
             let catalog = context.engine.catalog(&open.transaction).await?;
             context.has_snapshot.set(true);
             let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
@@ -65,11 +68,10 @@ impl Session {
             self.rollback();
             return Err(failure);
         }
-        let retired = self.context.retired.take();
-        self.end();
-        if !retired.is_empty() {
-            Box::pin(ddl::sweep(&self.context, retired)).await;
+        if !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog) {
+            self.context.engine.untidy.raise();
         }
+        self.end();
         Ok(())
     }
 
@@ -89,7 +91,6 @@ impl Session {
         state.constraint_modes.clear();
         self.context.has_snapshot.set(false);
         self.context.deferred.borrow_mut().clear();
-        self.context.retired.borrow_mut().clear();
     }
 
     /// To be called after any error. It frees the transaction's claims, if no savepoint can save it.

@@ -152,7 +152,7 @@ impl Session {
             ))
         };
         poll_fn(|task| match work.as_mut().poll(task) {
-            Poll::Pending if self.canceller.poll(task.waker()) => cancelled("user request"),
+            Poll::Pending if self.canceller.0.poll(task).is_ready() => cancelled("user request"),
             Poll::Pending if timer.as_mut().is_some_and(|timer| timer.as_mut().poll(task).is_ready()) => {
                 cancelled("statement timeout")
             }
