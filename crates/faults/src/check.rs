@@ -17,7 +17,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{History, Operation, Outcome, Status, Tables};
-use crate::workloads::{Call, bank, guards, lists, names, seats, stock, tallies};
+use crate::workloads::{Call, bank, chores, families, guards, lists, names, seats, stock, tallies};
 pub use report::Report;
 
 /// The promised two seconds, and half a second for the journey and for a busy machine's scheduler.
@@ -257,5 +257,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     check_workload!(Seats, seats);
     check_workload!(Names, names);
     check_workload!(Tallies, tallies);
+    check_workload!(Families, families);
+    check_workload!(Chores, chores);
     judge.violations
 }

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::check::{Promise, Violation};
 use crate::history::{Event, Operation, Outcome, Status, Tables, Writer};
 use crate::transaction::Transaction;
-use crate::workloads::{self, Call, Sizes, tallies};
+use crate::workloads::{self, Call, Sizes, chores, tallies};
 
 const OPERATION_LIMIT: Duration = Duration::from_secs(15);
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
@@ -24,6 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long a cluster may take to serve again once its faults have ended.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 const PROBE_PAUSE: Duration = Duration::from_millis(10);
+const CHORE_PAUSE: Duration = Duration::from_millis(500);
 const SILENCE_MICROSECONDS: u64 = 200_000;
 /// Besides every transaction in doubt, one in this many has its status asked for.
 const STATUS_SAMPLE: i64 = 50;
@@ -88,6 +89,7 @@ impl Recorder<'_> {
             try_join_all((0..count).map(|gateway| self.probe(gateway, tallies::Call::probe_write(gateway)))),
             try_join_all((0..count).map(|gateway| self.probe(gateway, reader(gateway)))),
             try_join_all((0..count).map(|gateway| self.listen(gateway))),
+            self.do_chores(),
             async {
                 while !is_over() {
                     sleep(RETRY_PAUSE).await;
@@ -121,6 +123,15 @@ impl Recorder<'_> {
             self.perform(&mut client, call).await?;
             let pause = self.random.borrow_mut().random_range(0..=pause_ms);
             sleep(Duration::from_millis(pause)).await;
+        }
+        Ok(())
+    }
+
+    async fn do_chores(&self) -> Result<()> {
+        for call in chores::Call::ROTA.into_iter().cycle().take_while(|_| self.stopped_at.get().is_none()) {
+            let gateway = self.random.borrow_mut().random_range(0..self.urls.len());
+            self.perform(&mut Client { gateway, probe: false, connection: None }, Call::Chores(call)).await?;
+            sleep(CHORE_PAUSE).await;
         }
         Ok(())
     }

@@ -4,6 +4,8 @@
 //! its arguments and, once it has run, what it saw.
 
 pub mod bank;
+pub mod chores;
+pub mod families;
 pub mod guards;
 pub mod lists;
 pub mod names;
@@ -19,10 +21,10 @@ use crate::transaction::{Level, Transaction};
 
 /// Operations after which the workloads move on to fresh keys, so that no list grows long.
 const OPERATIONS_PER_ROUND: i64 = 1000;
-/// Few, so that rivals for one name run at the same time.
-const OPERATIONS_PER_NAME: i64 = 60;
+/// Few, so that rivals for one name, or one parent, run at the same time.
+const OPERATIONS_PER_RACE: i64 = 60;
 
-pub const TABLES: [&str; 10] = [
+pub const TABLES: [&str; 13] = [
     "check_marks",
     "check_lists",
     "check_accounts",
@@ -33,6 +35,9 @@ pub const TABLES: [&str; 10] = [
     "check_seats",
     "check_names",
     "check_tallies",
+    "check_children",
+    "check_parents",
+    "check_pages",
 ];
 
 #[derive(Clone, Copy)]
@@ -40,6 +45,12 @@ pub struct Sizes {
     /// Sets of fresh keys. A run that outlasts them starts over on the first, which is harmless.
     pub rounds: i64,
     pub gateways: usize,
+}
+
+impl Sizes {
+    fn races(self) -> i64 {
+        self.rounds * OPERATIONS_PER_ROUND / OPERATIONS_PER_RACE
+    }
 }
 
 pub fn schema(sizes: Sizes) -> Vec<String> {
@@ -53,6 +64,8 @@ pub fn schema(sizes: Sizes) -> Vec<String> {
         seats::schema,
         names::schema,
         tallies::schema,
+        families::schema,
+        chores::schema,
     ];
     statements.extend(schemas.iter().flat_map(|schema| schema(sizes)));
     statements
@@ -67,19 +80,24 @@ pub enum Call {
     Seats(seats::Call),
     Names(names::Call),
     Tallies(tallies::Call),
+    Families(families::Call),
+    Chores(chores::Call),
 }
 
 impl Call {
     pub fn draw(random: &mut SmallRng, operations_so_far: i64, sizes: Sizes) -> Call {
         let round = operations_so_far / OPERATIONS_PER_ROUND % sizes.rounds;
-        match random.random_range(0..100) {
+        let race = operations_so_far / OPERATIONS_PER_RACE;
+        match random.random_range(0..107) {
             0..35 => Call::Lists(lists::Call::draw(random, round)),
             35..52 => Call::Bank(bank::Call::draw(random)),
             52..70 => Call::Stock(stock::Call::draw(random, round)),
             70..80 => Call::Guards(guards::Call::draw(random, round)),
             80..84 => Call::Seats(seats::Call::draw(round)),
-            84..90 => Call::Names(names::Call::draw(random, operations_so_far / OPERATIONS_PER_NAME)),
-            _ => Call::Tallies(tallies::Call::draw(random, sizes)),
+            84..90 => Call::Names(names::Call::draw(random, race)),
+            90..100 => Call::Tallies(tallies::Call::draw(random, sizes)),
+            100 if random.random_bool(0.2) => Call::Chores(chores::Call::Proofread { editions: None }),
+            _ => Call::Families(families::Call::draw(random, race % sizes.races())),
         }
     }
 
@@ -92,6 +110,8 @@ impl Call {
             Call::Seats(call) => call.run(transaction).await,
             Call::Names(call) => call.run(transaction).await,
             Call::Tallies(call) => call.run(transaction).await,
+            Call::Families(call) => call.run(transaction).await,
+            Call::Chores(call) => call.run(transaction).await,
         }
     }
 
@@ -104,6 +124,8 @@ impl Call {
             Call::Seats(_) => "seats",
             Call::Names(_) => "names",
             Call::Tallies(_) => "tallies",
+            Call::Families(_) => "families",
+            Call::Chores(_) => "chores",
         }
     }
 
@@ -113,12 +135,16 @@ impl Call {
             Call::Bank(bank::Call::Transfer { style: bank::Style::Delta, .. }) => Some(CHECK_VIOLATION),
             Call::Stock(stock::Call::Sell { guarded: false, .. }) => Some(CHECK_VIOLATION),
             Call::Names(names::Call::Register { .. }) => Some(UNIQUE_VIOLATION),
+            Call::Families(families::Call::Adopt { .. } | families::Call::Delete { .. }) => {
+                Some(FOREIGN_KEY_VIOLATION)
+            }
             _ => None,
         }
     }
 }
 
 const CHECK_VIOLATION: &str = "23514";
+const FOREIGN_KEY_VIOLATION: &str = "23503";
 const UNIQUE_VIOLATION: &str = "23505";
 
 /// Anything that is no number becomes -1, which no workload writes.

@@ -256,6 +256,30 @@ fn a_name_goes_to_exactly_one() {
 }
 
 #[test]
+fn no_child_outlives_its_parent() {
+    let adopt =
+        |cascades| Story::new().call(0..1, Call::Families(families::Call::Adopt { parent: 7, cascades }));
+    adopt(false).ending_with("check_children", &[[1, 7, 0]]).ending_with("check_parents", &[[7]]).breaks(&[]);
+    adopt(false).breaks(&[Constraints]);
+    adopt(true).breaks(&[]);
+    adopt(true).ending_with("check_children", &[[1, 0, 7]]).breaks(&[Constraints]);
+    let visit = families::Call::Visit { parent: 7, parents_and_children: Some((0, 1)) };
+    Story::new().call(0..1, Call::Families(visit)).breaks(&[Constraints]);
+}
+
+#[test]
+fn a_large_write_is_seen_whole() {
+    let rewritten = || Story::new().call(0..5, Call::Chores(chores::Call::Rewrite));
+    let sees =
+        |editions: &[(i64, i64)]| Call::Chores(chores::Call::Proofread { editions: Some(editions.to_vec()) });
+    let [old, new] = [0, 1].map(|edition| sees(&[(edition, chores::PAGES)]));
+    rewritten().call(1..2, old.clone()).call(6..7, new.clone()).breaks(&[]);
+    rewritten().call(1..2, sees(&[(0, 1), (1, chores::PAGES - 1)])).breaks(&[WholeSnapshots]);
+    rewritten().call(6..7, old).breaks(&[FreshReads]);
+    rewritten().failing("40001").call(6..7, new).breaks(&[NeverHalfApplied]);
+}
+
+#[test]
 fn a_fault_may_only_surface_as_a_retryable_error() {
     let failing = |code| Story::new().call(0..1, nothing_much()).failing(code);
     failing("40P01").breaks(&[]);

@@ -15,12 +15,16 @@ pub const ACCOUNTS: i64 = 16;
 pub const OPENING_BALANCE: i64 = 100;
 const BRANCHES: i64 = 3;
 
+pub const CREATE_INDEX: &str =
+    "CREATE INDEX IF NOT EXISTS check_accounts_by_branch ON check_accounts (branch)";
+pub const DROP_INDEX: &str = "DROP INDEX IF EXISTS check_accounts_by_branch";
+
 pub fn schema(_: Sizes) -> Vec<String> {
     vec![
         "CREATE TABLE check_accounts \
          (id int PRIMARY KEY, balance int NOT NULL CHECK (balance >= 0), branch int NOT NULL)"
             .into(),
-        "CREATE INDEX check_accounts_by_branch ON check_accounts (branch)".into(),
+        CREATE_INDEX.into(),
         format!("INSERT INTO check_accounts SELECT n, {OPENING_BALANCE}, 0 FROM {}", series(ACCOUNTS)),
     ]
 }
