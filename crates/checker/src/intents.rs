@@ -39,8 +39,8 @@ impl Intents {
         self.by_attempt.contains_key(&attempt)
     }
 
-    pub fn is_undecided(&self, attempt: AttemptId) -> bool {
-        self.by_attempt.get(&attempt).is_some_and(|intent| !intent.granted)
+    pub fn undecided(&self, attempt: AttemptId) -> Option<&Check> {
+        self.by_attempt.get(&attempt).filter(|intent| !intent.granted).map(|intent| &intent.check)
     }
 
     pub fn checks(&self) -> impl Iterator<Item = &Check> {

@@ -236,7 +236,11 @@ impl Checker {
     fn reconsider(&mut self, context: &mut Context) {
         self.drop_void_intents();
         for attempt in std::mem::take(&mut self.undecided) {
-            if self.intents.is_undecided(attempt) {
+            let Some(Check { footprint, .. }) = self.intents.undecided(attempt) else { continue };
+            // Going over a large one at every step of the stream would keep the stream from catching up.
+            if self.can_judge(footprint, footprint.snapshot) == Ok(false) {
+                self.undecided.push(attempt);
+            } else {
                 let intent = self.drop_intent(attempt).expect("it is undecided");
                 self.decide(intent.check, context);
             }
