@@ -41,7 +41,7 @@ pub struct Binder<'a> {
     catalog: &'a Catalog,
     search_path: Rc<[String]>,
     /// Whose rights count: the session's, or within a view its owner's.
-    role: Oid,
+    role: Option<Oid>,
     slots: Vec<SlotInfo>,
     /// UNKNOWN until a use decides.
     parameters: Vec<Type>,
@@ -112,7 +112,7 @@ impl<'a> Binder<'a> {
             context,
             catalog,
             search_path: context.settings().search_path(),
-            role: context.role(catalog),
+            role: Some(context.role(catalog)),
             slots: Vec::new(),
             parameters: Vec::new(),
             levels: Vec::new(),
@@ -126,6 +126,11 @@ impl<'a> Binder<'a> {
             view_sources: None,
             sources: Vec::new(),
         }
+    }
+
+    /// For looking at what stored text means, which is not running it.
+    pub fn unrestricted(self) -> Self {
+        Binder { role: None, ..self }
     }
 
     pub fn statement(&mut self, statement: &Syntax) -> Result<Query> {
@@ -196,7 +201,7 @@ impl<'a> Binder<'a> {
     }
 
     fn require(&self, privileges: Privileges, object: Oid) -> Result<()> {
-        self.catalog.require(self.role, privileges, object)
+        self.role.map_or(Ok(()), |role| self.catalog.require(role, privileges, object))
     }
 
     fn check_size(&self) -> Result<()> {

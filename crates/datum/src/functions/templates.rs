@@ -3,14 +3,17 @@
 use super::time::date_field;
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, split};
 use crate::function::{Call, Table};
-use crate::{Cast, Error, Numeric, Result, TimeZone, Type, Value, code};
+use crate::{Error, Numeric, Result, TimeZone, Type, Value, code};
 
 pub(super) fn define(table: &mut Table) {
     table.scalar("to_char(T, text) text stable | timestamp timestamptz interval", format_moment);
-    table.scalar("to_char(T, text) text stable | int4 int8 numeric float8", |all, call| {
-        let number =
-            Cast::explicit(call.argument(0), Type::NUMERIC)?.apply(all[0].clone(), call.environment)?;
-        format_number(number.numeric(), all[1].text()).map(Value::from)
+    table.scalar("to_char(T, text) text stable | int4 int8 numeric float8", |all, _| {
+        let round = |decimals: usize| match &all[0] {
+            Value::Int(number) => Numeric::from(*number).round(decimals as i32),
+            Value::Float(number) => format!("{number:.*}", decimals.min(1000)).parse(),
+            number => number.numeric().round(decimals as i32),
+        };
+        format_number(round, all[1].text()).map(Value::from)
     });
     table.scalar("to_date(text, text) date stable", |all, _| Ok(Reading::of(all)?.date()?.into()));
     table.scalar("to_timestamp(text, text) timestamptz stable", |all, call| {
@@ -289,23 +292,23 @@ impl Reading {
 }
 
 /// Takes `FM`, `9`, `0`, separators of thousands and a decimal point, between signs such as `$` or `%`.
-fn format_number(number: &Numeric, template: &str) -> Result<String> {
+fn format_number(round: impl Fn(usize) -> Result<Numeric>, template: &str) -> Result<String> {
     let upper = template.to_ascii_uppercase().replace('G', ",").replace('D', ".");
     let (padded, plain) = (!upper.contains("FM"), upper.replace("FM", ""));
     let is_sign = |c: char| !c.is_alphanumeric() && !".,\"\\".contains(c);
     let (prefix, rest) = plain.split_at(plain.len() - plain.trim_start_matches(is_sign).len());
     let (body, suffix) = rest.split_at(rest.trim_end_matches(is_sign).len());
     let (whole, decimals) = body.split_once('.').unwrap_or((body, ""));
+    let rounded = round(decimals.len())?;
     let only = |part: &str, allowed: &str| part.chars().all(|c| allowed.contains(c));
     if !whole.starts_with(['9', '0'])
         || !only(whole, "90,")
         || !only(decimals, "90")
         || body.ends_with('.')
-        || !number.is_finite()
+        || !rounded.is_finite()
     {
         return Err(refused(template));
     }
-    let rounded = number.round(decimals.len() as i32)?;
     let text = rounded.abs().to_string();
     let (digits, fraction) = text.split_once('.').unwrap_or((&text, ""));
     let mut digits = if digits == "0" && !decimals.is_empty() { "" } else { digits }.chars().rev();

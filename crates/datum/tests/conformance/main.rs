@@ -82,6 +82,8 @@ const KNOWN: &[&str] = &[
     "to_char('-0'",
     "::double precision, 'FM$",
     "::double precision, '999",
+    // An access list is text here.
+    "acldefault(",
     // An empty "char" is not padded there.
     "(''::\"char\")::character(3)",
 ];

@@ -161,7 +161,8 @@ impl Binder<'_> {
         let path = std::mem::replace(&mut self.search_path, path);
         let sources = self.view_sources.replace(view.sources.clone());
         let ctes = std::mem::take(&mut self.cte_names);
-        let role = std::mem::replace(&mut self.role, self.catalog.owner(view.oid));
+        let role = self.role;
+        self.role = role.map(|_| self.catalog.owner(view.oid));
         let query = self.select(&select);
         (self.search_path, self.view_sources, self.cte_names, self.role) = (path, sources, ctes, role);
         let mut query = self.materialize_outputs(query?)?;

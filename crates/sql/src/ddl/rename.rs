@@ -133,7 +133,7 @@ impl Editor<'_> {
                 datum::quote_identifier(schema),
                 datum::quote_identifier(name)
             ))?;
-            self.binder().statement(&select[0])?;
+            self.binder().unrestricted().statement(&select[0])?;
         }
         Ok(())
     }

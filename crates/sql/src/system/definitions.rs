@@ -153,7 +153,10 @@ impl Sight<'_> {
             columns.iter().map(|column| quote_identifier(&column.name)).collect::<Vec<_>>()
         };
         let natural = parse(&query).ok().and_then(|mut statements| {
-            crate::bind::Binder::new(self.context, &self.catalog).describe_view(&statements.pop()?).ok()
+            crate::bind::Binder::new(self.context, &self.catalog)
+                .unrestricted()
+                .describe_view(&statements.pop()?)
+                .ok()
         });
         match natural {
             Some((columns, _)) if names(&columns) != names(&view.columns) => {

@@ -59,8 +59,8 @@ SELECT conname, contype, conkey, confrelid::regclass, pg_get_constraintdef(oid) 
 --> seats_event_fkey | f | {1} | shop.events | FOREIGN KEY (event) REFERENCES shop.events(id) ON DELETE CASCADE
 --> seats_number_check | c | {2} | - | CHECK ((number > 0))
 --> seats_pkey | p | {1,2} | - | PRIMARY KEY (event, number)
-SELECT indkey, indkey[0], indoption, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = 'shop.seats'::regclass ORDER BY 4;
---> indkey:int2[] | indkey:int2 | indoption:int2[] | pg_get_indexdef:text
+SELECT indkey::text, indkey[0], indoption::text, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = 'shop.seats'::regclass ORDER BY 4;
+--> indkey:text | indkey:int2 | indoption:text | pg_get_indexdef:text
 --> 1 4 3 | 1 | 0 1 | CREATE INDEX unsold ON shop.seats USING btree (event, price DESC NULLS LAST) INCLUDE (tier) WHERE (sold IS NULL)
 --> 1 2 | 1 | 0 0 | CREATE UNIQUE INDEX seats_pkey ON shop.seats USING btree (event, number)
 SELECT enumlabel FROM pg_enum WHERE enumtypid = 'shop.tier'::regtype ORDER BY enumsortorder;
