@@ -2,8 +2,12 @@
 //! error's SQLSTATE, a row's text and the transaction's status.
 
 use crate::harness::*;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 struct Client {
     socket: TcpStream,
@@ -165,4 +169,68 @@ fn a_client_that_vanishes_leaves_nothing_behind() {
     let gateway = || cluster.processes().into_iter().find(|process| process["role"] == "gateway").unwrap();
     eventually("the sessions to end", || (gateway()["metrics"]["gateway_connections"] == 0).then_some(()));
     assert_eq!(query(&cluster.urls[0], "SELECT count(*) FROM t"), "0");
+}
+
+/// A panic ends the gateway's process, and the bystander's session with it.
+#[test]
+fn garbled_conversations_harm_nobody() {
+    let conversations = std::env::var("FUZZ_CONVERSATIONS").map_or(1_000, |count| count.parse().unwrap());
+    one_gateway(|url| {
+        let mut bystander = Client::connect(url);
+        for seed in 0..conversations {
+            let mut client = Client::dial(url);
+            let bytes = garbled_conversation(&mut SmallRng::seed_from_u64(seed));
+            // It may be hung up on, or be waited for in vain because a length has grown.
+            _ = client.socket.write_all(&bytes);
+            client.socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+            _ = client.socket.read_to_end(&mut Vec::new());
+            assert_eq!(bystander.says(&[simple("")]), "I Z:I", "after seed {seed}: {}", bytes.escape_ascii());
+        }
+    });
+}
+
+fn garbled_conversation(random: &mut SmallRng) -> Vec<u8> {
+    const STARTUP: &[u8] = b"\0\x03\0\0user\0anyone\0options\0-c lock_timeout=5\0TimeZone\0UTC\0\0";
+    const MESSAGES: &[(&[u8], &[u8])] = &[
+        (b"P", b"s\0SELECT $1::int[], $2::numeric, generate_series(1, 3)\0\0\x01\0\0\x03\xef"),
+        (b"P", b"s\0SELECT $1::text, $2::numeric\0\0\0"),
+        (b"B", b"p\0s\0\0\0\0\x02\0\0\0\x03{1}\xff\xff\xff\xff\0\x01\0\x01"),
+        (b"B", b"p\0s\0\0\x02\0\0\0\x01\0\x02\0\0\0\x02{}\0\0\0\x0a\0\x01\0\0\0\0\0\x02\0\x07\0\0"),
+        (b"D", b"Ss\0"),
+        (b"D", b"Pp\0"),
+        (b"E", b"p\0\0\0\0\x01"),
+        (b"C", b"Ss\0"),
+        (b"C", b"Pp\0"),
+        (b"H", b""),
+        (b"S", b""),
+        (b"F", b"\0\0\0\x01\0\0\0\0\0\0"),
+        (b"Q", b"BEGIN\0"),
+        (b"Q", b"COPY t FROM STDIN\0"),
+        (b"Q", b"COPY t FROM STDIN (FORMAT binary)\0"),
+        (b"d", b"7\n"),
+        (b"d", b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x04\0\0\0\x07\xff\xff"),
+        (b"c", b""),
+        (b"f", b"no\0"),
+    ];
+    let garble = |bytes: &[u8], chance, random: &mut SmallRng| {
+        let mut bytes = bytes.to_vec();
+        while random.random_bool(chance) {
+            let start = random.random_range(0..=bytes.len());
+            let end = bytes.len().min(start + random.random_range(0..=2));
+            let count = if random.random() { end - start } else { random.random_range(0..=2) };
+            bytes.splice(start..end, (0..count).map(|_| *[0, 1, 2, 0x7f, 0x80, 0xff].choose(random).unwrap()));
+        }
+        bytes
+    };
+    let mut conversation = framed(b"", &garble(STARTUP, 0.1, random));
+    // Mostly in the order listed, which is an order that makes sense.
+    for _ in 0..3 {
+        for (tag, body) in MESSAGES {
+            if random.random_bool(0.4) {
+                conversation.extend(framed(tag, &garble(body, 0.15, random)));
+            }
+        }
+    }
+    conversation.extend(framed(b"X", b""));
+    garble(&conversation, 0.1, random)
 }
