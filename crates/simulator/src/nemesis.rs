@@ -9,6 +9,7 @@ use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::network::{Disturbance, Effect};
 use crate::run::Run;
+use protocol::message::admin::Admin;
 use protocol::{Epoch, NodeId, Role, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Kill,
+    /// As in a rolling restart: a leader is told to hand over first.
+    Stop,
     PowerLoss,
     Pause,
     Partition,
@@ -31,6 +34,7 @@ const FAULTS: &[Fault] = {
     use Fault::*;
     &[
         Kill,
+        Stop,
         PowerLoss,
         Pause,
         Partition,
@@ -166,6 +170,7 @@ impl Run {
         self.review_damage();
         match fault {
             Fault::Kill => self.kill(&victims, true, until),
+            Fault::Stop => self.stop(&victims, until),
             Fault::PowerLoss => self.kill(&victims, false, until),
             Fault::Pause => self.pause(&victims, until),
             Fault::Partition => self.partition(victims, until),
@@ -230,6 +235,13 @@ impl Run {
         }
     }
 
+    fn stop(&mut self, victims: &[NodeId], until: Time) {
+        let (operator, grace) = (self.cluster.visitor_id(), self.dice.millis(1..=50));
+        victims.iter().for_each(|id| self.cluster.world.inject(operator, *id, &Admin::Stop.into()));
+        self.pass(grace);
+        self.kill(victims, true, until);
+    }
+
     fn pause(&mut self, victims: &[NodeId], until: Time) {
         for &id in victims {
             self.cluster.world.pause(id, true);
@@ -258,6 +270,10 @@ impl Run {
             _ => others,
         };
         let effect = self.dice.pick(&[Effect::Cut, Effect::Cut, Effect::Hold]);
+        self.sever(victims, others, effect, until);
+    }
+
+    fn sever(&mut self, victims: Vec<NodeId>, others: Vec<NodeId>, effect: Effect, until: Time) {
         let (outward, inward) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         if outward {
             self.disturb(victims.clone(), others.clone(), effect, until);
@@ -413,8 +429,7 @@ impl Run {
             Fault::Pause => self.pause(victims, Time::NEVER),
             Fault::Partition => {
                 let others: Vec<_> = self.everyone().into_iter().filter(|id| !victims.contains(id)).collect();
-                self.disturb(victims.to_vec(), others.clone(), Effect::Cut, Time::NEVER);
-                self.disturb(others, victims.to_vec(), Effect::Cut, Time::NEVER);
+                self.sever(victims.to_vec(), others, Effect::Cut, Time::NEVER);
             }
             _ => self.kill(victims, matches!(fault, Fault::Kill), Time::NEVER),
         }

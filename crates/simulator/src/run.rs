@@ -4,7 +4,7 @@
 //! 2. The faults stop, and every node must become ready again.
 //! 3. Perhaps one machine is then lost, as the promises allow. Every client must finish all the
 //!    same, and every gateway must commit all over the key space.
-//! 4. Every replica is read in full, and `verify` must pass.
+//! 4. Every replica is read in full, `verify` must pass, and nothing may be left pending.
 
 use crate::cluster::{Cluster, metric};
 use crate::dice::Dice;
@@ -146,10 +146,15 @@ impl Run {
         self.recover();
         let lost = self.dice.percent(40).then(|| self.lose_a_machine());
         self.close(lost.as_deref());
+        if self.dice.percent(10) {
+            self.await_trimming(lost.as_deref());
+        }
         if lost.is_some() {
             self.recover();
+            self.close(None);
         }
         self.audit();
+        self.await_none("these hold on to work that is over", Run::hoarders);
     }
 
     pub fn recover(&mut self) {
@@ -169,6 +174,43 @@ impl Run {
             gateways.map(|(id, _)| *id).filter(|id| has_clients(*id)).collect()
         };
         self.await_none("the clients of these gateways never finish", working);
+    }
+
+    /// No disk grows without bound, and a dead subscriber cannot prevent that.
+    fn await_trimming(&mut self, lost_machine: Option<&str>) {
+        // What is left are the entries of Raft's own that no cut has had reason to cover.
+        const RESIDUE_BYTES: u64 = 256;
+        self.await_none("these journals are never trimmed", |run| {
+            let topology = run.cluster.topology();
+            let is_long = |id| {
+                run.cluster
+                    .world
+                    .report(id)
+                    .is_some_and(|it| metric(&it, "journal_log_bytes") > RESIDUE_BYTES)
+            };
+            let replicas =
+                topology.journals.values().filter(|it| it.open).flat_map(|it| it.replicas.iter().copied());
+            replicas
+                .filter(|id| Some(topology.nodes[id].machine.as_str()) != lost_machine && is_long(*id))
+                .collect()
+        });
+    }
+
+    fn hoarders(&self) -> Vec<NodeId> {
+        const HELD: [&str; 5] = [
+            "checker_intents",
+            "checker_claimants",
+            "gateway_attempts_pending",
+            "gateway_lookups_pending",
+            "journal_waiting_bytes",
+        ];
+        let holds = |(name, count): &(String, u64)| *count > 0 && HELD.contains(&name.as_str());
+        let world = &self.cluster.world;
+        world
+            .running()
+            .into_iter()
+            .filter(|id| world.report(*id).is_some_and(|it| it.metrics.iter().any(holds)))
+            .collect()
     }
 
     fn audit(&mut self) {

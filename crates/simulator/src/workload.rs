@@ -9,10 +9,12 @@ mod stories;
 use crate::dice::Dice;
 use crate::oracle::Oracle;
 use crate::trace::Trace;
+use futures_util::future::{Either, select};
 use protocol::{Epoch, Key, TableId, Time, TransactionId};
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 pub use stories::Story;
@@ -50,6 +52,7 @@ pub struct Mix {
     /// How often a client stops to think between two statements.
     pub dawdle_percent: u32,
     pub public_id_percent: u32,
+    pub hang_up_percent: u32,
 }
 
 impl Mix {
@@ -63,6 +66,7 @@ impl Mix {
             lock_percent: 0,
             dawdle_percent: 0,
             public_id_percent: 0,
+            hang_up_percent: 0,
         }
     }
 
@@ -75,6 +79,7 @@ impl Mix {
             lock_percent: dice.pick(&[0, 50, 100]),
             dawdle_percent: dice.pick(&[0, 3, 20]),
             public_id_percent: dice.pick(&[0, 0, 0, 30]),
+            hang_up_percent: dice.pick(&[0, 0, 5, 30]),
         }
     }
 }
@@ -138,13 +143,29 @@ impl Client {
         self.insist(async || self.open_shop().await).await;
         while !self.stage.closing.get() {
             let story = self.dice().pick(&self.stage.mix.stories);
-            let result = self.tell(story).await;
+            let result = self.unless_bored(self.tell(story)).await;
             self.note(format_args!("{story:?} ends: {result:?}"));
-            self.stage.count(result.as_ref().map_or_else(name_of, |()| "client_successes_total"));
+            self.stage.count(match &result {
+                Some(Ok(())) => "client_successes_total",
+                Some(Err(error)) => name_of(error),
+                None => "client_hang_ups_total",
+            });
             self.rest(leisure).await;
         }
         if self.number == 0 {
             self.insist(async || self.close_shop().await).await;
+        }
+    }
+
+    /// A client may hang up at any moment, which drops whatever it was waiting for.
+    pub async fn unless_bored<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        if !self.percent(self.stage.mix.hang_up_percent) {
+            return Some(work.await);
+        }
+        let boredom = self.stage.trace.clock.sleep(self.dice().millis(1..=100));
+        match select(pin!(work), pin!(boredom)).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
         }
     }
 

@@ -218,7 +218,8 @@ fn garbled_conversation(random: &mut SmallRng) -> Vec<u8> {
             let start = random.random_range(0..=bytes.len());
             let end = bytes.len().min(start + random.random_range(0..=2));
             let count = if random.random() { end - start } else { random.random_range(0..=2) };
-            bytes.splice(start..end, (0..count).map(|_| *[0, 1, 2, 0x7f, 0x80, 0xff].choose(random).unwrap()));
+            bytes
+                .splice(start..end, (0..count).map(|_| *[0, 1, 2, 0x7f, 0x80, 0xff].choose(random).unwrap()));
         }
         bytes
     };

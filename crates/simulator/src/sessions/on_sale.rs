@@ -81,7 +81,8 @@ pub struct Sale {
 }
 
 struct Buyer {
-    client: Client,
+    client: Rc<Client>,
+    engine: Rc<sql::Engine>,
     connection: Connection,
     sale: Rc<Sale>,
 }
@@ -90,8 +91,12 @@ impl Sale {
     /// The clients must be those of one gateway.
     pub fn attend(self: &Rc<Sale>, clients: Vec<Client>) -> Vec<LocalBoxFuture<'static, ()>> {
         let engine = engine(&clients[0].database, clients[0].stage.trace.clock.clone(), clients[0].dice());
-        let buyer =
-            |client| Buyer { client, connection: Connection::open(engine.clone()), sale: self.clone() };
+        let buyer = |client| Buyer {
+            client: Rc::new(client),
+            engine: engine.clone(),
+            connection: Connection::open(engine.clone()),
+            sale: self.clone(),
+        };
         clients.into_iter().map(buyer).map(|buyer| buyer.run().boxed_local()).collect()
     }
 }
@@ -102,7 +107,11 @@ impl Buyer {
         self.insist(Buyer::create_tables).await;
         while !self.client.stage.closing.get() {
             let errand = self.client.dice().pick(ERRANDS);
-            let result = self.errand(errand).await;
+            let client = self.client.clone();
+            let Some(result) = client.unless_bored(self.errand(errand)).await else {
+                self.connection = Connection::open(self.engine.clone());
+                continue;
+            };
             let name = if result.is_ok() { "sql_successes_total" } else { "sql_refusals_total" };
             self.client.stage.count(name);
             self.recover_from(result).await;
