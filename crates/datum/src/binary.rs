@@ -4,6 +4,7 @@ use num_bigint::BigInt;
 use num_traits::Signed;
 
 use crate::calendar::{self, DAY};
+use crate::network::Inet;
 use crate::{
     Environment, Error, Interval, Numeric, Result, Type, Value, array, code, parse_text, utf8, write_text,
 };
@@ -60,6 +61,7 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
             Interval { micros: take_i64(input)?, days: take_i32(input)?, months: take_i32(input)? }.into()
         }
         Type::UUID => take::<16>(input)?[..].into(),
+        Type::INET => Inet::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into(),
         Type::BYTEA => std::mem::take(input).into(),
         Type::JSONB if take(input)? != [JSONB_VERSION] => return Err(malformed()),
         _ if ty == Type::OID || ty == Type::XID || ty.is_object_name() => (take_i32(input)? as u32).into(),
@@ -144,6 +146,7 @@ pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
         Value::Float(number) if ty == Type::FLOAT4 => out.extend((*number as f32).to_be_bytes()),
         Value::Float(number) => out.extend(number.to_be_bytes()),
         Value::Numeric(number) => write_numeric(number, out),
+        Value::Bytes(_) if ty == Type::INET => out.extend(Inet::of(value).to_binary()),
         Value::Bytes(bytes) => out.extend_from_slice(bytes),
         Value::Interval(interval) => {
             out.extend(interval.micros.to_be_bytes());

@@ -1,6 +1,7 @@
 //! Conversions between types, and where each may happen unasked.
 
 use crate::calendar::{self, DAY};
+use crate::network::Inet;
 use crate::text::{float_text, truncate_name};
 use crate::value::unpadded;
 use crate::{
@@ -149,6 +150,11 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
         (Type::BOOL, Type::TEXT | Type::VARCHAR | Type::BPCHAR) => {
             by(Assignment, |truth, cast, environment| {
                 parse_text(cast.to, &truth.bool().to_string(), environment)
+            })
+        }
+        (Type::INET, Type::TEXT | Type::VARCHAR | Type::BPCHAR) => {
+            by(Assignment, |inet, cast, environment| {
+                parse_text(cast.to, &format!("{:#}", Inet::of(&inet)), environment)
             })
         }
         (Type::BPCHAR, _) if is_string(to) => by(Implicit, |text, cast, _| {

@@ -75,7 +75,12 @@ fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
         return std::str::from_utf8(bytes).ok().map(Value::from);
     }
     let Some(element_type) = ty.element() else {
-        return parse_binary(if ty.is_float() { Type::FLOAT8 } else { ty }, bytes, &Fixed::default()).ok();
+        let stored_as = match ty {
+            Type::FLOAT4 => Type::FLOAT8,
+            Type::INET => Type::BYTEA,
+            _ => ty,
+        };
+        return parse_binary(stored_as, bytes, &Fixed::default()).ok();
     };
     let mut elements = Vec::new();
     while let Some(&tag) = bytes.split_off_first() {

@@ -18,6 +18,7 @@ mod functions;
 mod interval;
 mod json;
 pub mod key;
+mod network;
 mod numeric;
 mod text;
 mod types;

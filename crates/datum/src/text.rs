@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::num::IntErrorKind;
 
+use crate::network::Inet;
 use crate::{Environment, Error, Field, Json, Numeric, Result, Type, Value, array, calendar, cast, code};
 
 const MAX_NAME_BYTES: usize = 63;
@@ -44,6 +45,7 @@ pub fn parse_text(ty: Type, input: &str, environment: &dyn Environment) -> Resul
             None => parse_escaped(input)?.into(),
         },
         Type::UUID => parse_uuid(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
+        Type::INET => Inet::parse(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::JSON => input.parse::<Json>().map(|_| input.into())?,
         Type::JSONB => input.parse::<Json>()?.into(),
         Type::OID => match parse_integer(ty, input)?.int() {
@@ -169,6 +171,7 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         Value::Numeric(number) => display(out, number),
         Value::Interval(interval) => display(out, interval),
         Value::Json(json) => display(out, json),
+        Value::Bytes(_) if ty == Type::INET => display(out, Inet::of(value)),
         Value::Bytes(bytes) if ty == Type::UUID => {
             display(out, [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-"));
         }

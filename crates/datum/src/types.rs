@@ -23,6 +23,7 @@ pub enum Category {
     Boolean = b'B',
     DateTime = b'D',
     Enumeration = b'E',
+    Network = b'I',
     Number = b'N',
     Pseudo = b'P',
     String = b'S',
@@ -85,6 +86,7 @@ builtins! {
     FLOAT4 700 1021 "float4" "real" 4 Number;
     FLOAT8 701 1022 "float8" "double precision" 8 Number;
     UNKNOWN 705 0 "unknown" "unknown" -2 Unknown;
+    INET 869 1041 "inet" "inet" -1 Network;
     BPCHAR 1042 1014 "bpchar" "character" -1 String;
     VARCHAR 1043 1015 "varchar" "character varying" -1 String;
     DATE 1082 1182 "date" "date" 4 DateTime;

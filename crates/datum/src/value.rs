@@ -28,7 +28,7 @@ pub enum Value {
     Text(Text),
     /// `char(n)`, whose trailing spaces do not count.
     Char(Text),
-    /// `bytea` and `uuid`.
+    /// `bytea`, `uuid` and `inet`.
     Bytes(Rc<[u8]>),
     Interval(Interval),
     /// `jsonb`.

@@ -6,6 +6,7 @@ mod aggregates;
 mod arrays;
 mod inquiries;
 mod json;
+mod networks;
 mod numbers;
 mod patterns;
 mod strings;
@@ -18,6 +19,7 @@ use crate::{Error, Field, Result, Rows, Type, Value, code, to_text};
 pub(crate) fn define(table: &mut Table) {
     comparisons(table);
     aggregates::define(table);
+    networks::define(table);
     numbers::define(table);
     arrays::define(table);
     inquiries::define(table);
@@ -39,7 +41,7 @@ fn comparisons(table: &mut Table) {
     // Within a family the representation is shared, so neither side needs a cast that would hide an index.
     let families: [&[Type]; 3] =
         [&[Type::INT2, Type::INT4, Type::INT8], &[Type::FLOAT4, Type::FLOAT8], &[Type::TEXT, Type::NAME]];
-    let loners = "bool numeric bpchar char bytea uuid date time timestamp timestamptz interval jsonb oid xid xid8 \
+    let loners = "bool numeric bpchar char bytea uuid inet date time timestamp timestamptz interval jsonb oid xid xid8 \
                   anyenum anyarray record";
     let mut pairs: Vec<_> = loners.split(' ').filter_map(Type::from_name).map(|ty| [ty, ty]).collect();
     for family in families {

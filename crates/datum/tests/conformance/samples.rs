@@ -28,6 +28,9 @@ fn listed(ty: Type) -> &'static str {
         Type::NAME => "a¦UTF8¦aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaüa",
         Type::CHAR => "¦r¦view",
         Type::BYTEA => "¦\\x00¦\\x0001ff¦a\\\\b\\001¦\\x1¦\\9",
+        Type::INET => {
+            "10.1.2.3¦10.1.2.3/8¦10.0.0.0/9¦10.128.0.0/9¦0.0.0.0/0¦::1¦2001:DB8:0:0::1/32¦::ffff:1.2.3.4¦1.2.3.4/33"
+        }
         Type::UUID => "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11¦{A0EEBC999C0B4EF8BB6D6BB9BD380A12}¦a0eebc99",
         Type::DATE => {
             "2024-02-29¦2023-01-31¦2021-01-03¦2000-01-01¦19991231¦Jan 8, 1999¦8 March 99¦1/8/1999¦0044-03-15 BC¦2020-01-01 +00¦\

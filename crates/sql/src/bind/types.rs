@@ -13,7 +13,7 @@ use crate::parse::{Name, ast, literal_text, refuse, syntax_error};
 use crate::system;
 
 /// PostgreSQL has these, so they are refused rather than unknown.
-const MISSING_TYPES: &str = "bit varbit box cidr circle inet line lseg macaddr macaddr8 money path point polygon \
+const MISSING_TYPES: &str = "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon \
     timetz tsquery tsvector xml jsonpath int4range int8range numrange tsrange tstzrange daterange tid pg_lsn";
 
 impl Binder<'_> {

@@ -1,0 +1,90 @@
+//! `inet`: an address, and how many of its bits name its network.
+//!
+//! It is held as bytes that sort as PostgreSQL sorts it: the family, the network, its length, the address.
+
+use std::fmt;
+use std::net::IpAddr;
+
+use crate::Value;
+
+/// The families as the binary format numbers them.
+const V4: u8 = 2;
+const V6: u8 = 3;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Inet {
+    pub address: IpAddr,
+    pub prefix: u8,
+}
+
+impl Inet {
+    /// Without a prefix, it is one host.
+    fn new(address: IpAddr, prefix: Option<u8>) -> Option<Inet> {
+        let bits = if address.is_ipv4() { 32 } else { 128 };
+        Some(Inet { address, prefix: prefix.unwrap_or(bits) }).filter(|inet| inet.prefix <= bits)
+    }
+
+    fn from_octets(octets: &[u8], prefix: u8) -> Option<Inet> {
+        let v4 = <[u8; 4]>::try_from(octets).map(IpAddr::from);
+        Inet::new(v4.or_else(|_| <[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()?, Some(prefix))
+    }
+
+    pub fn parse(text: &str) -> Option<Inet> {
+        match text.split_once('/') {
+            Some((address, prefix)) => Inet::new(address.parse().ok()?, Some(prefix.parse().ok()?)),
+            None => Inet::new(text.parse().ok()?, None),
+        }
+    }
+
+    pub fn of(value: &Value) -> Inet {
+        let (head, octets) = value.bytes().split_at(value.bytes().len() / 2 + 1);
+        Inet::from_octets(octets, head[head.len() - 1]).expect("it was made from one")
+    }
+
+    pub fn from_binary(bytes: &[u8]) -> Option<Inet> {
+        let (&[_family, prefix, _is_cidr, _length], octets) = bytes.split_first_chunk()?;
+        Inet::from_octets(octets, prefix)
+    }
+
+    pub fn to_binary(self) -> Vec<u8> {
+        let (family, octets) = self.octets();
+        [&[family, self.prefix, 0, octets.len() as u8], &octets[..]].concat()
+    }
+
+    fn octets(self) -> (u8, Vec<u8>) {
+        match self.address {
+            IpAddr::V4(address) => (V4, address.octets().into()),
+            IpAddr::V6(address) => (V6, address.octets().into()),
+        }
+    }
+
+    /// The family, and the address with all but its first bits cleared.
+    fn network(self, bits: u8) -> Vec<u8> {
+        let (family, octets) = self.octets();
+        let mask = |place: u8| (0xff00_u16 >> bits.saturating_sub(8 * place).min(8)) as u8;
+        [family].into_iter().chain((0..).zip(octets).map(|(place, octet)| octet & mask(place))).collect()
+    }
+
+    /// Whether `other` is this network, or within it.
+    pub fn covers(self, other: Inet) -> bool {
+        self.prefix <= other.prefix && self.network(self.prefix) == other.network(self.prefix)
+    }
+}
+
+impl From<Inet> for Value {
+    fn from(inet: Inet) -> Value {
+        [inet.network(inet.prefix), vec![inet.prefix], inet.octets().1].concat().into()
+    }
+}
+
+/// One host shows no prefix, except in the alternate form.
+impl fmt::Display for Inet {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let is_host = usize::from(self.prefix) == 8 * self.octets().1.len() && !formatter.alternate();
+        if is_host {
+            write!(formatter, "{}", self.address)
+        } else {
+            write!(formatter, "{}/{}", self.address, self.prefix)
+        }
+    }
+}
