@@ -2,6 +2,7 @@
 
 const LAGGING_MS = 500;
 const SATURATED = 0.9;
+const STARVED = 0.25;
 const HOT_PER_S = 20;
 const MAX_FINDINGS = 6;
 
@@ -56,6 +57,7 @@ function chart({ title, series }, moments) {
 
 // The share of its threads' time that a process spends working.
 const load = (process) => (process.rates.process_cpu_microseconds_total ?? 0) / 1e6 / (process.metrics.gateway_workers ?? 1);
+const starvation = (process) => (process.rates.process_cpu_wait_microseconds_total ?? 0) / 1e6;
 const name = (process) => `${process.role} n${process.node} on ${process.machine}`;
 
 function condition(process) {
@@ -105,6 +107,7 @@ function findings({ problems, processes }, { hottest_rows: [hottest] }) {
   const warnings = [
     ...worst((it) => it.lag_ms ?? 0, LAGGING_MS, (it) => `is ${show(it.lag_ms)} ms behind`),
     ...worst(load, SATURATED, () => "has no processor time to spare"),
+    ...worst(starvation, STARVED, (it) => `waits for a processor ${Math.round(100 * Math.min(1, starvation(it)))}% of the time`),
   ];
   if (hottest?.contentions_per_s > HOT_PER_S) {
     warnings.unshift(`${hottest.row} is hot: transactions wait or lose on it ${show(hottest.contentions_per_s)} times a second`);

@@ -10,6 +10,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 /// Older moments are forgotten. Keeping history is Prometheus's job.
 const MAX_MOMENTS: usize = 300;
 const MAX_RANKED: usize = 8;
+/// A row that is fought over less often each second is not worth a look.
+const MIN_HOT_RATE: f64 = 0.5;
 /// How much of a ranking's past is left after each second.
 const DECAY: f64 = 0.7;
 
@@ -97,6 +99,7 @@ impl Activity {
         let unlabelled =
             |rates: &Rates| rates.clone().into_iter().filter(|(name, _)| !name.contains('{')).collect();
         let rows = labelled(&self.recent, "gateway_row_contentions_total{row=");
+        let rows = rows.filter(|(_, rate)| *rate >= MIN_HOT_RATE);
         let calls: Rates = labelled(&self.recent, "gateway_statement_calls_total{statement=").collect();
         let statements = labelled(&self.recent, "gateway_statement_microseconds_total{statement=");
         let statements = statements.filter_map(|(text, micros)| {

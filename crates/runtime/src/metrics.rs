@@ -40,11 +40,19 @@ pub fn is_counter(name: &str) -> bool {
 pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let cpu_micros = time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000;
-    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    let resident_pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0u64);
-    let resident_bytes = resident_pages * rustix::param::page_size() as u64;
-    let metrics =
-        [("process_cpu_microseconds_total", cpu_micros), ("process_resident_bytes", resident_bytes)];
+    let second_field = |path| std::fs::read_to_string(path).ok()?.split(' ').nth(1)?.parse::<u64>().ok();
+    let metrics = [
+        ("process_cpu_microseconds_total", cpu_micros),
+        // The time for which the node's thread was ready to run, and found no processor free.
+        (
+            "process_cpu_wait_microseconds_total",
+            second_field("/proc/thread-self/schedstat").unwrap_or(0) / 1000,
+        ),
+        (
+            "process_resident_bytes",
+            second_field("/proc/self/statm").unwrap_or(0) * rustix::param::page_size() as u64,
+        ),
+    ];
     metrics.into_iter().map(|(name, value)| (name.to_owned(), value))
 }
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(180);
+const COMMAND_PATIENCE: Duration = Duration::from_secs(600);
 pub const SMALL: &str = "--gateways 2 --journals 2 --subscribers 6";
 
 pub fn ledgerline(line: &str) -> Command {
@@ -49,7 +50,13 @@ pub trait Outcome {
 
 impl Outcome for Command {
     fn outcome(&mut self) -> Result<String, String> {
-        let output = self.stdin(Stdio::null()).output().unwrap();
+        let child = self.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let (pid, (sender, receiver)) = (Pid::from_child(&child), std::sync::mpsc::channel());
+        std::thread::spawn(move || sender.send(child.wait_with_output().unwrap()));
+        let output = receiver.recv_timeout(COMMAND_PATIENCE).unwrap_or_else(|_| {
+            let _ = rustix::process::kill_process(pid, Signal::KILL);
+            panic!("{self:?} hangs")
+        });
         let [out, error] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         if output.status.success() { Ok(out.trim().to_owned()) } else { Err(format!("{out}{error}")) }
     }
@@ -216,6 +223,12 @@ impl Sale {
         self.over.store(true, Ordering::Relaxed);
         self.buyers.drain(..).for_each(|buyer| buyer.join().unwrap());
         self.acknowledged()
+    }
+}
+
+impl Drop for Sale {
+    fn drop(&mut self) {
+        self.over.store(true, Ordering::Relaxed);
     }
 }
 
