@@ -270,6 +270,7 @@ impl World {
             }
         }
         FromRouter::Batch(Batch {
+            skipped_bytes: 0,
             session: self.session,
             after: std::mem::replace(&mut self.position, through),
             through,

@@ -105,9 +105,8 @@ impl Changes {
         if parts.peek().is_none() {
             return first;
         }
-        let mut bytes = first.0.to_vec();
-        parts.for_each(|part| bytes.extend_from_slice(&part.0));
-        Changes(bytes.into())
+        let parts: Vec<Bytes> = std::iter::once(first).chain(parts).map(|part| part.0).collect();
+        Changes(parts.concat().into())
     }
 
     /// The changes to `range`, without copying.

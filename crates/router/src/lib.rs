@@ -222,8 +222,7 @@ impl Router {
     }
 
     fn answer_twin(&self, twin: NodeId, fetch: Fetch, context: &mut Context) {
-        let merger = self.live.as_ref().map(|live| &live.merger).filter(|merger| merger.range == fetch.range);
-        let slice = merger.and_then(|merger| merger.slice_for_twin(fetch.journal, fetch.after));
+        let slice = self.live.as_ref().and_then(|live| live.merger.slice_for_twin(&fetch));
         context.send(twin, FromJournal::Fetched { id: fetch.id, slice: slice.ok_or(Missing::Unavailable) });
     }
 

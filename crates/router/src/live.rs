@@ -69,8 +69,7 @@ impl Live {
         }
     }
 
-    /// The ring is shrunk before it grows, so that even an epoch larger than the ring is offered
-    /// to subscribers once. Returns whether it grew.
+    /// Returns whether the ring grew.
     pub fn merge(&mut self, config: &Config) -> bool {
         if !self.merger.can_merge() {
             return false;
@@ -81,7 +80,7 @@ impl Live {
         while self.ring.size_bytes < enough_bytes
             && let Some(merged) = self.merger.merge_next(spare_bytes)
         {
-            self.ring.push(merged);
+            self.ring.push(merged, config.ring_bytes() / 2);
         }
         self.fetch_at = Time::NEVER;
         true

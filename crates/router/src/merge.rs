@@ -6,7 +6,7 @@
 use crate::run::Merged;
 use protocol::message::append::Entry;
 use protocol::message::cut::Cut;
-use protocol::message::tail::Slice;
+use protocol::message::tail::{Fetch, Slice};
 use protocol::{JournalId, KeyRange, Position};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -174,16 +174,27 @@ impl Merger {
         Some(merged)
     }
 
-    pub fn slice_for_twin(&self, journal: JournalId, after: u64) -> Option<Slice> {
-        let held =
-            self.journals.get(&journal).filter(|held| (held.after..held.through.index).contains(&after))?;
-        let first = held.entries.partition_point(|(index, _)| *index <= after);
-        Some(Slice {
-            journal,
-            after,
-            through: held.through,
-            unfinished: held.finished != held.through,
-            entries: held.entries.range(first..).cloned().collect(),
-        })
+    pub fn slice_for_twin(&self, fetch: &Fetch) -> Option<Slice> {
+        let Fetch { journal, after, .. } = *fetch;
+        let held = self
+            .journals
+            .get(&journal)
+            .filter(|held| fetch.range == self.range && (held.after..held.through.index).contains(&after))?;
+        let unfinished = held.finished != held.through;
+        let mut slice = Slice { journal, after, through: held.through, unfinished, entries: Vec::new() };
+        let mut bytes = 0;
+        for (index, entry) in held.entries.range(held.entries.partition_point(|(index, _)| *index <= after)..)
+        {
+            if let Some((last, _)) =
+                slice.entries.last().filter(|(last, _)| bytes >= fetch.limit_bytes && last < index)
+            {
+                // We do not know its term, but no cut will be made from an unfinished slice.
+                (slice.through.index, slice.unfinished) = (*last, true);
+                break;
+            }
+            bytes += size_bytes(entry);
+            slice.entries.push((*index, entry.clone()));
+        }
+        Some(slice)
     }
 }

@@ -93,7 +93,7 @@ impl Replay {
         let Some(cuts) = cuts.get(1..2 + cuts.iter().skip(2).take_while(fits).count()) else { return };
         let passing = sessions
             .laggards(ring)
-            .filter(|cursor| (base.epoch..cuts[cuts.len() - 1].epoch).contains(&cursor.after));
+            .filter(|cursor| (base.epoch..cuts[cuts.len() - 1].epoch).contains(&cursor.place.epoch));
         let hull = |hull: KeyRange, span: KeyRange| KeyRange {
             start: hull.start.min(span.start),
             end: hull.end.max(span.end),
@@ -150,13 +150,15 @@ impl Replay {
         config: &Config,
         context: &mut Context,
     ) -> Time {
-        self.chunks.retain(|chunk| sessions.laggards(ring).any(|cursor| cursor.after < chunk.through()));
-        let is_served =
-            |cursor: &Cursor| self.chunks.iter().any(|chunk| chunk.has_next(cursor.after, &cursor.span));
+        self.chunks
+            .retain(|chunk| sessions.laggards(ring).any(|cursor| cursor.place.epoch < chunk.through()));
+        let is_served = |cursor: &Cursor| {
+            self.chunks.iter().any(|chunk| chunk.has_next(cursor.place.epoch, &cursor.span))
+        };
         let hungry = sessions
             .laggards(ring)
             .filter(|cursor| cursor.has_credit() && !is_served(cursor))
-            .map(|cursor| cursor.after);
+            .map(|cursor| cursor.place.epoch);
         let Some(after) = (if self.oldest_next { hungry.min() } else { hungry.max() }) else {
             self.state = State::Idle;
             return Time::NEVER;
@@ -177,7 +179,7 @@ impl Replay {
         let State::Building { merger, chunk } = &mut self.state else { return Ok(Time::NEVER) };
         let enough_bytes = chunk.size_bytes + TURN_BYTES;
         while let Some(merged) = merger.merge_next(0) {
-            chunk.push(merged);
+            chunk.push(merged, u64::MAX);
             if chunk.size_bytes >= enough_bytes {
                 return Ok(context.now);
             }

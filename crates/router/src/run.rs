@@ -36,13 +36,31 @@ impl Merged {
     }
 
     fn seek(&self, key: &[u8]) -> usize {
-        let index = self.offsets.partition_point(|offset| self.changes.key_at(*offset) < key);
+        self.offset(self.offsets.partition_point(|offset| self.changes.key_at(*offset) < key))
+    }
+
+    /// The first place at or after `offset` that is between two changes.
+    fn boundary(&self, offset: usize) -> usize {
+        self.offset(self.offsets.partition_point(|start| *start < offset))
+    }
+
+    fn offset(&self, index: usize) -> usize {
         self.offsets.get(index).copied().unwrap_or(self.changes.as_bytes().len())
     }
 
-    fn within(&self, ranges: &[KeyRange]) -> Changes {
-        let spans = ranges.iter().map(|range| self.seek(&range.start)..self.seek(&range.end));
-        Changes::concatenate(spans.filter(|span| !span.is_empty()).map(|span| self.changes.between(span)))
+    /// The changes to `ranges` after their first `skip` bytes, up to the first that ends past
+    /// `limit` more. Also says whether that is all of them.
+    fn within(&self, ranges: &[KeyRange], mut skip: usize, mut limit: usize) -> (Changes, bool) {
+        let mut is_all = true;
+        let parts = ranges.iter().filter_map(|range| {
+            let (first, last) = (self.seek(&range.start), self.seek(&range.end));
+            let start = first.saturating_add(skip).min(last);
+            let end = if last - start <= limit { last } else { self.boundary(start + limit) };
+            (skip, limit) = (skip - (start - first), limit.saturating_sub(end - start));
+            is_all &= end == last;
+            (start < end).then(|| self.changes.between(start..end))
+        });
+        (Changes::concatenate(parts), is_all)
     }
 }
 
@@ -51,29 +69,38 @@ pub struct Run {
     pub after: Epoch,
     epochs: VecDeque<Merged>,
     pub size_bytes: u64,
+    /// The epoch and size of the latest giant.
+    giant: (Epoch, u64),
 }
 
 impl Run {
     pub fn new(range: KeyRange, after: Epoch) -> Run {
-        Run { range, after, epochs: VecDeque::new(), size_bytes: 0 }
+        Run { range, after, epochs: VecDeque::new(), size_bytes: 0, giant: (Epoch(0), 0) }
     }
 
     pub fn through(&self) -> Epoch {
         self.epochs.back().map_or(self.after, |merged| merged.epoch)
     }
 
-    pub fn push(&mut self, merged: Merged) {
+    pub fn push(&mut self, merged: Merged, giant_bytes: u64) {
+        if merged.size_bytes() >= giant_bytes {
+            self.giant = (merged.epoch, merged.size_bytes());
+        }
         self.size_bytes += merged.size_bytes();
         self.epochs.push_back(merged);
     }
 
-    /// Forgets the oldest epochs, until it fits and has none up to `stale`.
+    /// Forgets the oldest epochs, until it fits and has none up to `stale`. The latest giant, if
+    /// any, is not counted: dropping it before subscribers have it would only mean merging it again.
     pub fn shrink(&mut self, limit_bytes: u64, stale: Epoch) {
-        while let Some(oldest) =
-            self.epochs.pop_front_if(|oldest| self.size_bytes > limit_bytes || oldest.epoch <= stale)
-        {
+        while let Some(oldest) = self.epochs.front() {
+            let giant_bytes = if self.giant.0 > self.after { self.giant.1 } else { 0 };
+            if self.size_bytes - giant_bytes <= limit_bytes && oldest.epoch > stale {
+                break;
+            }
             self.size_bytes -= oldest.size_bytes();
             self.after = oldest.epoch;
+            self.epochs.pop_front();
         }
     }
 
@@ -81,20 +108,22 @@ impl Run {
         self.after <= after && after < self.through() && self.range.covers(span)
     }
 
-    /// Extends `batch` by at least one epoch, and stops once it has `limit_bytes`.
+    /// Extends an empty `batch`, by about `limit_bytes` at most.
     pub fn fill(&self, batch: &mut Batch, ranges: &[KeyRange], limit_bytes: u64) {
         let first = self.epochs.partition_point(|merged| merged.epoch <= batch.through);
-        let mut bytes = 0;
+        let (mut skip, mut room) = (batch.skipped_bytes as usize, limit_bytes as usize);
         for merged in self.epochs.range(first..) {
-            batch.through = merged.epoch;
-            batch.throttled = merged.throttled;
-            batch.topologies.extend(merged.topology.clone());
-            let changes = merged.within(ranges);
+            let (changes, is_all) = merged.within(ranges, std::mem::take(&mut skip), room);
+            room = room.saturating_sub(changes.as_bytes().len());
             if !changes.is_empty() {
-                bytes += changes.as_bytes().len() as u64;
                 batch.epochs.push((merged.epoch, changes));
             }
-            if bytes >= limit_bytes {
+            batch.throttled = merged.throttled;
+            if is_all {
+                batch.through = merged.epoch;
+                batch.topologies.extend(merged.topology.clone());
+            }
+            if room == 0 {
                 break;
             }
         }

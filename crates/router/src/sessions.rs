@@ -5,7 +5,7 @@
 
 use crate::Config;
 use crate::run::Run;
-use protocol::message::stream::{Batch, FromRouter, Subscribe};
+use protocol::message::stream::{Batch, FromRouter, Place, Subscribe};
 use protocol::{Context, Epoch, KeyRange, NodeId, Time, Topology};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ pub struct Cursor {
     ranges: Vec<KeyRange>,
     /// From the first key of `ranges` to the last.
     pub span: KeyRange,
-    pub after: Epoch,
+    pub place: Place,
     sent_bytes: u64,
     limit_bytes: u64,
     may_replay: bool,
@@ -58,14 +58,14 @@ impl Sessions {
         let cursor = self.cursors.entry((node, session)).or_insert(Cursor {
             ranges,
             span,
-            after,
+            place: after,
             sent_bytes: consumed_bytes,
             limit_bytes: 0,
             may_replay,
             topology_version,
             expires: now,
         });
-        cursor.after = cursor.after.max(after);
+        cursor.place = cursor.place.max(after);
         cursor.limit_bytes = consumed_bytes.saturating_add(window_bytes);
         cursor.topology_version = topology_version;
         cursor.expires = now + config.session_lease;
@@ -82,16 +82,16 @@ impl Sessions {
     /// Those that have fallen off the ring.
     pub fn laggards<'a>(&'a self, ring: &'a Run) -> impl Iterator<Item = &'a Cursor> {
         self.cursors.values().filter(|cursor| {
-            cursor.may_replay && cursor.after < ring.after && ring.range.covers(&cursor.span)
+            cursor.may_replay && cursor.place.epoch < ring.after && ring.range.covers(&cursor.span)
         })
     }
 
     /// Ends the laggards that need history from before `oldest`.
     pub fn end_before(&mut self, oldest: Epoch, ring: &Run, context: &mut Context) {
-        let is_lost = |cursor: &Cursor| cursor.may_replay && cursor.after < oldest.min(ring.after);
+        let is_lost = |cursor: &Cursor| cursor.may_replay && cursor.place.epoch < oldest.min(ring.after);
         for ((node, session), cursor) in self.cursors.extract_if(.., |_, cursor| is_lost(cursor)) {
             self.trimmed += 1;
-            context.send(node, FromRouter::Trimmed { session, after: cursor.after });
+            context.send(node, FromRouter::Trimmed { session, after: cursor.place.epoch });
         }
     }
 
@@ -112,12 +112,13 @@ impl Sessions {
                 }
             }
             while cursor.has_credit()
-                && let Some(run) = runs.clone().find(|run| run.has_next(cursor.after, &cursor.span))
+                && let Some(run) = runs.clone().find(|run| run.has_next(cursor.place.epoch, &cursor.span))
             {
                 let mut batch = Batch {
                     session,
-                    after: cursor.after,
-                    through: cursor.after,
+                    after: cursor.place.epoch,
+                    through: cursor.place.epoch,
+                    skipped_bytes: cursor.place.bytes,
                     epochs: Vec::new(),
                     topologies: Vec::new(),
                     topology_version: topology.version,
@@ -126,7 +127,7 @@ impl Sessions {
                     exhausted: false,
                 };
                 run.fill(&mut batch, &cursor.ranges, cursor.limit_bytes - cursor.sent_bytes);
-                cursor.after = batch.through;
+                cursor.place = batch.end();
                 cursor.sent_bytes = cursor.sent_bytes.saturating_add(batch.cost_bytes());
                 batch.exhausted = !cursor.has_credit();
                 self.batches += 1;

@@ -147,9 +147,27 @@ impl Oracle {
             "wrong stream: {router} streams {through}, which has not been cut"
         );
         let ranges = &self.sessions[&(subscriber, batch.session)];
-        let truth = self.epochs.range(Epoch(after.0 + 1)..).take_while(|(epoch, _)| **epoch <= through);
-        let wanted = |key: &[u8]| ranges.iter().any(|range| range.contains(key));
-        let truth = truth.flat_map(flatten).filter(|(_, change)| wanted(change.key));
+        let wanted = |change: &protocol::Change| ranges.iter().any(|range| range.contains(change.key));
+        let (start, end) = (batch.start(), batch.end());
+        let last = batch.epochs.last().map_or(through, |(epoch, _)| through.max(*epoch));
+        let mut whole: Vec<(Epoch, Changes)> = self
+            .epochs
+            .range(Epoch(after.0 + 1)..)
+            .take_while(|(epoch, _)| **epoch <= last)
+            .map(|(epoch, changes)| (*epoch, changes.iter().filter(wanted).collect::<Changes>()))
+            .filter(|(_, changes)| !changes.is_empty())
+            .collect();
+        if let Some((_, changes)) = whole.last_mut().filter(|_| end.bytes > 0) {
+            assert!(
+                end.bytes < changes.as_bytes().len() as u64,
+                "wrong stream: {router} does not finish {last}"
+            );
+            *changes = changes.between(0..end.bytes as usize);
+        }
+        if let Some((_, changes)) = whole.first_mut() {
+            *changes = changes.between(start.bytes as usize..changes.as_bytes().len());
+        }
+        let truth = whole.iter().flat_map(|(epoch, changes)| flatten((epoch, changes)));
         let given = batch.epochs.iter().flat_map(|(epoch, changes)| flatten((epoch, changes)));
         if !truth.clone().eq(given) {
             let truth: Vec<_> = truth.collect();

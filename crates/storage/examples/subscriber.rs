@@ -71,7 +71,7 @@ impl Subject {
         for (_, message) in std::mem::take(&mut self.context.outbox) {
             match message {
                 Message::ToRouter(ToRouter::Subscribe(it)) => {
-                    (self.session, self.streamed) = (Some(it.session), it.after)
+                    (self.session, self.streamed) = (Some(it.session), it.after.epoch)
                 }
                 Message::ToRouter(ToRouter::GetSnapshot { request }) => {
                     self.turn(Some(FromRouter::Snapshot { request, epoch: Epoch(1) }.into()));

@@ -9,7 +9,7 @@
 
 use crate::routers::{Patience, Routers};
 use crate::session::Session;
-use protocol::message::stream::Batch;
+use protocol::message::stream::{Batch, Place};
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time, Topology};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,6 +21,9 @@ pub struct Feed {
     /// Waiting for the owner. Credit is withheld while these fill the window.
     epochs: VecDeque<(Epoch, Changes)>,
     buffered_bytes: u64,
+    /// The beginning of the epoch after `through`. It takes no credit, or it could never be finished.
+    unfinished: Vec<Changes>,
+    unfinished_bytes: u64,
     pub topologies: VecDeque<Arc<Topology>>,
     home: Option<Session>,
     backup: Option<Session>,
@@ -41,6 +44,8 @@ impl Feed {
             through: after,
             epochs: VecDeque::new(),
             buffered_bytes: 0,
+            unfinished: Vec::new(),
+            unfinished_bytes: 0,
             topologies: VecDeque::new(),
             home: None,
             backup: None,
@@ -60,10 +65,15 @@ impl Feed {
         self.home.iter().chain(&self.backup).any(|session| session.number == number)
     }
 
+    fn place(&self) -> Place {
+        Place { epoch: self.through, bytes: self.unfinished_bytes }
+    }
+
     pub fn receive(&mut self, batch: Batch, routers: &mut Routers, now: Time) {
+        let place = self.place();
         let mut sessions = self.home.iter_mut().chain(&mut self.backup);
         let Some(session) = sessions.find(|session| session.number == batch.session) else { return };
-        if batch.after > self.through || batch.topology_version > routers.topology.version {
+        if batch.start() > place || batch.topology_version > routers.topology.version {
             routers.gaps += u64::from(!session.broken);
             session.broken = true;
             return;
@@ -71,9 +81,9 @@ impl Feed {
         session.received_bytes += batch.cost_bytes();
         session.exhausted = batch.exhausted;
         routers.received_bytes += batch.cost_bytes();
-        let (router, level) = (session.router, batch.through >= self.through);
+        let (router, level) = (session.router, batch.end() >= place);
         let from_home = self.home.as_ref().is_some_and(|home| home.number == batch.session);
-        if batch.through > self.through {
+        if batch.end() > place {
             routers.switches += u64::from(!from_home && self.serving != Some(router));
             self.serving = Some(router);
             self.advance(batch, routers, now);
@@ -85,9 +95,21 @@ impl Feed {
     }
 
     fn advance(&mut self, batch: Batch, routers: &Routers, now: Time) {
+        let mut skipped_bytes = if batch.after == self.through { batch.skipped_bytes } else { 0 };
         for (epoch, changes) in batch.epochs.into_iter().filter(|(epoch, _)| *epoch > self.through) {
-            self.buffered_bytes += size_bytes(&changes);
-            self.epochs.push_back((epoch, changes));
+            let length = changes.as_bytes().len();
+            let repeated = (self.unfinished_bytes - std::mem::take(&mut skipped_bytes)) as usize;
+            let mut changes = changes.between(repeated.min(length)..length);
+            if epoch > batch.through {
+                self.unfinished_bytes += changes.as_bytes().len() as u64;
+                self.unfinished.push(changes);
+            } else {
+                if std::mem::take(&mut self.unfinished_bytes) > 0 {
+                    changes = Changes::concatenate(self.unfinished.drain(..).chain([changes]));
+                }
+                self.buffered_bytes += size_bytes(&changes);
+                self.epochs.push_back((epoch, changes));
+            }
         }
         self.topologies.extend(batch.topologies.into_iter().filter(|topology| topology.since > self.through));
         self.through = batch.through;
@@ -143,19 +165,13 @@ impl Feed {
     }
 
     fn renew_sessions(&mut self, routers: &mut Routers, context: &mut Context) -> Time {
-        let mut wake = Time::NEVER;
+        let (mut wake, place) = (Time::NEVER, self.place());
         for slot in [&mut self.home, &mut self.backup] {
             if let Some(Session { router, broken: true, .. }) = *slot {
                 replace(slot, Some(router), routers, context);
             }
             if let Some(session) = slot {
-                wake = wake.min(session.renew(
-                    &self.ranges,
-                    self.through,
-                    self.buffered_bytes,
-                    routers,
-                    context,
-                ));
+                wake = wake.min(session.renew(&self.ranges, place, self.buffered_bytes, routers, context));
             }
         }
         wake

@@ -1,8 +1,8 @@
 //! A feed's connection to one router, and the credit that the router has been given.
 
 use crate::routers::Routers;
-use protocol::message::stream::{Subscribe, ToRouter};
-use protocol::{Context, Epoch, KeyRange, NodeId, Time};
+use protocol::message::stream::{Place, Subscribe, ToRouter};
+use protocol::{Context, KeyRange, NodeId, Time};
 
 pub struct Session {
     pub router: NodeId,
@@ -37,7 +37,7 @@ impl Session {
     pub fn renew(
         &mut self,
         ranges: &[KeyRange],
-        after: Epoch,
+        after: Place,
         buffered_bytes: u64,
         routers: &Routers,
         context: &mut Context,

@@ -4,6 +4,15 @@ use crate::{Changes, Epoch, KeyRange, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// A place in a stream. Every router yields the same bytes, so it means the same to them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// All of this epoch lies before it…
+    pub epoch: Epoch,
+    /// …and this much of the next.
+    pub bytes: u64,
+}
+
 /// Opens a session, or renews it. A router forgets one that is not renewed for a few seconds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subscribe {
@@ -11,7 +20,7 @@ pub struct Subscribe {
     /// In order, without overlap, and all in the router's shard.
     pub ranges: Vec<KeyRange>,
     /// The subscriber has everything up to here, perhaps from another router.
-    pub after: Epoch,
+    pub after: Place,
     /// The sum of [`Batch::cost_bytes`] that the subscriber has dealt with in this session.
     pub consumed_bytes: u64,
     /// The router stops once it has sent this much more.
@@ -24,12 +33,16 @@ pub struct Subscribe {
 }
 
 /// Every committed change to a session's ranges in the epochs after `after`, up to `through`.
+///
+/// An epoch that is larger than the credit is spread over several batches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
     pub session: u64,
     pub after: Epoch,
     pub through: Epoch,
-    /// Oldest first, and only those with changes.
+    /// How much of the first epoch is left out, because earlier batches had it.
+    pub skipped_bytes: u64,
+    /// Oldest first, and only those with changes. If the last is after `through`, more of it follows.
     pub epochs: Vec<(Epoch, Changes)>,
     /// Those that came into force in these epochs, oldest first.
     pub topologies: Vec<Arc<Topology>>,
@@ -42,6 +55,19 @@ pub struct Batch {
 }
 
 impl Batch {
+    pub fn start(&self) -> Place {
+        Place { epoch: self.after, bytes: self.skipped_bytes }
+    }
+
+    pub fn end(&self) -> Place {
+        let unfinished = self.epochs.last().filter(|(epoch, _)| *epoch > self.through);
+        let earlier = if self.through == self.after { self.skipped_bytes } else { 0 };
+        Place {
+            epoch: self.through,
+            bytes: earlier + unfinished.map_or(0, |(_, changes)| changes.as_bytes().len() as u64),
+        }
+    }
+
     /// What it costs in credit. Even an empty batch costs some, so that a frozen subscriber is sent few.
     pub fn cost_bytes(&self) -> u64 {
         128 + self.epochs.iter().map(|(_, changes)| 32 + changes.as_bytes().len() as u64).sum::<u64>()

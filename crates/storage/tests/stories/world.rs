@@ -245,7 +245,7 @@ impl World {
             self.sessions.iter_mut().filter(|(it, _)| !self.starved.contains(&it.0.0))
         {
             let mut send = |message: FromRouter| self.in_flight.push((ROUTER, to, message.into()));
-            let (after, through, topology_version) = (cursor.after, self.epoch, self.topology.version);
+            let (after, through, topology_version) = (cursor.after.epoch, self.epoch, self.topology.version);
             if after < self.trimmed {
                 send(FromRouter::Trimmed { session, after });
                 continue;
@@ -261,6 +261,7 @@ impl World {
             send(FromRouter::Topology(self.topology.clone()));
             let topologies = Vec::new();
             send(FromRouter::Batch(Batch {
+                skipped_bytes: 0,
                 session,
                 after,
                 through,
@@ -270,7 +271,7 @@ impl World {
                 throttled: false,
                 exhausted: false,
             }));
-            cursor.after = through;
+            cursor.after.epoch = through;
         }
     }
 
