@@ -16,6 +16,7 @@ mod oneshot;
 mod outcome;
 mod reads;
 mod stream;
+mod suspects;
 mod transaction;
 
 pub use buffer::Addition;

@@ -4,6 +4,7 @@
 //! request, and asking a second replica is always safe.
 
 use crate::oneshot::Sender;
+use crate::suspects::Suspects;
 use crate::{Config, Error, Result};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply};
 use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Time, Topology};
@@ -14,9 +15,6 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How long a replica that let a read down is passed over. It doubles each time, up to the most.
-const LEAST_SHUNNED: Duration = Duration::from_millis(10);
-const MOST_SHUNNED: Duration = Duration::from_secs(1);
 const MOST_TOPOLOGIES: usize = 32;
 
 #[derive(Default)]
@@ -30,7 +28,7 @@ pub struct Reads {
     /// When to look at each pending read again, soonest first.
     reviews: VecDeque<(Time, u64)>,
     nodes: HashMap<NodeId, Load>,
-    shunned: HashMap<(RangeId, NodeId), Shunned>,
+    suspects: Suspects,
     /// Oldest first. Beyond the most, the oldest is forgotten.
     topologies: VecDeque<Arc<Topology>>,
     last_id: u64,
@@ -74,11 +72,6 @@ struct Load {
     answered: Time,
 }
 
-struct Shunned {
-    until: Time,
-    length: Duration,
-}
-
 impl Reads {
     pub fn start(
         &mut self,
@@ -104,15 +97,17 @@ impl Reads {
     }
 
     pub fn receive(&mut self, from: NodeId, ReadReply { id, answer }: ReadReply, now: Time) {
-        let Some(pending) = self.pending.get_mut(&id) else { return };
+        let Some(pending) = self.pending.get_mut(&id) else {
+            if let Answer::Row(_) | Answer::Page(_) = answer {
+                self.suspects.answered(id, now);
+            }
+            return;
+        };
         let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
         let (replica, load) = ((ask.range, from), self.nodes.entry(from).or_default());
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_)) | (Answer::Page(_), Lookup::Scan(_)) => {
                 load.answered = now;
-                if !self.shunned.is_empty() && self.shunned.get(&replica).is_some_and(|it| it.until <= now) {
-                    self.shunned.remove(&replica);
-                }
                 return self.finish(id, Ok(answer));
             }
             (Answer::TooOld, _) => AskState::TooOld,
@@ -123,7 +118,7 @@ impl Reads {
             self.to_send.push(id);
         }
         if state == AskState::Declined {
-            self.shun(replica, now);
+            self.suspects.accuse(replica, now);
         }
     }
 
@@ -170,7 +165,7 @@ impl Reads {
                 return;
             }
             if silent {
-                self.shun((ask.range, ask.node), now);
+                self.suspects.accuse((ask.range, ask.node), now);
             }
         }
         let before = self.sent;
@@ -200,10 +195,22 @@ impl Reads {
         };
         // Starting at random breaks ties.
         let (head, tail) = replicas.split_at(context.random.random_range(0..replicas.len().max(1)));
-        let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node, now));
+        let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node));
         let Some(&node) = tail.iter().chain(head).filter(may_ask).min_by_key(cost) else { return };
 
         context.send(node, Read { id, snapshot: read.snapshot, lookup: read.lookup.clone() });
+        for &suspect in &range.replicas {
+            if self.suspects.contains((range.id, suspect)) {
+                self.last_id += 1;
+                self.suspects.try_out(
+                    (range.id, suspect),
+                    self.last_id,
+                    (read.snapshot, &read.lookup),
+                    config.hedge_after,
+                    context,
+                );
+            }
+        }
         let (range, load) = (range.id, self.nodes.entry(node).or_default());
         if load.before_turn.0 != self.turn {
             load.before_turn = (self.turn, load.outstanding);
@@ -236,26 +243,16 @@ impl Reads {
         }
     }
 
-    /// Prefers a replica that is not shunned, then the least loaded, then one that this turn is
+    /// Prefers a replica that is not a suspect, then the least loaded, then one that this turn is
     /// writing to anyway.
-    fn cost(&self, range: RangeId, node: NodeId, now: Time) -> (bool, u32, bool) {
+    fn cost(&self, range: RangeId, node: NodeId) -> (bool, u32, bool) {
         const WORTH_ANOTHER_MESSAGE: u32 = 64;
-        let shunned =
-            !self.shunned.is_empty() && self.shunned.get(&(range, node)).is_some_and(|it| it.until > now);
+        let is_suspect = self.suspects.contains((range, node));
         match self.nodes.get(&node) {
             Some(&Load { outstanding, before_turn: (turn, before), .. }) if turn == self.turn => {
-                (shunned, before.max(outstanding.saturating_sub(WORTH_ANOTHER_MESSAGE)), false)
+                (is_suspect, before.max(outstanding.saturating_sub(WORTH_ANOTHER_MESSAGE)), false)
             }
-            load => (shunned, load.map_or(0, |load| load.outstanding), true),
-        }
-    }
-
-    fn shun(&mut self, replica: (RangeId, NodeId), now: Time) {
-        if self.shunned.get(&replica).is_none_or(|shunned| shunned.until <= now) {
-            self.shunned.retain(|_, shunned| now - shunned.until < MOST_SHUNNED);
-            let length =
-                self.shunned.get(&replica).map_or(LEAST_SHUNNED, |it| (2 * it.length).min(MOST_SHUNNED));
-            self.shunned.insert(replica, Shunned { until: now + length, length });
+            load => (is_suspect, load.map_or(0, |load| load.outstanding), true),
         }
     }
 
