@@ -7,6 +7,7 @@
 use crate::Config;
 use crate::journals::Journals;
 use crate::oneshot::Sender;
+use crate::stopwatch::Stopwatch;
 use crate::stream::Stream;
 use protocol::message::append::Entry;
 use protocol::message::check::{Check, Footprint, Refusal, ToChecker};
@@ -54,6 +55,9 @@ pub struct Attempts {
     refusals: u64,
     voids: u64,
     unknowns: u64,
+    pub checking: Stopwatch,
+    /// From the last grant to the receipt.
+    pub ordering: Stopwatch,
 }
 
 struct Live {
@@ -61,6 +65,7 @@ struct Live {
     due: Epoch,
     deadline: Epoch,
     generation: Generation,
+    stage_began: Time,
     give_up: Time,
     doublings: u32,
     commits_before: u64,
@@ -110,6 +115,7 @@ impl Attempts {
             Ok(()) => {
                 *granted = true;
                 if live.checkers.iter().all(|(_, granted)| *granted) {
+                    self.checking.add(context.now - std::mem::replace(&mut live.stage_began, context.now));
                     self.granted.push_back(id);
                 }
             }
@@ -117,8 +123,9 @@ impl Attempts {
         }
     }
 
-    pub fn committed(&mut self, id: AttemptId, epoch: Epoch) {
+    pub fn committed(&mut self, id: AttemptId, epoch: Epoch, now: Time) {
         if let Some(live) = self.live.remove(&id) {
+            self.ordering.add(now - live.stage_began);
             self.latency.observe(epoch.since(live.due));
             (self.commits, self.doublings) = (self.commits + 1, 0);
             live.sender.send(Fate::Committed(epoch));
@@ -228,6 +235,7 @@ impl Attempts {
                 due,
                 deadline,
                 generation,
+                stage_began: context.now,
                 give_up,
                 doublings,
                 commits_before: self.commits,

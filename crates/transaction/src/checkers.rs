@@ -2,6 +2,7 @@
 
 use crate::Config;
 use crate::oneshot::Sender;
+use crate::stopwatch::Stopwatch;
 use protocol::message::check::{Question, Reply, ToChecker};
 use protocol::{Context, HashMap, Key, NodeId, Time, TransactionId};
 use smallvec::SmallVec;
@@ -14,12 +15,19 @@ use std::time::Duration;
 #[derive(Default)]
 pub struct Checkers {
     outbox: Vec<(NodeId, ToChecker)>,
-    asked: HashMap<u64, (Time, Sender<Option<Reply>>)>,
+    asked: HashMap<u64, Asked>,
     unstamped: Vec<(u64, Duration, Sender<Option<Reply>>)>,
     timeouts: BTreeSet<(Time, u64)>,
     last_id: u64,
     leases: HashMap<TransactionId, Lease>,
     next_renewal: Time,
+    pub stopwatch: Stopwatch,
+}
+
+struct Asked {
+    sent: Time,
+    timeout: Time,
+    sender: Sender<Option<Reply>>,
 }
 
 struct Lease {
@@ -43,8 +51,9 @@ impl Checkers {
         self.unstamped.push((self.last_id, timeout, sender));
     }
 
-    pub fn receive(&mut self, id: u64, reply: Reply) {
-        if let Some((timeout, sender)) = self.asked.remove(&id) {
+    pub fn receive(&mut self, id: u64, reply: Reply, now: Time) {
+        if let Some(Asked { sent, timeout, sender }) = self.asked.remove(&id) {
+            self.stopwatch.add(now - sent);
             self.timeouts.remove(&(timeout, id));
             sender.send(Some(reply));
         }
@@ -80,12 +89,13 @@ impl Checkers {
     pub fn tick(&mut self, config: &Config, context: &mut Context) -> Time {
         self.outbox.drain(..).for_each(|(checker, message)| context.send(checker, message));
         for (id, timeout, sender) in self.unstamped.drain(..) {
-            self.asked.insert(id, (context.now + timeout, sender));
-            self.timeouts.insert((context.now + timeout, id));
+            let (sent, timeout) = (context.now, context.now + timeout);
+            self.asked.insert(id, Asked { sent, timeout, sender });
+            self.timeouts.insert((timeout, id));
         }
         while let Some(&(_, id)) = self.timeouts.first().filter(|(time, _)| *time <= context.now) {
             self.timeouts.pop_first();
-            self.asked.remove(&id).expect("every timeout has its question").1.send(None);
+            self.asked.remove(&id).expect("every timeout has its question").sender.send(None);
         }
         self.timeouts.first().map_or(Time::NEVER, |(time, _)| *time).min(self.renew(config, context))
     }

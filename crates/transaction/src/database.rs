@@ -300,7 +300,9 @@ impl Node for Database {
             Message::AppendReply(reply) => {
                 parts.journals.receive(from, reply, parts.stream.topology(), context)
             }
-            Message::FromChecker(FromChecker::Reply { id, reply }) => parts.checkers.receive(id, reply),
+            Message::FromChecker(FromChecker::Reply { id, reply }) => {
+                parts.checkers.receive(id, reply, context.now)
+            }
             Message::FromChecker(FromChecker::Checked { attempt, result }) => {
                 parts.attempts.checked(from, attempt, result, context);
             }
@@ -343,8 +345,18 @@ impl Node for Database {
             .chain(parts.reads.metrics())
             .chain(parts.attempts.metrics())
             .chain(parts.admission.metrics());
-        let metrics =
-            metrics.map(|(name, value)| (name.into(), value)).chain(parts.stream.subscriber.metrics());
+        let stages = [
+            ("snapshot", &parts.stream.stopwatch),
+            ("lookup", &parts.reads.stopwatch),
+            ("claim", &parts.checkers.stopwatch),
+            ("check", &parts.attempts.checking),
+            ("journal", &parts.journals.stopwatch),
+            ("receipt", &parts.attempts.ordering),
+        ];
+        let metrics = metrics
+            .map(|(name, value)| (name.into(), value))
+            .chain(stages.into_iter().flat_map(|(stage, stopwatch)| stopwatch.metrics(stage)))
+            .chain(parts.stream.subscriber.metrics());
         let seated = parts.stream.topology().checkers.values().all(Option::is_some);
         Report {
             ready: seated && parts.stream.is_flowing(parts.now),

@@ -4,6 +4,7 @@
 //! a journal pauses, only the appends already on their way are caught. Choosing afresh for each
 //! append would walk into every pause in the cluster, and would send more, smaller messages.
 
+use crate::stopwatch::Stopwatch;
 use protocol::message::append::{Append, AppendReply, Entry};
 use protocol::{AttemptId, Context, JournalId, NodeId, Time, Topology};
 use rand::seq::IteratorRandom;
@@ -31,6 +32,7 @@ pub struct Journals {
     current: Option<(JournalId, Time)>,
     surveyed: Time,
     last_number: u64,
+    pub stopwatch: Stopwatch,
 }
 
 #[derive(Default)]
@@ -135,6 +137,10 @@ impl Journals {
                 (journal.term, journal.answered) = (term, Some(context.now));
                 let probe = journal.probe.take_if(|(probe, _)| *probe <= number);
                 let answered = journal.unanswered.partition_point(|(append, _)| *append <= number);
+                journal
+                    .unanswered
+                    .range(..answered)
+                    .for_each(|(_, sent)| self.stopwatch.add(context.now - *sent));
                 if let Some((_, sent)) = journal.unanswered.drain(..answered).next().or(probe) {
                     journal.latency = (3 * journal.latency + (context.now - sent)) / 4;
                 }

@@ -15,6 +15,7 @@ mod lock;
 mod oneshot;
 mod outcome;
 mod reads;
+mod stopwatch;
 mod stream;
 mod suspects;
 mod transaction;

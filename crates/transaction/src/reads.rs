@@ -4,6 +4,7 @@
 //! request, and asking a second replica is always safe.
 
 use crate::oneshot::Sender;
+use crate::stopwatch::Stopwatch;
 use crate::suspects::Suspects;
 use crate::{Config, Error, Result};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply};
@@ -36,6 +37,7 @@ pub struct Reads {
     sent: u64,
     merged: u64,
     hedged: u64,
+    pub stopwatch: Stopwatch,
 }
 
 struct Pending {
@@ -108,6 +110,7 @@ impl Reads {
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_)) | (Answer::Page(_), Lookup::Scan(_)) => {
                 load.answered = now;
+                self.stopwatch.add(now - pending.began.unwrap_or(now));
                 return self.finish(id, Ok(answer));
             }
             (Answer::TooOld, _) => AskState::TooOld,

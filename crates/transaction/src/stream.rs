@@ -5,6 +5,7 @@
 
 use crate::attempts::Attempts;
 use crate::oneshot::Sender;
+use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use protocol::{Changes, Context, Epoch, Key, KeyRange, NodeId, Operation, TableId, Time, Topology};
 use std::collections::VecDeque;
@@ -27,6 +28,7 @@ pub struct Stream {
     schema_versions: VecDeque<Epoch>,
     /// Oldest first. There is at most one for each transaction.
     waiters: VecDeque<Waiter>,
+    pub stopwatch: Stopwatch,
 }
 
 struct Waiter {
@@ -54,6 +56,7 @@ impl Stream {
             advanced: Time::ZERO,
             schema_versions: VecDeque::new(),
             waiters: VecDeque::new(),
+            stopwatch: Stopwatch::default(),
         };
         stream.subscribe();
         stream
@@ -118,7 +121,9 @@ impl Stream {
                     if self.position.is_none() {
                         self.schema_versions = VecDeque::from([after]);
                     }
-                    epochs.iter().for_each(|(epoch, changes)| self.apply(*epoch, changes, attempts));
+                    epochs
+                        .iter()
+                        .for_each(|(epoch, changes)| self.apply(*epoch, changes, attempts, context.now));
                     (self.position, self.advanced) = (Some(through), context.now);
                 }
                 Event::Snapshot { ticket, epoch } => {
@@ -141,10 +146,10 @@ impl Stream {
         }
     }
 
-    fn apply(&mut self, epoch: Epoch, changes: &Changes, attempts: &mut Attempts) {
+    fn apply(&mut self, epoch: Epoch, changes: &Changes, attempts: &mut Attempts, now: Time) {
         for change in changes.iter() {
             if change.key == &self.receipt_key[..] {
-                attempts.committed(change.attempt, epoch);
+                attempts.committed(change.attempt, epoch, now);
             } else if change.operation != Operation::Mark && self.schema_versions.back() != Some(&epoch) {
                 if self.schema_versions.len() == SCHEMA_CHANGES_KEPT {
                     self.schema_versions.pop_front();
@@ -159,7 +164,10 @@ impl Stream {
             let waiter = self.waiters.pop_front().expect("counted above");
             let waited = waiter.waited + (now - waiter.since.unwrap_or(now));
             match waiter.wants {
-                Wants::Exactly(epoch) if epoch <= position => waiter.sender.send(Ok((epoch, waited))),
+                Wants::Exactly(epoch) if epoch <= position => {
+                    self.stopwatch.add(waited);
+                    waiter.sender.send(Ok((epoch, waited)));
+                }
                 Wants::AtLeast(epoch) if epoch <= position => waiter.sender.send(Ok((position, waited))),
                 _ => self.waiters.push_back(waiter),
             }
