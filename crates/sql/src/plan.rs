@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use datum::{Function, Text, Type};
 use protocol::row::Columns;
-use transaction::Reading;
+use transaction::{LockMode, Reading};
 
 use crate::OutputColumn;
 use crate::catalog::Layout;
@@ -157,6 +157,8 @@ pub struct Scan {
     pub pushed: Vec<(u16, Pushed)>,
     /// It may run many times in one statement, always over the same ranges.
     pub repeats: bool,
+    /// The rows that pass are locked next.
+    pub locks: Option<LockMode>,
 }
 
 #[derive(Clone, Debug)]
@@ -295,7 +297,7 @@ pub enum WindowFunction {
 pub struct Lock {
     /// Each table with the first slot of its row.
     pub tables: Vec<(Rc<Layout>, Slot)>,
-    pub exclusive: bool,
+    pub mode: LockMode,
     pub wait: LockWait,
     pub limit: Option<Limit>,
 }
@@ -398,7 +400,7 @@ impl Plan {
     }
 
     pub fn scan(layout: Rc<Layout>, first: Slot) -> Plan {
-        let (filter, access, limit, decoded, pushed, repeats) = Default::default();
+        let (filter, access, limit, decoded, pushed, repeats, locks) = Default::default();
         let scan = Scan {
             layout,
             first,
@@ -409,6 +411,7 @@ impl Plan {
             reading: Columns::ALL.into(),
             pushed,
             repeats,
+            locks,
         };
         Plan::leaf(Node::Scan(Box::new(scan)))
     }

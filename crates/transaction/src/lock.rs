@@ -4,12 +4,13 @@
 //! at commit.
 
 use crate::buffer::Target;
+use crate::oneshot::Receiver;
 use crate::transaction::State;
 use crate::{Error, Reading, Result, Transaction};
-use futures_util::future::try_join_all;
+use futures_util::future::{OptionFuture, try_join_all};
 use protocol::message::check::{Claim, ClaimMode, Patience, Pick, Question, Refusal, Reply};
 use protocol::row::Columns;
-use protocol::{Epoch, Key, NodeId, TransactionId};
+use protocol::{Epoch, Key, Node, NodeId, Topology, TransactionId};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -49,12 +50,32 @@ pub struct Places {
     queued: usize,
     /// Shared with the lease, which lapses if this stays false.
     activity: Option<Rc<Cell<bool>>>,
+    ahead: Option<Ahead>,
+}
+
+/// A claim that was sent beside the read of its rows.
+struct Ahead {
+    /// In order.
+    keys: Vec<Key>,
+    mode: ClaimMode,
+    reply: Receiver<Option<Reply>>,
+}
+
+impl Ahead {
+    /// The reply, if it settles a claim of these keys.
+    async fn reply_for(self, keys: &[Key], mode: ClaimMode) -> Option<Reply> {
+        let covers = self.mode == mode && keys.iter().all(|key| self.keys.binary_search(key).is_ok());
+        let reply = covers.then_some(self.reply)?.await?;
+        // Trouble with a row that the statement turned out not to want is none of its business.
+        (reply == Reply::Turn || self.keys.len() == keys.len()).then_some(reply)
+    }
 }
 
 struct Place {
     checker: NodeId,
     /// `None` until its turn has come with the row unchanged.
     held: Option<ClaimMode>,
+    saw_change: bool,
 }
 
 impl Places {
@@ -72,7 +93,7 @@ impl Places {
     fn queue(&mut self, key: &Key, checker: NodeId) {
         let place = self.places.entry(key.clone()).or_insert_with(|| {
             self.queued += 1;
-            Place { checker, held: None }
+            Place { checker, held: None, saw_change: false }
         });
         place.checker = checker;
     }
@@ -94,12 +115,31 @@ impl Places {
 }
 
 impl Transaction {
+    /// Says that the statement is about to read these rows, and to lock those that it wants. The
+    /// claim then travels beside the read, which saves a round trip.
+    pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
+        let (topology, mode) = (self.database.topology(), mode.claim_mode());
+        let Some(keys) = self.still_to_claim(keys, mode, &topology).into_iter().next() else { return };
+        if let Some(seat) = topology
+            .checkers
+            .get(&keys[0])
+            .1
+            .filter(|_| self.has_snapshot() && !self.database.config().first_committer_wins)
+        {
+            let question =
+                Question::Claim { claim: self.enter_queues(seat.node, &keys, mode), wait: Patience::None };
+            let reply = self.database.ask(seat.node, question, self.database.config().ask_again_after);
+            self.state().places.ahead = Some(Ahead { keys, mode, reply });
+        }
+    }
+
     /// Waits its turn for rows that the statement has read. Fails with [`Error::Rerun`] if one has
     /// changed and the snapshot could follow, so call it before the client sees any result.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         if !self.database.config().first_committer_wins {
             self.snapshot().await?;
-            for keys in self.still_to_claim(keys, mode.claim_mode()).await? {
+            let topology = self.database.seated_topology().await?;
+            for keys in self.still_to_claim(keys, mode.claim_mode(), &topology) {
                 if let Some((key, epoch)) = self.claim(keys, mode.claim_mode(), wait).await? {
                     self.refresh(key, epoch).await?;
                     return Err(Error::Rerun);
@@ -120,15 +160,14 @@ impl Transaction {
 
     /// One group for each checker, in key order, so that two statements cannot deadlock by
     /// claiming the same rows.
-    async fn still_to_claim(&self, keys: &[Key], mode: ClaimMode) -> Result<Vec<Vec<Key>>> {
-        let topology = self.database.seated_topology().await?;
+    fn still_to_claim(&self, keys: &[Key], mode: ClaimMode, topology: &Topology) -> Vec<Vec<Key>> {
         let state = self.state();
         let mut keys: Vec<Key> = keys.iter().filter(|key| !state.places.holds(key, mode)).cloned().collect();
         keys.sort_unstable();
         keys.dedup();
         keys.truncate(MAX_PLACES.saturating_sub(state.places.places.len() - state.places.queued));
         let same_seat = |a: &Key, b: &Key| topology.checkers.index_of(a) == topology.checkers.index_of(b);
-        Ok(keys.chunk_by(same_seat).map(<[Key]>::to_vec).collect())
+        keys.chunk_by(same_seat).map(<[Key]>::to_vec).collect()
     }
 
     /// Queues for keys of one checker. Returns a key and an epoch if the rows changed meanwhile.
@@ -139,26 +178,40 @@ impl Transaction {
         wait: Wait,
     ) -> Result<Option<(Key, Epoch)>> {
         // One that saw a change and came back wants the row whatever it holds.
-        let came_back = self.state().places.places.get(&keys[0]).is_some_and(|place| place.held.is_none());
+        let came_back = self.state().places.places.get(&keys[0]).is_some_and(|place| place.saw_change);
         let patient =
             if came_back || mode == ClaimMode::Add { Patience::UntilTurn } else { Patience::UntilChanged };
         let mut patience = if wait == Wait::No { Patience::None } else { patient };
         let config = self.database.config();
-        let (mut waited, mut unanswered) = (Duration::ZERO, Duration::ZERO);
+        let (mut waited, mut unanswered, mut was_blocked) = (Duration::ZERO, Duration::ZERO, false);
+        let (id, ahead) = (self.id(), self.state().places.ahead.take());
+        let mut early = OptionFuture::from(ahead.map(|ahead| ahead.reply_for(&keys, mode))).await.flatten();
         let result = loop {
-            let checker = self.database.checker_of(&keys[0]).await?;
-            let claim = self.enter_queues(checker, &keys, mode);
-            let id = claim.transaction;
             let timeout = match wait {
                 Wait::For(limit) if waited < limit => config.ask_again_after.min(limit - waited),
                 _ => config.ask_again_after,
             };
-            match self.database.ask(checker, Question::Claim { claim, wait: patience }, timeout).await {
+            let reply = match early.take() {
+                Some(reply) => Some(reply),
+                None => {
+                    let checker = self.database.checker_of(&keys[0]).await?;
+                    let claim = self.enter_queues(checker, &keys, mode);
+                    self.database.ask(checker, Question::Claim { claim, wait: patience }, timeout).await
+                }
+            };
+            match reply {
                 Some(Reply::Turn) => {
                     keys.iter().for_each(|key| self.state().places.hold(key, mode));
                     break Ok(None);
                 }
-                Some(Reply::Changed(epoch)) => break Ok(Some((keys[0].clone(), epoch))),
+                Some(Reply::Changed(epoch)) => {
+                    self.state()
+                        .places
+                        .places
+                        .entry(keys[0].clone())
+                        .and_modify(|place| place.saw_change = true);
+                    break Ok(Some((keys[0].clone(), epoch)));
+                }
                 Some(Reply::Blocked { key, chain }) => {
                     if wait == Wait::No || matches!(wait, Wait::For(limit) if waited >= limit) {
                         break Err(Error::LockNotAvailable(key));
@@ -167,7 +220,7 @@ impl Transaction {
                         break Err(Error::Deadlock(key));
                     }
                     self.database.checkers(|checkers| checkers.set_chain(id, chain));
-                    (patience, unanswered) = (patient, Duration::ZERO);
+                    (patience, unanswered, was_blocked) = (patient, Duration::ZERO, true);
                 }
                 _ if unanswered >= config.read_patience => break Err(Error::Unavailable("a checker")),
                 // Silence is a long queue or a lost message. Ask which.
@@ -179,8 +232,7 @@ impl Transaction {
         if let Ok(Some((key, _))) | Err(Error::LockNotAvailable(key) | Error::Deadlock(key)) = &result {
             self.database.note_contention(key);
         }
-        if !waited.is_zero() {
-            let id = self.state().id;
+        if was_blocked {
             self.database.checkers(|checkers| checkers.set_chain(id, Vec::new()));
         }
         if result.is_err() {
@@ -265,6 +317,7 @@ impl Transaction {
         {
             let mut state = self.state();
             state.undo_statement();
+            state.places.ahead = None;
             if state.pinned || !state.reads.is_complete() {
                 return Err(Error::Conflict(key));
             }
@@ -307,6 +360,7 @@ impl Transaction {
     }
 
     pub(crate) fn leave_unwanted_places(&self, state: &mut State) {
+        state.places.ahead = None;
         if state.places.queued > 0 {
             self.leave(state.id, state.places.remove_if(|_, place| place.held.is_none()));
         }

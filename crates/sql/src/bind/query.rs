@@ -5,6 +5,8 @@
 
 use datum::{Error, Result, Text, Type, code};
 
+use transaction::LockMode;
+
 use super::expression::star_qualifier;
 use super::scope::{Allows, only_match, unqualified};
 use super::types::check_comparable;
@@ -346,7 +348,8 @@ impl Binder<'_> {
         tables.iter().try_for_each(|(layout, _)| self.require(Privileges::UPDATE, layout.table.oid))?;
         self.writes = true;
         let exclusive = clause.strength() >= ast::LockClauseStrength::LcsFornokeyupdate;
-        Ok(plan.then(Node::Lock(Lock { tables, exclusive, wait, limit })))
+        let mode = if exclusive { LockMode::Update } else { LockMode::Share };
+        Ok(plan.then(Node::Lock(Lock { tables, mode, wait, limit })))
     }
 
     fn values(&mut self, lists: &[ast::Node]) -> Result<Query> {

@@ -14,7 +14,7 @@ pub fn candidates_for(wanted: usize) -> usize {
 
 impl Execution<'_> {
     pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
-        let mode = if lock.exclusive { LockMode::Update } else { LockMode::Share };
+        let mode = lock.mode;
         let mut wanted = self.rows_wanted(&lock.limit).await?;
         let mut batch = if lock.wait == LockWait::Skip { candidates_for(wanted) } else { wanted };
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));

@@ -17,6 +17,8 @@ use crate::plan::{KeyBounds, KeyValues, Pushed, Scan};
 /// A range of a first column that holds no more integers than this is read value by value, since
 /// otherwise every bucket has to be asked.
 const MOST_ENUMERATED: i64 = 512;
+/// A statement that will lock no more rows than this claims them while it reads them.
+const MOST_CLAIMED_AHEAD: i64 = 16;
 /// Lists for further columns are left to the filter once they would multiply to more keys than this.
 const MOST_PREFIXES: usize = 65_536;
 
@@ -115,6 +117,9 @@ impl Execution<'_> {
         if reader.lookups() > 1 {
             remove_overlaps(&mut reader);
         }
+        if let Some(mode) = scan.locks.filter(|_| reader.points.len() <= MOST_CLAIMED_AHEAD as usize) {
+            self.transaction.claim_ahead(&reader.points, mode);
+        }
         if !reader.ranges.is_empty() {
             for (column, pushed) in &scan.pushed {
                 let test = match pushed {
@@ -169,16 +174,16 @@ impl Execution<'_> {
             let is_lower = matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
             tighten(if is_lower { &mut lower } else { &mut upper }, is_lower, value, comparison.is_strict());
         }
-        if prefixes.columns == 0 {
-            match few_integers(&lower, &upper) {
-                Some(values) => {
-                    prefixes.extend(&values);
-                    (lower, upper) = (Bound::Unbounded, Bound::Unbounded);
-                }
-                None => {
-                    prefixes.keys.extend((0..=u8::MAX).map(|bucket| Key::new(bucket, index.storage, &[])))
-                }
-            }
+        let most = match prefixes.columns {
+            0 => MOST_ENUMERATED,
+            known if scan.locks.is_some() && known + 1 == index.keys.len() => MOST_CLAIMED_AHEAD,
+            _ => 0,
+        };
+        if let Some(values) = few_integers(&lower, &upper, most) {
+            prefixes.extend(&values);
+            (lower, upper) = (Bound::Unbounded, Bound::Unbounded);
+        } else if prefixes.columns == 0 {
+            prefixes.keys.extend((0..=u8::MAX).map(|bucket| Key::new(bucket, index.storage, &[])));
         }
         if unique && prefixes.columns == index.keys.len() {
             reader.points.append(&mut prefixes.keys);
@@ -204,14 +209,14 @@ fn tighten(bound: &mut Bound<Value>, is_lower: bool, value: Value, strict: bool)
     }
 }
 
-fn few_integers(lower: &Bound<Value>, upper: &Bound<Value>) -> Option<Vec<Value>> {
+fn few_integers(lower: &Bound<Value>, upper: &Bound<Value>, most: i64) -> Option<Vec<Value>> {
     let inclusive = |bound: &Bound<Value>, inwards: i64| match bound {
         Bound::Included(Value::Int(number)) => Some(*number),
         Bound::Excluded(Value::Int(number)) => number.checked_add(inwards),
         _ => None,
     };
     let (low, high) = (inclusive(lower, 1)?, inclusive(upper, -1)?);
-    (high.checked_sub(low)? < MOST_ENUMERATED).then(|| (low..=high).map(Value::Int).collect())
+    (high.checked_sub(low)? < most).then(|| (low..=high).map(Value::Int).collect())
 }
 
 fn range_within(prefix: &Key, lower: &Bound<Value>, upper: &Bound<Value>, scratch: &mut Vec<u8>) -> KeyRange {

@@ -1,6 +1,6 @@
 //! Works out which values each operator has to keep, and which columns each read depends on.
 
-use transaction::Reading;
+use transaction::{LockMode, Reading};
 
 use super::each_subquery;
 use crate::expression::{Expr, Slot};
@@ -93,6 +93,9 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
         _ => {}
     }
     plan.inputs.iter_mut().for_each(|input| mark(input, &below, looked_at));
+    if let [Plan { node: Node::Scan(scan), .. }] = &mut plan.inputs[..] {
+        scan.locks = lock_mode(&plan.node).filter(|_| scan.access.index == 0 && scan.limit.is_none());
+    }
     if let Node::Lock(lock) = &plan.node
         && lock.wait == LockWait::Skip
     {
@@ -101,5 +104,18 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
             Node::Scan(scan) if candidates.contains(&scan.first) => scan.reading = Reading::Untracked,
             _ => {}
         });
+    }
+}
+
+/// How `node` locks every row of its input, if it does.
+fn lock_mode(node: &Node) -> Option<LockMode> {
+    match node {
+        Node::Lock(lock) if lock.wait != LockWait::Skip => Some(lock.mode),
+        Node::Write(write) => match &write.action {
+            Action::Update(update) if update.counters.is_empty() => Some(LockMode::Write),
+            Action::Delete => Some(LockMode::Write),
+            _ => None,
+        },
+        _ => None,
     }
 }
