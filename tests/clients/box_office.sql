@@ -38,6 +38,7 @@ CREATE UNIQUE INDEX ON fans (lower(email));
 CREATE INDEX unsold ON seats (event, price DESC) INCLUDE (tier) WHERE fan IS NULL;
 CREATE VIEW takings AS SELECT title, sum(price) AS total FROM events JOIN seats ON event = id GROUP BY title;
 COMMENT ON TABLE seats IS 'One row for each seat of each event';
+COMMENT ON CONSTRAINT not_free ON seats IS 'Gifts have a price too';
 COMMENT ON COLUMN seats.fan IS 'NULL until it''s sold';
 
 INSERT INTO fans (email, photo, profile)

@@ -104,6 +104,13 @@ def a_statement_can_time_out(db):
     raises(errors.QueryCanceled, lambda: db.execute("SELECT pg_sleep(600)"))
 
 
+def an_advisory_lock_ends_with_its_session(db):
+    with connect() as other:
+        other.execute("SELECT pg_advisory_lock(1)")
+        assert db.execute("SELECT pg_try_advisory_lock(1)").fetchone() == (False,)
+    db.execute("SELECT pg_advisory_lock(1)")
+
+
 def connect():
     return psycopg.connect(os.environ["DATABASE_URL"], autocommit=True, options="-c search_path=psycopg")
 
@@ -116,6 +123,7 @@ for story in (
     copy_goes_in_and_out,
     a_statement_can_be_stopped,
     a_statement_can_time_out,
+    an_advisory_lock_ends_with_its_session,
 ):
     with connect() as connection:
         story(connection)

@@ -28,6 +28,7 @@ use crate::parse::Name;
 const CATALOG: TableId = TableId::FIRST_FOR_SQL;
 /// The positions of sequences.
 pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
+pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
 
 pub const PUBLIC_SCHEMA: Oid = 2200;
 /// As in PostgreSQL, where tools take smaller oids to be built in.

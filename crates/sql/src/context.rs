@@ -6,6 +6,7 @@ use std::rc::Rc;
 use datum::{Enumeration, Environment, Error, Result, TimeZone, Type, Value, code};
 
 use crate::Engine;
+use crate::advisory::Locks;
 use crate::catalog::{Catalog, EVERYONE, FOUNDER, ForeignKey, Object, Oid};
 use crate::execute::Obligation;
 use crate::settings::{self, Settings};
@@ -31,6 +32,7 @@ pub struct Context {
 
     /// For `currval`, with the most recently used sequence last.
     pub sequence_values: RefCell<Vec<(Oid, i64)>>,
+    pub locks: Rc<Locks>,
     pub notices: RefCell<Vec<(&'static str, Error)>>,
 }
 
@@ -61,6 +63,7 @@ impl Context {
             constraint_modes,
         };
         Ok(Context {
+            locks: Locks::new(engine.host.random()),
             engine,
             process_id,
             login: Cell::new(None),

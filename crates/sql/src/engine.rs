@@ -35,6 +35,9 @@ pub struct Engine {
     pub(crate) rows_since_turn: Cell<u32>,
     /// Raised after a change of schema, for [`Self::tidy`].
     pub(crate) untidy: Signal,
+    /// The advisory locks of each session that may have any.
+    pub(crate) lock_holders: RefCell<std::collections::BTreeMap<u64, Rc<crate::advisory::Locks>>>,
+    pub(crate) has_lock_holders: Signal,
     /// A buffer to borrow by taking it, and to put back.
     pub(crate) scratch: Cell<Vec<u8>>,
     /// By schema version, most recently loaded last.
@@ -73,6 +76,8 @@ impl Engine {
             sequences: SequenceBlocks::default(),
             rows_since_turn: Cell::new(0),
             untidy: Signal::default(),
+            lock_holders: RefCell::default(),
+            has_lock_holders: Signal::default(),
             scratch: Cell::default(),
             catalogs: RefCell::default(),
             loading: Default::default(),
@@ -86,6 +91,11 @@ impl Engine {
         let catalog = self.catalogs.borrow().last()?.1.clone();
         let (table, key) = crate::failure::describe(key, &catalog, &datum::Fixed::default())?;
         Some(format!("{table} {}", key.unwrap_or_default()))
+    }
+
+    /// The work that belongs to no statement. It never returns: run it beside the sessions.
+    pub async fn tidy(self: Rc<Self>) {
+        futures_util::future::join(self.empty_retired(), self.tend_locks()).await;
     }
 
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {

@@ -68,6 +68,7 @@ pub struct Execution<'a> {
     changes: RefCell<Vec<Changes>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
     changed: RefCell<HashSet<Key>>,
+    lock_tally: crate::advisory::Tally,
     /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
     pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
 }
@@ -117,6 +118,7 @@ impl<'a> Execution<'a> {
             rescans: RefCell::default(),
             changes: RefCell::default(),
             changed: RefCell::default(),
+            lock_tally: RefCell::default(),
             counts: None,
         }
     }
@@ -136,11 +138,11 @@ impl<'a> Execution<'a> {
             Box::pin(self.cte_rows(cte)).await?;
         }
         let changes = self.changes.take();
-        if changes.is_empty() {
-            Ok(())
-        } else {
-            Box::pin(apply(self.context, self.transaction, changes)).await
+        if !changes.is_empty() {
+            Box::pin(apply(self.context, self.transaction, changes)).await?;
         }
+        self.context.locks.settle(&self.lock_tally);
+        Ok(())
     }
 
     /// Runs the statement to its end, and returns its outputs.

@@ -84,6 +84,7 @@ pub enum Effect {
     TransactionId,
     TransactionStatus,
     Sleep,
+    Advisory(crate::advisory::Request),
     /// The hidden key of a table that has no primary key.
     RowId,
 }

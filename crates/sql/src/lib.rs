@@ -5,6 +5,7 @@
 //! connection's state, and an [`Engine`] is what the sessions of one thread share. Nothing here does
 //! I/O or reads a clock, so the simulator runs the same code as a gateway.
 
+mod advisory;
 mod bind;
 mod catalog;
 mod client;

@@ -298,3 +298,51 @@ fn a_crowd_sees_no_conflicts_while_indexes_are_built() {
         assert_eq!(digest(indexed), digest(scanned));
     }
 }
+
+#[test]
+fn a_session_lock_counts_and_outlives_transactions() {
+    tell("
+        a SELECT pg_try_advisory_lock(7), pg_try_advisory_lock(7) => t | t
+        b SELECT pg_try_advisory_lock(7), pg_try_advisory_xact_lock(7), pg_try_advisory_lock(0, 7) => f | f | t
+        b BEGIN
+        b SELECT pg_advisory_lock(7)        => …
+        a UPDATE t SET note = 'migrated' WHERE id = 1
+        a SELECT pg_advisory_unlock(7)      => t
+        b …                                 => …
+        a SELECT pg_advisory_unlock(7), pg_advisory_unlock(7) => t | f
+        b …
+        b SELECT note FROM t WHERE id = 1   => migrated
+        b UPDATE t SET note = 'again' WHERE id = 1
+        b SELECT pg_advisory_unlock_all()
+        b COMMIT                            => COMMIT
+        a SELECT pg_try_advisory_lock(7)    => t",
+    );
+}
+
+#[test]
+fn a_transaction_lock_passes_on_what_was_done_under_it() {
+    tell(
+        "
+        a BEGIN
+        b BEGIN
+        a SELECT pg_advisory_xact_lock(7)
+        c SELECT pg_try_advisory_lock(7), pg_try_advisory_xact_lock(7) => f | f
+        b SELECT pg_advisory_xact_lock(7)   => …
+        a INSERT INTO t VALUES (3, 30)
+        a COMMIT                            => COMMIT
+        b …
+        b SELECT count(*) FROM t            => 3
+        b COMMIT                            => COMMIT",
+    );
+}
+
+/// These gateways never renew a lock, as if they were paused.
+#[test]
+fn nothing_commits_under_a_lock_that_was_lost() {
+    let mut world = World::new();
+    let (mut paused, mut other) = (world.set_up(SETUP), world.connect());
+    world.ask(&mut paused, "SELECT pg_advisory_lock(7)");
+    assert_eq!(world.ask(&mut other, "SELECT pg_advisory_lock(7), 'taken over'"), " | taken over");
+    assert_eq!(world.ask(&mut paused, "INSERT INTO t VALUES (3, 30)"), "ERROR 55000");
+    assert_eq!(world.ask(&mut other, "SELECT count(*) FROM t"), "2");
+}

@@ -9,6 +9,7 @@ use super::operator::types_of;
 use super::query::sort_key;
 use super::scope::Allows;
 use super::types::check_comparable;
+use crate::advisory::Request;
 use crate::expression::{Effect, Expr, Op};
 use crate::parse::{Name, ast, refuse, unpack};
 use crate::plan::{AggregateCall, SetCall};
@@ -25,6 +26,16 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_xact_status", Effect::TransactionStatus, &[Type::XID8], 1, Type::TEXT),
     ("txid_status", Effect::TransactionStatus, &[Type::INT8], 1, Type::TEXT),
     ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
+];
+
+/// Each names its lock by one bigint or two integers.
+const ADVISORY_LOCKS: &[(&str, Request, Type)] = &[
+    ("pg_advisory_lock", Request::Lock { for_session: true, waits: true }, Type::VOID),
+    ("pg_try_advisory_lock", Request::Lock { for_session: true, waits: false }, Type::BOOL),
+    ("pg_advisory_xact_lock", Request::Lock { for_session: false, waits: true }, Type::VOID),
+    ("pg_try_advisory_xact_lock", Request::Lock { for_session: false, waits: false }, Type::BOOL),
+    ("pg_advisory_unlock", Request::Unlock, Type::BOOL),
+    ("pg_advisory_unlock_all", Request::UnlockAll, Type::VOID),
 ];
 
 impl Binder<'_> {
@@ -71,6 +82,16 @@ impl Binder<'_> {
             let coerce = |(argument, &ty)| self.coerce_argument(argument, ty, name);
             let arguments = arguments.into_iter().zip(parameters).map(coerce).collect::<Result<_>>()?;
             return Ok(Expr::new(Op::Effect(effect), arguments, result));
+        }
+        if let Some(&(_, request, result)) = ADVISORY_LOCKS.iter().find(|function| function.0 == name)
+            && arguments.len() <= 2
+            && arguments.is_empty() == (request == Request::UnlockAll)
+        {
+            let ty = if arguments.len() == 1 { Type::INT8 } else { Type::INT4 };
+            let coerce = |argument| self.coerce_argument(argument, ty, name);
+            let arguments = arguments.into_iter().map(coerce).collect::<Result<_>>()?;
+            self.writes |= matches!(request, Request::Lock { .. });
+            return Ok(Expr::new(Op::Effect(Effect::Advisory(request)), arguments, result));
         }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
             (Ok(function), _) => self.apply(function, arguments),

@@ -31,8 +31,8 @@ pub(super) fn retire(transaction: &Transaction, storage: Oid) -> Outcome<()> {
 }
 
 impl Engine {
-    /// Never returns. Run it beside the sessions.
-    pub async fn tidy(self: std::rc::Rc<Self>) {
+    /// Never returns.
+    pub(crate) async fn empty_retired(&self) {
         loop {
             let pause = LOOK_EVERY.mul_f64(0.5 + f64::from(self.host.random() as u16) / 65_536.0);
             let woken = std::future::poll_fn(|task| self.untidy.poll(task));

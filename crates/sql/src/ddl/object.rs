@@ -139,16 +139,33 @@ impl Editor<'_> {
 
     pub(super) fn comment(&mut self, statement: &ast::CommentStmt) -> Result<&'static str> {
         let mut parts = object_name(required(&statement.object)?)?;
-        let (kind, column) = match statement.objtype() {
-            ast::ObjectType::ObjectColumn => (ast::ObjectType::ObjectTable, parts.pop()),
+        let (kind, part) = match statement.objtype() {
+            ast::ObjectType::ObjectColumn | ast::ObjectType::ObjectTabconstraint => {
+                (ast::ObjectType::ObjectTable, parts.pop())
+            }
             kind => (kind, None),
         };
         let name = Name::from_parts(&parts)?;
-        let mut object = self.object(kind, name)?.ok_or_else(|| missing(kind, name))?;
+        let view =
+            self.find(name).filter(|object| part.is_some() && matches!(object, Object::View(_))).cloned();
+        let mut object =
+            view.map_or_else(|| self.object(kind, name)?.ok_or_else(|| missing(kind, name)), Ok)?;
         let comment = match &mut object {
+            Object::Table(table) if statement.objtype() == ast::ObjectType::ObjectTabconstraint => {
+                let oid = super::alter::constraint_oid(table, part.unwrap_or_default())?;
+                Rc::make_mut(table).constraint_comments.entry(oid).or_default()
+            }
+            Object::View(view) if let Some(part) = part => {
+                let column = Rc::make_mut(view).columns.iter_mut().find(|column| column.name == part);
+                &mut column
+                    .ok_or_else(|| {
+                        Error::new(code::UNDEFINED_COLUMN, format!("column \"{part}\" does not exist"))
+                    })?
+                    .comment
+            }
             Object::Table(table) => {
                 let (place, table) =
-                    (column.map(|name| table.place_of(name)).transpose()?, Rc::make_mut(table));
+                    (part.map(|name| table.place_of(name)).transpose()?, Rc::make_mut(table));
                 match (place, table.indexes.iter_mut().find(|index| index.name == name.name)) {
                     (Some(place), _) => &mut table.columns[place].comment,
                     (_, Some(index)) => &mut index.comment,

@@ -43,6 +43,16 @@ impl Execution<'_> {
                 engine.database.sleep(Duration::try_from_secs_f64(seconds).unwrap_or_default()).await;
                 "".into()
             }
+            Effect::Advisory(request) => {
+                Box::pin(crate::advisory::call(
+                    context,
+                    self.transaction,
+                    request,
+                    arguments,
+                    &self.lock_tally,
+                ))
+                .await?
+            }
             Effect::RowId => engine.row_id(),
         })
     }

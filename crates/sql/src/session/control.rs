@@ -29,6 +29,7 @@ impl Session {
             let mut state = context.state.borrow_mut();
             state.read_only = state.settings.read_only;
             context.isolation.set(state.settings.isolation);
+            context.locks.have_changed.set(false);
             context.transaction_time.set(context.engine.host.now_micros());
             let transaction = Rc::new(context.engine.database.begin(Isolation::Snapshot));
             Open { transaction, is_fresh: true, before: state.clone(), savepoints: Vec::new() }
@@ -62,6 +63,12 @@ impl Session {
             if !self.context.deferred.borrow().is_empty() {
                 Box::pin(execute::check_deferred(&self.context, &open.transaction, |_| false)).await?;
             }
+            if !self.context.locks.are_none()
+                && self.context.has_snapshot.get()
+                && !self.context.state.borrow().read_only
+            {
+                Box::pin(self.context.locks.fence(&open.transaction)).await?;
+            }
             Ok(open.transaction.commit().await?)
         };
         if let Err(failure) = committed.await {
@@ -72,6 +79,9 @@ impl Session {
             self.context.engine.untidy.raise();
         }
         self.end();
+        if !self.context.locks.are_none() {
+            Box::pin(self.context.locks.give_up(&self.context.engine)).await;
+        }
         Ok(())
     }
 
@@ -90,6 +100,7 @@ impl Session {
         state.settings = state.lasting_settings.clone();
         state.constraint_modes.clear();
         self.context.has_snapshot.set(false);
+        self.context.locks.in_use.set(false);
         self.context.deferred.borrow_mut().clear();
     }
 

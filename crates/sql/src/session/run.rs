@@ -166,7 +166,10 @@ impl Session {
     pub(super) async fn make_way(&mut self, attempt: &mut u32) -> bool {
         self.fail();
         let engine = &self.context.engine;
-        Box::pin(self.interruptible(async { Ok(engine.back_off(attempt).await) })).await.unwrap_or(false)
+        !self.context.locks.have_changed.get()
+            && Box::pin(self.interruptible(async { Ok(engine.back_off(attempt).await) }))
+                .await
+                .unwrap_or(false)
     }
 
     /// Runs a statement of the extended protocol, whose earlier results cannot be taken back.

@@ -195,6 +195,7 @@ impl Session {
                 self.prepared.clear();
                 self.portals.clear();
                 self.context.sequence_values.take();
+                self.context.locks.unlock_all();
                 "DISCARD ALL"
             }
             ast::DiscardMode::DiscardSequences => {

@@ -63,7 +63,11 @@ impl Sight<'_> {
                 let identity = Type::from_oid(oid()).map(|ty| self.type_identity(ty.element().unwrap_or(ty)));
                 identity.map(|(schema, name)| self.is_visible(schema, &name)).into()
             }
-            "obj_description" => self.comment(None, oid(), 0),
+            "obj_description" => {
+                let class =
+                    arguments.get(1).map(|table| relation_oid(&self.catalog, &[], table.text()).unwrap_or(0));
+                self.comment(class, oid(), 0)
+            }
             "col_description" => self.comment(Some(PG_CLASS), oid(), arguments[1].int()),
             "acldefault" => self.default_access(arguments[0].text(), arguments[1].int() as Oid),
             "has_table_privilege" | "has_any_column_privilege" | "has_sequence_privilege" => {

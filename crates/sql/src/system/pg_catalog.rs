@@ -14,13 +14,20 @@ pub const PG_TYPE: Oid = 1247;
 pub const PG_CLASS: Oid = 1259;
 pub const PG_NAMESPACE: Oid = 2615;
 const PG_ATTRDEF: Oid = 2604;
+const PG_CONSTRAINT: Oid = 2606;
 const PG_REWRITE: Oid = 2618;
 
 const DATABASE: Oid = 5;
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
 const DEFAULT_COLLATION: Oid = 100;
-const DEFAULT_OPERATOR_CLASS: Oid = 1978;
+/// The first stands for every type's default.
+const OPERATOR_CLASSES: [(Oid, &str); 4] = [
+    (1978, "default_ops"),
+    (4217, "text_pattern_ops"),
+    (4218, "varchar_pattern_ops"),
+    (4219, "bpchar_pattern_ops"),
+];
 /// Defaults and enum labels have no oids of their own, so they are counted from here.
 const FIRST_COUNTED: Oid = 1 << 31;
 
@@ -62,7 +69,7 @@ impl Sight<'_> {
                 row!(rows; name: name, setting: setting);
             }),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
-            "pg_tables" | "pg_views" | "pg_indexes" => self.relations().for_each(|relation| self.summary(relation, rows)),
+            "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" => self.relations().for_each(|relation| self.summary(relation, rows)),
             _ => self.fixtures(rows),
         }
     }
@@ -78,8 +85,10 @@ impl Sight<'_> {
                 row!(rows; oid: DEFAULT_COLLATION, collname: "default", collprovider: "d");
                 row!(rows; oid: 950, collname: "C", collprovider: "c", collcollate: "C", collctype: "C");
             }
-            "pg_opclass" => row!(rows; oid: DEFAULT_OPERATOR_CLASS, opcmethod: BTREE, opcname: "default_ops",
-                opcnamespace: PG_CATALOG, opcowner: FOUNDER, opcdefault: true),
+            "pg_opclass" => OPERATOR_CLASSES.into_iter().for_each(|(oid, name)| {
+                row!(rows; oid: oid, opcmethod: BTREE, opcname: name, opcnamespace: PG_CATALOG, opcowner: FOUNDER,
+                    opcdefault: oid == OPERATOR_CLASSES[0].0);
+            }),
             "pg_proc" => PROCEDURES
                 .into_iter()
                 .for_each(|(oid, name)| row!(rows; oid: oid, proname: name, prokind: "f")),
@@ -204,6 +213,11 @@ impl Sight<'_> {
                 _ => {}
             }
         }
+        all.extend(
+            self.constraints().filter_map(|it| {
+                Some((PG_CONSTRAINT, it.oid, 0, it.table.constraint_comments.get(&it.oid)?))
+            }),
+        );
         all.extend(self.relations().map(|relation| (PG_CLASS, relation.oid(), 0, relation.comment())));
         all.into_iter()
             .filter_map(|(class, oid, number, text)| Some((class, oid, number, text.as_deref()?)))
@@ -293,6 +307,9 @@ impl Sight<'_> {
             ("pg_views", Relation::View(view)) => {
                 row!(rows; schemaname: schema, viewname: name, viewowner: owner, definition: self.view_definition(view));
             }
+            ("pg_sequences", Relation::Sequence(it)) => row!(rows; schemaname: schema, sequencename: name,
+                sequenceowner: owner, data_type: it.ty.oid(), start_value: it.start, min_value: it.minimum,
+                max_value: it.maximum, increment_by: it.increment, cycle: it.cycle, cache_size: it.cache),
             ("pg_indexes", Relation::Index(table, index)) => {
                 row!(rows; schemaname: schema, tablename: table.name.as_str(),
                 indexname: name, indexdef: self.index_definition(table, index, false))
@@ -318,10 +335,15 @@ fn pg_index(table: &Table, index: &Index, rows: &mut Rows) {
     row!(rows; indexrelid: index.oid, indrelid: table.oid, indnatts: attributes.len() as i64,
         indnkeyatts: index.keys.len() as i64, indisunique: index.is_unique(), indnullsnotdistinct: !index.nulls_distinct,
         indisprimary: index.kind == IndexKind::PrimaryKey, indisvalid: index.ready, indkey: Value::from_iter(attributes),
-        indcollation: each_key(|_| 0), indclass: each_key(|_| DEFAULT_OPERATOR_CLASS),
+        indcollation: each_key(|_| 0), indclass: each_key(operator_class),
         indoption: each_key(|key| u32::from(key.descending) | u32::from(key.nulls_first) << 1),
         indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
         indpred: index.predicate.as_ref().map(|text| format!("({text})")));
+}
+
+fn operator_class(key: &IndexKey) -> Oid {
+    let named = OPERATOR_CLASSES.iter().find(|class| key.operator_class.as_deref() == Some(class.1));
+    named.unwrap_or(&OPERATOR_CLASSES[0]).0
 }
 
 fn pg_sequence(sequence: &Sequence, rows: &mut Rows) {
