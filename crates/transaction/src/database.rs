@@ -31,7 +31,7 @@ pub struct Config {
     pub admission: admission::Config,
     /// A read fails after this long, the wait for its snapshot included.
     pub read_patience: Duration,
-    /// A replica that says nothing for this long is passed over, and another is asked.
+    /// A replica that says nothing for three times the usual, and at least this long, is passed over.
     pub hedge_after: Duration,
     /// A request that may have been lost is repeated after this long.
     pub ask_again_after: Duration,

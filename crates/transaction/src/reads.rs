@@ -37,6 +37,8 @@ pub struct Reads {
     sent: u64,
     merged: u64,
     hedged: u64,
+    /// How long a lookup has lately taken.
+    usual: Duration,
     pub stopwatch: Stopwatch,
 }
 
@@ -110,6 +112,7 @@ impl Reads {
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_)) | (Answer::Page(_), Lookup::Scan(_)) => {
                 load.answered = now;
+                self.usual = (63 * self.usual + (now - ask.sent)) / 64;
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
                 return self.finish(id, Ok(answer));
             }
@@ -156,6 +159,11 @@ impl Reads {
         Time::NEVER
     }
 
+    /// On a crowded machine everyone is slow, and a fixed limit would send every read twice.
+    fn patience(&self, config: &Config) -> Duration {
+        (3 * self.usual).min(config.ask_again_after).max(config.hedge_after)
+    }
+
     /// A replica that is answering others is busy, not frozen, and hedging would only add load.
     fn review(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
         let (now, read) = (context.now, &self.pending[&id]);
@@ -163,7 +171,7 @@ impl Reads {
             return self.finish(id, Err(Error::Unavailable("storage")));
         }
         if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
-            let silent = now - self.nodes[&ask.node].answered.max(ask.sent) >= config.hedge_after;
+            let silent = now - self.nodes[&ask.node].answered.max(ask.sent) >= self.patience(config);
             if !silent && now - ask.sent < config.ask_again_after {
                 return;
             }
@@ -177,7 +185,7 @@ impl Reads {
     }
 
     fn send(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
-        let now = context.now;
+        let (now, patience) = (context.now, self.patience(config));
         let Some(read) = self.pending.get_mut(&id) else { return };
         if read.began.is_none() {
             read.began = Some(now);
@@ -209,7 +217,7 @@ impl Reads {
                     (range.id, suspect),
                     self.last_id,
                     (read.snapshot, &read.lookup),
-                    config.hedge_after,
+                    patience,
                     context,
                 );
             }
