@@ -64,15 +64,15 @@ class Cluster(contextlib.AbstractContextManager):
     def is_audit_clean(self):
         return subprocess.run([self.options.binary, "bench", "audit", *self.urls], capture_output=True).returncode == 0
 
-    def sell(self, seconds, *arguments, rate=None):
-        return Sale(self, seconds, rate or self.options.rate, arguments)
+    def sell(self, seconds, *arguments, rate=None, lead_s=3):
+        return Sale(self, seconds, rate or self.options.rate, lead_s, arguments)
 
 
 class Sale:
     """Runs in the background. It is measuring by the time that it has been constructed."""
 
-    def __init__(self, cluster, seconds, rate, arguments):
-        options, start = cluster.options, int(time.time()) + 3
+    def __init__(self, cluster, seconds, rate, lead_s, arguments):
+        options, start = cluster.options, int(time.time()) + lead_s
         if not any(argument.startswith("--connections") for argument in arguments):
             arguments += (f"--connections={options.connections}",)
         command = [options.binary, "bench", options.scenario, f"--rate={rate}", f"--seconds={seconds}"]

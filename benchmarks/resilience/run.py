@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from cluster import Cluster, disk_mib, frozen, memory_mib, pause_one_percent, repeating, slowed
 
@@ -122,11 +123,10 @@ def wide(cluster):
     psql = ["psql", "-qXv", "ON_ERROR_STOP=1", cluster.urls[0], "-c"]
     subprocess.run([*psql, "CREATE TABLE posters (id bigint PRIMARY KEY, image text NOT NULL)"], check=True)
     subprocess.run([*psql, "INSERT INTO posters SELECT id, '' FROM generate_series(1, 1000) AS id"], check=True)
-    script = b"\\set id random(1, 1000)\nUPDATE posters SET image = repeat(md5(random()::text), 1000) WHERE id = :id"
-    command = ["pgbench", "-nf-", "-c8", "-T9999", "--max-tries=9", f"-R{cluster.options.posters}", cluster.urls[0]]
-    writer = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
-    writer.stdin.write(script)
-    writer.stdin.close()
+    script = Path(cluster.directory, "posters.pgbench")
+    script.write_text("\\set id random(1, 1000)\nUPDATE posters SET image = repeat(md5(random()::text), 1000) WHERE id = :id\n")
+    command = ["pgbench", f"-nf{script}", "-c8", "-T9999", "--max-tries=9", f"-R{cluster.options.posters}", cluster.urls[0]]
+    writer = subprocess.Popen(command, stdout=subprocess.DEVNULL)
     victim, sister = replicas_by_range(cluster)[0][:2]
 
     def sisters_bytes():
@@ -144,6 +144,7 @@ def wide(cluster):
         measure(cluster, "undisturbed")
         measure(cluster, "one frozen", disturb, cluster.options.freeze_seconds + 2)
         measure(cluster, "undisturbed")
+        assert writer.poll() is None, "the writer of wide rows failed"
     finally:
         writer.terminate()
     report_recovery(cluster)
@@ -176,10 +177,9 @@ def surge(cluster):
     """A second crowd takes the load from half of capacity to four times capacity, and leaves again."""
     options = cluster.options
     # Each part offers half of its rate, and has its own stock.
-    steady = cluster.sell(options.seconds + 14, "--part=0/2", "--timeout=1", rate=2 * options.rate)
-    time.sleep(2)
+    steady = cluster.sell(options.seconds + 20, "--part=0/2", "--timeout=1", rate=2 * options.rate)
     crowd = ("--part=1/2", "--timeout=1", f"--connections={options.surge_connections}")
-    crowd = cluster.sell(options.seconds - 1, *crowd, rate=2 * 7 * options.rate)
+    crowd = cluster.sell(options.seconds - 1, *crowd, rate=2 * 7 * options.rate, lead_s=10)
     offset = crowd.start - steady.start
     extra = {second["from_second"] + offset: second["commits_per_s"] for second in crowd.summary()["timeline"]}
     row(f"# the surge is from second {offset} to second {offset + options.seconds}")

@@ -32,6 +32,7 @@ use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
 use protocol::{
     Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Role, Time, Topology,
 };
+use rand::seq::IteratorRandom;
 use replay::{Replay, Sources};
 use roll_call::RollCall;
 use sessions::Sessions;
@@ -121,10 +122,7 @@ impl Router {
                 }
                 self.add_cut(from, cut, context);
             }
-            FromSequencer::Testimony { request, testimony } => {
-                let newest = self.live.as_ref().map(|live| live.merger.newest().epoch);
-                self.snapshots.hear(from, request, testimony, newest, context);
-            }
+            FromSequencer::Testimony { request, testimony } => self.snapshots.hear(from, request, testimony),
             FromSequencer::Cuts { request: MISSED_CUTS, cuts } => {
                 cuts.into_iter().for_each(|cut| self.add_cut(from, cut, context));
                 self.live.iter_mut().for_each(|live| live.ask_for_missed_cuts(from, &self.config, context));
@@ -263,7 +261,15 @@ impl Router {
             sessions.serve(std::iter::once(&live.ring).chain(replay.chunks()), topology, context);
             *stirred = false;
         }
-        Ok(tailing.min(repairing).min(replaying))
+        // The leader may be well, and only our link to it broken. Its followers have the cuts too.
+        let mut polling = Time::NEVER;
+        if uplink.is_silent(config, context.now) {
+            let followers = topology.sequencer.iter().filter(|replica| Some(**replica) != uplink.leader);
+            if let Some(&follower) = followers.choose(&mut context.random) {
+                polling = live.ask_for_cuts(follower, config, context);
+            }
+        }
+        Ok(tailing.min(repairing).min(replaying).min(polling))
     }
 }
 
@@ -287,6 +293,7 @@ impl Node for Router {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        self.snapshots.answer(self.live.as_ref().map(|live| live.merger.newest().epoch), context);
         let snapshots = self.snapshots.tick(&self.topology, &self.config, context);
         let streaming = self.stream(context).unwrap_or_else(|TooFarBehind| {
             self.restart();

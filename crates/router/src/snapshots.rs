@@ -62,20 +62,19 @@ impl Snapshots {
         }
     }
 
+    pub fn hear(&mut self, from: NodeId, number: u64, testimony: Testimony) {
+        if let Some(request) = self.in_flight.iter_mut().find(|request| request.number == number) {
+            request.testimonies.insert(from, testimony);
+        }
+    }
+
     /// `newest` is the newest cut that we have. An answer is also good for all who were sent earlier.
-    pub fn hear(
-        &mut self,
-        from: NodeId,
-        number: u64,
-        testimony: Testimony,
-        newest: Option<Epoch>,
-        context: &mut Context,
-    ) {
-        let Some(last) = self.in_flight.iter().position(|request| request.number == number) else { return };
-        let request = &mut self.in_flight[last];
-        request.testimonies.insert(from, testimony);
-        let own = || newest.filter(|newest| request.rules_out_cuts_after(*newest));
-        let Some(epoch) = request.leaders_epoch().or_else(own) else { return };
+    pub fn answer(&mut self, newest: Option<Epoch>, context: &mut Context) {
+        let settled = self.in_flight.iter().enumerate().rev().find_map(|(index, request)| {
+            let own = || newest.filter(|newest| request.rules_out_cuts_after(*newest));
+            Some((index, request.leaders_epoch().or_else(own)?))
+        });
+        let Some((last, epoch)) = settled else { return };
         for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
             context.send(node, FromRouter::Snapshot { request, epoch });
         }

@@ -34,6 +34,10 @@ impl Uplink {
         self.heard_at = now;
     }
 
+    pub fn is_silent(&self, config: &Config, now: Time) -> bool {
+        now - self.heard_at > config.tail_patience
+    }
+
     pub fn note_news(&mut self) {
         self.has_news = true;
     }
@@ -65,7 +69,7 @@ impl Uplink {
             })
         });
         self.leader.into_iter().for_each(|leader| context.send(leader, message.clone()));
-        if self.leader.is_none() || context.now - self.heard_at > config.tail_patience {
+        if self.leader.is_none() || self.is_silent(config, context.now) {
             self.search(topology, config, context);
         }
         (self.reported_at, self.has_news) = (context.now, false);

@@ -92,6 +92,21 @@ fn a_frozen_router_costs_its_subscribers_little_and_gets_them_back() {
 }
 
 #[test]
+fn an_epoch_larger_than_the_ring_is_sent_in_parts_and_resumed_at_the_twin() {
+    let mut cluster = with_small_routers();
+    let keys: Vec<_> = (0..2000u16).map(u16::to_be_bytes).collect();
+    cluster.write(0, &keys.iter().map(|key| &key[..]).collect::<Vec<_>>());
+    cluster.run_until(|cluster| cluster.metric(SHARDS[0][0], "router_sent_bytes_total") > MEMORY_BYTES);
+    cluster.frozen.insert(SHARDS[0][0]);
+    cluster.sell_for(20);
+    wait_until_storage_agrees(&mut cluster, 2020);
+    let sent_bytes: u64 =
+        SHARDS[0].iter().map(|router| cluster.metric(*router, "router_sent_bytes_total")).sum();
+    assert!(sent_bytes < 6 * 2_200_000, "{sent_bytes} bytes for six subscribers");
+    assert_eq!(cluster.metric(SHARDS[0][1], "router_replay_chunks_total"), 0);
+}
+
+#[test]
 fn lost_messages_leave_no_gap() {
     let mut cluster = Cluster::start();
     let router = SHARDS[0][0];

@@ -107,6 +107,21 @@ fn snapshots_go_on_while_the_sequencers_leader_is_paused_between_cuts() {
 }
 
 #[test]
+fn a_gateway_whose_only_router_is_cut_off_from_the_sequencers_leader_is_still_served() {
+    let mut cluster = Cluster::start();
+    let leader = cluster.leader(&SEQUENCERS);
+    for [near, far] in SHARDS {
+        cluster.severed.extend([(near, leader), (leader, near), (far, GATEWAY), (GATEWAY, far)]);
+    }
+    cluster.sell_for(500);
+    let committed = cluster.listener(STORAGE[1]).through;
+    cluster.listener(GATEWAY).subscriber.request_snapshot();
+    cluster.sell_for(100);
+    let gateway = cluster.listener(GATEWAY);
+    assert!((committed..=gateway.through).contains(&gateway.snapshot.unwrap().1));
+}
+
+#[test]
 fn a_ticket_never_joins_a_request_in_flight() {
     let mut cluster = Cluster::start();
     let first = cluster.listener(GATEWAY).subscriber.request_snapshot();
