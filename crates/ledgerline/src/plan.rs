@@ -34,7 +34,7 @@ pub struct Counts {
     /// Storage processes, three to a range
     #[arg(long, value_parser = between(3, 10_000))]
     pub subscribers: Option<usize>,
-    /// Checkers, which decide conflicts
+    /// Checkers, which decide conflicts. One more is run, to stand by
     #[arg(long, value_parser = between(1, 256))]
     pub checkers: Option<usize>,
     /// Router shards, of two processes each
@@ -51,7 +51,7 @@ impl Counts {
     pub fn processes(self) -> BTreeMap<Role, usize> {
         let counts = [
             (Role::Gateway, self.gateways),
-            (Role::Checker, self.checkers),
+            (Role::Checker, self.checkers.map(|checkers| checkers + 1)),
             (Role::Journal, self.journals.map(|journals| journals * REPLICAS)),
             (Role::Router, self.shards.map(|shards| shards * ROUTERS_PER_SHARD)),
             (Role::Storage, self.subscribers),
@@ -116,7 +116,7 @@ fn weight(role: Role) -> usize {
 fn most_per_machine(role: Role, total: usize) -> usize {
     match role {
         Role::Gateway | Role::Sequencer => 1,
-        Role::Checker => total,
+        Role::Checker => total.div_ceil(2),
         Role::Router => total / ROUTERS_PER_SHARD,
         Role::Journal | Role::Storage => total.div_ceil(REPLICAS),
     }

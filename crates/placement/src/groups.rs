@@ -44,12 +44,13 @@ pub fn spares(topology: &Topology, role: Role) -> impl Iterator<Item = NodeId> {
     topology.nodes_in(role).filter(move |node| !members.contains(node) && !topology.nodes[node].draining)
 }
 
+/// One checker stands by, so that losing any one neither stops commits nor doubles another's work.
+pub fn seats_for(checkers: usize) -> usize {
+    checkers.saturating_sub(1).clamp(1, MOST_PIECES)
+}
+
 pub fn wanted_seats(topology: &Topology) -> usize {
-    topology
-        .nodes_in(Role::Checker)
-        .filter(|node| !topology.nodes[node].draining)
-        .count()
-        .clamp(1, MOST_PIECES)
+    seats_for(topology.nodes_in(Role::Checker).filter(|node| !topology.nodes[node].draining).count())
 }
 
 struct Planner<'a> {
@@ -198,7 +199,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Makes one seat for each checker, and leaves it to the sequencer to fill them.
+    /// Makes the right number of seats, and leaves it to the sequencer to fill them.
     fn reshape_seats(&mut self) {
         let staying = self.topology.nodes_in(Role::Checker).filter(|node| !self.is_draining(*node));
         let (wanted, are_sound) =

@@ -16,6 +16,7 @@ mod ranges;
 mod sites;
 mod survey;
 
+pub use groups::seats_for;
 pub use node::Placement;
 
 use protocol::{NodeId, Role, Topology};

@@ -80,8 +80,8 @@ fn the_cluster_grows_and_shrinks_in_mid_sale() {
     let cluster = Cluster::stocked(directory.path(), SMALL);
     let sale = Sale::start(&cluster.urls[..1]);
     for (counts, processes) in [
-        ("--gateways 3 --journals 4 --subscribers 9 --checkers 2 --shards 2", 3 + 12 + 9 + 2 + 4 + 3),
-        ("--gateways 1 --journals 1 --subscribers 3 --checkers 1 --shards 1", 1 + 3 + 3 + 1 + 2 + 3),
+        ("--gateways 3 --journals 4 --subscribers 9 --checkers 2 --shards 2", 3 + 12 + 9 + 3 + 4 + 3),
+        ("--gateways 1 --journals 1 --subscribers 3 --checkers 1 --shards 1", 1 + 3 + 3 + 2 + 2 + 3),
     ] {
         cluster.command(&format!("scale {counts}")).succeeds();
         assert_eq!(cluster.processes().len(), processes);

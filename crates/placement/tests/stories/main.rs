@@ -123,7 +123,9 @@ fn the_cluster_grows_fourfold_and_shrinks_back() {
             (6..24).for_each(|machine| _ = topology.add_node(spec(Role::Storage, machine, 3)));
             let replicas = (6..9).map(|machine| topology.add_node(spec(Role::Journal, machine, 3))).collect();
             topology.found_journal(replicas);
-            for (role, machine) in [(Role::Router, 9), (Role::Router, 10), (Role::Checker, 11)] {
+            for (role, machine) in
+                [(Role::Router, 9), (Role::Router, 10), (Role::Checker, 11), (Role::Checker, 12)]
+            {
                 topology.add_node(spec(role, machine, 3));
             }
         });
