@@ -75,6 +75,7 @@ pub struct Checker {
 impl Checker {
     /// `incarnation` must be drawn at random for each life of the process.
     pub fn new(seed: Arc<Topology>, incarnation: u64, config: Config) -> Checker {
+        let generation = seed.generation;
         let mut subscriber = Subscriber::new(seed, config.subscriber.clone());
         subscriber.offer_checker(incarnation);
         Checker {
@@ -82,7 +83,7 @@ impl Checker {
             subscription: Some(subscriber.subscribe(Vec::new(), None)),
             subscriber,
             ranges: Vec::new(),
-            generation: Generation::default(),
+            generation,
             history: History::starting_after(Epoch(0)),
             intents: Intents::default(),
             claims: Claims::new(config.lease, config.max_pending),

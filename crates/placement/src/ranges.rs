@@ -36,7 +36,9 @@ pub fn plan(
     repair::finish_copies(&mut draft);
     let stranded = repair::relieve(&mut draft);
     bulk::split_large(&mut draft);
-    bulk::even_out(&mut draft);
+    if !repair::is_under_way(&draft) {
+        bulk::even_out(&mut draft);
+    }
     heat::spread(&mut draft, history);
     repair::spread_over_zones(&mut draft);
     tidy::tidy(&mut draft, history);

@@ -13,7 +13,7 @@ use crate::engine::{Engine, Result};
 use crate::scan;
 use crate::store::Store;
 use protocol::message::probe::{Finding, Probe, Question};
-use protocol::message::read::{Lookup, Page, Read};
+use protocol::message::read::{Lookup, Page, Read, Scan};
 use protocol::{Changes, Context, Epoch, KeyRange, Message, NodeId, Time, Topology};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -21,6 +21,10 @@ use std::time::Duration;
 
 /// After a refusal, so that sisters who cannot help yet are not asked in a tight loop.
 const PAUSE: Duration = Duration::from_millis(20);
+/// A page is installed in one go, and reads wait meanwhile.
+const PAGE_ROWS: u32 = 512;
+/// Small rows cost more processor than disk, so the throttle takes each to be this much larger.
+const ROW_COST_BYTES: u64 = 128;
 
 pub enum Delivery {
     Rows(Page),
@@ -120,7 +124,8 @@ impl Copier {
         match request.delivery {
             Some(Delivery::Rows(page)) => {
                 let bytes: u64 = page.rows.iter().map(|(key, row)| (key.len() + row.len()) as u64).sum();
-                let allowance = Duration::from_micros(bytes * 1_000_000 / self.config.copy_bytes_per_second);
+                let cost = bytes + ROW_COST_BYTES * page.rows.len() as u64;
+                let allowance = Duration::from_micros(cost * 1_000_000 / self.config.copy_bytes_per_second);
                 self.next_request = request.sent + allowance;
                 self.copied_bytes += bytes;
                 self.copied_pages += 1;
@@ -165,7 +170,7 @@ fn next_want<E: Engine>(
     let replica = incomplete.choose(&mut context.random)?;
     Some(match store.held().first_gap(&replica.keys) {
         Some(keys) => {
-            let lookup = Lookup::Scan(scan::whole(keys.clone()));
+            let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, ..scan::whole(keys.clone()) });
             (keys, Read { id, snapshot, lookup }.into())
         }
         None => {

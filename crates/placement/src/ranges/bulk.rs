@@ -20,6 +20,25 @@ pub fn split_large(draft: &mut Draft) {
     }
 }
 
+/// Cuts up the large pieces of a node that is leaving, so that many others can share its work.
+pub fn crumble(draft: &mut Draft, leaver: NodeId) {
+    let is_lump = |draft: &Draft, index: usize| {
+        let piece = &draft.pieces[index];
+        draft.bulk(index) > draft.mean_bulk * TOLERANCE
+            && buckets(&piece.keys).len() > 1
+            && !piece.safe.is_empty()
+    };
+    while let Some(index) = draft.keepers[&leaver].pieces.iter().copied().find(|index| is_lump(draft, *index))
+    {
+        let buckets = buckets(&draft.pieces[index].keys);
+        draft.split(index, bucket_start(buckets.start.midpoint(buckets.end)), "splits_for_size");
+    }
+}
+
+fn bucket_start(bucket: usize) -> Key {
+    Key::from(&[bucket as u8][..])
+}
+
 pub fn even_out(draft: &mut Draft) {
     let (mean, margin) = (draft.mean_bulk, draft.mean_bulk * TOLERANCE);
     let is_uneven = |node: &NodeId| (draft.keepers[node].bulk - mean).abs() > margin;
@@ -77,7 +96,7 @@ fn give(draft: &mut Draft, from: NodeId, to: NodeId) -> bool {
     };
     if let Some(count) = best.first_buckets {
         let bucket = buckets(&draft.pieces[best.index].keys).start + count;
-        draft.split(best.index, Key::from(&[bucket as u8][..]), "splits_for_size");
+        draft.split(best.index, bucket_start(bucket), "splits_for_size");
     }
     draft.start_copy(best.index, Join { node: to, replaces: Some(from) }, "moves_for_size");
     true

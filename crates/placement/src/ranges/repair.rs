@@ -1,5 +1,6 @@
 //! Keeps every range on three sound machines.
 
+use super::bulk;
 use super::draft::Draft;
 use crate::node::Steps;
 use crate::survey::Survey;
@@ -39,35 +40,49 @@ pub struct Stranded {
 /// Returns one for which no storage node anywhere is suitable.
 pub fn relieve(draft: &mut Draft) -> Option<Stranded> {
     let leavers = draft.keepers.iter().filter(|(_, keeper)| keeper.is_leaving);
-    let mut work: Vec<_> =
-        leavers.flat_map(|(node, keeper)| keeper.pieces.iter().map(|it| (*it, *node))).collect();
-    work.sort_by_key(|&(index, node)| (draft.pieces[index].safe.len(), index, node));
-    let mut stranded = None;
-    for (index, leaver) in work {
-        let piece = &draft.pieces[index];
-        if piece.safe.is_empty() {
-            // There is nothing to copy from, and any of the silent replicas may be the last.
-            continue;
+    let mut leavers: Vec<_> = leavers.map(|(node, _)| *node).collect();
+    leavers.sort();
+    leavers.iter().for_each(|leaver| bulk::crumble(draft, *leaver));
+    let pieces = |leaver: &NodeId| {
+        draft.keepers[leaver].pieces.iter().map(|index| (*index, *leaver)).collect::<Vec<_>>()
+    };
+    let mut work: Vec<_> = leavers.iter().flat_map(pieces).collect();
+    // With nothing to copy from, any of the silent replicas may be the last.
+    work.retain(|(index, _)| !draft.pieces[*index].safe.is_empty());
+    work.sort_by_key(|&(index, leaver)| (draft.pieces[index].safe.len(), index, leaver));
+    work.into_iter().filter_map(|(index, leaver)| replace(draft, index, leaver).err()).last()
+}
+
+fn replace(draft: &mut Draft, index: usize, leaver: NodeId) -> Result<(), Stranded> {
+    let (piece, heir) = (&draft.pieces[index], |node| Join { node, replaces: Some(leaver) });
+    let stays = |node: &NodeId| !draft.keepers[node].is_leaving;
+    let sound = piece.spec.replicas.iter().filter(|node| piece.safe.contains(node) && stays(node));
+    // A copy that was only for balance is the quickest repair, and may be in the way of any other.
+    let is_optional = |join: &Join| join.replaces.as_ref().is_none_or(stays);
+    if piece.spec.joining.is_empty() && sound.count() >= REPLICAS {
+        draft.edit(index, "replicas_dropped", |piece| piece.spec.replicas.retain(|node| *node != leaver));
+    } else if let Some(optional) = piece.spec.joining.iter().copied().find(is_optional) {
+        draft.edit(index, "copies_abandoned", |piece| piece.spec.joining.retain(|join| *join != optional));
+        if draft.crowding(index, heir(optional.node)).is_none() {
+            return replace(draft, index, leaver);
         }
-        let staying = |node: &&NodeId| piece.safe.contains(node) && !draft.keepers[node].is_leaving;
-        if piece.spec.joining.is_empty() && piece.spec.replicas.iter().filter(staying).count() >= REPLICAS {
-            draft.edit(index, "replicas_dropped", |piece| piece.spec.replicas.retain(|node| *node != leaver));
-            continue;
-        }
-        let join = |node| Join { node, replaces: Some(leaver) };
-        match best_join(draft, index, leaver) {
-            Some(node) => draft.start_copy(index, join(node), "repairs"),
-            None if draft
-                .keepers
-                .iter()
-                .any(|(node, it)| !it.is_leaving && draft.crowding(index, join(*node)).is_some()) => {}
-            None => {
-                let others = piece.spec.keepers().filter(|node| *node != leaver).collect();
-                stranded = stranded.or(Some(Stranded { leaver, others }));
-            }
-        }
+        draft.start_copy(index, heir(optional.node), "repairs");
+    } else if let Some(node) = best_join(draft, index, leaver) {
+        draft.start_copy(index, heir(node), "repairs");
+    } else if !draft.keepers.keys().any(|node| stays(node) && draft.crowding(index, heir(*node)).is_some()) {
+        return Err(Stranded {
+            leaver,
+            others: piece.spec.keepers().filter(|node| *node != leaver).collect(),
+        });
     }
-    stranded
+    Ok(())
+}
+
+/// Whether some replica is being rebuilt. Copies for the sake of evenness would slow that down.
+pub fn is_under_way(draft: &Draft) -> bool {
+    let mut replaced =
+        draft.pieces.iter().flat_map(|piece| &piece.spec.joining).filter_map(|join| join.replaces);
+    replaced.any(|node| draft.keepers[&node].is_leaving)
 }
 
 /// The emptiest node that has room now, in the best zone that there is.

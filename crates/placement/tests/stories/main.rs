@@ -160,6 +160,25 @@ fn the_cluster_grows_fourfold_and_shrinks_back() {
 }
 
 #[test]
+fn a_death_in_the_middle_of_other_moves_is_made_good() {
+    for victim in 1..7 {
+        for head_start in [0, 10, 20, 28] {
+            let mut fleet = selling(4, 0, 0.2 * GB);
+            fleet.edit(|topology| {
+                (4..7).for_each(|machine| _ = topology.add_node(spec(Role::Gateway, machine, 0)))
+            });
+            fleet.silent.insert(format!("m{victim}"));
+            fleet.run(head_start);
+            fleet.edit(|topology| _ = topology.add_node(spec(Role::Storage, 4 + victim % 3, 0)));
+            fleet.run(32);
+            fleet.settle(100);
+            assert!(!uses(&fleet, &format!("m{victim}")), "{:?}", fleet.topology().ranges);
+            assert!(fleet.topology().ranges.values().all(|range| range.joining.is_empty()));
+        }
+    }
+}
+
+#[test]
 fn a_drained_machine_gives_up_every_role() {
     let mut fleet = selling(6, 0, GB);
     fleet.edit(|topology| drain(topology, |_, machine| machine == "m1"));
