@@ -36,12 +36,15 @@ pub fn plan(
     repair::finish_copies(&mut draft);
     let stranded = repair::relieve(&mut draft);
     bulk::split_large(&mut draft);
-    if !repair::is_under_way(&draft) {
+    let is_repairing = repair::is_under_way(&draft);
+    if !is_repairing {
         bulk::even_out(&mut draft);
     }
     heat::spread(&mut draft, history);
-    repair::spread_over_zones(&mut draft);
-    tidy::tidy(&mut draft, history);
+    if !is_repairing {
+        repair::spread_over_zones(&mut draft);
+        tidy::tidy(&mut draft, history);
+    }
     topology.ranges = draft.finish();
     if let Some(stranded) = stranded {
         repair::recruit_for(stranded, topology, survey, steps);

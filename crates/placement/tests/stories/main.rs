@@ -3,7 +3,7 @@
 mod fleet;
 
 use fleet::{Fleet, spec};
-use protocol::{NodeId, Role, Topology};
+use protocol::{Join, NodeId, Role, Topology};
 use std::collections::BTreeSet;
 
 const GB: f64 = 1e9;
@@ -160,22 +160,18 @@ fn the_cluster_grows_fourfold_and_shrinks_back() {
 }
 
 #[test]
-fn a_death_in_the_middle_of_other_moves_is_made_good() {
-    for victim in 1..7 {
-        for head_start in [0, 10, 20, 28] {
-            let mut fleet = selling(4, 0, 0.2 * GB);
-            fleet.edit(|topology| {
-                (4..7).for_each(|machine| _ = topology.add_node(spec(Role::Gateway, machine, 0)))
-            });
-            fleet.silent.insert(format!("m{victim}"));
-            fleet.run(head_start);
-            fleet.edit(|topology| _ = topology.add_node(spec(Role::Storage, 4 + victim % 3, 0)));
-            fleet.run(32);
-            fleet.settle(100);
-            assert!(!uses(&fleet, &format!("m{victim}")), "{:?}", fleet.topology().ranges);
-            assert!(fleet.topology().ranges.values().all(|range| range.joining.is_empty()));
-        }
-    }
+fn a_death_is_made_good_when_moves_have_taken_every_other_machine() {
+    let mut fleet = Fleet::new(5, 1, 0);
+    fleet.silent.insert("m2".into());
+    fleet.edit(|topology| {
+        let storage: Vec<_> = topology.nodes_in(Role::Storage).collect();
+        let moves =
+            [(3, 0), (4, 1)].map(|(to, from)| Join { node: storage[to], replaces: Some(storage[from]) });
+        topology.ranges.values_mut().for_each(|range| range.joining = moves.into());
+    });
+    fleet.run(30);
+    fleet.settle(20);
+    assert!(!uses(&fleet, "m2") && is_even(&fleet));
 }
 
 #[test]
