@@ -167,6 +167,7 @@ impl Settings {
             Some((_, default, Kind::Only(spellings))) if is(default) || spellings.iter().any(is) => {
                 (*default).to_owned()
             }
+            Some(("role", ..)) if value == self.get("session_authorization")? => value.to_owned(),
             Some((.., Kind::Only(_))) => return Err(Error::unsupported(format_args!("{name} = {value}"))),
             Some((.., Kind::Boolean)) => on_or_off(boolean(&name, value)?),
             Some((.., Kind::Text)) => value.to_owned(),

@@ -52,7 +52,7 @@ impl Binder<'_> {
             return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is not an aggregate function")));
         }
         let sets_before = self.level().sets.len();
-        let arguments = self.expressions(&call.args)?;
+        let arguments = self.positional_arguments(name, &call.args)?;
         let nests_sets = self.level().sets.len() > sets_before;
         let expr = self.function(name, arguments)?;
         if kind != Some(Kind::Set) {
@@ -72,6 +72,25 @@ impl Binder<'_> {
         }
         self.level().sets.push(SetCall { call: expr, slots: vec![slot], spread: false });
         Ok(Expr::slot(slot, ty))
+    }
+
+    /// Only `make_interval` is much called with named arguments, and those left out are zero.
+    fn positional_arguments(&mut self, name: &str, written: &[ast::Node]) -> Result<Vec<Expr>> {
+        const FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let first_named = written.iter().position(|argument| unpack!(argument, NamedArgExpr).is_ok());
+        let Some(first_named) = first_named.filter(|_| name == "make_interval") else {
+            return self.expressions(written);
+        };
+        let mut arguments = self.expressions(&written[..first_named])?;
+        arguments.resize(FIELDS.len().max(first_named), Expr::constant(0, Type::INT4));
+        for argument in &written[first_named..] {
+            let unknown = || Error::new(code::UNDEFINED_FUNCTION, "make_interval has no such argument");
+            let argument = unpack!(argument, NamedArgExpr).map_err(|_| unknown())?;
+            let place =
+                FIELDS.iter().position(|field| *field == argument.name).filter(|&place| place >= first_named);
+            arguments[place.ok_or_else(unknown)?] = self.operand(&argument.arg)?;
+        }
+        Ok(arguments)
     }
 
     pub(super) fn function(&mut self, name: &str, mut arguments: Vec<Expr>) -> Result<Expr> {

@@ -89,6 +89,8 @@ impl Session {
                 self.close_statement(&deallocate.name);
                 "DEALLOCATE"
             }
+            // Pools say this when they reset a connection, and nobody can be listening.
+            Syntax::UnlistenStmt(_) => "UNLISTEN",
             Syntax::DiscardStmt(discard) => self.discard(discard.target())?,
             Syntax::DeclareCursorStmt(declare) => self.declare(call, declare, sink).await?,
             Syntax::FetchStmt(fetch) => return self.fetch(fetch, &columns, sink).await,

@@ -69,7 +69,7 @@ impl Sight<'_> {
                 row!(rows; name: name, setting: setting);
             }),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
-            "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" => self.relations().for_each(|relation| self.summary(relation, rows)),
+            "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" | "pg_statio_all_tables" => self.relations().for_each(|relation| self.summary(relation, rows)),
             _ => self.fixtures(rows),
         }
     }
@@ -303,6 +303,9 @@ impl Sight<'_> {
             ("pg_tables", Relation::Table(table)) => {
                 row!(rows; schemaname: schema, tablename: name, tableowner: owner,
                 hasindexes: table.indexes.iter().any(|index| index.kind != IndexKind::RowId))
+            }
+            ("pg_statio_all_tables", Relation::Table(_)) => {
+                row!(rows; relid: oid, schemaname: schema, relname: name)
             }
             ("pg_views", Relation::View(view)) => {
                 row!(rows; schemaname: schema, viewname: name, viewowner: owner, definition: self.view_definition(view));
