@@ -237,6 +237,11 @@ impl Database {
         Ok(self.request(|parts, sender| parts.stream.await_epoch(epoch, sender)).await?.0)
     }
 
+    pub(crate) fn hears_the_cluster(&self) -> bool {
+        let parts = self.parts();
+        parts.stream.is_flowing(parts.now)
+    }
+
     pub(crate) fn schema_version(&self, snapshot: Epoch) -> Epoch {
         self.parts().stream.schema_version(snapshot)
     }

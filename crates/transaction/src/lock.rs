@@ -219,6 +219,10 @@ impl Transaction {
                     if wait == Wait::No || matches!(wait, Wait::For(limit) if waited >= limit) {
                         break Err(Error::LockNotAvailable(key));
                     }
+                    // The checker may be as cut off as we are, and our other claims hold up the rest.
+                    if !self.database.hears_the_cluster() {
+                        break Err(Error::Unavailable("the stream"));
+                    }
                     if is_victim(id, &chain) {
                         break Err(Error::Deadlock(key));
                     }
