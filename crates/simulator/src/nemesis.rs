@@ -4,6 +4,8 @@
 //! one limit is on forgetting what was synced: only one machine at a time may have a disk that is
 //! empty, old or corrupt, until it has caught up again ([`Damage`]).
 
+mod ambush;
+
 use crate::cluster::{metric, planner_of};
 use crate::dice::Dice;
 use crate::disk::Disk;
@@ -117,49 +119,13 @@ impl Run {
             self.strike(fault, victims, length);
             self.pass(gap);
         }
-        match self.dice.between(0..=11) {
-            0 => self.ambush_a_range(),
-            1 => self.ambush_a_group(),
-            _ => {}
-        }
+        self.perhaps_ambush();
         let last_repair = self.repairs.iter().map(|(time, _)| *time).max().unwrap_or_default();
         self.pass(last_repair - self.now() + Duration::from_millis(30));
     }
 
     fn rush(&mut self) {
         self.stage.rush_until.set(self.now() + self.dice.millis(40..=300));
-    }
-
-    /// Lets trimming rely on as few flushes as it will, and then takes away all that it may.
-    fn ambush_a_range(&mut self) {
-        let mut replicas = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas;
-        self.dice.shuffle(&mut replicas);
-        let (length, flushing) = (self.dice.millis(500..=4_000), self.dice.between(0..=2));
-        self.strike(Fault::StalledDisk, replicas[flushing..].to_vec(), length + Duration::from_millis(1));
-        self.rush();
-        self.pass(length);
-        let length = self.dice.millis(10..=300);
-        self.strike(Fault::LostDisk, replicas[..1].to_vec(), length);
-        self.strike(Fault::PowerLoss, replicas, length);
-    }
-
-    /// Lets a leader commit with one follower, makes that one forget, and leaves it alone with the other.
-    fn ambush_a_group(&mut self) {
-        let topology = self.cluster.topology();
-        let groups =
-            topology.journals.values().map(|spec| spec.replicas.clone()).chain([topology.sequencer.clone()]);
-        let mut followers = self.dice.pick(&groups.collect::<Vec<_>>());
-        self.dice.shuffle(&mut followers);
-        let leader = self.leader_of(&followers);
-        followers.retain(|id| *id != leader);
-        let length = self.dice.millis(30..=300);
-        self.disturb(vec![leader], vec![followers[0]], Effect::Cut, self.now() + length);
-        self.rush();
-        self.pass(length);
-        let (fault, outage) =
-            (self.dice.pick(&[Fault::Kill, Fault::Pause, Fault::Partition]), self.dice.millis(300..=1_500));
-        self.strike(fault, vec![leader], outage);
-        self.strike(Fault::LostDisk, vec![followers[1]], length / 4);
     }
 
     fn strike(&mut self, fault: Fault, victims: Vec<NodeId>, length: Duration) {

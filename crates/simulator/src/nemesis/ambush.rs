@@ -1,0 +1,91 @@
+//! Sequences of faults that chance alone would take too long to find. Each was written for a mutant
+//! that had survived.
+
+use super::Fault;
+use crate::network::Effect;
+use crate::run::Run;
+use protocol::NodeId;
+use std::time::Duration;
+
+impl Run {
+    pub(super) fn perhaps_ambush(&mut self) {
+        match self.dice.between(0..=14) {
+            0 => self.ambush_a_range(),
+            1 | 2 => self.ambush_a_quorum(),
+            3 => self.ambush_a_replay(),
+            _ => {}
+        }
+    }
+
+    /// Lets trimming rely on as few flushes as it will, and then takes away all that it may.
+    fn ambush_a_range(&mut self) {
+        let mut replicas = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas;
+        self.dice.shuffle(&mut replicas);
+        let (length, flushing) = (self.dice.millis(500..=4_000), self.dice.between(0..=2));
+        self.strike(Fault::StalledDisk, replicas[flushing..].to_vec(), length + Duration::from_millis(1));
+        self.rush();
+        self.pass(length);
+        let length = self.dice.millis(10..=300);
+        self.strike(Fault::LostDisk, replicas[..1].to_vec(), length);
+        self.strike(Fault::PowerLoss, replicas, length);
+    }
+
+    /// Lets a leader commit with one follower, makes that one forget, and leaves it alone with the other.
+    fn ambush_a_quorum(&mut self) {
+        let (leader, followers) = self.any_group();
+        let (witness, length) = (followers[1], self.dice.millis(30..=300));
+        if self.dice.percent(50) {
+            // What it is told in this recovery may reach it again in the next.
+            let echo = Effect::Repeat { percent: 100, within: length * 4 };
+            self.strike(Fault::Kill, vec![witness], Duration::from_millis(5));
+            self.disturb(
+                vec![leader, followers[0]],
+                vec![witness],
+                echo,
+                self.now() + Duration::from_millis(60),
+            );
+            self.pass(Duration::from_millis(60));
+        }
+        self.disturb(vec![leader], vec![followers[0]], Effect::Cut, self.now() + length);
+        self.rush();
+        self.pass(length);
+        let fault = self.dice.pick(&[Fault::Kill, Fault::Pause, Fault::Partition]);
+        let outage = self.dice.millis(300..=1_500);
+        self.strike(fault, vec![leader], outage);
+        self.strike(Fault::LostDisk, vec![witness], length / 4);
+    }
+
+    /// Leaves a deposed leader with entries that were never committed, and then makes routers fetch.
+    fn ambush_a_replay(&mut self) {
+        let (leader, followers) = self.any_group();
+        let until = self.now() + Duration::from_millis(2_000);
+        self.rush();
+        self.pass(Duration::from_millis(30));
+        self.disturb(vec![leader], followers.clone(), Effect::Cut, until);
+        self.disturb(followers, vec![leader], Effect::Cut, until);
+        let topology = self.cluster.topology();
+        let laggard = self.dice.pick(topology.ranges.pieces()).1.replicas[0];
+        self.strike(Fault::Pause, vec![laggard], Duration::from_millis(1_100));
+        self.pass(Duration::from_millis(700));
+        self.rush();
+        let election = self.dice.millis(20..=300);
+        self.pass(election);
+        self.strike(
+            Fault::Kill,
+            topology.shards.values().flatten().copied().collect(),
+            Duration::from_millis(10),
+        );
+    }
+
+    /// The leader and the followers of a journal or of the sequencer.
+    fn any_group(&mut self) -> (NodeId, Vec<NodeId>) {
+        let topology = self.cluster.topology();
+        let groups: Vec<_> =
+            topology.journals.values().map(|it| &it.replicas).chain([&topology.sequencer]).collect();
+        let mut followers = self.dice.pick(&groups).clone();
+        self.dice.shuffle(&mut followers);
+        let leader = self.leader_of(&followers);
+        followers.retain(|id| *id != leader);
+        (leader, followers)
+    }
+}
