@@ -17,6 +17,7 @@ mod lock;
 mod memory;
 mod operators;
 mod reader;
+mod rescan;
 mod scan;
 mod sequence;
 mod sort;
@@ -63,8 +64,7 @@ pub struct Execution<'a> {
     answers: RefCell<HashMap<usize, (Vec<Value>, Value)>>,
     ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
     generations: Cell<i64>,
-    /// For each scan that repeats, a reader with all of its rows, or `None` if they are too many.
-    rescans: RefCell<HashMap<*const Scan, Option<reader::Reader>>>,
+    rescans: RefCell<HashMap<*const Scan, rescan::Rescan>>,
     changes: RefCell<Vec<Changes>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
     changed: RefCell<HashSet<Key>>,
@@ -171,6 +171,7 @@ impl<'a> Execution<'a> {
                 Ok(())
             }),
             Node::Values { rows, slots } => Box::pin(self.values(rows, slots)),
+            Node::Scan(scan) if scan.repeats => Box::pin(self.rescan(scan)),
             Node::Scan(scan) => Box::pin(self.scan(scan)),
             Node::System { table, first } => Box::pin(self.system(table, *first)),
             Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),

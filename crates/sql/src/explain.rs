@@ -79,6 +79,7 @@ struct Printer<'a> {
 
 impl<'a> Printer<'a> {
     fn plan(&mut self, plan: &'a Plan, depth: usize) {
+        self.note_subplans(&plan.node);
         if let Node::With { .. } | Node::Project(_) = &plan.node {
             return self.plan(&plan.inputs[0], depth);
         }
@@ -94,6 +95,19 @@ impl<'a> Printer<'a> {
         details.retain(|(_, text)| !text.is_empty());
         self.lines.extend(details.iter().map(|(label, text)| format!("{margin}  {label}: {text}")));
         plan.inputs.iter().for_each(|input| self.plan(input, depth + 1));
+    }
+
+    /// Those of expressions that are not shown.
+    fn note_subplans(&mut self, node: &'a Node) {
+        match node {
+            Node::Project(values) => self.list(values.iter().map(|value| &value.1), ""),
+            Node::Aggregate { calls, .. } => self.list(calls.iter().flat_map(|call| &call.arguments), ""),
+            Node::Write(write) => self.list(
+                write.update().into_iter().flat_map(|update| &update.assignments).map(|value| &value.1),
+                "",
+            ),
+            _ => return,
+        };
     }
 
     fn node(&mut self, node: &'a Node, details: &mut Vec<(&str, String)>) -> String {

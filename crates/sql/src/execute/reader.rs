@@ -23,7 +23,6 @@ const WAVE_ROWS: usize = 65_536;
 const FIRST_WAVE_ROWS: usize = 8192;
 const PAGE_ROWS: usize = 4096;
 
-#[derive(Clone)]
 pub struct Reader {
     pub points: SmallVec<[Key; 1]>,
     /// What is still to be scanned.
@@ -61,10 +60,6 @@ impl Reader {
 
     pub fn lookups(&self) -> usize {
         self.points.len() + self.ranges.len()
-    }
-
-    pub fn is_all_ready(&self) -> bool {
-        self.lookups() == 0 && self.waiting.is_empty()
     }
 
     /// Sizes the first wave, for one of `sharing` readers of which at most `wanted` rows are needed.

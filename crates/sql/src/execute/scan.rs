@@ -57,31 +57,11 @@ fn extended(key: &Key, column: &[u8]) -> Key {
 
 impl Execution<'_> {
     pub(super) async fn scan(&self, scan: &Scan) -> Outcome<()> {
-        let mut reader = if scan.repeats {
-            Box::pin(self.reader_again(scan)).await?
-        } else {
-            self.reader(scan, 1).await?
-        };
+        let mut reader = self.reader(scan, 1).await?;
         while self.next_match(scan, &mut reader).await? {
             self.emit().await;
         }
         Ok(())
-    }
-
-    /// A small table is read once, unfiltered, rather than once for each outer row.
-    async fn reader_again(&self, scan: &Scan) -> Outcome<Reader> {
-        let known = self.rescans.borrow().get(&std::ptr::from_ref(scan)).cloned();
-        if let Some(Some(reader)) = known {
-            return Ok(reader);
-        }
-        let mut reader = self.reader(scan, 1).await?;
-        if known.is_none() {
-            reader.filters.clear();
-            reader.expect(usize::MAX, 1);
-            reader.advance(self.transaction).await?;
-            self.rescans.borrow_mut().insert(scan, reader.is_all_ready().then(|| reader.clone()));
-        }
-        Ok(reader)
     }
 
     /// Puts the next row that passes the scan's filter into the frame.
@@ -90,11 +70,7 @@ impl Execution<'_> {
         loop {
             while let Some(stored) = reader.take_ready() {
                 self.pace().await;
-                scan.layout.decode(
-                    &stored,
-                    scan.decoded.iter().copied(),
-                    &mut self.frame.borrow_mut()[scan.first..],
-                )?;
+                self.decode(scan, &stored)?;
                 if self.passes(&scan.filter).await? {
                     return Ok(true);
                 }
@@ -103,6 +79,11 @@ impl Execution<'_> {
                 return Ok(false);
             }
         }
+    }
+
+    #[inline]
+    pub(super) fn decode(&self, scan: &Scan, stored: &[u8]) -> datum::Result<()> {
+        scan.layout.decode(stored, scan.decoded.iter().copied(), &mut self.frame.borrow_mut()[scan.first..])
     }
 
     /// A reader for the outer values that are now in the frame, as one of `sharing` read together.

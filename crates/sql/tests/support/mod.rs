@@ -117,6 +117,7 @@ pub struct World {
 
 pub struct Connection {
     pub session: Session,
+    pub engine: Rc<Engine>,
     clock: Clock,
 }
 
@@ -134,8 +135,8 @@ impl World {
         self.engines += 1;
         let host = SimulatedHost { clock: self.cluster.clock(), draws: Cell::new(self.engines) };
         let engine = Engine::new(self.cluster.add_gateway(), Rc::new(host));
-        let session = Session::new(engine, 1, &[("user".into(), user.into())]).unwrap();
-        Connection { session, clock: self.cluster.clock() }
+        let session = Session::new(engine.clone(), 1, &[("user".into(), user.into())]).unwrap();
+        Connection { session, engine, clock: self.cluster.clock() }
     }
 
     /// The lines of the answer, joined by semicolons, without the header of a query.

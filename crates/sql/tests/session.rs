@@ -1,0 +1,198 @@
+//! What scripts cannot show: the extended protocol, COPY, limits, and work in the background.
+
+mod support;
+
+use bytes::Bytes;
+use datum::Type;
+use futures_util::future::{join, join_all, select};
+use sql::{Formats, Session};
+use support::{Transcript, World};
+
+/// Parse, Bind and Execute, with no Sync.
+async fn pipe(session: &mut Session, text: &str, values: &[&str], out: &mut Transcript) -> datum::Result<()> {
+    let values: Vec<_> = values.iter().map(|value| Some(value.as_bytes())).collect();
+    session.prepare("", text, &[]).await?;
+    session.bind("", "", &values, &Formats::default(), Formats::default())?;
+    session.execute("", 0, false, out).await
+}
+
+#[test]
+fn parameters_take_the_types_of_their_uses() {
+    let mut world = World::new();
+    let session =
+        &mut world.set_up("CREATE TABLE t (id bigint PRIMARY KEY, at date, note varchar(9))").session;
+    let text = "UPDATE t SET at = $1, note = $2 WHERE id = ANY ($3) AND id IN (SELECT length($4) LIMIT $5)";
+    world.cluster.block_on(session.prepare("s", text, &[])).unwrap();
+    let expected = [Type::DATE, Type::VARCHAR, Type::INT8.array().unwrap(), Type::TEXT, Type::INT8];
+    assert_eq!(session.describe_statement("s").unwrap(), (&expected[..], None));
+}
+
+#[test]
+fn a_prepared_statement_follows_the_schema_but_keeps_its_result_type() {
+    let mut world = World::new();
+    let mut other = world.set_up("CREATE TABLE t (id int)");
+    let (session, mut out) = (&mut world.connect().session, Transcript::default());
+    world.cluster.block_on(async {
+        session.prepare("all", "SELECT * FROM t", &[]).await.unwrap();
+        session.sync(&mut out).await.unwrap();
+        for (change, outcome) in [
+            ("DROP TABLE t; CREATE TABLE t AS SELECT 7", Ok(())),
+            ("ALTER TABLE t ADD more int", Err("0A000")),
+        ] {
+            other.run(change).await.unwrap();
+            session.bind("", "all", &[], &Formats::default(), Formats::default()).unwrap();
+            assert_eq!(session.execute("", 0, true, &mut out).await.map_err(|error| error.code), outcome);
+        }
+    });
+    assert_eq!(out.lines, ["7", "SELECT 1"]);
+}
+
+#[test]
+fn a_portal_hands_out_its_rows_in_parts() {
+    let mut world = World::new();
+    let (session, mut out) = (&mut world.connect().session, Transcript::default());
+    world.cluster.block_on(async {
+        session.prepare("", "SELECT generate_series(1, 3)", &[]).await.unwrap();
+        session.bind("p", "", &[], &Formats::default(), Formats::default()).unwrap();
+        session.execute("p", 2, false, &mut out).await.unwrap();
+        session.execute("p", 2, false, &mut out).await.unwrap();
+    });
+    assert_eq!(out.lines, ["1", "2", "suspended", "3", "SELECT 1"]);
+}
+
+#[test]
+fn a_pipeline_that_loses_is_run_again_only_if_its_answers_stay_the_same() {
+    for (read, outcome, total) in [("SELECT 1", Ok(()), "12"), ("SELECT n FROM t", Err("40001"), "10")] {
+        let mut world = World::new();
+        let mut rival =
+            world.set_up("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+        let (session, mut out) = (&mut world.connect().session, Transcript::default());
+        world.cluster.block_on(async {
+            pipe(session, read, &[], &mut out).await.unwrap();
+            pipe(session, "UPDATE t SET n = n + $1 WHERE id = 1", &["2"], &mut out).await.unwrap();
+            rival.run("UPDATE t SET n = 10").await.unwrap();
+            assert_eq!(session.sync(&mut out).await.map_err(|error| error.code), outcome);
+            assert_eq!(rival.ask("SELECT n FROM t").await, total);
+        });
+        assert_eq!(out.lines.len(), 3);
+    }
+}
+
+#[test]
+fn copy_reads_back_what_it_wrote_however_the_data_is_cut() {
+    let mut world = World::new();
+    let mut connection = world.set_up(
+        r#"CREATE TABLE source (id int, note text); CREATE TABLE target (id int, note text, extra serial);
+           INSERT INTO source VALUES (1, NULL), (2, ''), (3, E'\\N'), (4, E'a\t"b",\r\n\\.\né')"#,
+    );
+    for options in
+        ["FORMAT text", "FORMAT csv, HEADER", "FORMAT csv, ESCAPE '\\', DELIMITER ';'", "FORMAT binary"]
+    {
+        let lines =
+            world.cluster.block_on(connection.run(&format!("COPY source TO STDOUT ({options})"))).unwrap();
+        let mut input = Transcript::default();
+        input.copy_input =
+            lines[..lines.len() - 1].concat().chars().map(|byte| Bytes::from(vec![byte as u8])).collect();
+        let copy = format!("TRUNCATE target; COPY target (id, note) FROM STDIN ({options})");
+        world.cluster.block_on(connection.session.simple(&copy, &mut input)).unwrap();
+        let same = "SELECT count(*) FROM (TABLE source INTERSECT SELECT id, note FROM target) both_have";
+        assert_eq!(world.ask(&mut connection, same), "4", "{options}");
+    }
+}
+
+#[test]
+fn an_exported_snapshot_and_a_transaction_id_mean_the_same_at_any_gateway() {
+    let mut world = World::new();
+    let (mut first, mut second) = (world.set_up("CREATE TABLE t (id int)"), world.connect());
+    world.ask(&mut first, "BEGIN");
+    let snapshot = world.ask(&mut first, "SELECT pg_export_snapshot()");
+    let id = world.ask(&mut first, "INSERT INTO t VALUES (1) RETURNING pg_current_xact_id()");
+    world.ask(&mut first, "COMMIT");
+    assert_eq!(world.ask(&mut second, &format!("SELECT pg_xact_status('{id}')")), "committed");
+    world.ask(&mut second, &format!("BEGIN; SET TRANSACTION SNAPSHOT '{snapshot}'"));
+    assert_eq!(world.ask(&mut second, "SELECT count(*) FROM t"), "0");
+}
+
+#[test]
+fn gateways_never_draw_the_same_value_from_a_sequence() {
+    let mut world = World::new();
+    world.set_up("CREATE TABLE t (id serial PRIMARY KEY)");
+    let mut connections: Vec<_> = (0..4).map(|_| world.connect()).collect();
+    let insert = "INSERT INTO t SELECT FROM generate_series(1, 3000)";
+    let answers =
+        world.cluster.block_on(join_all(connections.iter_mut().map(|connection| connection.ask(insert))));
+    assert_eq!(answers, ["INSERT 0 3000"; 4]);
+}
+
+#[test]
+fn a_runaway_statement_is_stopped() {
+    let mut world = World::new();
+    let mut connection = world.connect();
+    let endless = "SELECT count(*) FROM generate_series(1, 1e15::bigint)";
+    let (canceller, clock) = (connection.session.canceller(), world.cluster.clock());
+    let cancel = async {
+        clock.sleep(std::time::Duration::ZERO).await;
+        canceller.cancel();
+    };
+    assert_eq!(world.cluster.block_on(join(connection.ask(endless), cancel)).0, "ERROR 57014");
+    world.ask(&mut connection, "SET statement_memory_limit = '1MB'");
+    assert_eq!(world.ask(&mut connection, &format!("{endless} n GROUP BY n")), "ERROR 53200");
+    assert_eq!(
+        world.ask(&mut connection, "SELECT n FROM generate_series(1, 200000) n ORDER BY -n LIMIT 1"),
+        "200000"
+    );
+}
+
+#[test]
+fn nesting_is_answered_or_refused_but_never_overflows_the_stack() {
+    let test = || {
+        let mut world = World::new();
+        let mut connection = world.connect();
+        let shapes = [
+            ("", " + 1"),
+            ("(SELECT ", ")"),
+            ("abs(", ")"),
+            ("", " UNION SELECT 1"),
+            ("", "::int"),
+            ("CASE WHEN true THEN ", " END"),
+        ];
+        for (before, after) in shapes {
+            for depth in [50, 900, 1900, 100_000] {
+                let answer = world.ask(
+                    &mut connection,
+                    &format!("SELECT {}1{}", before.repeat(depth), after.repeat(depth)),
+                );
+                let is_refused = depth > 50 && ["ERROR 54001", "ERROR 42601"].contains(&answer.as_str());
+                assert!(is_refused || answer.parse::<u32>().is_ok(), "{before}1{after} at {depth}: {answer}");
+            }
+        }
+    };
+    std::thread::Builder::new().stack_size(sql::STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
+fn the_rows_of_a_dropped_table_leave_storage() {
+    let mut world = World::new();
+    let mut connection =
+        world.set_up("CREATE TABLE t (id int UNIQUE); INSERT INTO t SELECT generate_series(1, 9000)");
+    let reader = world.cluster.add_gateway();
+    let stored_rows = async || {
+        let (transaction, mut count) = (reader.begin(Default::default()), 0);
+        let mut rest = Some(protocol::KeyRange::all());
+        while let Some(range) = rest {
+            let scan =
+                protocol::message::read::Scan { range, reverse: false, limit: 10_000, filters: Vec::new() };
+            let page = transaction.scan(&[scan], transaction::Reading::Untracked).await.unwrap().remove(0);
+            (count, rest) = (count + page.rows.len(), page.rest);
+        }
+        count
+    };
+    let tidying = Box::pin(connection.engine.clone().tidy());
+    let story = Box::pin(async {
+        assert!(stored_rows().await > 18_000);
+        connection.run("DROP TABLE t").await.unwrap();
+        connection.wait(2000).await;
+        assert!(stored_rows().await < 10);
+    });
+    world.cluster.block_on(select(tidying, story));
+}
