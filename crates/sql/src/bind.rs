@@ -15,6 +15,7 @@ mod types;
 mod window;
 mod write;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use datum::{Error, NO_MODIFIER, Result, Text, Type, code};
@@ -58,6 +59,8 @@ pub struct Binder<'a> {
     view_sources: Option<Vec<ViewSource>>,
     /// The relations that the statement names, each with the slot of each of its places.
     sources: Vec<(ViewSource, Vec<(usize, Slot)>)>,
+    /// If wanted: the literals whose meaning depends on the time or its zone, each with a form that does not.
+    moments: Option<&'a RefCell<Vec<(String, String)>>>,
 }
 
 #[derive(Clone)]
@@ -125,6 +128,7 @@ impl<'a> Binder<'a> {
             made_deltas: false,
             view_sources: None,
             sources: Vec::new(),
+            moments: None,
         }
     }
 

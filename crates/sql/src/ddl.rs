@@ -109,23 +109,21 @@ impl<'a> Editor<'a> {
             return Ok(());
         }
         self.authorize()?;
-        let is_changed =
-            |table: &&Rc<Table>| !matches!(before.get(table.oid), Some(Object::Table(old)) if old == *table);
-        self.catalog.tables().filter(is_changed).try_for_each(|table| self.check_table(table))?;
+        let changed: Vec<_> = self
+            .catalog
+            .objects()
+            .filter(|object| before.get(object.oid()) != Some(object))
+            .cloned()
+            .collect();
+        for object in changed {
+            self.catalog.put(self.binder().check_stored(&object)?);
+        }
         self.catalog.save(&before, self.transaction)?;
-
         self.context.state.borrow_mut().catalog = Rc::new(self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {
             task.run(self.context, self.transaction).await?;
         }
         Ok(())
-    }
-
-    /// Sees that all of a table's stored expressions still bind.
-    fn check_table(&self, table: &Rc<Table>) -> Result<()> {
-        let binder = self.binder();
-        binder.layout(table)?;
-        table.columns.iter().try_for_each(|column| binder.default_value(table, column).map(drop))
     }
 
     fn find(&self, name: Name) -> Option<&Object> {

@@ -13,7 +13,7 @@ use crate::plan::Plan;
 /// A place in the one frame of values that all operators of a statement share.
 pub type Slot = usize;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Expr {
     pub op: Op,
     pub arguments: Vec<Expr>,
@@ -108,6 +108,12 @@ pub enum SubqueryKind {
     Set,
 }
 
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        self.ty == other.ty && self.is_same(other)
+    }
+}
+
 impl PartialEq for Subquery {
     fn eq(&self, other: &Subquery) -> bool {
         self.id == other.id
@@ -195,7 +201,13 @@ impl Expr {
 
     /// Equality that overlooks a cast which changes nothing.
     pub fn is_same(&self, other: &Expr) -> bool {
-        self.op == other.op && self.arguments == other.arguments
+        match (&self.op, &other.op) {
+            // Values that are equal may yet be written differently, as 1.0 and 1.00 are.
+            (Op::Constant(own), Op::Constant(other)) => {
+                own == other && format!("{own:?}") == format!("{other:?}")
+            }
+            (own, theirs) => own == theirs && self.arguments == other.arguments,
+        }
     }
 
     /// Whether `test` holds for this expression or any within it.

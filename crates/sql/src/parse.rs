@@ -89,17 +89,23 @@ pub fn statement_text(statement: &Syntax) -> Result<String> {
     statement.deparse(Default::default()).map_err(from_parser)
 }
 
-/// An expression's text with every mention of one column renamed.
+/// An expression's text with every mention of one column renamed. A word that is spelled the same
+/// may be a type, a function or a keyword, so the parser is asked about each.
 pub fn rename_column(text: &str, old: &str, new: &str) -> Result<String> {
-    let tokens = pg_query::scan_tokens(text).map_err(from_parser)?;
-    let (old, new) = (datum::quote_identifier(old), datum::quote_identifier(new));
     let mut renamed = text.to_owned();
-    for (place, token) in tokens.iter().enumerate().rev() {
+    for token in pg_query::scan_tokens(text).map_err(from_parser)?.iter().rev() {
         let span = token.start as usize..token.end as usize;
-        let is_type = place > 0 && matches!(tokens[place - 1].token(), Token::Typecast | Token::As);
-        let next = tokens.get(place + 1).map(ast::ScanToken::token);
-        if text[span.clone()] == *old && !is_type && !matches!(next, Some(Token::Ascii40 | Token::Ascii46)) {
-            renamed.replace_range(span, &new);
+        if split_identifiers(&text[span.clone()], '.') != [old] {
+            continue;
+        }
+        // In a place that only a column can take, so can any expression.
+        let (before, after) = (&text[..span.start], &text[span.end..]);
+        let is_column = match before.ends_with('.') {
+            true => !after.starts_with('(') && parse_expression(&format!("{before}*{after}")).is_ok(),
+            false => !after.starts_with('.') && parse_expression(&format!("{before}(a.b){after}")).is_ok(),
+        };
+        if is_column {
+            renamed.replace_range(span, &datum::quote_identifier(new));
         }
     }
     Ok(renamed)

@@ -3,6 +3,7 @@
 //! Invariant: a transaction is run again only if the client cannot tell. Either all of its output is
 //! taken back, or the second run gives exactly the output of the first.
 
+mod alarm;
 mod control;
 mod run;
 mod sink;
@@ -14,6 +15,7 @@ use std::rc::Rc;
 use datum::{Error, Result, Text, Type, Value, code};
 use protocol::HashMap;
 
+use self::alarm::Alarm;
 use self::control::Open;
 use self::run::Step;
 use self::sink::Sink;
@@ -46,6 +48,7 @@ pub struct Session {
     prepared: HashMap<Text, Rc<Prepared>>,
     portals: Vec<Portal>,
     canceller: Canceller,
+    alarm: Alarm,
     reported: Option<Rc<Settings>>,
 }
 
@@ -81,8 +84,18 @@ struct Call<'a> {
 impl Session {
     pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
         let context = Context::new(engine, process_id, startup)?;
-        let (open, history, prepared, portals, canceller, reported) = Default::default();
-        Ok(Session { context, status: Status::Idle, open, history, prepared, portals, canceller, reported })
+        let (open, history, prepared, portals, canceller, alarm, reported) = Default::default();
+        Ok(Session {
+            context,
+            status: Status::Idle,
+            open,
+            history,
+            prepared,
+            portals,
+            canceller,
+            alarm,
+            reported,
+        })
     }
 
     /// Has the client prove who it is, by `challenge`. The founder's password is `initial` until it is changed.

@@ -155,7 +155,7 @@ impl Binder<'_> {
         table.visible().map(output).collect()
     }
 
-    fn view(&mut self, view: &View) -> Result<Query> {
+    pub(super) fn view(&mut self, view: &View) -> Result<Query> {
         let Some(Syntax::SelectStmt(select)) = parse(&view.query)?.pop() else { return Err(malformed()) };
         let path = self.path_for_stored(view.schema);
         let path = std::mem::replace(&mut self.search_path, path);

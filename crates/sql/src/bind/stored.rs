@@ -1,15 +1,16 @@
 //! The expressions and queries that the catalog keeps as text.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
-use datum::{Error, Result, Type, Volatility, code};
+use datum::{Error, Result, Type, Volatility, code, quote_literal};
 use protocol::TableId;
 
 use super::scope::Relation;
 use super::types::check_comparable;
 use super::{Binder, Output};
 use crate::catalog::{
-    Column, ColumnState, Generated, IndexKind, IndexLayout, KeySource, Layout, Oid, Table, ViewSource,
+    Column, ColumnState, Generated, IndexKind, IndexLayout, KeySource, Layout, Object, Oid, Table, ViewSource,
 };
 use crate::expression::{Effect, Expr, Op};
 use crate::parse::{Syntax, ast, parse_expression, refuse};
@@ -20,6 +21,36 @@ impl Binder<'_> {
     /// Stored text must mean the same in every session.
     pub(super) fn path_for_stored(&self, schema: Oid) -> Rc<[String]> {
         Rc::new([self.catalog.schema_name(schema).to_owned(), "public".to_owned()])
+    }
+
+    fn for_stored(&self, table: &Table) -> Self {
+        let search_path = self.path_for_stored(table.schema);
+        Binder { search_path, moments: self.moments, ..Binder::new(self.context, self.catalog) }
+    }
+
+    /// Binds all the text of a table or a view, and returns a copy in which `'today'` and times
+    /// without a zone have been replaced by what they mean here and now.
+    pub fn check_stored(self, object: &Object) -> Result<Object> {
+        let (moments, mut object) = (RefCell::default(), object.clone());
+        let mut binder = Binder { moments: Some(&moments), ..self.unrestricted() };
+        let texts = match &mut object {
+            Object::Table(table) => {
+                binder.over_table(table).lay_out(table)?;
+                table.columns.iter().try_for_each(|column| binder.default_value(table, column).map(drop))?;
+                Rc::make_mut(table).expressions_mut()
+            }
+            Object::View(view) => {
+                binder.view(view)?;
+                vec![&mut Rc::make_mut(view).query]
+            }
+            _ => Vec::new(),
+        };
+        for text in texts {
+            for (written, fixed) in &*moments.borrow() {
+                *text = text.replace(&quote_literal(written), &quote_literal(fixed));
+            }
+        }
+        Ok(object)
     }
 
     pub fn layout(&self, table: &Rc<Table>) -> Result<Rc<Layout>> {
@@ -35,10 +66,7 @@ impl Binder<'_> {
 
     /// A binder that sees only the columns of `table`, each in the slot of its place.
     pub fn over_table(&self, table: &Table) -> Self {
-        let mut binder = Binder {
-            search_path: self.path_for_stored(table.schema),
-            ..Binder::new(self.context, self.catalog)
-        };
+        let mut binder = self.for_stored(table);
         let columns = binder.column_slots(table, &table.name);
         binder.levels.push(Default::default());
         binder.level().relations.push(Relation {
@@ -116,10 +144,7 @@ impl Binder<'_> {
             (Some(text), ColumnState::Visible) if column.generated != Generated::Stored => text,
             _ => return Ok(Expr::null(column.ty)),
         };
-        let mut binder = Binder {
-            search_path: self.path_for_stored(table.schema),
-            ..Binder::new(self.context, self.catalog)
-        };
+        let mut binder = self.for_stored(table);
         let node = parse_expression(text)?;
         let value =
             binder.within_level(|binder| binder.scalar("DEFAULT", &node)).map_err(without_position)?;

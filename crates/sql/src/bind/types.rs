@@ -92,6 +92,13 @@ impl Binder<'_> {
                     ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
                 };
                 let is_moment = cast.to.element().unwrap_or(cast.to).category() == Category::DateTime;
+                let depends =
+                    is_moment && (is_relative() || cast.to.element().unwrap_or(cast.to) == Type::TIMESTAMPTZ);
+                if let (Some(moments), Ok(value), true) = (self.moments, &value, depends) {
+                    moments
+                        .borrow_mut()
+                        .push((text.to_string(), datum::to_text(value, cast.to, &datum::Fixed::default())?));
+                }
                 match value {
                     Err(error) if error.code == code::STRING_DATA_RIGHT_TRUNCATION => Ok(None),
                     value => Ok(Some(value?).filter(|_| !(is_moment && is_relative()))),

@@ -261,6 +261,20 @@ impl Table {
         self.columns[..=place].iter().filter(|column| column.state != ColumnState::RowId).count() as i16
     }
 
+    /// The text of every default, check, and index's key or predicate.
+    pub fn expressions_mut(&mut self) -> Vec<&mut String> {
+        let mut texts: Vec<_> = self.checks.iter_mut().map(|check| &mut check.expression).collect();
+        texts.extend(self.columns.iter_mut().flat_map(|column| &mut column.default));
+        for index in &mut self.indexes {
+            texts.extend(&mut index.predicate);
+            texts.extend(index.keys.iter_mut().filter_map(|key| match &mut key.source {
+                KeySource::Expression(text) => Some(text),
+                KeySource::Column(_) => None,
+            }));
+        }
+        texts
+    }
+
     /// The names of all its constraints.
     pub fn constraint_names(&self) -> impl Iterator<Item = &String> {
         let indexes = self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &index.name);

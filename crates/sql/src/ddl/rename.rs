@@ -10,8 +10,8 @@ use super::constraint::check_constraint_is_new;
 use super::drop::{missing, object_name};
 use super::object::check_schema_name;
 use super::table::check_column_is_new;
-use crate::catalog::{Generated, KeySource, Object, Oid, Table, undefined_relation};
-use crate::parse::{Name, ast, parse, rename_column, required};
+use crate::catalog::{Object, Oid, Table, undefined_relation};
+use crate::parse::{Name, ast, rename_column, required};
 
 fn tag(kind: ast::ObjectType) -> &'static str {
     match kind {
@@ -119,23 +119,9 @@ impl Editor<'_> {
                 self.catalog.put(table);
             }
         }
-        self.check_stored_text().map_err(|why| {
-            Error::unsupported("renaming what a stored expression names").with_detail(&why.message)
-        })
-    }
-
-    fn check_stored_text(&self) -> Result<()> {
-        self.catalog.tables().try_for_each(|table| self.check_table(table))?;
-        for view in self.catalog.views() {
-            let (schema, name) = (self.catalog.schema_name(view.schema), &view.name);
-            let select = parse(&format!(
-                "TABLE {}.{}",
-                datum::quote_identifier(schema),
-                datum::quote_identifier(name)
-            ))?;
-            self.binder().unrestricted().statement(&select[0])?;
-        }
-        Ok(())
+        self.catalog.objects().try_for_each(|object| self.binder().check_stored(object).map(drop)).map_err(
+            |why| Error::unsupported("renaming what a stored expression names").with_detail(&why.message),
+        )
     }
 
     fn rename_part(&mut self, oid: Oid, mut table: Table, new: &str) -> Result<()> {
@@ -155,22 +141,7 @@ impl Editor<'_> {
         let place = table.place_of(old)?;
         check_column_is_new(&table, new)?;
         table.columns[place].name = new.into();
-        let mut texts: Vec<&mut String> =
-            table.checks.iter_mut().map(|check| &mut check.expression).collect();
-        texts.extend(
-            table
-                .columns
-                .iter_mut()
-                .filter(|column| column.generated == Generated::Stored)
-                .flat_map(|column| &mut column.default),
-        );
-        for index in &mut table.indexes {
-            texts.extend(&mut index.predicate);
-            texts.extend(index.keys.iter_mut().filter_map(|key| {
-                if let KeySource::Expression(text) = &mut key.source { Some(text) } else { None }
-            }));
-        }
-        for text in texts {
+        for text in table.expressions_mut() {
             *text = rename_column(text, old, new)?;
         }
         self.catalog.put(table);

@@ -141,11 +141,8 @@ impl Session {
     /// Gives `work` up if the client cancels it or `statement_timeout` passes. Never used for a commit.
     pub(super) async fn interruptible<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
         let mut work = pin!(work);
-        let mut timer = self
-            .context
-            .settings()
-            .statement_timeout
-            .map(|time| Box::pin(self.context.engine.database.sleep(time)));
+        let timeout = self.context.settings().statement_timeout;
+        let deadline = timeout.map(|time| self.context.statement_time.get() + time.as_micros() as i64);
         let cancelled = |why| {
             Poll::Ready(Err(
                 Error::new(code::QUERY_CANCELED, format!("canceling statement due to {why}")).into()
@@ -153,7 +150,9 @@ impl Session {
         };
         poll_fn(|task| match work.as_mut().poll(task) {
             Poll::Pending if self.canceller.0.poll(task).is_ready() => cancelled("user request"),
-            Poll::Pending if timer.as_mut().is_some_and(|timer| timer.as_mut().poll(task).is_ready()) => {
+            Poll::Pending
+                if deadline.is_some_and(|at| self.alarm.poll(at, &self.context.engine, task).is_ready()) =>
+            {
                 cancelled("statement timeout")
             }
             polled => polled,

@@ -200,3 +200,25 @@ DROP TABLE IF EXISTS nothing, shop.nothing;
 --> DROP TABLE
 COMMENT ON COLUMN fans.name IS 'as on the ticket';
 --> COMMENT
+-- Stored text keeps its meaning in other sessions, and when a column is renamed.
+SET TIME ZONE 'Asia/Tokyo';
+--> SET
+CREATE TABLE moments (at timestamptz DEFAULT '2027-01-01 12:00' CHECK (at < '2027-01-01 13:00'), date date, year int, CHECK (date > date '2000-01-01' AND moments.year = extract(year FROM date::date)));
+--> CREATE TABLE
+CREATE VIEW early AS SELECT at FROM moments WHERE at < '2027-01-01 11:00';
+--> CREATE VIEW
+RESET timezone;
+--> RESET
+ALTER TABLE moments RENAME date TO day;
+--> ALTER TABLE
+ALTER TABLE moments RENAME year TO season;
+--> ALTER TABLE
+INSERT INTO moments (day, season) VALUES ('2027-02-02', 2027) RETURNING at;
+--> at:timestamptz
+--> 2027-01-01 03:00:00+00
+INSERT INTO moments (day, season) VALUES ('2027-02-02', 2028);
+--> ERROR 23514
+INSERT INTO moments (at) VALUES ('2027-01-01 05:00');
+--> ERROR 23514
+SELECT * FROM early;
+--> at:timestamptz
