@@ -183,7 +183,9 @@ impl Kind {
             Kind::Deafen => network::drop_packets(&outside, inside, 100).and_then(|()| wait())?,
             Kind::Mute => network::drop_packets(inside, &outside, 100).and_then(|()| wait())?,
             Kind::CutLink => {
-                sever(&[outside[random.random_range(..outside.len())]], 100).and_then(|()| wait())?
+                let other = outside[random.random_range(..outside.len())];
+                eprint!(" from {}", network::host(other));
+                sever(&[other], 100).and_then(|()| wait())?;
             }
             Kind::Lossy => sever(&outside, 20).and_then(|()| wait())?,
             Kind::EmptyDisk => victim.while_down(cluster, || Ok(fs::remove_dir_all(&data)?))?,
