@@ -87,7 +87,7 @@ impl Cluster {
             .try_for_each(|&machine| kill_process_group(self.supervisor(machine), Signal::KILL))?;
         for &machine in machines {
             self.supervisors[machine].wait()?;
-            while !network::is_idle(machine)? {
+            while !network::processes(machine)?.is_empty() {
                 std::thread::sleep(Duration::from_millis(10));
             }
         }

@@ -1,6 +1,6 @@
 //! The faults, and what they may be aimed at.
 //!
-//! Invariant: a fault is over when `inflict` returns, and it damages at most one replica of anything.
+//! Invariant: a fault is over when `inflict` returns, and it damages the disk of at most one replica of anything.
 
 use std::fmt;
 use std::fs::{self, File};
@@ -20,6 +20,7 @@ use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use super::cluster::{Cluster, Process, Status, output};
 use super::network;
 
+const FLURRY_BLOWS: usize = 60;
 const BLOCK_BYTES: usize = 4096;
 /// Long enough for the cluster to give a machine up for dead, and start replacing it.
 const LONG_OUTAGE: Duration = Duration::from_secs(45);
@@ -56,6 +57,8 @@ pub enum Kind {
     Corrupt,
     /// Runs out of space
     FullDisk,
+    /// Dozens of kills, pauses and cuts anywhere, each landing in the recovery from the last
+    Flurry,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -150,6 +153,7 @@ impl Kind {
                 with_disks.into_iter().chain([Machine, LeaderMachine]).collect()
             }
             Kind::Corrupt => with_disks.to_vec(),
+            Kind::Flurry => vec![Everything],
         }
     }
 
@@ -196,6 +200,7 @@ impl Kind {
             }
             Kind::Corrupt => victim.while_down(cluster, || corrupt(&data, random))?,
             Kind::FullDisk => fill_disk(victim, cluster, 2 * time)?,
+            Kind::Flurry => flurry(victim, cluster, random)?,
         }
         network::heal(machines)
     }
@@ -248,6 +253,24 @@ impl Victim {
     fn pids(&self) -> impl Iterator<Item = Pid> {
         self.processes.iter().filter_map(|process| Pid::from_raw(process.pid?))
     }
+}
+
+fn flurry(everything: &Victim, cluster: &Cluster, random: &mut SmallRng) -> Result<()> {
+    for _ in 0..FLURRY_BLOWS {
+        let [one, other] = [(); 2].map(|()| random.random_range(0..cluster.machines()));
+        let processes = network::processes(one)?.into_iter().filter(|pid| *pid != cluster.supervisor(one));
+        let process = processes.choose(random);
+        match random.random_range(0..10) {
+            0..3 => _ = process.map(|pid| kill_process(pid, Signal::KILL)),
+            3..5 => _ = process.map(|pid| kill_process(pid, Signal::STOP)),
+            5..7 => network::drop_packets(&[one], &[other], 100)?,
+            7..9 => everything.signal(cluster, Signal::CONT),
+            _ => network::heal(cluster.machines())?,
+        }
+        sleep(Duration::from_millis(random.random_range(0..200)));
+    }
+    everything.signal(cluster, Signal::CONT);
+    Ok(())
 }
 
 /// A dead process that nobody has reaped is left with one thread, which is a zombie.

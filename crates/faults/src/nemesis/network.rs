@@ -10,6 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use rustix::process::Pid;
 
 use super::cluster::output;
 
@@ -60,10 +61,10 @@ pub fn on(machine: usize) -> Command {
     command
 }
 
-pub fn is_idle(machine: usize) -> Result<bool> {
+pub fn processes(machine: usize) -> Result<Vec<Pid>> {
     let mut command = Command::new("ip");
     command.args(["netns", "pids", &format!("m{machine}")]);
-    Ok(output(command)?.is_empty())
+    Ok(output(command)?.lines().filter_map(|line| Pid::from_raw(line.parse().ok()?)).collect())
 }
 
 /// Silently drops this share of the packets that `senders` send to `receivers`.
