@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use datum::{Error, Result, code};
 use protocol::HashMap;
-use sql::{Formats, Session};
+use sql::{Formats, Session, Status};
 
 use crate::backend::Signal;
 use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
@@ -26,9 +26,16 @@ pub async fn serve(socket: std::net::TcpStream, _seat: Seat, worker: Rc<Worker>)
     let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
     let Ok(Some((socket, session, key))) = greeting.await else { return };
     worker.list(key, session.canceller(), socket.stream.clone());
-    let mut conversation =
-        Conversation { socket, session, worker: &worker, shapes: HashMap::default(), bound: None };
+    let mut conversation = Conversation {
+        socket,
+        session,
+        worker: &worker,
+        shapes: HashMap::default(),
+        bound: None,
+        is_busy: false,
+    };
     let outcome = conversation.run().await;
+    conversation.set_busy(false);
     let Conversation { mut socket, session, .. } = conversation;
     drop(session);
     worker.unlist(key);
@@ -46,6 +53,7 @@ struct Conversation<'a> {
     shapes: HashMap<Box<str>, Rc<Shape>>,
     /// Of the statement that was bound last, which is nearly always the one that is executed.
     bound: Option<Rc<Shape>>,
+    is_busy: bool,
 }
 
 impl Conversation<'_> {
@@ -53,7 +61,18 @@ impl Conversation<'_> {
     async fn run(&mut self) -> Result<()> {
         let mut skipping = false;
         loop {
-            let (tag, body) = self.socket.receive(MAX_MESSAGE_BYTES).await?;
+            let (tag, body) = match self.session.idle_timeout() {
+                None => self.socket.receive(MAX_MESSAGE_BYTES).await?,
+                Some(limit) => Box::pin(tokio::time::timeout(limit, self.socket.receive(MAX_MESSAGE_BYTES)))
+                    .await
+                    .map_err(|_| {
+                        Error::new("25P03", "terminating connection due to idle-in-transaction timeout")
+                    })??,
+            };
+            if !self.is_busy && self.worker.crew.is_stopping() {
+                return Err(Error::new("57P01", "terminating connection because the gateway is restarting"));
+            }
+            self.set_busy(true);
             match tag {
                 frontend::TERMINATE => return Ok(()),
                 frontend::SYNC => skipping = false,
@@ -75,12 +94,18 @@ impl Conversation<'_> {
             }
             if ends_exchange || self.socket.is_full() {
                 self.socket.flush().await?;
+                self.set_busy(!ends_exchange || self.session.status() != Status::Idle);
             }
         }
     }
 
+    fn set_busy(&mut self, is_busy: bool) {
+        let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
+        self.worker.busy_sessions.update(|count| count + usize::from(is_busy) - usize::from(was_busy));
+    }
+
     async fn answer(&mut self, request: Request<'_>) -> Result<()> {
-        let Conversation { socket, session, worker, shapes, bound } = self;
+        let Conversation { socket, session, worker, shapes, bound, .. } = self;
         match request {
             Request::Query(text) => {
                 worker.counters.statements.update(|count| count + 1);

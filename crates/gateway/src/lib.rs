@@ -17,9 +17,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
 use runtime::{Endpoint, Security};
-use tokio::net::TcpListener;
 pub use tokio_rustls::TlsAcceptor;
 
 use crate::worker::{Command, Crew};
@@ -64,11 +64,10 @@ pub fn run(config: Config) -> Fatal {
     })
 }
 
-/// While the chosen worker's queue is full, clients wait in the kernel's backlog.
+/// While the chosen worker's queue is full, or the gateway restarts, clients wait in the kernel's backlog.
 async fn accept(listener: std::net::TcpListener, crew: &Arc<Crew>) -> std::io::Result<()> {
-    listener.set_nonblocking(true)?;
-    let listener = TcpListener::from_std(listener)?;
-    loop {
+    let listener = runtime::register(listener)?;
+    while !crew.is_stopping() {
         match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
             Ok(socket) => {
                 let seat = crew.seat();
@@ -80,16 +79,25 @@ async fn accept(listener: std::net::TcpListener, crew: &Arc<Crew>) -> std::io::R
             }
         }
     }
+    std::future::pending().await
 }
 
-/// The gateway as a member of the topology. It only tells operators how its workers are.
+/// The gateway as a member of the topology. It tells operators how its workers are, and stops them.
 struct Spokesman(Arc<Crew>);
 
 impl Node for Spokesman {
-    fn receive(&mut self, _: NodeId, _: Message, _: &mut Context) {}
+    fn receive(&mut self, _: NodeId, message: Message, _: &mut Context) {
+        if let Message::Admin(Admin::Stop) = message {
+            self.0.stop();
+        }
+    }
+
+    fn may_stop(&self) -> bool {
+        self.0.statuses().all(|status| status.is_drained)
+    }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
-        Ok(context.now + Duration::from_secs(1))
+        Ok(context.now + Duration::from_millis(if self.0.is_stopping() { 10 } else { 1000 }))
     }
 
     fn topology(&self) -> Arc<Topology> {

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -41,6 +41,7 @@ pub struct CancelKey {
 /// All the workers, as any thread sees them.
 pub struct Crew {
     members: Vec<Member>,
+    stopping: AtomicBool,
     rankings: Mutex<Rankings>,
     pub guard: Option<Guard>,
 }
@@ -52,6 +53,8 @@ struct Member {
 }
 
 pub struct Status {
+    /// It has no transaction open, and will begin no other.
+    pub is_drained: bool,
     pub report: Report,
     pub topology: Arc<Topology>,
 }
@@ -73,11 +76,20 @@ impl Crew {
     pub fn start(config: &Config) -> std::io::Result<(Arc<Crew>, mpsc::Receiver<Fatal>)> {
         let member = |_| {
             let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
-            let status = Mutex::new(Status { report: Report::default(), topology: config.seed.clone() });
+            let status = Mutex::new(Status {
+                is_drained: false,
+                report: Report::default(),
+                topology: config.seed.clone(),
+            });
             (Member { commands, clients: AtomicUsize::new(0), status }, inbox)
         };
         let (members, inboxes): (_, Vec<_>) = (0..config.workers.max(1)).map(member).unzip();
-        let crew = Arc::new(Crew { members, rankings: Mutex::default(), guard: config.guard.clone() });
+        let crew = Arc::new(Crew {
+            members,
+            stopping: AtomicBool::new(false),
+            rankings: Mutex::default(),
+            guard: config.guard.clone(),
+        });
         let (failed, failures) = mpsc::channel(1);
         for (index, inbox) in inboxes.into_iter().enumerate() {
             let (crew, failed, span) = (crew.clone(), failed.clone(), tracing::Span::current());
@@ -100,6 +112,15 @@ impl Crew {
         let worker = (0..self.members.len()).min_by_key(clients).expect("there is a worker");
         self.members[worker].clients.fetch_add(1, Ordering::Relaxed);
         Seat { crew: self.clone(), worker }
+    }
+
+    /// From now on, a session ends instead of beginning a transaction. So no client is left in doubt about a commit.
+    pub fn stop(&self) {
+        self.stopping.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
     }
 
     pub fn clients(&self) -> usize {
@@ -135,6 +156,8 @@ pub struct Worker {
     pub engine: Rc<Engine>,
     pub counters: Counters,
     pub timings: Timings,
+    /// Those in a transaction or an exchange.
+    pub busy_sessions: Cell<usize>,
     index: usize,
     database: Database,
     sessions: RefCell<BTreeMap<i32, Listing>>,
@@ -161,7 +184,17 @@ impl Worker {
     fn new(crew: Arc<Crew>, index: usize, database: Database) -> Rc<Worker> {
         let engine = Engine::new(database.clone(), Rc::new(Machine));
         let (counters, timings, sessions, serial) = Default::default();
-        Rc::new(Worker { crew, engine, counters, timings, index, database, sessions, serial })
+        Rc::new(Worker {
+            busy_sessions: Cell::new(0),
+            crew,
+            engine,
+            counters,
+            timings,
+            index,
+            database,
+            sessions,
+            serial,
+        })
     }
 
     async fn run(self: Rc<Worker>, inbox: mpsc::Receiver<Command>, endpoint: Endpoint) -> Fatal {
@@ -203,7 +236,11 @@ impl Worker {
         let counters = [("statements", statements), ("errors", errors), ("retryable_errors", retries)];
         report.metrics.extend(counters.map(|(name, count)| (format!("gateway_{name}_total"), count.get())));
         report.metrics.extend(self.timings.histograms().chain([("gateway_workers".to_owned(), 1)]));
-        *self.crew.members[self.index].status() = Status { report, topology: self.database.topology() };
+        *self.crew.members[self.index].status() = Status {
+            is_drained: self.crew.is_stopping() && self.busy_sessions.get() == 0,
+            report,
+            topology: self.database.topology(),
+        };
         self.rank();
     }
 

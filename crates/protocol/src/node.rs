@@ -29,6 +29,11 @@ pub trait Node {
     fn topology(&self) -> Arc<Topology>;
 
     fn report(&self) -> Report;
+
+    /// Whether a node that has been asked to stop has handed over or finished what it should.
+    fn may_stop(&self) -> bool {
+        !self.report().leader
+    }
 }
 
 /// Everything that a node gets from the world, or gives to it.

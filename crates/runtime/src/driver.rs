@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 /// Callers that have yet to say who they are. Any more wait in the kernel's backlog.
 const MAX_STRANGERS: usize = 1024;
-/// How long a node that is asked to stop may take to find another leader for its group.
+/// How long a node that is asked to stop may take to find another leader for its group, or to finish its work.
 const HANDOVER_TIME: Duration = Duration::from_secs(1);
 /// How long it stays after that, to vote for its successor and point the way there.
 const PARTING_TIME: Duration = Duration::from_millis(50);
@@ -151,7 +151,7 @@ impl<N: Node> Driver<N> {
             rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::TERM)
                 .expect("a process may signal itself");
         }
-        if !self.node.report().leader {
+        if self.node.may_stop() {
             *stop_by = (self.context.now + PARTING_TIME).min(*stop_by);
         }
         *stop_by
@@ -164,7 +164,9 @@ impl<N> Drop for Driver<N> {
     }
 }
 
-fn register(listener: std::net::TcpListener) -> io::Result<TcpListener> {
+/// Also deepens the backlog as far as the system allows: a caller that finds it full waits a second.
+pub fn register(listener: std::net::TcpListener) -> io::Result<TcpListener> {
+    socket2::SockRef::from(&listener).listen(i32::MAX)?;
     listener.set_nonblocking(true)?;
     TcpListener::from_std(listener)
 }

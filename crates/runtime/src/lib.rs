@@ -14,7 +14,7 @@ mod metrics;
 mod security;
 
 pub use call::Call;
-pub use driver::{Endpoint, drive};
+pub use driver::{Endpoint, drive, register};
 pub use metrics::{is_counter, prometheus};
 pub use security::{Loopback, Security, tls_for_clients};
 

@@ -122,6 +122,11 @@ impl Session {
         self.status
     }
 
+    /// How long the client may now stay silent.
+    pub fn idle_timeout(&self) -> Option<std::time::Duration> {
+        if self.status == Status::Idle { None } else { self.context.settings().idle_timeout }
+    }
+
     pub fn canceller(&self) -> Canceller {
         self.canceller.clone()
     }

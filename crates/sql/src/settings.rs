@@ -36,7 +36,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("default_with_oids", "off", Kind::Only(&["false"])),
     ("escape_string_warning", "on", Kind::Boolean),
     ("extra_float_digits", "1", Kind::Only(&["2", "3"])),
-    ("idle_in_transaction_session_timeout", "0", Kind::Only(&[])),
+    ("idle_in_transaction_session_timeout", "0", Kind::Text),
     ("in_hot_standby", "off", Kind::ReadOnly),
     ("integer_datetimes", "on", Kind::ReadOnly),
     ("IntervalStyle", "postgres", Kind::Only(&[])),
@@ -99,6 +99,7 @@ pub struct Settings {
     /// Equal for settings under which a statement has the same plan.
     pub for_plans: Rc<str>,
     pub statement_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub statement_memory_bytes: usize,
     pub isolation: &'static str,
@@ -115,6 +116,7 @@ impl Settings {
             for_plans: "".into(),
             statement_timeout: None,
             lock_timeout: None,
+            idle_timeout: None,
             statement_memory_bytes: 1 << 30,
             isolation: "read committed",
             read_only: false,
@@ -178,6 +180,7 @@ impl Settings {
         };
         match name.as_str() {
             "statement_timeout" => self.statement_timeout = timeout()?,
+            "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "lock_timeout" => self.lock_timeout = timeout()?,
             "statement_memory_limit" => {
                 self.statement_memory_bytes = (quantity(&name, &mut value, KILOBYTES)? << 10) as usize

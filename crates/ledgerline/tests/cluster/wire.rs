@@ -111,6 +111,10 @@ fn exchanges_end_as_in_postgresql() {
         assert_eq!(client.says(&[framed(b"d", b"1\n"), framed(b"f", b"no\0")]), "E:57014 Z:E");
         assert_eq!(client.says(&[framed(b"d", b"2\n"), framed(b"c", b""), simple("ROLLBACK")]), "C Z:I");
 
+        let mut dawdler = Client::connect(url);
+        assert_eq!(dawdler.says(&[simple("SET idle_in_transaction_session_timeout = 1; BEGIN")]), "C C Z:T");
+        assert_eq!(dawdler.answer(), "E:25P03 closed");
+
         client.socket.set_nodelay(true).unwrap();
         simple("SELECT 'slow'").into_iter().for_each(|byte| client.send(&[vec![byte]]));
         assert_eq!(client.answer(), "T D:slow C Z:I");
