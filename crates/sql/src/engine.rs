@@ -1,10 +1,12 @@
 //! What the sessions of one thread share: the database, and caches of catalogs and statements.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use datum::{Result, Type, Value};
+use futures_util::future::{Either, select};
 use protocol::{Epoch, HashMap};
 use transaction::{Database, Transaction};
 
@@ -127,12 +129,20 @@ impl Engine {
         self.catalogs.borrow().iter().rfind(|cached| cached.0 == version).map(|cached| cached.1.clone())
     }
 
+    /// The wait for another session's load, and for our own, is part of the statement's wait.
     async fn load_catalog(&self, transaction: &Transaction, version: Epoch) -> Outcome<Rc<Catalog>> {
-        let _turn = self.loading.lock().await;
+        let began = self.database.now();
+        let patience = pin!(self.database.sleep(transaction.count_wait(Duration::ZERO)));
+        let Either::Left((_turn, _)) = select(self.loading.lock(), patience).await else {
+            return Err(transaction::Error::Unavailable("the catalog").into());
+        };
+        let turn_came = self.database.now();
+        transaction.count_wait(turn_came - began);
         if let Some(catalog) = self.cached_catalog(version) {
             return Ok(catalog);
         }
         let catalog = Rc::new(Catalog::load(transaction).await?);
+        transaction.count_wait(self.database.now() - turn_came);
         let mut catalogs = self.catalogs.borrow_mut();
         if catalogs.len() == CACHED_CATALOGS {
             catalogs.remove(0);

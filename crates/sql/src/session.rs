@@ -10,10 +10,11 @@ mod sink;
 mod utility;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 
 use datum::{Error, Result, Text, Type, Value, code};
-use protocol::HashMap;
+use protocol::{HashMap, Time};
 
 use self::alarm::Alarm;
 use self::control::Open;
@@ -50,6 +51,8 @@ pub struct Session {
     canceller: Canceller,
     alarm: Alarm,
     reported: Option<Rc<Settings>>,
+    /// While the last statement to be prepared waited for its catalog, if nothing has begun since.
+    preparation: Option<Range<Time>>,
 }
 
 struct Prepared {
@@ -84,7 +87,7 @@ struct Call<'a> {
 impl Session {
     pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
         let context = Context::new(engine, process_id, startup)?;
-        let (open, history, prepared, portals, canceller, alarm, reported) = Default::default();
+        let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
         Ok(Session {
             context,
             status: Status::Idle,
@@ -95,6 +98,7 @@ impl Session {
             canceller,
             alarm,
             reported,
+            preparation,
         })
     }
 
@@ -224,7 +228,9 @@ impl Session {
             self.check_not_failed(statement)?;
             if statement.query().is_some() {
                 self.begin();
+                let began = self.context.engine.database.now();
                 self.load_catalog().await?;
+                self.preparation = Some(began..self.context.engine.database.now());
                 let program = statement.plan(&parameters, &self.context)?;
                 (parameters, columns) = (program.parameters.clone(), program.columns.clone());
             }

@@ -143,6 +143,7 @@ impl Transaction {
             None => self.database.admit().await?,
         };
         self.state().pass = Some(pass);
+        let waited = waited + self.state().waited;
         let (epoch, waited) = self.database.fresh_epoch(waited).await?;
         let mut state = self.state();
         if state.snapshot.is_none() {
@@ -191,6 +192,13 @@ impl Transaction {
         let mut state = self.state();
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
         self.leave_unwanted_places(&mut state);
+    }
+
+    /// Counts `time` against the statement's patience for reads, and returns what is left of that.
+    pub fn count_wait(&self, time: Duration) -> Duration {
+        let mut state = self.state();
+        state.waited += time;
+        self.database.config().read_patience.saturating_sub(state.waited)
     }
 
     /// Leaves the queues that a rerun statement turned out not to need.

@@ -1,6 +1,7 @@
 //! Beginning and ending transactions, and savepoints.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use datum::{Error, Result, code};
 use transaction::{Isolation, Savepoint, Transaction};
@@ -11,6 +12,8 @@ use crate::engine::Statement;
 use crate::execute;
 use crate::failure::Outcome;
 use crate::parse::{Syntax, ast, literal_text, required, unpack};
+
+const AT_ONCE: Duration = Duration::from_millis(250);
 
 /// The session's transaction, implicit or not.
 pub struct Open {
@@ -24,7 +27,7 @@ pub struct Open {
 impl Session {
     /// Opens a transaction, unless one is open.
     pub(super) fn begin(&mut self) -> &mut Open {
-        let context = &self.context;
+        let (context, preparation) = (&self.context, self.preparation.take());
         self.open.get_or_insert_with(|| {
             let mut state = context.state.borrow_mut();
             state.read_only = state.settings.read_only;
@@ -32,6 +35,11 @@ impl Session {
             context.locks.have_changed.set(false);
             context.transaction_time.set(context.engine.host.now_micros());
             let transaction = Rc::new(context.engine.database.begin(Isolation::Snapshot));
+            // To its user, a driver that prepares a statement and at once runs it makes one read.
+            if let Some(wait) = preparation.filter(|wait| context.engine.database.now() - wait.end < AT_ONCE)
+            {
+                transaction.count_wait(wait.end - wait.start);
+            }
             Open { transaction, is_fresh: true, before: state.clone(), savepoints: Vec::new() }
         })
     }
