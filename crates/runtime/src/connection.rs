@@ -7,6 +7,7 @@ use crate::Security;
 use crate::frame::{self, invalid};
 use crate::metrics::PageRequest;
 use crate::security::Stream;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::codec::FORMAT_VERSION;
 use protocol::{Message, NodeId};
 use socket2::{SockRef, TcpKeepalive};
@@ -18,7 +19,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-/// Short, because a fresh dial finds a healed network sooner than TCP's own retries would.
+/// TCP repeats a lost first packet only after a second, so we dial again this often meanwhile.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 const CONNECT_TIME: Duration = Duration::from_secs(1);
 pub const GREETING_TIME: Duration = Duration::from_secs(3);
 /// A connection whose bytes go unacknowledged for this long is dead. Left alone, TCP would back off
@@ -155,7 +157,7 @@ impl Connection {
     }
 
     pub async fn dial(address: &str, security: &Security, hello: Hello) -> io::Result<Connection> {
-        let socket = timeout(CONNECT_TIME, TcpStream::connect(security.locate(address))).await??;
+        let socket = timeout(CONNECT_TIME, connect(&security.locate(address))).await??;
         tune(&socket)?;
         let greet = async {
             let mut stream = security.as_caller(socket).await?;
@@ -214,6 +216,16 @@ impl Connection {
                 return Pin::new(&mut self.stream).poll_flush(context);
             }
             std::mem::swap(&mut self.output, queue);
+        }
+    }
+}
+
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(TcpStream::connect(address));
+        if let Ok(Some(first)) = timeout(REDIAL_INTERVAL, attempts.next()).await {
+            return first;
         }
     }
 }

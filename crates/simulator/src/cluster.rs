@@ -62,6 +62,11 @@ impl Cluster {
         self.start_gateway(|_| Vec::new()).1
     }
 
+    /// Freezes every node in `role`.
+    pub fn pause(&mut self, role: Role) {
+        self.plan.topology.nodes_in(role).for_each(|node| self.world.pause(node, true));
+    }
+
     /// Simulated time, which passes only inside [`Self::block_on`].
     pub fn clock(&self) -> Clock {
         self.world.clock.clone()

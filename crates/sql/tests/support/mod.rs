@@ -153,6 +153,12 @@ impl World {
 }
 
 impl Connection {
+    /// Another connection to the same gateway.
+    pub fn neighbour(&self) -> Connection {
+        let session = Session::new(self.engine.clone(), 2, &[("user".into(), "ledgerline".into())]).unwrap();
+        Connection { session, engine: self.engine.clone(), clock: self.clock.clone() }
+    }
+
     pub async fn run(&mut self, text: &str) -> Result<Vec<String>> {
         let mut transcript = Transcript::default();
         self.session.simple(text, &mut transcript).await.map(|()| transcript.lines)
