@@ -49,7 +49,11 @@ impl Default for Catalog {
     /// That of a new cluster.
     fn default() -> Catalog {
         let mut catalog = Catalog::empty();
-        catalog.put(Schema { oid: PUBLIC_SCHEMA, name: "public".into(), comment: None });
+        catalog.put(Schema {
+            oid: PUBLIC_SCHEMA,
+            name: "public".into(),
+            comment: Some("standard public schema".into()),
+        });
         Role::founding().into_iter().for_each(|role| catalog.put(role));
         catalog
     }

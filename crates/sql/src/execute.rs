@@ -63,6 +63,8 @@ pub struct Execution<'a> {
     /// For each subquery, the outer values of its last run and its answer.
     answers: RefCell<HashMap<usize, (Vec<Value>, Value)>>,
     ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
+    /// Computed once, since tools read them again for each row of another.
+    system_rows: RefCell<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
     generations: Cell<i64>,
     rescans: RefCell<HashMap<*const Scan, rescan::Rescan>>,
     changes: RefCell<Vec<Changes>>,
@@ -114,6 +116,7 @@ impl<'a> Execution<'a> {
             memory_bytes: Cell::new(0),
             answers: RefCell::default(),
             ctes: RefCell::default(),
+            system_rows: RefCell::default(),
             generations: Cell::new(0),
             rescans: RefCell::default(),
             changes: RefCell::default(),

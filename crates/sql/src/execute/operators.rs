@@ -28,9 +28,12 @@ impl Execution<'_> {
     }
 
     pub(super) async fn system(&self, table: &SystemTable, first: Slot) -> Outcome<()> {
-        for row in table.rows(self.context)? {
+        let known = self.system_rows.borrow().get(table.name).cloned();
+        let rows = known.map_or_else(|| table.rows(self.context).map(std::rc::Rc::new), Ok)?;
+        self.system_rows.borrow_mut().insert(table.name, rows.clone());
+        for row in rows.iter() {
             self.pace().await;
-            self.set_row(first, &row);
+            self.set_row(first, row);
             self.emit().await;
         }
         Ok(())
