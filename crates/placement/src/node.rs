@@ -65,7 +65,6 @@ impl Placement {
     }
 
     fn plan(&mut self, context: &mut Context) {
-        self.plan_at = Time::NEVER;
         let Some(survey) = &mut self.survey else { return };
         if !survey.close_round(self.host, &self.topology) {
             return;
@@ -111,6 +110,8 @@ impl Node for Placement {
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         if context.now >= self.plan_at {
             self.plan(context);
+            self.survey.iter_mut().for_each(Survey::forget_answers);
+            self.plan_at = Time::NEVER;
         }
         if context.now >= self.next_round {
             self.ask(context);

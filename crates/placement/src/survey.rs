@@ -43,10 +43,15 @@ impl Survey {
         self.contacts.retain(|node, _| topology.nodes.contains_key(node));
         for (node, spec) in &topology.nodes {
             let contact = self.contacts.entry(*node).or_default();
-            contact.word = None;
             contact.draining_rounds =
                 if spec.draining { contact.draining_rounds.saturating_add(1) } else { 0 };
         }
+    }
+
+    /// To be called after a plan, and not before the next round's questions. A node that is so hot
+    /// that it always answers late is then still heard, a round behind.
+    pub fn forget_answers(&mut self) {
+        self.contacts.values_mut().for_each(|contact| contact.word = None);
     }
 
     pub fn hear_report(&mut self, node: NodeId, &Report { ready, epoch, .. }: &Report) {

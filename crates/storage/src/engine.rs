@@ -48,7 +48,7 @@ pub trait Engine {
     fn is_flushed(&mut self) -> Result<bool>;
 
     /// Whether it has fallen so far behind with its own upkeep that commits would soon block.
-    fn is_congested(&self) -> bool;
+    fn is_congested(&mut self) -> Result<bool>;
 
     /// About how much disk these keys take.
     fn size_bytes(&self, keys: &KeyRange) -> u64;

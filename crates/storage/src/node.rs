@@ -89,7 +89,7 @@ impl<E: Engine> Storage<E> {
             self.open()?;
         }
         if context.now >= self.congestion.1 {
-            self.congestion = (self.store.engine.is_congested(), context.now + CONGESTION_POLL);
+            self.congestion = (self.store.engine.is_congested()?, context.now + CONGESTION_POLL);
         }
         // While the engine is congested the stream waits, and reads go on.
         let writes = if self.congestion.0 { self.congestion.1 } else { self.write(context)? };

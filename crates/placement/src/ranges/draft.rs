@@ -267,7 +267,9 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
     for (node, load) in topology.nodes.keys().filter_map(|node| Some((*node, survey.load(*node)?))) {
         for kept in &load.ranges {
             let piece = &mut pieces[topology.ranges.index_of(&kept.keys.start)];
-            if piece.keys == kept.keys && piece.spec.keepers().any(|keeper| keeper == node) {
+            // An older word from a joiner could be about an earlier stay, whose rows it has since dropped.
+            let has_joined = load.applied >= topology.since && piece.spec.keepers().any(|it| it == node);
+            if piece.keys == kept.keys && (piece.spec.replicas.contains(&node) || has_joined) {
                 // The replica that has compacted best tells the truest size.
                 if piece.safe.is_empty() || (kept.size_bytes as f64) < piece.size_bytes {
                     (piece.size_bytes, piece.middle) = (kept.size_bytes as f64, kept.middle.clone());

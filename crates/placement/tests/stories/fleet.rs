@@ -36,6 +36,8 @@ pub struct Fleet {
     pub hot_share: f64,
     pub silent: BTreeSet<String>,
     pub copied_bytes: f64,
+    /// A node that serves more reads than this answers only after the plan has been made.
+    pub overload: Option<f64>,
     /// What each storage node served in the last second.
     pub served: BTreeMap<NodeId, f64>,
     /// The bytes that each joiner has yet to copy, by the range's first key.
@@ -128,16 +130,21 @@ impl Fleet {
         self.copy();
         let mut loads = self.loads();
         let (mut placement, mut context) = self.placement.take().unwrap();
+        let mut late = Vec::new();
         for _ in 0..4 {
             context.now = context.now + Duration::from_millis(250);
             placement.tick(&mut context).unwrap();
             for (to, message) in std::mem::take(&mut context.outbox) {
                 if let Some(reply) = self.answers(to).then(|| self.answer(to, message, &mut loads)).flatten()
                 {
-                    placement.receive(to, reply, &mut context);
+                    match self.overload.is_some_and(|limit| self.served.get(&to) > Some(&limit)) {
+                        true => late.push((to, reply)),
+                        false => placement.receive(to, reply, &mut context),
+                    }
                 }
             }
         }
+        late.into_iter().for_each(|(from, reply)| placement.receive(from, reply, &mut context));
         self.placement = Some((placement, context));
     }
 

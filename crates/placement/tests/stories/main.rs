@@ -210,6 +210,15 @@ fn a_hot_event_is_spread_within_ten_seconds_and_gathered_again() {
 }
 
 #[test]
+fn nodes_that_are_too_hot_to_answer_in_time_are_relieved_too() {
+    let mut fleet = selling(48, 3, GB);
+    fleet.run(5);
+    (fleet.hot_share, fleet.overload) = (0.25, Some(10_000.0));
+    fleet.run(10);
+    assert!(fleet.busiest() < 2.0);
+}
+
+#[test]
 fn a_thousand_machines_with_three_terabytes() {
     let mut fleet = Fleet::new(1000, 48, 3);
     fleet.data_bytes = 3000.0 * GB;

@@ -139,8 +139,8 @@ impl Engine for Memory {
         Ok(platter.flushing.is_none())
     }
 
-    fn is_congested(&self) -> bool {
-        false
+    fn is_congested(&mut self) -> Result<bool> {
+        Ok(false)
     }
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {

@@ -18,6 +18,8 @@ const MIB: usize = 1 << 20;
 const WRITE_BUFFERS: u64 = 4;
 /// RocksDB slows writers down at twice as many files in level 0, and stops them at thrice.
 const CONGESTED_FILES: i32 = 16;
+/// Of compaction that is overdue, which takes disk space as well.
+const CONGESTED_BYTES: u64 = 16 << 30;
 
 pub struct Rocks {
     /// `None` only while it is being erased.
@@ -26,6 +28,7 @@ pub struct Rocks {
     options: Options,
     unlogged: WriteOptions,
     staged: WriteBatch,
+    is_congested: bool,
 }
 
 impl Rocks {
@@ -35,7 +38,14 @@ impl Rocks {
         let mut unlogged = WriteOptions::new();
         unlogged.disable_wal(true);
         let (directory, options) = (directory.join("rows"), options(memory_bytes));
-        let mut rocks = Rocks { database: None, directory, options, unlogged, staged: WriteBatch::new() };
+        let mut rocks = Rocks {
+            database: None,
+            directory,
+            options,
+            unlogged,
+            staged: WriteBatch::new(),
+            is_congested: false,
+        };
         match rocks.open_database() {
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!(%error, "starting afresh");
@@ -53,6 +63,19 @@ impl Rocks {
 
     fn database(&self) -> &Arc<DB> {
         self.database.as_ref().expect("an engine that failed to erase is not used again")
+    }
+
+    /// RocksDB tells of a failed flush or compaction only by refusing a write.
+    fn check_background(&self) -> Result<()> {
+        if self.property(properties::BACKGROUND_ERRORS)? > 0 {
+            self.database().write_opt(WriteBatch::new(), &self.unlogged)?;
+        }
+        Ok(())
+    }
+
+    fn level_zero_files(&self) -> Result<i32> {
+        let files = self.database().property_value(properties::num_files_at_level(0))?;
+        Ok(files.and_then(|files| files.parse().ok()).unwrap_or(0))
     }
 
     fn property(&self, name: &properties::PropName) -> Result<u64> {
@@ -126,17 +149,18 @@ impl Engine for Rocks {
     }
 
     fn is_flushed(&mut self) -> Result<bool> {
-        // A flush that fails leaves its table in memory, and makes the next commit fail.
+        self.check_background()?;
         Ok(self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? == 0)
     }
 
-    fn is_congested(&self) -> bool {
-        let files = self.database().property_value(properties::num_files_at_level(0));
-        let files = files.ok().flatten().and_then(|files| files.parse().ok()).unwrap_or(0);
-        let unflushed = self.property(properties::NUM_IMMUTABLE_MEM_TABLE).unwrap_or(0);
-        // After an error nothing would relieve it, and the next commit has to report that.
-        (CONGESTED_FILES <= files || unflushed + 2 >= WRITE_BUFFERS)
-            && self.property(properties::BACKGROUND_ERRORS).is_ok_and(|errors| errors == 0)
+    fn is_congested(&mut self) -> Result<bool> {
+        self.check_background()?;
+        // Once it is behind, it waits for every flush, or `is_flushed` might never see them all done.
+        let most_unflushed = if self.is_congested { 0 } else { WRITE_BUFFERS - 3 };
+        self.is_congested = self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? > most_unflushed
+            || self.property(properties::ESTIMATE_PENDING_COMPACTION_BYTES)? > CONGESTED_BYTES
+            || self.level_zero_files()? >= CONGESTED_FILES;
+        Ok(self.is_congested)
     }
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {
