@@ -54,4 +54,6 @@ RocksDB, and its files evicted from the page cache twice a second. One run, on a
 | Copy to a second node | 188 s, or 54 MB/s against the throttle's 67 |
 | Most memory, with both nodes in one process | 1.8 GiB |
 
-Reads that miss memory block the node's one thread, so a node whose reads are all cold serves about 4,000 a second.
+A read that misses memory blocks the node's one thread. So once a store is four times its memory, a turn's misses are first
+fetched side by side. On a 2 GB store with 192 MiB, gets that came 64 at a time went from 7,300 to 12,400 a second
+(one run each, at a load average of 105, which starves the fetching threads). The table is from before that.

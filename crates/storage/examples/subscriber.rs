@@ -30,7 +30,7 @@ struct Arguments {
     engine_mib: usize,
     #[arg(long, default_value_t = 512)]
     cache_mib: usize,
-    /// For each of the two timed parts
+    /// For each of the three timed parts
     #[arg(long, default_value_t = 30)]
     seconds: u64,
     /// Also time a copy to a second node
@@ -173,6 +173,21 @@ fn sell(subject: &mut Subject, arguments: &Arguments, random: &mut SmallRng) {
     }
 }
 
+/// Random gets that come 64 at a time, as they do at a busy node.
+fn browse(subject: &mut Subject, arguments: &Arguments, random: &mut SmallRng) {
+    let (started, mut answered) = (Instant::now(), 0);
+    while started.elapsed().as_secs() < arguments.seconds {
+        for id in 0..64 {
+            let lookup = Lookup::Key(key(2 * random.random_range(0..arguments.rows)));
+            let read = Read { id, snapshot: subject.streamed, lookup };
+            subject.node.receive(NodeId::visitor(1), read.into(), &mut subject.context);
+        }
+        subject.turn(None);
+        answered += std::mem::take(&mut subject.sent).len() as u64;
+    }
+    println!("answered {} random gets/s", answered / arguments.seconds);
+}
+
 fn copy(sister: &mut Subject, mut newcomer: Subject) {
     newcomer.apply(sister.streamed, Changes::default());
     while newcomer.metric("storage_ranges_copying") > 0 {
@@ -208,6 +223,7 @@ fn main() {
     }
     println!("loaded {} rows in key order in {:.1?}", arguments.rows, subject.started.elapsed());
     sell(&mut subject, &arguments, random);
+    browse(&mut subject, &arguments, random);
 
     let (started, before) = (Instant::now(), subject.metric("storage_rows_written_total"));
     while started.elapsed().as_secs() < arguments.seconds {

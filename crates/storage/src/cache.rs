@@ -63,6 +63,10 @@ impl Cache {
         Cached { cache: self, rows, epoch }
     }
 
+    pub fn knows(&self, key: &[u8]) -> bool {
+        self.block(key).is_some()
+    }
+
     fn block(&self, key: &[u8]) -> Option<(&Key, &Block)> {
         let last = self.blocks.range::<[u8], _>((Unbounded, Included(key))).next_back();
         last.filter(|(_, block)| key < &block.end[..])
@@ -133,7 +137,7 @@ impl Cache {
     }
 
     pub fn take_wish(&mut self) -> Option<Key> {
-        self.wish.get_mut().take().filter(|key| self.block(key).is_none())
+        self.wish.get_mut().take().filter(|key| !self.knows(key))
     }
 
     /// Reads a few rows from the start of `keys`. The engine's `rows` hold from `since` until now.

@@ -10,6 +10,7 @@ pub mod rocks;
 use bytes::Bytes;
 use protocol::KeyRange;
 use protocol::codec::Malformed;
+use protocol::message::read::Lookup;
 use std::ops::ControlFlow;
 
 /// Sorted by what storage does next.
@@ -49,6 +50,9 @@ pub trait Engine {
 
     /// Whether it has fallen so far behind with its own upkeep that commits would soon block.
     fn is_congested(&mut self) -> Result<bool>;
+
+    /// A hint that these are about to be read, one after another.
+    fn prefetch<'a>(&self, _lookups: impl Iterator<Item = &'a Lookup>) {}
 
     /// About how much disk these keys take.
     fn size_bytes(&self, keys: &KeyRange) -> u64;

@@ -7,11 +7,11 @@ use crate::engine::{Engine, Error, Result};
 use crate::flusher::Flusher;
 use crate::key_set::KeySet;
 use crate::load::{self, Meter};
-use crate::reader::{Asker, Reader, Subject};
+use crate::reader::{Asker, Reader, Subject, first_key};
 use crate::store::{Owner, Store};
 use protocol::codec::FORMAT_VERSION;
 use protocol::message::load::{GetLoad, KeptRange, Load};
-use protocol::message::read::{Answer, Lookup, Read, ReadReply};
+use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::RangeReport;
 use protocol::{Changes, Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, Report, Time, Topology};
 use std::collections::VecDeque;
@@ -246,13 +246,9 @@ impl<E: Engine> Storage<E> {
     }
 
     fn receive_read(&mut self, node: NodeId, Read { id, snapshot, lookup }: Read, context: &mut Context) {
-        let key = match &lookup {
-            Lookup::Key(key) => key,
-            Lookup::Scan(scan) => &scan.range.start,
-        };
         // A sister's copy is load that will pass by itself.
         if node.is_visitor() {
-            self.meter.count(key, &mut context.random);
+            self.meter.count(first_key(&lookup), &mut context.random);
         }
         self.newest_known = self.newest_known.max(snapshot);
         self.reader.receive(Asker { node, id, snapshot }, Subject::Read(lookup));

@@ -10,12 +10,19 @@ use crate::scan::{self, Cursor, Sink};
 use crate::store::Store;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply};
-use protocol::{Context, Epoch, NodeId, Time};
+use protocol::{Context, Epoch, Key, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 
 pub enum Subject {
     Read(Lookup),
     Probe(Question),
+}
+
+pub fn first_key(lookup: &Lookup) -> &Key {
+    match lookup {
+        Lookup::Key(key) => key,
+        Lookup::Scan(scan) => &scan.range.start,
+    }
 }
 
 /// Who asked, and about when.
@@ -84,33 +91,33 @@ impl Reader {
 
     pub fn tick<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<Time> {
         let now = context.now;
-        while let Some(first) = self.waiting.first_entry() {
-            if *first.key() > store.applied() && now < first.get().until {
-                break;
-            }
-            let requests = first.remove().requests;
-            self.waiting_count -= requests.len();
-            requests
-                .into_iter()
-                .try_for_each(|(asker, subject)| self.serve(asker, subject, store, context))?;
-        }
-        let mut arrived = std::mem::take(&mut self.arrived);
-        for (asker, subject) in arrived.drain(..) {
-            if self.should_wait(asker.snapshot, store.applied()) {
-                self.wait(asker, subject, now);
-            } else {
-                self.serve(asker, subject, store, context)?;
+        let mut due = std::mem::take(&mut self.arrived);
+        let is_early = |(asker, _): &mut (Asker, _)| asker.snapshot > store.applied();
+        for (asker, subject) in due.extract_if(.., is_early) {
+            match self.may_wait(asker.snapshot, store.applied()) {
+                true => self.wait(asker, subject, now),
+                false => self.serve(asker, subject, store, context)?,
             }
         }
-        self.arrived = arrived;
+        while let Some(first) = self.waiting.first_entry()
+            && (*first.key() <= store.applied() || first.get().until <= now)
+        {
+            self.waiting_count -= first.get().requests.len();
+            due.extend(first.remove().requests);
+        }
+        store.engine.prefetch(due.iter().filter_map(|(_, subject)| match subject {
+            Subject::Read(lookup) if !store.cache.knows(first_key(lookup)) => Some(lookup),
+            _ => None,
+        }));
+        due.drain(..).try_for_each(|(asker, subject)| self.serve(asker, subject, store, context))?;
+        self.arrived = due;
         self.continue_long_scan(store, context)?;
         let expiry = self.waiting.first_key_value().map_or(Time::NEVER, |(_, first)| first.until);
         Ok(if self.long_scans.is_empty() { expiry } else { now })
     }
 
-    fn should_wait(&self, snapshot: Epoch, applied: Epoch) -> bool {
-        (applied < snapshot && snapshot <= applied.after(self.config.most_lag))
-            && self.waiting_count < self.config.most_waiting_reads
+    fn may_wait(&self, snapshot: Epoch, applied: Epoch) -> bool {
+        snapshot <= applied.after(self.config.most_lag) && self.waiting_count < self.config.most_waiting_reads
     }
 
     fn wait(&mut self, asker: Asker, subject: Subject, now: Time) {

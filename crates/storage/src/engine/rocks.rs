@@ -6,11 +6,14 @@
 use super::{Engine, Error, Result, Snapshot, Walk};
 use bytes::Bytes;
 use protocol::KeyRange;
+use protocol::message::read::Lookup;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, ErrorKind,
     FlushOptions, LogLevel, Options, ReadOptions, WriteBatch, WriteOptions, properties,
 };
-use std::ops::ControlFlow;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,6 +23,9 @@ const WRITE_BUFFERS: u64 = 4;
 const CONGESTED_FILES: i32 = 16;
 /// Of compaction that is overdue, which takes disk space as well.
 const CONGESTED_BYTES: u64 = 16 << 30;
+/// How many reads may wait for the disk at once.
+const PREFETCHERS: usize = 16;
+const PREFETCHED_ROWS: usize = 16;
 
 pub struct Rocks {
     /// `None` only while it is being erased.
@@ -29,6 +35,9 @@ pub struct Rocks {
     unlogged: WriteOptions,
     staged: WriteBatch,
     is_congested: bool,
+    memory_bytes: u64,
+    /// Started once the store has outgrown its memory.
+    prefetchers: Option<ThreadPool>,
 }
 
 impl Rocks {
@@ -45,6 +54,8 @@ impl Rocks {
             unlogged,
             staged: WriteBatch::new(),
             is_congested: false,
+            memory_bytes: memory_bytes as u64,
+            prefetchers: None,
         };
         match rocks.open_database() {
             Err(error @ Error::Corrupt(_)) => {
@@ -69,6 +80,17 @@ impl Rocks {
     fn check_background(&self) -> Result<()> {
         if self.property(properties::BACKGROUND_ERRORS)? > 0 {
             self.database().write_opt(WriteBatch::new(), &self.unlogged)?;
+        }
+        Ok(())
+    }
+
+    /// The page cache is taken to hold a few times as much as we do.
+    fn start_prefetchers(&mut self) -> Result<()> {
+        if self.prefetchers.is_none()
+            && self.property(properties::LIVE_SST_FILES_SIZE)? > 4 * self.memory_bytes
+        {
+            let pool = ThreadPoolBuilder::new().num_threads(PREFETCHERS).thread_name(|_| "prefetch".into());
+            self.prefetchers = pool.build().ok();
         }
         Ok(())
     }
@@ -155,12 +177,35 @@ impl Engine for Rocks {
 
     fn is_congested(&mut self) -> Result<bool> {
         self.check_background()?;
+        self.start_prefetchers()?;
         // Once it is behind, it waits for every flush, or `is_flushed` might never see them all done.
         let most_unflushed = if self.is_congested { 0 } else { WRITE_BUFFERS - 3 };
         self.is_congested = self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? > most_unflushed
             || self.property(properties::ESTIMATE_PENDING_COMPACTION_BYTES)? > CONGESTED_BYTES
             || self.level_zero_files()? >= CONGESTED_FILES;
         Ok(self.is_congested)
+    }
+
+    /// A turn then waits for its slowest read from the disk, and not for the sum of them. Errors are
+    /// left for the real reads to find.
+    fn prefetch<'a>(&self, lookups: impl Iterator<Item = &'a Lookup>) {
+        let Some(prefetchers) = &self.prefetchers else { return };
+        let (lookups, database) = (lookups.collect::<Vec<_>>(), self.database());
+        let fetch = |lookup: &Lookup| match lookup {
+            Lookup::Key(key) => _ = database.get_pinned(&key[..]),
+            Lookup::Scan(scan) => {
+                let (mut rows, walk) = (
+                    1..PREFETCHED_ROWS.min(scan.limit as usize),
+                    Walk { reverse: scan.reverse, bulk: false },
+                );
+                _ = walk_through(&database.snapshot(), &scan.range, walk, |_, _| {
+                    rows.next().map_or(Break(()), |_| Continue(()))
+                });
+            }
+        };
+        if lookups.len() > 2 {
+            prefetchers.install(|| lookups.into_par_iter().with_max_len(1).for_each(fetch));
+        }
     }
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {
@@ -201,22 +246,31 @@ impl Snapshot for RocksSnapshot {
         &self,
         keys: &KeyRange,
         walk: Walk,
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let mut options = ReadOptions::default();
-        options.set_iterate_range(&keys.start[..]..&keys.end[..]);
-        options.fill_cache(!walk.bulk);
-        let mut rows = self.borrow_dependent().raw_iterator_opt(options);
-        if walk.reverse {
-            rows.seek_to_last()
-        } else {
-            rows.seek(&keys.start[..])
-        }
-        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
-            if walk.reverse { rows.prev() } else { rows.next() }
-        }
-        Ok(rows.status()?)
+        walk_through(self.borrow_dependent(), keys, walk, visit)
     }
+}
+
+fn walk_through(
+    snapshot: &Borrowed,
+    keys: &KeyRange,
+    walk: Walk,
+    mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+) -> Result<()> {
+    let mut options = ReadOptions::default();
+    options.set_iterate_range(&keys.start[..]..&keys.end[..]);
+    options.fill_cache(!walk.bulk);
+    let mut rows = snapshot.raw_iterator_opt(options);
+    if walk.reverse {
+        rows.seek_to_last()
+    } else {
+        rows.seek(&keys.start[..])
+    }
+    while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+        if walk.reverse { rows.prev() } else { rows.next() }
+    }
+    Ok(rows.status()?)
 }
 
 impl From<rocksdb::Error> for Error {

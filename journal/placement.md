@@ -1,0 +1,58 @@
+# Placement: one stateless planner, and slivers before replicas
+
+The event on sale draws a quarter of all reads to 4,000 seats and one row, in one range. At 300 subscribers, its three
+replicas would each serve 26 times the mean. Meanwhile some machine is always dead, and others pause all the time.
+
+## The shape
+
+Work in progress is written in the topology (`joining`, `draining`, `founding`), and a proposal is a compare-and-set. So the
+planner is a function of the topology and one round of answers. It keeps only counts of rounds, whose loss delays a decision.
+It polls the nodes itself, from a thread beside the sequencer's leader, so that no report burdens the commit path. For
+1,000 machines and 8,000 ranges a plan takes 50 to 70 ms, and 190 at worst.
+
+A node reports its reads as 128 sampled *keys*, not as a count for each range. Counts go stale with every split and move,
+which is just when they matter. Keys can be sorted into whatever the ranges now are.
+
+## Slivers or replicas
+
+More replicas of the hot range would need no splitting. But to get under twice the mean it would take 75 of them at 300
+subscribers, each applying all of the event's writes: a quarter of the cluster's, 25 times over. So the range is cut where
+its sampled reads are, into slivers of a quarter of the mean, and those move. Only what cannot be cut, the inventory row, gets more
+replicas. I did not build the other way.
+
+The busiest node against the mean, for each second after the event turns hot:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Model, 48 nodes | 5.0 | 4.8 | 4.9 | 5.1 | 1.3 | 1.2 | 1.3 | 1.4 | 1.3 | 1.3 |
+| Model, 300 | 26.1 | 26.2 | 25.8 | 26.5 | 5.8 | 2.9 | 1.4 | 1.4 | 1.4 | 1.5 |
+| Model, 1,000 with 3 TB | 83.0 | 82.7 | 82.7 | 83.5 | 38.4 | 21.3 | 7.4 | 2.8 | 1.7 | 1.6 |
+| 48 real processes, 1,000 commits/s | 2.8 | 2.9 | 2.7 | 3.0 | 1.8 | 1.5 | 1.5 | 1.6 | 1.5 | 1.5 |
+
+The model is `crates/placement/tests/stories`, and the last row `benchmarks/elasticity hot`. In the model, 20 dead machines of
+the 1,000 are made good 12 s after they are given up, and after the rush the 300 nodes are back to their 100 ranges.
+
+## What the model did not show
+
+- **Real processes stayed at 2.1 times the mean.** The planner was right, and the gateway was not: its random choice among
+  idle replicas could start at the end of the list, which is the same as its start. So the first replica got half of the reads.
+- **A bulk load made 240 splits.** Its checks for duplicate keys are a hot spot that has moved on before anything can be done.
+  A range is now cut only if the middle of its reads is where it was a round ago. That leaves about 20.
+- **A repair deadlocked.** Two moves of a range were waiting for its third replica to be well, that replica died, and the
+  moves had taken the last two machines. A repair now takes over a move. The simulator had missed it, since its machines come back.
+- **One checker by default** meant 30 s without commits when its machine died. One more now stands by.
+
+## What the simulator showed
+
+A third of its seeds run placement, with thresholds of a few hundred bytes and an operator who adds and drains at random.
+
+- A journal's leader that had been replaced never heard of it, since notices went only to listed replicas. After a restart it
+  did not even know which journal it led.
+- "Do nothing if most nodes are silent" counted processes. One machine of three can run most of them, so it now counts machines.
+
+## Balancing an empty cluster
+
+Sizes alone cannot spread an empty cluster over new nodes, and RocksDB's sizes differ among replicas from one compaction
+to the next. So each bucket is padded with imagined bytes. At first the padding was fixed. At 3 TB it then made the first
+piece of each bucket look three times its size, and left some nodes at 57% of the mean. It now fades as the data grows, and the same
+fleet ends between 77% and 110%.
