@@ -158,8 +158,10 @@ impl Kind {
     }
 
     pub fn inflict(self, victim: &Victim, cluster: &mut Cluster, random: &mut SmallRng) -> Result<()> {
-        // From well under to well over the two seconds that a read may wait.
-        let time = Duration::from_millis(random.random_range(1200..4000));
+        // From well under to well over the two seconds that a read may wait, and now and then beyond the five
+        // after which a commit is in doubt.
+        let time_ms = if random.random_bool(0.2) { 6000..8000 } else { 1200..4000 };
+        let time = Duration::from_millis(random.random_range(time_ms));
         let wait = || {
             sleep(time);
             Ok(())
