@@ -31,7 +31,7 @@ const STATUS_SAMPLE: i64 = 50;
 
 #[derive(Debug, clap::Args)]
 pub struct Clients {
-    /// Clients in all, besides two probes for each gateway
+    /// Clients in all, besides a few probes for each gateway
     #[arg(long, default_value_t = 24)]
     clients: usize,
     /// The longest pause between two transactions of one client
@@ -89,6 +89,7 @@ impl Recorder<'_> {
             try_join_all((0..count).map(|gateway| self.probe(gateway, tallies::Call::probe_write(gateway)))),
             try_join_all((0..count).map(|gateway| self.probe(gateway, reader(gateway)))),
             try_join_all((0..count).map(|gateway| self.listen(gateway))),
+            try_join_all((0..count).map(|gateway| self.relay(gateway, (gateway + 1) % count))),
             self.do_chores(),
             async {
                 while !is_over() {
@@ -123,6 +124,18 @@ impl Recorder<'_> {
             self.perform(&mut client, call).await?;
             let pause = self.random.borrow_mut().random_range(0..=pause_ms);
             sleep(Duration::from_millis(pause)).await;
+        }
+        Ok(())
+    }
+
+    /// Reads at one gateway the instant that another has acknowledged a write: freshness at its tightest.
+    async fn relay(&self, from: usize, to: usize) -> Result<()> {
+        let [mut writer, mut reader] =
+            [from, to].map(|gateway| Client { gateway, probe: false, connection: None });
+        while self.stopped_at.get().is_none() {
+            self.perform(&mut writer, Call::Tallies(tallies::Call::Bump { tally: 0 })).await?;
+            self.perform(&mut reader, Call::Tallies(tallies::Call::Read { tally: 0, totals: None })).await?;
+            sleep(PROBE_PAUSE).await;
         }
         Ok(())
     }
