@@ -73,7 +73,7 @@ impl Order {
             let link = (previous, entry.content.clone());
             match self.logs.insert((journal, position), link.clone()) {
                 Some(known) => {
-                    assert_eq!(known, link, "forked log: {from} has another entry at {position:?}")
+                    assert!(known == link, "forked log: {from} has another entry at {position:?}")
                 }
                 None if journal.is_none() => {
                     if let Some(cut) = cut_in(&entry.content) {
@@ -115,7 +115,7 @@ impl Order {
     fn record(&mut self, cut: &Arc<Cut>) -> bool {
         let known = self.cuts.insert(cut.previous, cut.clone());
         known
-            .inspect(|known| assert_eq!(known, cut, "forked order: two cuts follow {}", cut.previous))
+            .inspect(|known| assert!(known == cut, "forked order: two cuts follow {}", cut.previous))
             .is_some()
     }
 

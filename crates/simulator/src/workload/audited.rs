@@ -61,7 +61,7 @@ impl<'a> Audited<'a> {
         let (row, range) = (row?.remove(0), KeyRange::only(key.clone()));
         self.client.note(format_args!("reads {key:?} = {row:?}"));
         let expected = self.view(&range).pop().map(|(_, row)| row);
-        assert_eq!(row, expected, "wrong read: {key:?} at {}", self.snapshot());
+        assert!(row == expected, "wrong read: {key:?} at {} is {expected:?}, not {row:?}", self.snapshot());
         self.note_read(range, reading);
         Ok(row)
     }
