@@ -238,6 +238,8 @@ impl Shrinker {
             chunk_entries: count 1..=16,
             renew_interval: millis 100..=500,
             repair_delay: millis 1..=3,
+            fetch_patience: millis 8..=25,
+            session_lease: millis 1_100..=2_000,
         }
     }
 
@@ -300,7 +302,7 @@ impl Shrinker {
             most_lag: dice.millis(200..=2_000),
             most_range_bytes: dice.spread(500..=50_000),
             least_node_bytes: dice.spread(500..=50_000),
-            least_excess_reads: dice.spread(20..=2_000),
+            least_excess_reads: dice.spread(2..=500),
         }
     }
 

@@ -297,7 +297,8 @@ impl Run {
 
     pub fn start_gateway(&mut self, machine: String) {
         self.gateways_started += 1;
-        let (gateway, clients) = (self.gateways_started, self.dice.between(1..=4));
+        let (gateway, clients) =
+            (self.gateways_started, self.dice.between(1..=self.stage.mix.most_clients_of_a_gateway));
         let times = Rc::new(GatewayTimes::default());
         let (id, _) = self.cluster.start_gateway(|database| {
             let client = |number| Client {

@@ -47,6 +47,7 @@ pub struct Mix {
     /// How many rows each table has.
     pub rows: u8,
     pub stock: i64,
+    pub most_clients_of_a_gateway: usize,
     pub serializable_percent: u32,
     pub lock_percent: u32,
     /// How often a client stops to think between two statements.
@@ -62,6 +63,7 @@ impl Mix {
             stories: vec![Story::Everywhere],
             rows: 1,
             stock: 1,
+            most_clients_of_a_gateway: 4,
             serializable_percent: 0,
             lock_percent: 0,
             dawdle_percent: 0,
@@ -75,6 +77,7 @@ impl Mix {
             stories: (0..dice.between(1..=4)).map(|_| dice.pick(Story::ALL)).collect(),
             rows: dice.pick(&[2, 3, 5, 8, 16]),
             stock: dice.pick(&[1, 3, 10, 40]),
+            most_clients_of_a_gateway: if dice.percent(6) { 16 } else { 4 },
             serializable_percent: dice.pick(&[0, 20, 50, 100]),
             lock_percent: dice.pick(&[0, 50, 100]),
             dawdle_percent: dice.pick(&[0, 3, 20]),

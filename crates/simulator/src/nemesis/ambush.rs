@@ -4,7 +4,7 @@
 use super::Fault;
 use crate::network::Effect;
 use crate::run::Run;
-use protocol::NodeId;
+use protocol::{NodeId, Role};
 use std::time::Duration;
 
 impl Run {
@@ -19,15 +19,20 @@ impl Run {
 
     /// Lets trimming rely on as few flushes as it will, and then takes away all that it may.
     fn ambush_a_range(&mut self) {
-        let mut replicas = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas;
-        self.dice.shuffle(&mut replicas);
-        let (length, flushing) = (self.dice.millis(500..=4_000), self.dice.between(0..=2));
-        self.strike(Fault::StalledDisk, replicas[flushing..].to_vec(), length + Duration::from_millis(1));
+        let topology = self.cluster.topology();
+        let (keys, mut range) = self.dice.pick(topology.ranges.pieces());
+        self.dice.shuffle(&mut range.replicas);
+        let (length, flushing) = (self.dice.millis(500..=4_000), &range.replicas[..self.dice.between(0..=2)]);
+        // Those to which the range may move meanwhile do not flush either.
+        let stalled = topology.nodes_in(Role::Storage).filter(|id| !flushing.contains(id)).collect();
+        self.strike(Fault::StalledDisk, stalled, length + Duration::from_millis(1));
         self.rush();
         self.pass(length);
-        let length = self.dice.millis(10..=300);
-        self.strike(Fault::LostDisk, replicas[..1].to_vec(), length);
-        self.strike(Fault::PowerLoss, replicas, length);
+        let (length, now) =
+            (self.dice.millis(10..=300), self.cluster.topology().ranges.get(&keys.start).1.clone());
+        let oldest = range.replicas.iter().chain(&now.replicas).find(|id| now.replicas.contains(id));
+        self.strike(Fault::LostDisk, Vec::from_iter(oldest.copied()), length);
+        self.strike(Fault::PowerLoss, now.replicas, length);
     }
 
     /// Lets a leader commit with one follower, makes that one forget, and leaves it alone with the other.

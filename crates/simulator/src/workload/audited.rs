@@ -93,6 +93,10 @@ impl<'a> Audited<'a> {
         Ok(page)
     }
 
+    pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
+        self.inner.claim_ahead(keys, mode);
+    }
+
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         self.client.note(format_args!("locks {keys:?}, {mode:?}, {wait:?}"));
         self.inner.lock(keys, mode, wait).await?;

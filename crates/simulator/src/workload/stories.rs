@@ -319,6 +319,9 @@ impl Client {
     ) -> Result<()> {
         let locks = self.percent(self.stage.mix.lock_percent);
         let statement = transaction.statement(async || {
+            if locks && self.percent(50) {
+                transaction.claim_ahead(std::slice::from_ref(key), LockMode::Write);
+            }
             let before = transaction.get(key, Columns::ALL).await?;
             if locks {
                 transaction.lock(std::slice::from_ref(key), LockMode::Write, self.any_wait()).await?;
