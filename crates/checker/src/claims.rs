@@ -89,11 +89,12 @@ impl Claims {
         intents: &Intents,
         context: &mut Context,
     ) {
-        claim.keys.iter().for_each(|key| self.join(&claim, key, context.now));
-        let reply = self.reply(&claim, wait, history, intents);
+        let reply = self.advance(&claim, wait, history, intents, context.now);
         let (transaction, held_back) = (claim.transaction, reply.is_none());
         match self.claimants.get_mut(&transaction) {
-            Some(claimant) => claimant.waiting = held_back.then_some((id, claim, wait)),
+            Some(claimant) => {
+                (claimant.renewed, claimant.waiting) = (context.now, held_back.then_some((id, claim, wait)))
+            }
             None => return context.send(transaction.gateway, FromChecker::Reply { id, reply: Reply::Turn }),
         }
         self.waits += u64::from(held_back);
@@ -135,8 +136,10 @@ impl Claims {
 
     fn join(&mut self, claim: &Claim, key: &Key, now: Time) {
         if self.has_room_for(claim.transaction) {
-            let claimant = self.claimants.entry(claim.transaction).or_default();
-            claimant.renewed = now;
+            let claimant = self
+                .claimants
+                .entry(claim.transaction)
+                .or_insert_with(|| Claimant { renewed: now, ..Claimant::default() });
             if self.queues.entry(key.clone()).or_default().join(claim.transaction, claim.mode) {
                 claimant.keys.push(key.clone());
             }
@@ -153,9 +156,22 @@ impl Claims {
         self.blocker(claim, key).is_some() || intents.is_held(key, claim.transaction, matters)
     }
 
-    fn reply(&self, claim: &Claim, wait: Patience, history: &History, intents: &Intents) -> Option<Reply> {
+    /// Joins each queue only on having its turn in the one before, as PostgreSQL locks rows. A place
+    /// taken sooner would deadlock with a holder of the first row who goes on to the second.
+    fn advance(
+        &mut self,
+        claim: &Claim,
+        wait: Patience,
+        history: &History,
+        intents: &Intents,
+        now: Time,
+    ) -> Option<Reply> {
         let changed = || claim.keys.iter().filter_map(|key| history.changed_after(key, claim.snapshot)).max();
-        let Some(key) = claim.keys.iter().find(|key| self.is_busy(claim, key, intents)) else {
+        let must_wait = |key: &&Key| {
+            self.join(claim, key, now);
+            self.is_busy(claim, key, intents)
+        };
+        let Some(key) = claim.keys.iter().find(must_wait) else {
             return Some(changed().map_or(Reply::Turn, Reply::Changed));
         };
         match wait {
@@ -256,10 +272,11 @@ impl Claims {
         intents: &Intents,
         context: &mut Context,
     ) {
-        let Some((id, claim, wait)) = &self.claimants[&transaction].waiting else { return };
-        if let Some(reply) = self.reply(claim, *wait, history, intents) {
-            context.send(transaction.gateway, FromChecker::Reply { id: *id, reply });
-            self.claimants.entry(transaction).and_modify(|claimant| claimant.waiting = None);
+        let waiting = self.claimants.get_mut(&transaction).and_then(|claimant| claimant.waiting.take());
+        let Some((id, claim, wait)) = waiting else { return };
+        match self.advance(&claim, wait, history, intents, context.now) {
+            Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id, reply }),
+            None => self.claimants.entry(transaction).or_default().waiting = Some((id, claim, wait)),
         }
     }
 }

@@ -123,6 +123,18 @@ fn those_who_will_find_the_seat_sold_hear_together() {
 }
 
 #[test]
+fn a_claim_of_two_rows_does_not_shut_the_holder_of_the_first_out_of_the_second() {
+    check(
+        "
+        claim a@10 x            => a turn
+        claim b@10 x y          =>
+        claim a@10 y            => a turn
+        release a               => b turn
+    ",
+    );
+}
+
+#[test]
 fn a_claim_holds_back_new_deltas() {
     check(
         "
