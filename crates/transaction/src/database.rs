@@ -47,8 +47,6 @@ pub struct Config {
     pub idle_claims_lapse_after: Duration,
     /// The textbook rule: no claims, and deltas conflict like any write.
     pub first_committer_wins: bool,
-    /// Plain writes claim only rows whose table and bucket saw contention this recently.
-    pub claim_only_if_contended_within: Option<Duration>,
 }
 
 impl Default for Config {
@@ -65,7 +63,6 @@ impl Default for Config {
             renew_claims_every: Duration::from_millis(100),
             idle_claims_lapse_after: Duration::from_secs(5),
             first_committer_wins: false,
-            claim_only_if_contended_within: None,
         }
     }
 }
@@ -103,7 +100,6 @@ pub(crate) struct Counters {
     pub refreshes: u64,
     /// Since they were last taken. Beyond [`MAX_CONTENDED_KEYS`], further keys go uncounted.
     contended: HashMap<Key, u64>,
-    last_contention: HashMap<(u8, Option<protocol::TableId>), Time>,
 }
 
 const MAX_CONTENDED_KEYS: usize = 1024;
@@ -178,17 +174,7 @@ impl Database {
         std::mem::take(&mut self.parts().counters.contended)
     }
 
-    pub(crate) fn is_worth_claiming(&self, key: &Key) -> bool {
-        let parts = self.parts();
-        let last = parts.counters.last_contention.get(&(key.bucket(), key.table()));
-        self.config()
-            .claim_only_if_contended_within
-            .is_none_or(|time| last.is_some_and(|last| parts.now - *last < time))
-    }
-
     pub(crate) fn note_contention(&self, key: &Key) {
-        let now = self.now();
-        self.parts().counters.last_contention.insert((key.bucket(), key.table()), now);
         let contended = &mut self.parts().counters.contended;
         if contended.len() < MAX_CONTENDED_KEYS || contended.contains_key(key) {
             *contended.entry(key.clone()).or_default() += 1;

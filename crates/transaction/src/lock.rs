@@ -118,9 +118,8 @@ impl Transaction {
     /// Says that the statement is about to read these rows, and to lock those that it wants. The
     /// claim then travels beside the read, which saves a round trip.
     pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
-        let topology = self.database.topology();
+        let (topology, mode) = (self.database.topology(), mode.claim_mode());
         let Some(keys) = self.still_to_claim(keys, mode, &topology).into_iter().next() else { return };
-        let mode = mode.claim_mode();
         if let Some(seat) = topology
             .checkers
             .get(&keys[0])
@@ -140,7 +139,7 @@ impl Transaction {
         if !self.database.config().first_committer_wins {
             self.snapshot().await?;
             let topology = self.database.seated_topology().await?;
-            for keys in self.still_to_claim(keys, mode, &topology) {
+            for keys in self.still_to_claim(keys, mode.claim_mode(), &topology) {
                 if let Some((key, epoch)) = self.claim(keys, mode.claim_mode(), wait).await? {
                     self.refresh(key, epoch).await?;
                     return Err(Error::Rerun);
@@ -161,11 +160,9 @@ impl Transaction {
 
     /// One group for each checker, in key order, so that two statements cannot deadlock by
     /// claiming the same rows.
-    fn still_to_claim(&self, keys: &[Key], mode: LockMode, topology: &Topology) -> Vec<Vec<Key>> {
+    fn still_to_claim(&self, keys: &[Key], mode: ClaimMode, topology: &Topology) -> Vec<Vec<Key>> {
         let state = self.state();
-        let mut keys: Vec<Key> =
-            keys.iter().filter(|key| !state.places.holds(key, mode.claim_mode())).cloned().collect();
-        keys.retain(|key| mode != LockMode::Write || self.database.is_worth_claiming(key));
+        let mut keys: Vec<Key> = keys.iter().filter(|key| !state.places.holds(key, mode)).cloned().collect();
         keys.sort_unstable();
         keys.dedup();
         keys.truncate(MAX_PLACES.saturating_sub(state.places.places.len() - state.places.queued));
