@@ -74,6 +74,7 @@ struct Load {
     /// the same message, so they count only from the next.
     before_turn: (u64, u32),
     answered: Time,
+    latency: Duration,
 }
 
 impl Reads {
@@ -111,7 +112,7 @@ impl Reads {
         let (replica, load) = ((ask.range, from), self.nodes.entry(from).or_default());
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_)) | (Answer::Page(_), Lookup::Scan(_)) => {
-                load.answered = now;
+                (load.answered, load.latency) = (now, (7 * load.latency + (now - ask.sent)) / 8);
                 self.usual = (63 * self.usual + (now - ask.sent)) / 64;
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
                 return self.finish(id, Ok(answer));
@@ -206,7 +207,7 @@ impl Reads {
         };
         // Starting at random breaks ties.
         let (head, tail) = replicas.split_at(context.random.random_range(0..replicas.len().max(1)));
-        let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node));
+        let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node, now));
         let Some(&node) = tail.iter().chain(head).filter(may_ask).min_by_key(cost) else { return };
 
         context.send(node, Read { id, snapshot: read.snapshot, lookup: read.lookup.clone() });
@@ -254,16 +255,23 @@ impl Reads {
         }
     }
 
-    /// Prefers a replica that is not a suspect, then the least loaded, then one that this turn is
-    /// writing to anyway.
-    fn cost(&self, range: RangeId, node: NodeId) -> (bool, u32, bool) {
+    /// Prefers a replica that is not a suspect, then one that is not slower than most, then the least
+    /// loaded, then one that this turn is writing to anyway.
+    fn cost(&self, range: RangeId, node: NodeId, now: Time) -> (bool, bool, u32, bool) {
         const WORTH_ANOTHER_MESSAGE: u32 = 64;
+        const SLOWNESS_REMEMBERED: Duration = Duration::from_millis(200);
         let is_suspect = self.suspects.contains((range, node));
-        match self.nodes.get(&node) {
-            Some(&Load { outstanding, before_turn: (turn, before), .. }) if turn == self.turn => {
-                (is_suspect, before.max(outstanding.saturating_sub(WORTH_ANOTHER_MESSAGE)), false)
-            }
-            load => (is_suspect, load.map_or(0, |load| load.outstanding), true),
+        let Some(load) = self.nodes.get(&node) else { return (is_suspect, false, 0, true) };
+        let is_slow = load.latency > self.usual * 5 / 4 + Duration::from_micros(200)
+            && now - load.answered < SLOWNESS_REMEMBERED;
+        match load.before_turn {
+            (turn, before) if turn == self.turn => (
+                is_suspect,
+                is_slow,
+                before.max(load.outstanding.saturating_sub(WORTH_ANOTHER_MESSAGE)),
+                false,
+            ),
+            _ => (is_suspect, is_slow, load.outstanding, true),
         }
     }
 
