@@ -19,6 +19,7 @@ use crate::execute::SequenceBlocks;
 use crate::failure::Outcome;
 use crate::parse::{Syntax, parse};
 use crate::plan::Program;
+use crate::session::foresight::Habits;
 
 /// When the texts in the cache of statements come to this many bytes, it is emptied. Prepared
 /// statements keep their plans regardless.
@@ -56,6 +57,7 @@ type Script = Rc<[Rc<Statement>]>;
 
 pub(crate) struct Statement {
     pub syntax: Syntax,
+    pub habits: Rc<Habits>,
     plans: RefCell<Vec<CachedPlan>>,
 }
 
@@ -206,7 +208,7 @@ impl Engine {
 
 impl Statement {
     pub fn new(syntax: Syntax) -> Rc<Statement> {
-        Rc::new(Statement { syntax, plans: RefCell::default() })
+        Rc::new(Statement { syntax, habits: Rc::default(), plans: RefCell::default() })
     }
 
     /// The query or write that this statement is, or is about.

@@ -5,6 +5,7 @@
 
 mod alarm;
 mod control;
+pub(crate) mod foresight;
 mod run;
 mod sink;
 mod utility;

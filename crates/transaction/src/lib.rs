@@ -12,6 +12,7 @@ mod commit;
 mod database;
 mod journals;
 mod lock;
+mod nearby;
 mod oneshot;
 mod outcome;
 mod reads;

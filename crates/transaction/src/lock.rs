@@ -339,7 +339,7 @@ impl Transaction {
                 return Err(Error::Unavailable("a checker"));
             }
         }
-        self.state().snapshot = Some(to);
+        self.state().move_snapshot(to);
         self.database.count(|counters| counters.refreshes += 1);
         Ok(())
     }

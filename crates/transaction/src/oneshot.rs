@@ -33,6 +33,16 @@ impl<T> Sender<T> {
     }
 }
 
+impl<T> Receiver<T> {
+    /// Whether a value has arrived that passes `test`.
+    pub fn holds(&self, test: impl FnOnce(&T) -> bool) -> bool {
+        let value = self.0.value.take();
+        let passes = value.as_ref().is_some_and(test);
+        self.0.value.set(value);
+        passes
+    }
+}
+
 impl<T> Future for Receiver<T> {
     type Output = T;
 

@@ -6,6 +6,7 @@
 use crate::admission::Pass;
 use crate::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::lock::Places;
+use crate::nearby::{self, Nearby};
 use crate::{Database, Error, Result};
 use bytes::Bytes;
 use protocol::codec::MAX_WRITE_SET_BYTES;
@@ -69,6 +70,7 @@ pub(crate) struct State {
     waited: Duration,
     pub reads: ReadSet,
     pub writes: Writes,
+    nearby: Nearby,
     pub guarded: SmallVec<[TableId; 4]>,
     pub places: Places,
     pub public_id: Option<u64>,
@@ -86,6 +88,11 @@ impl State {
             Reading::Untracked => return,
         };
         self.reads.push(Read { target: target(), columns, required });
+    }
+
+    pub fn move_snapshot(&mut self, to: Epoch) {
+        self.snapshot = Some(to);
+        self.nearby.clear();
     }
 
     /// Nobody has seen what the statement read, so its reads go with its writes.
@@ -162,7 +169,7 @@ impl Transaction {
         if snapshot > self.export_snapshot().await? {
             return Err(Error::InTheFuture("the snapshot"));
         }
-        self.state().snapshot = Some(snapshot);
+        self.state().move_snapshot(snapshot);
         Ok(())
     }
 
@@ -234,6 +241,10 @@ impl Transaction {
             let mut state = self.state();
             for (key, answer) in keys.iter().zip(answers) {
                 let stored = match answer {
+                    Some(Answer::Row(row)) if keys.len() < nearby::MOST_ROWS && !state.tracking_stopped => {
+                        state.nearby.keep(key.clone(), row.clone());
+                        row
+                    }
                     Some(Answer::Row(row)) => row,
                     _ => None,
                 };
@@ -242,6 +253,25 @@ impl Transaction {
             }
         }
         Ok(rows)
+    }
+
+    /// Starts to fetch a row that a later statement may [`Self::get`]. It does not count as a read.
+    pub fn read_ahead(&self, key: Key) {
+        let mut state = self.state();
+        if let Some(snapshot) = state.snapshot.filter(|_| !state.nearby.contains(&key)) {
+            let answer = self.database.read(snapshot, Lookup::Key(key.clone()), state.waited);
+            state.nearby.expect(key, answer);
+        }
+    }
+
+    /// The first keys that the latest statement got one by one.
+    pub fn keys_read_by_statement(&self, most: usize) -> Vec<Key> {
+        let state = self.state();
+        let keys = state.reads.iter().skip(state.statement_reads).filter_map(|read| match &read.target {
+            Target::Key(key) => Some(key.clone()),
+            Target::Range(_) => None,
+        });
+        keys.take(most).collect()
     }
 
     /// The first page of each scan, with this transaction's own writes, which may take a page over
@@ -280,14 +310,13 @@ impl Transaction {
         loop {
             let snapshot = self.snapshot().await?;
             let (pending, mark): (SmallVec<[_; 2]>, _) = {
-                let mut state = self.state();
-                let waited = state.waited;
-                state.places.note_activity();
-                let read = |lookup| self.database.read(snapshot, lookup, waited);
-                (
-                    items.iter().map(|item| lookup(&state.writes, item).map(read)).collect(),
-                    state.writes.mark(),
-                )
+                let State { places, nearby, writes, waited, .. } = &mut *self.state();
+                places.note_activity();
+                let mut read = |lookup| {
+                    let known = if let Lookup::Key(key) = &lookup { nearby.take(key) } else { None };
+                    known.unwrap_or_else(|| self.database.read(snapshot, lookup, *waited))
+                };
+                (items.iter().map(|item| lookup(writes, item).map(&mut read)).collect(), writes.mark())
             };
             let mut answers = SmallVec::with_capacity(items.len());
             for answer in pending {

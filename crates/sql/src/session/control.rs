@@ -6,6 +6,7 @@ use std::time::Duration;
 use datum::{Error, Result, code};
 use transaction::{Isolation, Savepoint, Transaction};
 
+use super::foresight::Foresight;
 use super::{Session, Status};
 use crate::context::Revocable;
 use crate::engine::Statement;
@@ -20,6 +21,7 @@ pub struct Open {
     pub transaction: Rc<Transaction>,
     /// It has run no statement yet.
     pub is_fresh: bool,
+    pub foresight: Foresight,
     before: Revocable,
     savepoints: Vec<(String, Savepoint, Revocable)>,
 }
@@ -40,7 +42,13 @@ impl Session {
             {
                 transaction.count_wait(wait.end - wait.start);
             }
-            Open { transaction, is_fresh: true, before: state.clone(), savepoints: Vec::new() }
+            Open {
+                transaction,
+                is_fresh: true,
+                foresight: Foresight::default(),
+                before: state.clone(),
+                savepoints: Vec::new(),
+            }
         })
     }
 

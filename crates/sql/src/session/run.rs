@@ -105,12 +105,17 @@ impl Session {
         if is_alone && !program.writes {
             transaction.stop_tracking();
         }
+        if let Some(open) = self.open.as_mut().filter(|_| !is_alone) {
+            open.foresight.before(call.statement, call.parameters, &transaction);
+        }
         let context = &self.context;
         let rows = self.as_statement(&transaction, &program, async |program| {
             sink.retract();
             stream(context, &transaction, program, call.parameters, sink).await
         });
-        Ok(Completion { tag: program.tag, rows: Some(rows.await?) })
+        let rows = Some(rows.await?);
+        self.open.iter_mut().for_each(|open| open.foresight.after(call.statement, &transaction));
+        Ok(Completion { tag: program.tag, rows })
     }
 
     /// Calls `run` with the program, again whenever the snapshot moves on or deltas will not do.
