@@ -56,7 +56,7 @@ commit, about 210 a second here, however many clients there are. Each further cl
 about one for each commit. At 4,096 clients the retries crowd out the winners, and the rate falls to 23.
 PostgreSQL queues on the row's lock instead, and loses a third between 4 and 256 clients.
 
-Even the cold mix conflicts, because each checkout subtracts from its event's one inventory row, and there
-are only 100 events. That is why 1,024 clients do worse than 256.
+Even the cold mix conflicts, presumably because each checkout subtracts from its event's one inventory row, and there
+are only 100 events. With 1,024 clients it does worse than with 256.
 
 Nothing was paused in these runs, so they do not show what waiting for all journals costs.

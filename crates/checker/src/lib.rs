@@ -6,10 +6,12 @@
 
 mod claims;
 mod history;
+mod huge;
 mod intents;
 
 use claims::Claims;
 use history::History;
+use huge::Huge;
 use intents::{Intent, Intents};
 use protocol::message::check::{Check, Footprint, FromChecker, Question, Refusal, Reply, ToChecker};
 use protocol::{
@@ -32,6 +34,8 @@ pub struct Config {
     pub takeover_history: Duration,
     /// Past this many attempts, or transactions with claims, new ones are told to come back later.
     pub max_pending: usize,
+    /// The sequencer is warned before an attempt with more keys than this is judged.
+    pub huge_keys: usize,
     /// A claim that is not renewed lapses after this long.
     pub lease: Duration,
 }
@@ -45,6 +49,7 @@ impl Default for Config {
             max_history: 2_000_000,
             takeover_history: Duration::from_secs(1),
             max_pending: 65_536,
+            huge_keys: 20_000,
             lease: Duration::from_millis(400),
         }
     }
@@ -64,6 +69,7 @@ pub struct Checker {
     claims: Claims,
     /// Attempts that hold intents but are not yet granted, in order of arrival.
     undecided: Vec<AttemptId>,
+    huge: Huge,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
     refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
     /// Something has happened that may decide those two.
@@ -88,6 +94,7 @@ impl Checker {
             intents: Intents::default(),
             claims: Claims::new(config.lease, config.max_pending),
             undecided: Vec::new(),
+            huge: Huge::default(),
             refreshes: Vec::new(),
             progressed: false,
             grants: 0,
@@ -216,11 +223,23 @@ impl Checker {
 
     fn receive_check(&mut self, check: Check, context: &mut Context) {
         let attempt = check.attempt;
-        if self.intents.len() >= self.config.max_pending {
+        if self.intents.len() + self.huge.waiting() >= self.config.max_pending {
             context.send(attempt.gateway, FromChecker::Checked { attempt, result: Err(Refusal::NotNow) });
+        } else if check.footprint.keys.len() > self.config.huge_keys {
+            self.huge.hold_back(check);
         } else if !self.intents.contains(attempt) {
             self.decide(check, context);
         }
+    }
+
+    fn attend_to_huge(&mut self, context: &mut Context) -> Time {
+        for check in self.huge.take_due() {
+            if !self.intents.contains(check.attempt) {
+                self.decide(check, context);
+            }
+        }
+        self.subscriber.ask_for_grace(self.huge.grace(&self.intents));
+        if self.huge.waiting() > 0 { context.now } else { Time::NEVER }
     }
 
     fn refresh(&mut self, from: NodeId, id: u64, footprint: Footprint, to: Epoch, context: &mut Context) {
@@ -265,7 +284,10 @@ impl Node for Checker {
         };
         match message {
             ToChecker::Check(check) => self.receive_check(check, context),
-            ToChecker::Abandon(attempt) => drop(self.drop_intent(attempt)),
+            ToChecker::Abandon(attempt) => {
+                self.huge.abandon(attempt);
+                self.drop_intent(attempt);
+            }
             ToChecker::Ask { id, question: Question::Refresh { footprint, to } } => {
                 self.refresh(from, id, footprint, to, context);
             }
@@ -288,8 +310,9 @@ impl Node for Checker {
             self.reconsider(context);
             self.progressed = false;
         }
+        let next_huge = self.attend_to_huge(context);
         let next_lapse = self.claims.tick(&self.history, &self.intents, context);
-        Ok(next_lapse.min(self.subscriber.tick(context)))
+        Ok(next_lapse.min(next_huge).min(self.subscriber.tick(context)))
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {

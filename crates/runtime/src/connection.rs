@@ -17,6 +17,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 /// TCP repeats a lost first packet only after a second, so we dial again this often meanwhile.
@@ -29,6 +30,8 @@ const SILENCE_TIME: Duration = Duration::from_secs(2);
 /// An idle connection is probed this often, so that those of vanished peers do not pile up.
 const IDLE_TIME: Duration = Duration::from_secs(10);
 
+/// To decode a larger message on the node's thread would silence it for long enough to look dead.
+const HUGE_BYTES: usize = 4 << 20;
 const MIN_BUFFER_BYTES: usize = 4 << 10;
 /// A buffer that a burst or a large message grew beyond this is given back once it is empty.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
@@ -146,6 +149,8 @@ pub struct Connection {
     /// Its first `received` bytes are the start of a message.
     input: Vec<u8>,
     received: usize,
+    /// A huge message, on another thread. Nothing more is read until it has been delivered.
+    decoding: Option<JoinHandle<io::Result<Option<Message>>>>,
     /// Its first `sent` bytes have been written.
     output: Vec<u8>,
     sent: usize,
@@ -153,7 +158,14 @@ pub struct Connection {
 
 impl Connection {
     fn new(stream: Stream) -> Connection {
-        Connection { stream, input: vec![0; MIN_BUFFER_BYTES], received: 0, output: Vec::new(), sent: 0 }
+        Connection {
+            stream,
+            input: vec![0; MIN_BUFFER_BYTES],
+            received: 0,
+            decoding: None,
+            output: Vec::new(),
+            sent: 0,
+        }
     }
 
     pub async fn dial(address: &str, security: &Security, hello: Hello) -> io::Result<Connection> {
@@ -174,12 +186,22 @@ impl Connection {
         context: &mut Context,
         mut deliver: impl FnMut(Message),
     ) -> Poll<io::Result<()>> {
+        if let Some(decoding) = &mut self.decoding {
+            let message = ready!(Pin::new(decoding).poll(context));
+            self.decoding = None;
+            message??.into_iter().for_each(deliver);
+            return Poll::Ready(Ok(()));
+        }
         let mut room = ReadBuf::new(&mut self.input[self.received..]);
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut room))?;
         if room.filled().is_empty() {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
         let filled = self.received + room.filled().len();
+        if let Some(length) = frame::length(&self.input[..filled]).filter(|length| *length > HUGE_BYTES) {
+            self.receive_huge(filled, length);
+            return Poll::Ready(Ok(()));
+        }
         let mut rest = &self.input[..filled];
         while let Some(message) = frame::take(&mut rest)? {
             deliver(message);
@@ -190,6 +212,20 @@ impl Connection {
         }
         self.fit_input(filled);
         Poll::Ready(Ok(()))
+    }
+
+    /// The buffer is given its address space at once, so that it is never copied, but its pages only
+    /// as the bytes arrive. It ends with the message.
+    fn receive_huge(&mut self, filled: usize, length: usize) {
+        self.received = filled;
+        if filled == length {
+            let frame = std::mem::replace(&mut self.input, vec![0; MIN_BUFFER_BYTES]);
+            self.decoding = Some(tokio::task::spawn_blocking(move || frame::take(&mut &frame[..])));
+            self.received = 0;
+        } else if filled == self.input.len() {
+            self.input.reserve_exact(length - filled);
+            self.input.resize(length.min(filled + KEPT_BUFFER_BYTES), 0);
+        }
     }
 
     /// The buffer grows with what arrives, never with what a header claims.

@@ -17,6 +17,12 @@ pub fn put(message: &Message, out: &mut Vec<u8>) {
     header[4..].copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
 }
 
+/// The length, with its header, of the frame that `input` starts with, if that is acceptable.
+pub fn length(input: &[u8]) -> Option<usize> {
+    let length = u32::from_le_bytes(*input.first_chunk()?) as usize;
+    (length <= MAX_BODY_BYTES).then_some(HEADER_BYTES + length)
+}
+
 /// Takes the first message from `input`, unless part of it is yet to come.
 pub fn take(input: &mut &[u8]) -> io::Result<Option<Message>> {
     let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };

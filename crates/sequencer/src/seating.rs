@@ -6,12 +6,15 @@
 use crate::Config;
 use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Time, Topology};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 struct Checker {
     incarnation: u64,
     epoch: Option<Epoch>,
     /// It counts as stalled after this, unless it is seen to keep up first.
     healthy_until: Time,
+    /// How much later than that it is unseated, at its own request.
+    grace: Duration,
     /// From when it may take seats off others who are doing well.
     trusted_at: Time,
 }
@@ -28,6 +31,7 @@ impl Seating {
             incarnation: seat.incarnation,
             epoch: None,
             healthy_until: Time::ZERO + config.checker_patience / 2,
+            grace: Duration::ZERO,
             trusted_at: Time::ZERO,
         };
         Seating {
@@ -47,7 +51,13 @@ impl Seating {
         // Newcomers tend to arrive together, and one generation can seat them all.
         let trusted_at = now + config.idle_interval;
         let healthy_until = now + config.checker_patience;
-        let newcomer = || Checker { incarnation: seat.incarnation, epoch: None, healthy_until, trusted_at };
+        let newcomer = || Checker {
+            incarnation: seat.incarnation,
+            epoch: None,
+            healthy_until,
+            grace: Duration::ZERO,
+            trusted_at,
+        };
         let checker = self.checkers.entry(seat.node).or_insert_with(newcomer);
         if checker.incarnation != seat.incarnation {
             *checker = newcomer();
@@ -62,6 +72,10 @@ impl Seating {
         checker.epoch = epoch;
     }
 
+    pub fn allow(&mut self, node: NodeId, grace: Duration) {
+        self.checkers.entry(node).and_modify(|checker| checker.grace = grace);
+    }
+
     /// Nobody is to blame for a stream that the routers cannot carry.
     pub fn excuse_the_healthy(&mut self, config: &Config, now: Time) {
         for checker in self.checkers.values_mut().filter(|checker| now <= checker.healthy_until) {
@@ -74,7 +88,7 @@ impl Seating {
         let is_fit = |node: &NodeId| {
             let is_wanted =
                 topology.nodes.get(node).is_some_and(|spec| spec.role == Role::Checker && !spec.draining);
-            is_wanted && now <= self.checkers[node].healthy_until
+            is_wanted && now <= self.checkers[node].healthy_until + self.checkers[node].grace
         };
         let mut loads: BTreeMap<NodeId, usize> =
             self.checkers.keys().copied().filter(is_fit).map(|node| (node, 0)).collect();

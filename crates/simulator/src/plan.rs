@@ -247,6 +247,7 @@ impl Shrinker {
         shrink! { self, checker::Config { subscriber: self.subscriber(), ..Default::default() };
             history_time: millis 10..=500,
             small_history: count 1..=32,
+            huge_keys: count 1..=8,
             max_history: count 8..=256,
             takeover_history: millis 1..=200,
             max_pending: count 2..=8,

@@ -74,7 +74,7 @@ pub enum Event {
 
 enum Reporting {
     Nothing,
-    Checker { incarnation: u64 },
+    Checker { incarnation: u64, grace: Duration },
     Storage(Vec<RangeReport>),
 }
 
@@ -146,8 +146,17 @@ impl Subscriber {
 
     /// From now on offers this node for a checker's seat, and tells how far its streams have got.
     pub fn offer_checker(&mut self, incarnation: u64) {
-        self.reporting = Reporting::Checker { incarnation };
+        self.reporting = Reporting::Checker { incarnation, grace: Duration::ZERO };
         self.next_report = Time::ZERO;
+    }
+
+    /// Asks the sequencer to allow this checker a longer silence. More is asked for in this very turn.
+    pub fn ask_for_grace(&mut self, wanted: Duration) {
+        if let Reporting::Checker { grace, .. } = &mut self.reporting
+            && std::mem::replace(grace, wanted) < wanted
+        {
+            self.next_report = Time::ZERO;
+        }
     }
 
     /// The latest of these is sent now and then. They govern trimming and throttling.
@@ -260,9 +269,9 @@ impl Subscriber {
         let (progress, interval) = match &self.reporting {
             Reporting::Nothing => return Time::NEVER,
             Reporting::Storage(ranges) => (Progress::Storage(ranges.clone()), config.storage_report_interval),
-            &Reporting::Checker { incarnation } => {
+            &Reporting::Checker { incarnation, grace } => {
                 let epoch = self.subscriptions.values().filter_map(Subscription::position).min();
-                (Progress::Checker { incarnation, epoch }, config.checker_report_interval)
+                (Progress::Checker { incarnation, epoch, grace }, config.checker_report_interval)
             }
         };
         let first = serving.or_else(|| self.routers.all().choose(&mut context.random));

@@ -3,6 +3,7 @@
 use crate::{Changes, Epoch, KeyRange, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A place in a stream. Every router yields the same bytes, so it means the same to them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,6 +91,8 @@ pub enum Progress {
     Checker {
         incarnation: u64,
         epoch: Option<Epoch>,
+        /// How much longer than usual it may be silent, because it has huge attempts to deal with.
+        grace: Duration,
     },
     Storage(Vec<RangeReport>),
 }
