@@ -42,11 +42,13 @@ fn bounds(arguments: &[Value], call: &Call) -> Option<(i64, i64)> {
 
 fn join(arguments: &[Value], call: &Call) -> Result<Value> {
     let ty = call.argument(0).element().expect("an array's type");
+    check_size(arguments[0].elements().len(), arguments.get(2).map_or(0, Value::size_bytes))?;
     let text = |element: &Value| match element {
         Value::Null => arguments.get(2)?.non_null().map(|null| Ok(null.text().to_owned())),
         _ => Some(to_text(element, ty, call.environment)),
     };
     let texts = arguments[0].elements().iter().filter_map(text).collect::<Result<Vec<_>>>()?;
+    check_size(texts.len(), arguments[1].text().len())?;
     Ok(texts.join(arguments[1].text()).into())
 }
 
@@ -100,7 +102,7 @@ fn building(table: &mut Table) {
     });
     table.scalar("array_fill(anynonarray, _int4) anyarray lax", |all, _| {
         let lengths = all[1].non_null().map_or(vec![Value::Null], Value::elements);
-        let mut size = size_of::<Value>();
+        let mut size = all[0].size_bytes();
         lengths
             .iter()
             .rev()

@@ -10,6 +10,7 @@ use regex_automata::meta::Regex;
 use regex_automata::util::captures::Captures;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
+use regex_syntax::ast::{self, Ast};
 
 use super::{check_size, count, rows};
 use crate::function::Table;
@@ -140,10 +141,12 @@ fn similar(pattern: &str, escape: Option<char>) -> String {
 struct Compiled {
     pattern: String,
     flags: String,
-    /// Finds where the first match starts, and the groups.
+    /// Finds where the first match starts.
     first: Regex,
-    /// POSIX wants the longest match from there. None if the pattern asks for short ones.
-    longest: Option<Regex>,
+    /// Finds where matches from there end.
+    every: Regex,
+    /// POSIX wants the longest of them, unless the first quantifier asks for the shortest.
+    is_greedy: bool,
 }
 
 thread_local! {
@@ -183,7 +186,7 @@ impl Compiled {
                 }
             };
         }
-        let (translated, lazy) = translate(pattern)?;
+        let translated = translate(pattern)?;
         let build = |kind| {
             let built = Regex::builder()
                 .syntax(syntax)
@@ -193,12 +196,16 @@ impl Compiled {
                 Error::new(code::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {pattern}"))
             })
         };
-        let longest = (!lazy).then(|| build(MatchKind::All)).transpose()?;
+        let tree = ast::parse::ParserBuilder::new()
+            .ignore_whitespace(flags.contains('x'))
+            .build()
+            .parse(&translated);
         Ok(Compiled {
             pattern: pattern.into(),
             flags: flags.into(),
             first: build(MatchKind::LeftmostFirst)?,
-            longest,
+            every: build(MatchKind::All)?,
+            is_greedy: tree.ok().and_then(|tree| is_greedy(&tree)).unwrap_or(true),
         })
     }
 
@@ -206,19 +213,32 @@ impl Compiled {
         let mut captures = self.first.create_captures();
         self.first.search_captures(&Input::new(text).range(from..), &mut captures);
         let found = captures.get_match()?;
-        if let Some(longest) = &self.longest {
-            let rest = Input::new(text).range(found.start()..).anchored(Anchored::Yes);
-            if longest.search_half(&rest)?.offset() > found.end() {
-                longest.search_captures(&rest, &mut captures);
-            }
+        let from_start = |end| Input::new(text).range(found.start()..end).anchored(Anchored::Yes);
+        let end = self.every.search_half(&from_start(text.len()).earliest(!self.is_greedy))?.offset();
+        if end != found.end() {
+            self.every.search_captures(&from_start(end), &mut captures);
         }
         Some(captures)
     }
 }
 
-/// PostgreSQL's syntax in the engine's, and whether it has a non-greedy quantifier.
-fn translate(pattern: &str) -> Result<(String, bool)> {
-    let (mut out, mut rest, mut in_class, mut lazy) = (String::new(), pattern, false, false);
+/// None if the expression has no choice of lengths.
+fn is_greedy(tree: &Ast) -> Option<bool> {
+    match tree {
+        Ast::Alternation(_) => Some(true),
+        Ast::Repetition(repeat) => match repeat.op.kind {
+            ast::RepetitionKind::Range(ast::RepetitionRange::Exactly(_)) => is_greedy(&repeat.ast),
+            _ => Some(repeat.greedy),
+        },
+        Ast::Group(group) => is_greedy(&group.ast),
+        Ast::Concat(parts) => parts.asts.iter().find_map(is_greedy),
+        _ => None,
+    }
+}
+
+/// PostgreSQL's syntax in the engine's.
+fn translate(pattern: &str) -> Result<String> {
+    let (mut out, mut rest, mut in_class) = (String::new(), pattern, false);
     while let Some(character) = rest.chars().next() {
         let mut length = character.len_utf8();
         let next = rest[length..].chars().next();
@@ -245,14 +265,13 @@ fn translate(pattern: &str) -> Result<(String, bool)> {
             }
             ('{', _) if !next.is_some_and(|next| next.is_ascii_digit()) => out += "\\{",
             _ => {
-                lazy |= !in_class && "*+?}".contains(character) && next == Some('?');
                 in_class &= character != ']';
                 out.push(character);
             }
         }
         rest = &rest[length..];
     }
-    Ok((out, lazy))
+    Ok(out)
 }
 
 fn translate_escape(escaped: char) -> Result<String> {

@@ -68,6 +68,8 @@ fn quoted(arguments: &[Value], call: &Call) -> Result<Value> {
 /// The arguments from `start` on that are not NULL.
 fn texts(arguments: &[Value], start: usize, call: &Call) -> Result<Vec<String>> {
     let present = (start..arguments.len()).filter(|&index| !arguments[index].is_null());
+    let separator_bytes: usize = arguments[..start].iter().map(Value::size_bytes).sum();
+    check_size(1, arguments.iter().map(|argument| argument.size_bytes() + separator_bytes).sum())?;
     present.map(|index| call.text_of(arguments, index)).collect()
 }
 
@@ -110,7 +112,7 @@ fn format(arguments: &[Value], call: &Call) -> Result<String> {
         };
         let missing =
             width.trim_start_matches('-').parse().unwrap_or(0_usize).saturating_sub(text.chars().count());
-        check_size(missing, 1)?;
+        check_size(missing.saturating_add(out.len() + text.len()), 1)?;
         out +=
             &if width.starts_with('-') { text + &" ".repeat(missing) } else { " ".repeat(missing) + &text };
     }
@@ -236,8 +238,11 @@ fn changing(table: &mut Table) {
     });
     table.scalar("translate(text, text, text) text", |arguments, _| {
         let [text, from, to] = [0, 1, 2].map(|index| arguments[index].text());
-        let translate =
-            |old| from.chars().position(|from| from == old).map_or(Some(old), |index| to.chars().nth(index));
+        let mut changes = std::collections::BTreeMap::new();
+        for (old, new) in from.chars().zip(to.chars().map(Some).chain(std::iter::repeat(None))) {
+            changes.entry(old).or_insert(new);
+        }
+        let translate = |old| changes.get(&old).copied().unwrap_or(Some(old));
         Ok(text.chars().filter_map(translate).collect::<String>().into())
     });
     table.scalar("overlay(text, text, int4, int4?) text", |arguments, _| {

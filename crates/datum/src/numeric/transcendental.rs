@@ -105,8 +105,18 @@ impl Numeric {
         raise_e(self.approximate(), &[self], |scale| self.mantissa_at(scale))
     }
 
+    /// With more, one logarithm would hold up a gateway's thread for seconds.
+    fn check_decimals(&self) -> Result<()> {
+        if self.scale() > 2000 {
+            Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many decimals for a logarithm"))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Roughly log₁₀ |ln self|.
     fn logarithm_magnitude(&self) -> Result<i32> {
+        self.check_decimals()?;
         let distance = self.subtract(&Numeric::from(1))?;
         Ok(if distance.is_zero() {
             0
@@ -161,6 +171,7 @@ impl Numeric {
             let (above, below) = if times < 0.0 { (one, self.mantissa()) } else { (self.mantissa(), one) };
             return Numeric::new(divide_rounding(shift(above.pow(count), scale), &below.pow(count)), scale);
         }
+        self.check_decimals()?;
         let extra = exponent.significand().1.clamp(0, 1000);
         let product =
             |scale| shift(self.logarithm_at(scale + extra) * exponent.mantissa(), -extra - exponent.scale());

@@ -19,7 +19,7 @@ fn listed(ty: Type) -> &'static str {
             "0¦-0¦1¦-1¦2.5¦3.5¦0.1¦59.9¦1e-4¦1e-5¦1e15¦123456789.125¦1e308¦5e-324¦NaN¦Infinity¦-Infinity¦1e-400¦x"
         }
         Type::TEXT | Type::VARCHAR => {
-            "¦a¦b¦,¦ a,b,,c ¦Hello wORLD¦größe ü¦abcabc¦1¦it's \\ \"x\"¦%b_¦a\\¦(a|ab)(c)?¦\\w+¦^.*?b¦[^a-b]¦x*¦(¦g¦i¦\\1-\\&¦\
+            "¦a¦b¦,¦ a,b,,c ¦Hello wORLD¦größe ü¦abcabc¦1¦it's \\ \"x\"¦%b_¦a\\¦(a|ab)(c)?¦\\w+¦^.*?b¦a*?\\w*¦[^a-b]¦x*¦(¦g¦i¦\\1-\\&¦\
              %s and %L¦hex¦base64¦escape¦6869¦user¦year¦month¦Week¦day¦hour¦second¦milliseconds¦epoch¦dow¦doy¦isoyear¦quarter¦\
              decade¦century¦timezone¦America/New_York¦UTC¦PST¦+02¦YYYY-MM-DD HH24:MI:SS.US¦FMDay, DDth Mon YY hh12 am TZ¦\
              MONTH DY IW Q \"of\" OF¦YYYY-MM-DD¦2024-02-29 13:14:15.5¦999,990.00¦FM$999.99¦0000"
