@@ -18,7 +18,7 @@ mod verify;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
 
@@ -120,4 +120,12 @@ async fn on_thread(work: impl FnOnce() -> anyhow::Result<()> + Send + 'static) -
     let (done, outcome) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || done.send(work()));
     outcome.await?
+}
+
+/// Prints a command's result. A reader that has stopped listening, such as `head`, is no failure.
+fn say(text: impl std::fmt::Display) -> anyhow::Result<()> {
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
 }

@@ -123,8 +123,7 @@ fn most_per_machine(role: Role, total: usize) -> usize {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    print!("{}", plan(arguments)?.to_text());
-    Ok(())
+    crate::say(plan(arguments)?.to_text().trim_end())
 }
 
 fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Result<ClusterFile> {

@@ -35,11 +35,7 @@ pub fn run(Arguments { directory, json, wait }: Arguments) -> Result<()> {
         Ok(monitor.status())
     })?;
     add_local_knowledge(&mut status, &directory)?;
-    if json {
-        println!("{}", serde_json::to_string_pretty(&status)?);
-    } else {
-        print(&status);
-    }
+    crate::say(if json { serde_json::to_string_pretty(&status)? } else { summary(&status).join("\n") })?;
     ensure!(status.healthy || wait.is_none(), "the cluster is not healthy");
     Ok(())
 }
@@ -86,30 +82,32 @@ fn add_local_knowledge(status: &mut Status, directory: &Directory) -> Result<()>
     Ok(())
 }
 
-fn print(status: &Status) {
-    println!("The cluster is {}.", if status.healthy { "healthy" } else { "NOT healthy" });
-    for problem in status.problems.iter().take(MAX_PROBLEMS_SHOWN) {
-        println!("  ! {problem}");
-    }
+fn summary(status: &Status) -> Vec<String> {
+    let mut lines =
+        vec![format!("The cluster is {}.", if status.healthy { "healthy" } else { "NOT healthy" })];
+    lines.extend(status.problems.iter().take(MAX_PROBLEMS_SHOWN).map(|problem| format!("  ! {problem}")));
     if status.problems.len() > MAX_PROBLEMS_SHOWN {
-        println!("  ! and {} more", status.problems.len() - MAX_PROBLEMS_SHOWN);
+        lines.push(format!("  ! and {} more", status.problems.len() - MAX_PROBLEMS_SHOWN));
     }
     let mut by_role = BTreeMap::<Role, Vec<&Process>>::new();
     for process in &status.processes {
         by_role.entry(process.role).or_default().push(process);
     }
-    println!();
+    lines.push(String::new());
     for (role, processes) in by_role {
         let ready = processes.iter().filter(|process| process.ready).count();
-        println!("{role:<10} {ready:>3} of {:<3} ready{}", processes.len(), detail(role, &processes));
+        lines.push(format!(
+            "{role:<10} {ready:>3} of {:<3} ready{}",
+            processes.len(),
+            detail(role, &processes)
+        ));
     }
-    println!();
-    for url in status.processes.iter().filter_map(|process| process.url.as_ref()) {
-        println!("connect    {url}");
-    }
-    if let Some(console) = &status.console {
-        println!("console    {console}");
-    }
+    lines.push(String::new());
+    lines.extend(
+        status.processes.iter().flat_map(|process| &process.url).map(|url| format!("connect    {url}")),
+    );
+    lines.extend(status.console.iter().map(|console| format!("console    {console}")));
+    lines
 }
 
 fn detail(role: Role, processes: &[&Process]) -> String {

@@ -19,7 +19,7 @@ pub fn run(directory: &Directory) -> Result<()> {
             fatal = runtime::drive(verifier, endpoint) => Err(fatal.into()),
         }
     })?;
-    println!("{verdict}");
+    crate::say(&verdict)?;
     ensure!(verdict.agrees(), "the replicas could not be shown to agree");
     Ok(())
 }
