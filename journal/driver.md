@@ -42,3 +42,25 @@ would find that out, but they cost messages on every one of thousands of connect
 `TCP_USER_TIMEOUT` ends a connection whose bytes go unacknowledged for two seconds, and the next message
 dials afresh. An idle connection needs nothing, since it has lost nothing. This was chosen by argument,
 and heartbeats were not built.
+
+## Acknowledgements are packets too
+
+On the fleet a packet costs about 35 µs at each end, and most streams run one way: from journals to
+routers, and from routers to subscribers. There Linux answers every read with a bare acknowledgement.
+Clearing `TCP_QUICKACK` after such a read halves those. In a network namespace, with one message every
+2 ms, of 30 to 3,000 bytes:
+
+| | packets for each message |
+|---|---|
+| as it comes | 2.0 |
+| `TCP_QUICKACK` cleared after each read | 1.5 |
+
+In a whole cluster (8 journals, 48 subscribers, 500 commits/s) the gain was lost in the noise of a machine
+with a load average over 90: bare acknowledgements were 29% and 42% of data packets in two runs without
+the change, and 28% in both runs with it. It stays, because it costs one cheap system call where it applies.
+
+## Not built: Unix sockets between processes of one machine
+
+In a profile of `up` under peak, `tcp_sendmsg` took 20% of the cluster's processor time, of which 8% was
+waking the reader, which any socket must do. Much of the rest was replies to clients, who need TCP. That
+leaves about 5% to gain, on one machine only, for a second transport that fault tests could not cut.

@@ -154,6 +154,8 @@ pub struct Connection {
     /// Its first `sent` bytes have been written.
     output: Vec<u8>,
     sent: usize,
+    /// Nothing has been written since the last read.
+    only_listening: bool,
 }
 
 impl Connection {
@@ -165,6 +167,7 @@ impl Connection {
             decoding: None,
             output: Vec::new(),
             sent: 0,
+            only_listening: false,
         }
     }
 
@@ -198,6 +201,7 @@ impl Connection {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
         let filled = self.received + room.filled().len();
+        self.save_acknowledgements();
         if let Some(length) = frame::length(&self.input[..filled]).filter(|length| *length > HUGE_BYTES) {
             self.receive_huge(filled, length);
             return Poll::Ready(Ok(()));
@@ -228,6 +232,18 @@ impl Connection {
         }
     }
 
+    /// Where nothing flows back, Linux acknowledges each read with a packet of its own, which costs as much
+    /// as the one that it answers. This has it acknowledge every other one, until the stream next pauses.
+    fn save_acknowledgements(&mut self) {
+        if std::mem::replace(&mut self.only_listening, true) {
+            let socket = match &self.stream {
+                Stream::Left(plain) => plain,
+                Stream::Right(tls) => tls.get_ref().0,
+            };
+            let _ = SockRef::from(socket).set_tcp_quickack(false);
+        }
+    }
+
     /// The buffer grows with what arrives, never with what a header claims.
     fn fit_input(&mut self, filled: usize) {
         let size = self.input.len();
@@ -252,6 +268,7 @@ impl Connection {
                 return Pin::new(&mut self.stream).poll_flush(context);
             }
             std::mem::swap(&mut self.output, queue);
+            self.only_listening = false;
         }
     }
 }
