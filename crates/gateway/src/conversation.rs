@@ -122,12 +122,12 @@ impl Conversation<'_> {
                 socket.signal(Signal::ParseComplete);
             }
             Request::Bind(Bind { portal, statement, parameter_formats, parameters, result_formats }) => {
-                session.bind(portal, statement, &parameters, &parameter_formats, result_formats)?;
+                session.bind(portal, statement, &parameters, &parameter_formats, result_formats).await?;
                 *bound = shapes.get(statement).cloned();
                 socket.signal(Signal::BindComplete);
             }
             Request::Describe(Target::Statement(name)) => {
-                let (types, columns) = session.describe_statement(name)?;
+                let (types, columns) = session.describe_statement(name).await?;
                 socket.parameter_types(types);
                 socket.describe(columns.zip(Some(&Formats::default())));
             }

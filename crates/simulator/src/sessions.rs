@@ -67,7 +67,7 @@ impl Connection {
                 let parameters: Vec<String> = parameters.iter().map(i64::to_string).collect();
                 let parameters: Vec<_> = parameters.iter().map(|text| Some(text.as_bytes())).collect();
                 session.prepare("", text, &[]).await?;
-                session.bind("", "", &parameters, &Formats::default(), Formats::default())?;
+                session.bind("", "", &parameters, &Formats::default(), Formats::default()).await?;
                 session.execute("", 0, place + 1 == statements.len(), inbox).await?;
             }
             Ok(())

@@ -237,26 +237,44 @@ impl Statement {
         )
     }
 
-    /// The plan of [`Self::query`] under the session's catalog and settings.
-    pub fn plan(&self, parameters: &[Type], context: &Context) -> Result<Rc<Program>> {
-        let (catalog, settings) = (context.catalog(), context.settings().for_plans.clone());
-        let mut plans = self.plans.borrow_mut();
+    fn cached_plan(
+        &self,
+        parameters: &[Type],
+        catalog: &Rc<Catalog>,
+        context: &Context,
+    ) -> Option<Rc<Program>> {
+        let settings = &context.settings().for_plans;
         let fits = |plan: &&CachedPlan| {
-            plan.catalog.as_ptr() == Rc::as_ptr(&catalog)
+            plan.catalog.as_ptr() == Rc::as_ptr(catalog)
                 && (plan.program.parameters == parameters || plan.declared == parameters)
-                && plan.settings == settings
+                && plan.settings == *settings
                 && plan.login == context.login.get()
         };
-        if let Some(plan) = plans.iter().rfind(fits) {
-            return Ok(plan.program.clone());
+        self.plans.borrow().iter().rfind(fits).map(|plan| plan.program.clone())
+    }
+
+    /// Whether it has been planned under the newest schema that this thread has heard of.
+    pub fn has_current_plan(&self, parameters: &[Type], context: &Context) -> bool {
+        let engine = &context.engine;
+        let catalog =
+            engine.database.newest_schema_version().and_then(|version| engine.cached_catalog(version));
+        catalog.is_some_and(|catalog| self.cached_plan(parameters, &catalog, context).is_some())
+    }
+
+    /// The plan of [`Self::query`] under the session's catalog and settings.
+    pub fn plan(&self, parameters: &[Type], context: &Context) -> Result<Rc<Program>> {
+        let catalog = context.catalog();
+        if let Some(program) = self.cached_plan(parameters, &catalog, context) {
+            return Ok(program);
         }
         let program = Rc::new(bind::compile(self.query().unwrap_or(&self.syntax), parameters, context)?);
+        let mut plans = self.plans.borrow_mut();
         if plans.len() == PLANS_PER_STATEMENT {
             plans.remove(0);
         }
         plans.push(CachedPlan {
             catalog: Rc::downgrade(&catalog),
-            settings,
+            settings: context.settings().for_plans.clone(),
             login: context.login.get(),
             declared: parameters.to_vec(),
             program: program.clone(),

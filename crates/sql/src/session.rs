@@ -25,7 +25,7 @@ use crate::catalog::{EVERYONE, FOUNDER};
 use crate::context::Context;
 use crate::engine::{Statement, TIMEOUTS};
 use crate::failure::{Failure, Outcome};
-use crate::parse::syntax_error;
+use crate::parse::{Syntax, syntax_error};
 use crate::settings::{REPORTED, Settings};
 use crate::{Canceller, Client, Completion, Engine, Formats, OutputColumn, Verifier};
 
@@ -61,6 +61,8 @@ struct Prepared {
     statement: Option<Rc<Statement>>,
     parameters: Vec<Type>,
     columns: Option<Rc<[OutputColumn]>>,
+    /// It has yet to be planned at a snapshot, and `parameters` are only those that the client declared.
+    is_deferred: bool,
 }
 
 struct Portal {
@@ -207,7 +209,7 @@ impl Session {
                 }
             };
             let types = parameter_oids.iter().map(type_of).collect::<Result<_>>()?;
-            self.define(name, statements.first().cloned(), types).await
+            self.define(name, statements.first().cloned(), types, true).await
         };
         let done = done.await;
         self.conclude(done).map_err(|error| in_characters(error, text))
@@ -217,17 +219,34 @@ impl Session {
         &mut self,
         name: &str,
         statement: Option<Rc<Statement>>,
-        mut parameters: Vec<Type>,
+        parameters: Vec<Type>,
+        may_defer: bool,
     ) -> Outcome<()> {
         if !name.is_empty() && self.prepared.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
         }
         check_room(self.prepared.len(), "prepared statements")?;
-        let mut columns = None;
+        let prepared = self.plan_prepared(statement, parameters, may_defer).await?;
+        self.prepared.insert(name.into(), prepared);
+        Ok(())
+    }
+
+    /// A statement that others on this thread have just planned is known to be sound. It then needs no
+    /// snapshot until it is used, which saves the round trip to get one.
+    async fn plan_prepared(
+        &mut self,
+        statement: Option<Rc<Statement>>,
+        mut parameters: Vec<Type>,
+        may_defer: bool,
+    ) -> Outcome<Rc<Prepared>> {
+        let (mut columns, mut is_deferred) = (None, false);
         if let Some(statement) = &statement {
             self.check_not_failed(statement)?;
-            if statement.query().is_some() {
+            is_deferred = may_defer
+                && !self.context.has_snapshot.get()
+                && statement.has_current_plan(&parameters, &self.context);
+            if statement.query().is_some() && !is_deferred {
                 self.begin();
                 let began = self.context.engine.database.now();
                 self.load_catalog().await?;
@@ -235,10 +254,25 @@ impl Session {
                 let program = statement.plan(&parameters, &self.context)?;
                 (parameters, columns) = (program.parameters.clone(), program.columns.clone());
             }
+            if let Syntax::ExecuteStmt(execute) = &statement.syntax
+                && self.prepared.contains_key(&*execute.name)
+            {
+                self.planned(&execute.name).await?;
+            }
             columns = self.result_columns(statement, columns);
         }
-        self.prepared.insert(name.into(), Rc::new(Prepared { statement, parameters, columns }));
-        Ok(())
+        Ok(Rc::new(Prepared { statement, parameters, columns, is_deferred }))
+    }
+
+    async fn planned(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
+        let prepared = self.find_prepared(name)?.clone();
+        if !prepared.is_deferred {
+            return Ok(prepared);
+        }
+        let (statement, parameters) = (prepared.statement.clone(), prepared.parameters.clone());
+        let planned = Box::pin(self.plan_prepared(statement, parameters, false)).await?;
+        self.prepared.insert(name.into(), planned.clone());
+        Ok(planned)
     }
 
     fn find_prepared(&self, name: &str) -> Result<&Rc<Prepared>> {
@@ -251,7 +285,9 @@ impl Session {
         self.portals.iter().position(|portal| portal.name == name).ok_or_else(missing)
     }
 
-    pub fn describe_statement(&self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
+    pub async fn describe_statement(&mut self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
+        let planned = self.planned(name).await;
+        self.conclude(planned)?;
         let prepared = self.find_prepared(name)?;
         Ok((&prepared.parameters, prepared.columns.as_deref()))
     }
@@ -261,7 +297,7 @@ impl Session {
         Ok(portal.prepared.columns.as_deref().map(|columns| (columns, &portal.formats)))
     }
 
-    pub fn bind(
+    pub async fn bind(
         &mut self,
         portal: &str,
         statement: &str,
@@ -269,7 +305,8 @@ impl Session {
         parameter_formats: &Formats,
         result_formats: Formats,
     ) -> Result<()> {
-        let prepared = self.find_prepared(statement)?.clone();
+        let prepared = self.planned(statement).await;
+        let prepared = self.conclude(prepared)?;
         prepared.statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
         let (given, wanted) = (parameters.len(), prepared.parameters.len());
         let fits = |formats: &Formats, count: usize| formats.0.len() <= 1 || formats.0.len() == count;
@@ -400,7 +437,7 @@ impl Session {
         self.portals.retain(|portal| portal.name != name);
     }
 
-    fn conclude(&mut self, done: Outcome<()>) -> Result<()> {
+    fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
         done.map_err(|failure: Failure| {
             let error = failure.into_error(&self.context.catalog(), &self.context);
             self.fail();

@@ -12,7 +12,7 @@ use support::{Transcript, World};
 async fn pipe(session: &mut Session, text: &str, values: &[&str], out: &mut Transcript) -> datum::Result<()> {
     let values: Vec<_> = values.iter().map(|value| Some(value.as_bytes())).collect();
     session.prepare("", text, &[]).await?;
-    session.bind("", "", &values, &Formats::default(), Formats::default())?;
+    session.bind("", "", &values, &Formats::default(), Formats::default()).await?;
     session.execute("", 0, false, out).await
 }
 
@@ -24,7 +24,7 @@ fn parameters_take_the_types_of_their_uses() {
     let text = "UPDATE t SET at = $1, note = $2 WHERE id = ANY ($3) AND id IN (SELECT length($4) LIMIT $5)";
     world.cluster.block_on(session.prepare("s", text, &[])).unwrap();
     let expected = [Type::DATE, Type::VARCHAR, Type::INT8.array().unwrap(), Type::TEXT, Type::INT8];
-    assert_eq!(session.describe_statement("s").unwrap(), (&expected[..], None));
+    assert_eq!(world.cluster.block_on(session.describe_statement("s")).unwrap(), (&expected[..], None));
 }
 
 #[test]
@@ -40,11 +40,29 @@ fn a_prepared_statement_follows_the_schema_but_keeps_its_result_type() {
             ("ALTER TABLE t ADD more int", Err("0A000")),
         ] {
             other.run(change).await.unwrap();
-            session.bind("", "all", &[], &Formats::default(), Formats::default()).unwrap();
+            session.bind("", "all", &[], &Formats::default(), Formats::default()).await.unwrap();
             assert_eq!(session.execute("", 0, true, &mut out).await.map_err(|error| error.code), outcome);
         }
     });
     assert_eq!(out.lines, ["7", "SELECT 1"]);
+}
+
+#[test]
+fn a_statement_prepared_without_a_snapshot_is_described_at_one() {
+    let mut world = World::new();
+    let mut other = world.set_up("CREATE TABLE t (id int)");
+    let (session, mut out) = (&mut world.connect().session, Transcript::default());
+    world.cluster.block_on(async {
+        for name in ["planned", "deferred"] {
+            session.prepare(name, "SELECT * FROM t", &[]).await.unwrap();
+            session.sync(&mut out).await.unwrap();
+        }
+        other.run("ALTER TABLE t ADD more int").await.unwrap();
+        assert_eq!(session.describe_statement("deferred").await.unwrap().1.unwrap().len(), 2);
+        session.sync(&mut out).await.unwrap();
+        session.simple("DROP TABLE t", &mut out).await.unwrap();
+        assert_eq!(session.prepare("gone", "SELECT * FROM t", &[]).await.unwrap_err().code, "42P01");
+    });
 }
 
 #[test]
@@ -53,7 +71,7 @@ fn a_portal_hands_out_its_rows_in_parts() {
     let (session, mut out) = (&mut world.connect().session, Transcript::default());
     world.cluster.block_on(async {
         session.prepare("", "SELECT generate_series(1, 3)", &[]).await.unwrap();
-        session.bind("p", "", &[], &Formats::default(), Formats::default()).unwrap();
+        session.bind("p", "", &[], &Formats::default(), Formats::default()).await.unwrap();
         session.execute("p", 2, false, &mut out).await.unwrap();
         session.execute("p", 2, false, &mut out).await.unwrap();
     });

@@ -228,6 +228,12 @@ impl Database {
         parts.stream.is_flowing(parts.now)
     }
 
+    /// As far as this gateway has heard. Only a snapshot's version is sure to be current.
+    pub fn newest_schema_version(&self) -> Option<Epoch> {
+        let stream = &self.parts().stream;
+        stream.position().map(|position| stream.schema_version(position))
+    }
+
     pub(crate) fn schema_version(&self, snapshot: Epoch) -> Epoch {
         self.parts().stream.schema_version(snapshot)
     }

@@ -151,16 +151,13 @@ impl Connection {
                 .map(|_| dice.pick(&[0, 0, 0, 20, 25, 1007, 1184, 1700, 3802]))
                 .collect();
             session.prepare("", text, &types).await?;
-            let values: Vec<_> = session.describe_statement("")?.0.iter().map(|_| value(dice)).collect();
+            let values: Vec<_> =
+                session.describe_statement("").await?.0.iter().map(|_| value(dice)).collect();
             let values: Vec<_> =
                 values.iter().map(|value| Some(&value[..]).filter(|_| dice.percent(90))).collect();
-            session.bind(
-                "",
-                "",
-                &values,
-                &Formats([dice.percent(30)].into_iter().collect()),
-                Formats::default(),
-            )?;
+            session
+                .bind("", "", &values, &Formats([dice.percent(30)].into_iter().collect()), Formats::default())
+                .await?;
             session.execute("", dice.pick(&[0, 0, 1]), dice.percent(50), inbox).await
         };
         let result = run.await.inspect_err(|_| session.fail());

@@ -217,7 +217,7 @@ impl Session {
         };
         let types = prepare.argtypes.iter().map(type_of).collect::<Result<_>>()?;
         let statement = Statement::new(required(&required(&prepare.query)?.node)?.clone());
-        self.define(&prepare.name, Some(statement), types).await?;
+        self.define(&prepare.name, Some(statement), types, false).await?;
         Ok("PREPARE")
     }
 
@@ -227,7 +227,7 @@ impl Session {
         is_alone: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
-        let prepared = self.find_prepared(&execute.name)?.clone();
+        let prepared = self.planned(&execute.name).await?;
         if execute.params.len() != prepared.parameters.len() {
             return Err(syntax_error(format!(
                 "wrong number of parameters for prepared statement \"{}\"",
@@ -269,6 +269,7 @@ impl Session {
         rows.kept = Some(VecDeque::new());
         let completion = self.query(call, false, &mut rows).await?;
         let prepared = Rc::new(Prepared {
+            is_deferred: false,
             statement: Some(Statement::new(call.statement.syntax.clone())),
             parameters: Vec::new(),
             columns,
