@@ -34,14 +34,21 @@ pub struct Transcript {
     pub lines: Vec<String>,
     pub copy_input: Vec<Bytes>,
     has_rows: bool,
+    discards: bool,
+}
+
+impl Transcript {
+    pub fn discarding() -> Transcript {
+        Transcript { discards: true, ..Transcript::default() }
+    }
 }
 
 impl Client for Transcript {
     fn columns(&mut self, columns: &[OutputColumn], _: &Formats) {
         let name =
             |ty: datum::Type| format!("{}{}", ty.name(), if ty.element().is_some() { "[]" } else { "" });
-        let columns: Vec<_> =
-            columns.iter().map(|column| format!("{}:{}", column.name, name(column.ty))).collect();
+        if self.discards { return; }
+let columns: Vec<_> = columns.iter().map(|column| format!("{}:{}", column.name, name(column.ty))).collect();
         self.lines.push(columns.join(" | "));
         self.has_rows = true;
     }
@@ -53,7 +60,8 @@ impl Client for Transcript {
         _: &Formats,
         environment: &dyn Environment,
     ) -> Result<()> {
-        let text = |(value, column): (&Value, &OutputColumn)| match value {
+        if self.discards { return Ok(()); }
+ let text = |(value, column): (&Value, &OutputColumn)| match value {
             Value::Null => Ok("NULL".into()),
             _ => Ok(datum::to_text(value, column.ty, environment)?.replace('\n', "\\n")),
         };
@@ -62,7 +70,7 @@ impl Client for Transcript {
     }
 
     fn complete(&mut self, Completion { tag, rows }: Completion) {
-        if !std::mem::take(&mut self.has_rows) {
+        if !std::mem::take(&mut self.has_rows) && !self.discards {
             self.lines.push(rows.map_or(tag.into(), |rows| format!("{tag} {rows}")));
         }
     }
