@@ -33,7 +33,10 @@ const SCHEMA: &str = "
 /// `$1` is the session's number, which `{}` also stands for where the text is not prepared.
 const STATEMENTS: &[(&str, &str)] = &[
     ("point read", "SELECT balance FROM wallets WHERE id = $1"),
-    ("ten rows", "SELECT seat, price, order_id IS NULL FROM seats WHERE event = 0 AND seat BETWEEN $1 AND $1 + 9 ORDER BY seat"),
+    (
+        "ten rows",
+        "SELECT seat, price, order_id IS NULL FROM seats WHERE event = 0 AND seat BETWEEN $1 AND $1 + 9 ORDER BY seat",
+    ),
     ("index read", "SELECT id, status FROM orders WHERE account = $1"),
     ("delta", "UPDATE wallets SET balance = balance - 1 WHERE id = $1"),
     ("update", "UPDATE seats SET order_id = 7 WHERE event = 0 AND seat = $1 RETURNING price"),

@@ -16,6 +16,7 @@ mod window;
 mod write;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use datum::{Error, NO_MODIFIER, Result, Text, Type, code};
@@ -46,6 +47,8 @@ pub struct Binder<'a> {
     slots: Vec<SlotInfo>,
     /// UNKNOWN until a use decides.
     parameters: Vec<Type>,
+    /// Those whose type a use has decided.
+    inferred: BTreeSet<usize>,
     /// One for each query that encloses what is being bound, innermost last.
     levels: Vec<Level>,
     ctes: Vec<Cte>,
@@ -53,6 +56,7 @@ pub struct Binder<'a> {
     subqueries: usize,
     operators: usize,
     writes: bool,
+    needs_literals: bool,
     allow_deltas: bool,
     made_deltas: bool,
     /// Within a view, what its names mean.
@@ -118,12 +122,14 @@ impl<'a> Binder<'a> {
             role: Some(context.role(catalog)),
             slots: Vec::new(),
             parameters: Vec::new(),
+            inferred: BTreeSet::new(),
             levels: Vec::new(),
             ctes: Vec::new(),
             cte_names: Vec::new(),
             subqueries: 0,
             operators: 0,
             writes: false,
+            needs_literals: false,
             allow_deltas: false,
             made_deltas: false,
             view_sources: None,
@@ -162,6 +168,7 @@ impl<'a> Binder<'a> {
             slot_names: self.slots.into_iter().map(|slot| slot.name).collect(),
             tag,
             writes: self.writes,
+            needs_literals: self.needs_literals,
             without_deltas: None,
         };
         optimize::program(&mut program);

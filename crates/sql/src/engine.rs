@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use datum::{Result, Type, Value};
 use futures_util::future::{Either, select};
-use protocol::{Epoch, HashMap};
+use protocol::{Epoch, HashMap, HashSet};
 use transaction::{Database, Transaction};
 
 use crate::Host;
@@ -48,12 +48,14 @@ pub struct Engine {
     /// After a change of schema, one session loads the catalog while the others wait.
     loading: futures_util::lock::Mutex<()>,
     statements: RefCell<HashMap<Box<str>, Script>>,
+    /// Templates that have been tried, and cannot stand in for their statements.
+    unfit: RefCell<HashSet<String>>,
     cached_text_bytes: Cell<usize>,
     /// The last row id: a time that only rises, and this engine's own random number.
     row_id: Cell<(i64, u64)>,
 }
 
-type Script = Rc<[Rc<Statement>]>;
+pub(crate) type Script = Rc<[Rc<Statement>]>;
 
 pub(crate) struct Statement {
     pub syntax: Syntax,
@@ -86,6 +88,7 @@ impl Engine {
             catalogs: RefCell::default(),
             loading: Default::default(),
             statements: RefCell::default(),
+            unfit: RefCell::default(),
             cached_text_bytes: Cell::new(0),
         })
     }
@@ -107,15 +110,34 @@ impl Engine {
             return Ok(statements.clone());
         }
         let statements: Rc<[_]> = parse(text)?.into_iter().map(Statement::new).collect();
-        if text.len() < CACHED_TEXT_BYTES / 16 {
-            self.cached_text_bytes.set(self.cached_text_bytes.get() + text.len());
-            if self.cached_text_bytes.get() > CACHED_TEXT_BYTES {
-                self.statements.borrow_mut().clear();
-                self.cached_text_bytes.set(text.len());
-            }
+        if self.make_room_for(text) {
             self.statements.borrow_mut().insert(text.into(), statements.clone());
         }
         Ok(statements)
+    }
+
+    /// False if the text is too long to keep.
+    fn make_room_for(&self, text: &str) -> bool {
+        if text.len() > CACHED_TEXT_BYTES / 16 {
+            return false;
+        }
+        self.cached_text_bytes.set(self.cached_text_bytes.get() + text.len());
+        if self.cached_text_bytes.get() > CACHED_TEXT_BYTES {
+            self.statements.borrow_mut().clear();
+            self.unfit.borrow_mut().clear();
+            self.cached_text_bytes.set(text.len());
+        }
+        true
+    }
+
+    pub(crate) fn is_unfit(&self, template: &str) -> bool {
+        template.len() > CACHED_TEXT_BYTES / 16 || self.unfit.borrow().contains(template)
+    }
+
+    pub(crate) fn note_unfit(&self, template: String) {
+        if self.make_room_for(&template) {
+            self.unfit.borrow_mut().insert(template);
+        }
     }
 
     /// The catalog at the snapshot of a transaction that has not changed it.

@@ -31,6 +31,8 @@ pub struct Program {
     pub tag: &'static str,
     /// It writes or locks rows.
     pub writes: bool,
+    /// Literals in place of its parameters might match an index, or take more than one type.
+    pub needs_literals: bool,
     /// The same statement without deltas, for when a counter's value turns out to matter.
     pub without_deltas: Option<Box<Program>>,
 }
@@ -144,7 +146,7 @@ pub struct Scan {
     pub layout: Rc<Layout>,
     /// Column `n` goes to slot `first + n`.
     pub first: Slot,
-    /// The whole condition: `access` may find more rows than pass it.
+    /// What `access` does not already ensure.
     pub filter: Vec<Expr>,
     pub access: Access,
     /// How many rows will probably be wanted.
@@ -385,6 +387,7 @@ impl Program {
             slot_names,
             tag: "SELECT",
             writes: false,
+            needs_literals: false,
             without_deltas,
         }
     }

@@ -8,6 +8,7 @@ mod control;
 pub(crate) mod foresight;
 mod run;
 mod sink;
+mod template;
 mod utility;
 
 use std::collections::VecDeque;
@@ -160,18 +161,25 @@ impl Session {
     }
 
     async fn run_script(&mut self, text: &str, client: &mut dyn Client) -> Outcome<()> {
-        let statements = self.context.engine.parse(text)?;
+        let (statements, prepared, parameters) = match self.as_template(text).await? {
+            Some((statements, prepared, parameters)) => (statements, Some(prepared), parameters),
+            None => (self.context.engine.parse(text)?, None, Vec::new()),
+        };
         if statements.is_empty() {
             client.empty();
         }
         // The statement that began the transaction, if it is in this script, and where its output starts.
         let (mut restart, mut attempt, mut next) = (None, 0, 0);
         while let Some(statement) = statements.get(next) {
-            if self.open.is_none() && self.status == Status::Idle {
+            if self.is_between_transactions() {
                 restart = Some((next, client.position()));
             }
-            let call =
-                Call { statement, prepared: None, parameters: &[], is_last: next + 1 == statements.len() };
+            let call = Call {
+                statement,
+                prepared: prepared.as_ref(),
+                parameters: &parameters,
+                is_last: next + 1 == statements.len(),
+            };
             match (self.run(call, &mut Sink::new(client, &Formats::default(), true)).await, restart) {
                 (Ok(completion), _) => {
                     client.complete(completion);

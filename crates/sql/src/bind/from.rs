@@ -137,6 +137,8 @@ impl Binder<'_> {
     /// Gives each of a table's columns a slot.
     pub(super) fn table_relation(&mut self, layout: Rc<Layout>, name: &str) -> Relation {
         let first = self.slots.len();
+        let mut indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
+        self.needs_literals |= indexed.any(|expr| expr.any(&mut |part| part.as_constant().is_some()));
         let columns = self.column_slots(&layout.table, name);
         Relation { name: name.into(), columns, table: Some((layout, first)), ..Relation::default() }
     }

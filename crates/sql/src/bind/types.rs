@@ -52,9 +52,12 @@ impl Binder<'_> {
         if let (Op::Parameter(place), Type::UNKNOWN) = (&expr.op, expr.ty) {
             if self.parameters[*place] == Type::UNKNOWN {
                 self.parameters[*place] = to;
+                self.inferred.insert(*place);
             }
             expr.ty = self.parameters[*place];
         }
+        // A literal would be read afresh as each type that it is used as.
+        self.needs_literals |= matches!(expr.op, Op::Parameter(place) if self.parameters[place] != to && self.inferred.contains(&place));
         let Some(cast) = Cast::find(expr.ty, to, how) else { return Ok(None) };
         let cast = cast.with_modifier(modifier);
         if let Some(value) = expr.as_constant()

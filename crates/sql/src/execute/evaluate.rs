@@ -5,8 +5,11 @@
 //! over. Invariant: whatever could give another value the second time is noted too.
 
 use std::cmp::Ordering;
+use std::future::ready;
 
 use datum::{Environment, Error, Field, Result, Value, Volatility, code};
+use futures_util::FutureExt;
+use futures_util::future::Either;
 use smallvec::SmallVec;
 
 use super::Execution;
@@ -47,11 +50,18 @@ impl Expr {
 }
 
 impl Execution<'_> {
+    /// Not an async function, so that the usual case costs no more than a call.
     #[inline]
-    pub(super) async fn evaluate(&self, expr: &Expr) -> Outcome<Value> {
-        match self.attempt(expr, Vec::new())? {
-            Ok(value) => Ok(value),
-            Err(suspended) => Box::pin(self.resume(expr, suspended)).await,
+    pub(super) fn evaluate<'e>(&'e self, expr: &'e Expr) -> impl Future<Output = Outcome<Value>> {
+        let attempted = match expr.op {
+            Op::Slot(slot) => Ok(Ok(self.get(slot))),
+            Op::Parameter(place) => Ok(Ok(self.parameters[place].clone())),
+            _ => self.attempt(expr, Vec::new()),
+        };
+        match attempted {
+            Ok(Ok(value)) => Either::Left(ready(Ok(value))),
+            Ok(Err(suspended)) => Either::Right(self.resume(expr, suspended).boxed_local()),
+            Err(error) => Either::Left(ready(Err(error.into()))),
         }
     }
 
@@ -60,11 +70,7 @@ impl Execution<'_> {
         values.clear();
         values.reserve_exact(exprs.len());
         for expr in exprs {
-            values.push(if let Op::Slot(slot) = expr.op {
-                self.get(slot)
-            } else {
-                self.evaluate(expr).await?
-            });
+            values.push(self.evaluate(expr).await?);
         }
         Ok(())
     }
@@ -79,7 +85,6 @@ impl Execution<'_> {
         Ok(true)
     }
 
-    #[inline]
     fn attempt<'e>(
         &self,
         expr: &'e Expr,

@@ -16,20 +16,36 @@ pub struct Choice {
     cost: f64,
 }
 
-pub fn scan(mut scan: Scan, conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+pub fn scan(mut scan: Scan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     let Choice { access, rows, .. } = choose(&scan, &conjuncts, wish);
     let (ordered, rows) = (access.ordered, passing(&access, rows, &conjuncts));
+    conjuncts.retain(|conjunct| !is_ensured(&scan, &access, conjunct));
     if access.index == 0 {
-        let bound = access.ranges.first().filter(|_| access.ranges.len() == 1);
-        let bound = bound.map_or(0, |range| range.prefix.len() + usize::from(!range.limits.is_empty()));
         scan.pushed = conjuncts.iter().filter_map(|conjunct| pushed(&scan, conjunct)).collect();
-        scan.pushed.retain(|(column, _)| !scan.layout.key[..bound].contains(&usize::from(*column)));
     }
     scan.limit = wish.limit.clone().filter(|_| ordered || wish.order.is_empty());
     (scan.access, scan.filter) = (access, conjuncts);
     // A subquery is worth running only for rows that pass the rest.
     scan.filter.sort_by_key(Expr::waits);
     Optimized { plan: Plan::leaf(Node::Scan(Box::new(scan))), ordered, rows }
+}
+
+/// Whether every row in the range passes, so that none has to be tested.
+fn is_ensured(scan: &Scan, access: &Access, conjunct: &Expr) -> bool {
+    let [range] = &access.ranges[..] else { return false };
+    for (place, key) in scan.layout.indexes[access.index].keys.iter().enumerate() {
+        let key = key.shifted(scan.first);
+        let test = conjunct.as_comparison(|side| side.is_same(&key));
+        let is = |comparison, value| test.is_some_and(|test| test.1 == comparison && test.2 == value);
+        match range.prefix.get(place) {
+            Some(KeyValues::One(value)) if is(Comparison::Equal, value) => return true,
+            Some(KeyValues::One(_) | KeyValues::Null) => {}
+            // A list that turns out too long is given up, with all that follows it.
+            Some(KeyValues::Any(_)) => return false,
+            None => return range.limits.iter().any(|(comparison, value)| is(*comparison, value)),
+        }
+    }
+    false
 }
 
 /// How many of the `rows` that are read will pass the conditions that did not narrow the ranges.

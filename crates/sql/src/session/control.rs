@@ -52,6 +52,11 @@ impl Session {
         })
     }
 
+    /// Whether the next statement is the first of its transaction.
+    pub(super) fn is_between_transactions(&self) -> bool {
+        self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh)
+    }
+
     /// Takes the transaction's snapshot, if it has none, and the catalog that goes with it.
     pub(super) async fn load_catalog(&mut self) -> Outcome<Rc<Transaction>> {
         let (context, open) = (&self.context, self.open.as_mut().expect("a statement runs in a transaction"));

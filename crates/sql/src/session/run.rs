@@ -183,8 +183,7 @@ impl Session {
         prepared: &Rc<Prepared>,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
-        let begins = self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh);
-        let history = if begins { Some(Vec::new()) } else { self.history.take() };
+        let history = if self.is_between_transactions() { Some(Vec::new()) } else { self.history.take() };
         let history = history.filter(|history| history.len() < LONGEST_HISTORY && can_repeat(call.statement));
         sink.digest = (history.is_some() && !call.is_last).then_some(0);
         let mut attempt = 0;

@@ -105,3 +105,30 @@ RESET timezone;
 SELECT '2020-06-01 12:00Z'::timestamptz, '2020-06-01 12:00'::timestamptz AT TIME ZONE 'UTC';
 --> timestamptz:timestamptz | timezone:timestamp
 --> 2020-06-01 12:00:00+00 | 2020-06-01 12:00:00
+-- Statements that differ only in their literals share a plan, which must not show.
+SELECT 7, 'it''s', "?column?" FROM (SELECT 2147483647) inner_one;
+--> ?column?:int4 | ?column?:text | ?column?:int4
+--> 7 | it's | 2147483647
+SELECT 3000000000, '', "?column?" FROM (SELECT 1.50) inner_one;
+--> ?column?:int8 | ?column?:text | ?column?:numeric
+--> 3000000000 |  | 1.50
+SELECT -2147483648, - 5, 1.5e3, .5, 5., 007;
+--> ?column?:int4 | ?column?:int4 | ?column?:numeric | ?column?:numeric | ?column?:numeric | ?column?:int4
+--> -2147483648 | -5 | 1500 | 0.5 | 5 | 7
+SELECT E'a\nb', U&'d\0061ta', $$1$$, 'a' /* 'b' */;
+--> ?column?:text | ?column?:text | ?column?:text | ?column?:text
+--> a\nb | data | 1 | a
+SELECT '5' + 1, date '2027-01-01', interval '1 day', 1.234::numeric(3, 1);
+--> ?column?:int4 | date:date | interval:interval | numeric:numeric
+--> 6 | 2027-01-01 | 1 day | 1.2
+SELECT 'x' + 1, date '2027-01-01', interval '1 day', 1.234::numeric(3, 1);
+--> ERROR 22P02
+SELECT '1.5' BETWEEN 1.0 AND 2, '2' BETWEEN 1 AND 2.5;
+--> ERROR 22P02
+SELECT n + 1, sum(n * 1.0), sum(n * 1.00) FROM generate_series(1, 2) n GROUP BY n + 1 ORDER BY 1 DESC;
+--> ?column?:int4 | sum:numeric | sum:numeric
+--> 3 | 2.0 | 2.00
+--> 2 | 1.0 | 1.00
+SELECT sum(n * 1.0), sum(n * 1.00) FROM generate_series(1, 2) n;
+--> sum:numeric | sum:numeric
+--> 3.0 | 3.00

@@ -12,7 +12,6 @@ EXPLAIN SELECT price FROM seats WHERE event = 1 AND seat > 9 ORDER BY seat DESC 
 --> Limit
 -->   ->  Index Scan Backward using seats_pkey on seats
 -->         Index Cond: event = 1 AND seat > 9
--->         Filter: (seats.event = 1) AND (seats.seat > 9)
 EXPLAIN SELECT price FROM seats WHERE (event, seat) IN ((1, 2), (3, 4));
 --> QUERY PLAN:text
 --> Index Scan using seats_pkey on seats
@@ -30,24 +29,20 @@ EXPLAIN SELECT total FROM seats JOIN orders ON id = sold_to WHERE event = 1;
 --> Batched Lookup Inner Join
 -->   ->  Index Scan using seats_pkey on seats
 -->         Index Cond: event = 1
--->         Filter: (seats.event = 1)
 -->   ->  Index Scan using orders_pkey on orders
 -->         Index Cond: id = seats.sold_to
--->         Filter: (orders.id = seats.sold_to)
 EXPLAIN SELECT * FROM stock s WHERE NOT EXISTS (SELECT FROM seats WHERE event = s.event AND seat = 0);
 --> QUERY PLAN:text
 --> Batched Lookup Anti Join
 -->   ->  Seq Scan on stock
 -->   ->  Index Scan using seats_pkey on seats
 -->         Index Cond: event = stock.event AND seat = 0
--->         Filter: (seats.event = stock.event) AND (seats.seat = 0)
 EXPLAIN WITH spent AS (SELECT account, sum(total) FROM orders GROUP BY 1) SELECT * FROM spent WHERE account = 7;
 --> QUERY PLAN:text
 --> Aggregate
 -->   Group Key: orders.account
 -->   ->  Index Scan using orders_account_idx on orders
 -->         Index Cond: account = 7
--->         Filter: (orders.account = 7)
 EXPLAIN SELECT * FROM orders JOIN seats ON price = total ORDER BY total LIMIT 1;
 --> QUERY PLAN:text
 --> Limit
@@ -64,7 +59,6 @@ EXPLAIN UPDATE stock SET sold = sold + 2, takings = takings + 9.5 WHERE event = 
 -->   Deltas: sold, takings
 -->   ->  Index Scan using stock_pkey on stock
 -->         Index Cond: event = 1
--->         Filter: (stock.event = 1)
 EXPLAIN INSERT INTO stock VALUES (1, 1) ON CONFLICT (event) DO UPDATE SET sold = stock.sold + excluded.sold;
 --> QUERY PLAN:text
 --> Insert on stock
@@ -76,22 +70,19 @@ EXPLAIN UPDATE stock SET sold = sold + 2 WHERE event = 1 RETURNING sold;
 --> Update on stock
 -->   ->  Index Scan using stock_pkey on stock
 -->         Index Cond: event = 1
--->         Filter: (stock.event = 1)
 EXPLAIN UPDATE stock SET sold = sold + 2 WHERE event = 1 AND sold % 2 = 0;
 --> QUERY PLAN:text
 --> Update on stock
 -->   ->  Index Scan using stock_pkey on stock
 -->         Index Cond: event = 1
--->         Filter: (stock.event = 1) AND ((stock.sold % 2) = 0)
+-->         Filter: ((stock.sold % 2) = 0)
 EXPLAIN UPDATE stock SET sold = sold + 1, capacity = capacity + 1 WHERE event = 1;
 --> QUERY PLAN:text
 --> Update on stock
 -->   ->  Index Scan using stock_pkey on stock
 -->         Index Cond: event = 1
--->         Filter: (stock.event = 1)
 EXPLAIN UPDATE orders SET account = account + 1 WHERE id = 1;
 --> QUERY PLAN:text
 --> Update on orders
 -->   ->  Index Scan using orders_pkey on orders
 -->         Index Cond: id = 1
--->         Filter: (orders.id = 1)

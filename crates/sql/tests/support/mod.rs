@@ -47,8 +47,11 @@ impl Client for Transcript {
     fn columns(&mut self, columns: &[OutputColumn], _: &Formats) {
         let name =
             |ty: datum::Type| format!("{}{}", ty.name(), if ty.element().is_some() { "[]" } else { "" });
-        if self.discards { return; }
-let columns: Vec<_> = columns.iter().map(|column| format!("{}:{}", column.name, name(column.ty))).collect();
+        if self.discards {
+            return;
+        }
+        let columns: Vec<_> =
+            columns.iter().map(|column| format!("{}:{}", column.name, name(column.ty))).collect();
         self.lines.push(columns.join(" | "));
         self.has_rows = true;
     }
@@ -60,8 +63,10 @@ let columns: Vec<_> = columns.iter().map(|column| format!("{}:{}", column.name, 
         _: &Formats,
         environment: &dyn Environment,
     ) -> Result<()> {
-        if self.discards { return Ok(()); }
- let text = |(value, column): (&Value, &OutputColumn)| match value {
+        if self.discards {
+            return Ok(());
+        }
+        let text = |(value, column): (&Value, &OutputColumn)| match value {
             Value::Null => Ok("NULL".into()),
             _ => Ok(datum::to_text(value, column.ty, environment)?.replace('\n', "\\n")),
         };
