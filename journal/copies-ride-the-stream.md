@@ -24,7 +24,7 @@ a page. The epoch in each hash keeps the order.
 
 The price is that rows go through the newcomer's write path, and are not shipped as files.
 
-## Two things that the first version got wrong
+## Three things that the first version got wrong
 
 **A move could break the trimming rule.** Journals keep what two replicas of every range have not made
 durable. If one of those two was then replaced by a newcomer that had flushed earlier, only one was left. The
@@ -33,6 +33,9 @@ failing seed.
 
 **A long read failed once all three replicas had moved,** since none of the new ones had its snapshot. The old ones still
 do, so a gateway that is turned down also tries the replicas of the snapshot's own topology.
+
+**A rebuild kept asking the dead replica,** for a second each time, because every new topology made the copier forget who
+had failed it. The simulator showed this as a destroyed machine that took over 30 s to make good.
 
 ## One node with a large share
 

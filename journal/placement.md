@@ -39,7 +39,7 @@ the 1,000 are made good 12 s after they are given up, and after the rush the 300
 - **A bulk load made 240 splits.** Its checks for duplicate keys are a hot spot that has moved on before anything can be done.
   A range is now cut only if the middle of its reads is where it was a round ago. That leaves about 20.
 - **A repair deadlocked.** Two moves of a range were waiting for its third replica to be well, that replica died, and the
-  moves had taken the last two machines. A repair now takes over a move. The simulator had missed it, since its machines come back.
+  moves had taken the last two machines. A repair now takes over a move. The simulator had missed it, since its machines came back. Now some are destroyed for good.
 - **One checker by default** meant 30 s without commits when its machine died. One more now stands by.
 
 ## What the simulator showed
@@ -49,6 +49,7 @@ A third of its seeds run placement, with thresholds of a few hundred bytes and a
 - A journal's leader that had been replaced never heard of it, since notices went only to listed replicas. After a restart it
   did not even know which journal it led.
 - "Do nothing if most nodes are silent" counted processes. One machine of three can run most of them, so it now counts machines.
+- A node was sent one full-sized range at a time, and stood idle for the rounds between two. It is now sent four.
 
 ## Balancing an empty cluster
 

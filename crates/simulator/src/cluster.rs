@@ -36,6 +36,8 @@ pub struct Cluster {
     pub(crate) dice: Dice,
     /// The placement that runs in each sequencer's process.
     pub(crate) planners: BTreeMap<NodeId, NodeId>,
+    /// Nothing starts on this machine any more.
+    pub(crate) destroyed: Option<String>,
     visitors: u64,
 }
 
@@ -101,6 +103,7 @@ impl Cluster {
             oracle,
             disks: BTreeMap::new(),
             planners: BTreeMap::new(),
+            destroyed: None,
             dice,
             visitors: 0,
         };
@@ -129,6 +132,9 @@ impl Cluster {
 
     pub(crate) fn start_node(&mut self, id: NodeId) {
         let seed = self.seed();
+        if self.destroyed.as_ref() == Some(&seed.nodes[&id].machine) {
+            return;
+        }
         match self.open(id, seed.clone()) {
             Ok(node) => {
                 let log = self.disks.get(&id).and_then(Disk::log);

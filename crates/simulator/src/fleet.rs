@@ -10,6 +10,7 @@ use protocol::message::stream::ToRouter;
 use protocol::{Context, Fatal, Message, Node, NodeId, NodeSpec, Report, Role, Time, Topology};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Answers an operator's questions for a node, as the runtime does.
 pub struct Inspectable(pub Box<dyn Node>);
@@ -109,6 +110,42 @@ impl Run {
             5 => drain_group(&mut next, dice),
             _ => replace_one(&mut next, dice),
         }
+        self.propose(next);
+    }
+
+    /// Destroys a machine if three would be left, and expects its replicas to be rebuilt unaided.
+    pub fn perhaps_destroy_a_machine(&mut self) {
+        let topology = self.cluster.topology();
+        let machines: BTreeSet<_> = topology.nodes.values().map(|spec| &spec.machine).collect();
+        if self.cluster.planners.is_empty() || machines.len() <= 3 {
+            return;
+        }
+        let machine = self.machine_to_spare();
+        self.note(format_args!("FAULT {machine} is destroyed"));
+        self.stage.count("machines_destroyed_total");
+        self.cluster.plan.machines.retain(|other| *other != machine);
+        self.cluster.destroyed = Some(machine.clone());
+        self.rush();
+        self.kill(&self.on_machine(&machine), false, Time::NEVER);
+        let is_lost = |run: &Run, id: &NodeId| run.cluster.topology().nodes[id].machine == machine;
+        self.await_none("these are never replaced", |run| {
+            groups(&run.cluster.topology()).flatten().copied().filter(|id| is_lost(run, id)).collect()
+        });
+        // Only now does the operator strike it off the list.
+        for _ in 0..100 {
+            let mut next = Topology::clone(&self.cluster.topology());
+            let listed: Vec<_> = next.nodes.keys().copied().filter(|id| is_lost(self, id)).collect();
+            if listed.is_empty() {
+                return self.recover();
+            }
+            listed.into_iter().for_each(|id| drain(&mut next, id));
+            self.propose(next);
+            self.pass(Duration::from_millis(250));
+        }
+        panic!("no progress: the nodes of {machine} are never removed");
+    }
+
+    fn propose(&mut self, mut next: Topology) {
         next.version += 1;
         self.note(format_args!("the operator proposes {next:?}"));
         let router = Some(self.dice.pick(&next.shards.values().flatten().copied().collect::<Vec<_>>()));
@@ -149,10 +186,15 @@ fn drain(topology: &mut Topology, id: NodeId) {
     topology.nodes.entry(id).and_modify(|spec| spec.draining = true);
 }
 
-fn check_apart(topology: &Topology) {
+/// The replicas of each range, of each journal and of the sequencer.
+fn groups(topology: &Topology) -> impl Iterator<Item = &Vec<NodeId>> {
     let ranges = topology.ranges.values().map(|range| &range.replicas);
     let journals = topology.journals.values().map(|journal| &journal.replicas);
-    for group in ranges.chain(journals).chain([&topology.sequencer]) {
+    ranges.chain(journals).chain([&topology.sequencer])
+}
+
+fn check_apart(topology: &Topology) {
+    for group in groups(topology) {
         let machines: BTreeSet<_> = group.iter().map(|id| &topology.nodes[id].machine).collect();
         assert!(machines.len() == group.len().max(3), "misplaced: {group:?} are on {machines:?}");
     }

@@ -124,7 +124,7 @@ impl Run {
         self.pass(last_repair - self.now() + Duration::from_millis(30));
     }
 
-    fn rush(&mut self) {
+    pub fn rush(&mut self) {
         self.stage.rush_until.set(self.now() + self.dice.millis(40..=300));
     }
 
@@ -190,7 +190,7 @@ impl Run {
         self.everyone().into_iter().filter(|id| self.machine_of(*id) == machine).collect()
     }
 
-    fn kill(&mut self, victims: &[NodeId], machine_lives: bool, until: Time) {
+    pub fn kill(&mut self, victims: &[NodeId], machine_lives: bool, until: Time) {
         for &id in victims {
             self.cluster.crash(id, machine_lives);
             let repair = match self.gateways.remove(&id) {
@@ -377,15 +377,19 @@ impl Run {
 
     /// Takes one machine away until the next [`Self::mend_everything`], and returns its name.
     pub fn lose_a_machine(&mut self) -> String {
-        self.review_damage();
-        // With a disk that may yet forget, any other machine would be a second failure.
-        let any = self.dice.pick(&self.cluster.plan.machines);
-        let machine = if self.damage.wounds.is_empty() { any } else { self.damage.machine.clone() };
+        let machine = self.machine_to_spare();
         self.rush();
         self.pass(Duration::from_millis(20));
         self.stage.count("machines_lost_total");
         self.take_away(&self.on_machine(&machine));
         machine
+    }
+
+    /// With a disk that may yet forget, any other machine would be a second failure.
+    pub fn machine_to_spare(&mut self) -> String {
+        self.review_damage();
+        let any = self.dice.pick(&self.cluster.plan.machines);
+        if self.damage.wounds.is_empty() { any } else { self.damage.machine.clone() }
     }
 
     pub fn take_away(&mut self, victims: &[NodeId]) {

@@ -144,6 +144,7 @@ impl Run {
         self.storm();
         self.cluster.world.kill(inspector, true);
         self.recover();
+        self.perhaps_destroy_a_machine();
         let lost = self.dice.percent(40).then(|| self.lose_a_machine());
         self.close(lost.as_deref());
         if self.dice.percent(10) {
@@ -237,7 +238,7 @@ impl Run {
         assert!(verdict.agrees(), "replicas differ: {verdict}");
     }
 
-    fn await_none(&mut self, complaint: &str, laggards: impl Fn(&Run) -> Vec<NodeId>) {
+    pub fn await_none(&mut self, complaint: &str, laggards: impl Fn(&Run) -> Vec<NodeId>) {
         let limit = self.now() + PATIENCE;
         while let laggards @ [first, ..] = &laggards(self)[..] {
             assert!(

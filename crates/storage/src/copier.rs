@@ -17,10 +17,13 @@ use protocol::message::read::{Lookup, Page, Read, Scan};
 use protocol::{Changes, Context, Epoch, KeyRange, Message, NodeId, Time, Topology};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// After a refusal, so that sisters who cannot help yet are not asked in a tight loop.
 const PAUSE: Duration = Duration::from_millis(20);
+const SHUNNED_FOR_REFUSING: Duration = Duration::from_millis(200);
+const SHUNNED_FOR_SILENCE: Duration = Duration::from_secs(10);
 /// A page is installed in one go, and reads wait meanwhile.
 const PAGE_ROWS: u32 = 512;
 /// Small rows cost more processor than disk, so the throttle takes each to be this much larger.
@@ -54,8 +57,8 @@ struct Request {
 pub struct Copier {
     config: Config,
     request: Option<Request>,
-    /// Sisters that have failed us, and are asked again only when all have.
-    shunned: Vec<NodeId>,
+    /// Sisters that have failed us, each with the time until which others are asked first.
+    shunned: BTreeMap<NodeId, Time>,
     /// `NEVER` while nothing is missing.
     next_request: Time,
     pub copied_bytes: u64,
@@ -70,7 +73,7 @@ impl Copier {
 
     /// To be called when the store is erased or its assignment changes.
     pub fn reconsider(&mut self) {
-        (self.request, self.shunned, self.next_request) = Default::default();
+        (self.request, self.next_request) = Default::default();
     }
 
     pub fn note_applied(&mut self, epoch: Epoch, changes: Changes) {
@@ -84,18 +87,19 @@ impl Copier {
         let Some(request) = self.request.as_mut().filter(|request| request.id == id) else { return };
         match delivery {
             Some(_) => request.delivery = delivery,
-            None => self.give_up(now),
+            None => self.give_up(SHUNNED_FOR_REFUSING, now),
         }
     }
 
     pub fn disconnected(&mut self, peer: NodeId, now: Time) {
         if self.request.as_ref().is_some_and(|request| request.sister == peer) {
-            self.give_up(now);
+            self.give_up(SHUNNED_FOR_SILENCE, now);
         }
     }
 
-    fn give_up(&mut self, now: Time) {
-        self.shunned.extend(self.request.take().map(|request| request.sister));
+    fn give_up(&mut self, shun_for: Duration, now: Time) {
+        self.shunned.retain(|_, until| now < *until);
+        self.shunned.extend(self.request.take().map(|request| (request.sister, now + shun_for)));
         self.next_request = now + PAUSE;
     }
 
@@ -112,7 +116,7 @@ impl Copier {
         let is_late =
             |it: &Request| context.now >= it.sent + copy_patience || it.missed_bytes > copy_buffer_bytes;
         if self.request.as_ref().is_some_and(is_late) {
-            self.give_up(context.now);
+            self.give_up(SHUNNED_FOR_SILENCE, context.now);
         }
         if self.request.is_none() && context.now >= self.next_request {
             self.ask(store, topology, context);
@@ -142,13 +146,13 @@ impl Copier {
             self.next_request = Time::NEVER;
             return;
         };
-        let spec = &topology.ranges.get(&keys.start).1;
-        let sisters = spec.replicas.iter().copied().filter(|node| *node != context.me);
-        if sisters.clone().all(|sister| self.shunned.contains(&sister)) {
-            self.shunned.clear();
-        }
-        let Some(sister) = sisters.filter(|node| !self.shunned.contains(node)).choose(&mut context.random)
-        else {
+        let (me, spec) = (context.me, &topology.ranges.get(&keys.start).1);
+        let sisters = spec.replicas.iter().copied().filter(move |node| *node != me);
+        let turn = |sister: &NodeId| {
+            let until = self.shunned.get(sister).copied().unwrap_or_default().max(context.now);
+            (until, context.random.random::<u32>())
+        };
+        let Some(sister) = sisters.min_by_key(turn) else {
             self.next_request = context.now + self.config.copy_patience;
             return;
         };
@@ -158,16 +162,17 @@ impl Copier {
     }
 }
 
-/// The next thing to ask for. Ranges take turns at random, so a small one does not wait for a large
-/// one, nor any for one whose sisters are all down.
+/// The next thing to ask for. Half of the pages are of the first range, so that ranges are finished one
+/// after another. The rest are of any, so that none waits long for a large one or a stuck one.
 fn next_want<E: Engine>(
     store: &Store<E>,
     id: u64,
     snapshot: Epoch,
     context: &mut Context,
 ) -> Option<(KeyRange, Message)> {
-    let incomplete = store.replicas().iter().filter(|replica| !store.is_whole(replica));
-    let replica = incomplete.choose(&mut context.random)?;
+    let mut incomplete = store.replicas().iter().filter(|replica| !store.is_whole(replica));
+    let replica =
+        if context.random.random() { incomplete.next() } else { incomplete.choose(&mut context.random) }?;
     Some(match store.held().first_gap(&replica.keys) {
         Some(keys) => {
             let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, ..scan::whole(keys.clone()) });

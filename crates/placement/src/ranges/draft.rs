@@ -8,8 +8,10 @@ use crate::survey::Survey;
 use protocol::{HashMap, Join, Key, KeyRange, NodeId, RangeId, RangeMap, RangeSpec, Role, Topology};
 use std::collections::BTreeMap;
 
-/// No node is sent more ranges than this at once.
+/// No node is sent more ranges than this at once, nor more bytes than this many of the largest. With
+/// only one it would stand idle for the rounds between two copies.
 const MOST_COPIES: usize = 32;
+const MOST_LARGE_COPIES: f64 = 4.0;
 
 #[derive(Clone)]
 pub struct Piece {
@@ -160,11 +162,17 @@ impl<'a> Draft<'a> {
         self.crowding(index, Join { node, replaces: Some(node) }).unwrap_or(usize::MAX)
     }
 
+    /// What a node has yet to copy, in halves of the largest range.
+    pub fn backlog(&self, node: NodeId) -> u64 {
+        2 * self.keepers[&node].copying_bytes as u64 / self.config.most_range_bytes
+    }
+
     /// Whether `node` may take on one more copy now.
     pub fn has_room(&self, node: NodeId, size_bytes: f64) -> bool {
         let Keeper { copies, copying_bytes, .. } = self.keepers[&node];
         copies == 0
-            || (copies < MOST_COPIES && copying_bytes + size_bytes <= self.config.most_range_bytes as f64)
+            || (copies < MOST_COPIES
+                && copying_bytes + size_bytes <= MOST_LARGE_COPIES * self.config.most_range_bytes as f64)
     }
 
     /// Whether a replica may be moved for the sake of balance, which never outweighs safety.

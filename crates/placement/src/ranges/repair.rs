@@ -85,7 +85,7 @@ pub fn is_under_way(draft: &Draft) -> bool {
     replaced.any(|node| draft.keepers[&node].is_leaving)
 }
 
-/// The emptiest node that has room now, in the best zone that there is.
+/// The emptiest of the nodes that could start soonest, in the best zone that there is.
 fn best_join(draft: &Draft, index: usize, leaver: NodeId) -> Option<NodeId> {
     let crowding = |node: NodeId| draft.crowding(index, Join { node, replaces: Some(leaver) });
     let others = draft.fit.iter().filter(|node| **node != leaver);
@@ -93,7 +93,7 @@ fn best_join(draft: &Draft, index: usize, leaver: NodeId) -> Option<NodeId> {
     let least = candidates.iter().min()?.0;
     let has_room = |node: NodeId| draft.has_room(node, draft.pieces[index].size_bytes);
     let best = candidates.into_iter().filter(|(crowding, node)| *crowding == least && has_room(*node));
-    best.map(|(_, node)| node).min_by_key(|node| draft.keepers[node].bulk as u64)
+    best.map(|(_, node)| node).min_by_key(|node| (draft.backlog(*node), draft.keepers[node].bulk as u64))
 }
 
 /// Starts a storage node on another machine, to take the place of one that is leaving.
