@@ -25,6 +25,7 @@ class Cluster(contextlib.AbstractContextManager):
             assert ready == "ready", "the cluster did not start"
             stock = [f"--accounts={options.accounts}", f"--events={options.events}"]
             subprocess.run([options.binary, "bench", "load", *stock, *self.urls], check=True, capture_output=True)
+            self.sell(options.warm_up_seconds).summary()
         except BaseException:
             self.__exit__()
             raise
@@ -64,22 +65,24 @@ class Cluster(contextlib.AbstractContextManager):
     def is_audit_clean(self):
         return subprocess.run([self.options.binary, "bench", "audit", *self.urls], capture_output=True).returncode == 0
 
-    def sell(self, seconds, *arguments, rate=None, lead_s=3):
-        return Sale(self, seconds, rate or self.options.rate, lead_s, arguments)
+    def sell(self, seconds, *arguments, rate=None):
+        """The sale is measuring by the time that this returns."""
+        sale = Sale(self, int(time.time()) + 3, seconds, rate or self.options.rate, *arguments)
+        time.sleep(sale.start + 1 - time.time())
+        return sale
 
 
 class Sale:
-    """Runs in the background. It is measuring by the time that it has been constructed."""
+    """Runs in the background. Its first second is a warm-up."""
 
-    def __init__(self, cluster, seconds, rate, lead_s, arguments):
-        options, start = cluster.options, int(time.time()) + lead_s
+    def __init__(self, cluster, start, seconds, rate, *arguments):
+        options = cluster.options
         if not any(argument.startswith("--connections") for argument in arguments):
             arguments += (f"--connections={options.connections}",)
         command = [options.binary, "bench", options.scenario, f"--rate={rate}", f"--seconds={seconds}"]
         command += [f"--start-at={start}", "--warm-up=1", "--no-audit", "--json", "--quiet", *arguments]
         self.process = subprocess.Popen(command + cluster.urls, stdout=subprocess.PIPE)
         self.start = start
-        time.sleep(start + 1 - time.time())
 
     def second(self):
         """The present, as an index into the summary's timeline."""

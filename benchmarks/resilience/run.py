@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-from cluster import Cluster, disk_mib, frozen, memory_mib, pause_one_percent, repeating, slowed
+from cluster import Cluster, Sale, disk_mib, frozen, memory_mib, pause_one_percent, repeating, slowed
 
 FIGURES = "commits_per_s,read_p50,read_p99,read_p999,commit_p50,commit_p99,commit_p999,errors"
 ROLES = ("gateway", "checker", "journal", "sequencer", "router", "storage")
@@ -176,10 +176,11 @@ def lost_range(cluster):
 def surge(cluster):
     """A second crowd takes the load from half of capacity to four times capacity, and leaves again."""
     options = cluster.options
-    # Each part offers half of its rate, and has its own stock.
-    steady = cluster.sell(options.seconds + 20, "--part=0/2", "--timeout=1", rate=2 * options.rate)
+    # Each part offers half of its rate. They look at the stock together, so that they divide it.
+    start = int(time.time()) + 8
+    steady = Sale(cluster, start, options.seconds + 9, 2 * options.rate, "--part=0/2", "--timeout=1")
     crowd = ("--part=1/2", "--timeout=1", f"--connections={options.surge_connections}")
-    crowd = cluster.sell(options.seconds - 1, *crowd, rate=2 * 7 * options.rate, lead_s=10)
+    crowd = Sale(cluster, start + 4, options.seconds - 1, 2 * 7 * options.rate, *crowd)
     offset = crowd.start - steady.start
     extra = {second["from_second"] + offset: second["commits_per_s"] for second in crowd.summary()["timeline"]}
     row(f"# the surge is from second {offset} to second {offset + options.seconds}")
@@ -190,13 +191,13 @@ def surge(cluster):
 
 def steady(cluster):
     """Memory and journal disk, summed over each role, during a long sale."""
-    row("second", *(f"{role}_mib" for role in ROLES), "journal_disk_mib", "sequencer_disk_mib")
+    row("second", *(f"{role}_mib" for role in ROLES), "journal_disk_mib", "sequencer_disk_mib", "log_mib")
     sale = cluster.sell(cluster.options.seconds)
     while sale.second() < cluster.options.seconds:
         processes = cluster.processes()
         memory = [sum(memory_mib(it) for it in processes if it["role"] == role) for role in ROLES]
         disks = [sum(disk_mib(it) for it in processes if it["role"] == role) for role in ("journal", "sequencer")]
-        row(sale.second(), *memory, *disks)
+        row(sale.second(), *memory, *disks, cluster.total("journal_log_bytes")[0] >> 20)
         time.sleep(max(1, min(30, cluster.options.seconds - sale.second())))
     row("#", FIGURES)
     row("#", *figures(sale.summary()))
@@ -221,7 +222,8 @@ def main():
     parser.add_argument("--scenario", default="peak")
     parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)
     numbers = dict(port=5544, gateways=2, journals=48, subscribers=12, accounts=200_000, events=40)
-    numbers |= dict(rate=1000, seconds=20, connections=400, freeze_seconds=600, surge_connections=4000, posters=250)
+    numbers |= dict(rate=1000, seconds=20, warm_up_seconds=8)
+    numbers |= dict(connections=400, freeze_seconds=600, surge_connections=4000, posters=250)
     for name, default in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
     options = parser.parse_args()

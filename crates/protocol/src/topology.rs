@@ -119,10 +119,13 @@ impl Topology {
         }
     }
 
-    /// The least time between cuts. Each cut costs a message to every subscriber, so it grows with
-    /// the cluster: from 1 ms for a few dozen nodes to 4 ms for five hundred.
+    /// The least time between cuts. Each cut costs a packet to every subscriber, so it grows with
+    /// the cluster, from 1 ms to 4 ms at five hundred nodes. It is longer where routers are few,
+    /// so that sending takes no more than about a third of their time.
     pub fn tick(&self) -> Duration {
-        Duration::from_micros((self.nodes.len() as u64 * 8).clamp(1000, 5000))
+        let routers = self.shards.values().map(Vec::len).sum::<usize>().max(1);
+        let micros = (self.nodes.len() * 8).max(self.nodes_in(Role::Storage).count() * 110 / routers);
+        Duration::from_micros((micros as u64).clamp(1000, 10_000))
     }
 
     /// The highest ids of this version and all before it.

@@ -198,7 +198,9 @@ impl Router {
     fn hear_subscriber(&mut self, from: NodeId, message: ToRouter, context: &mut Context) {
         match message {
             ToRouter::Subscribe(subscribe) => {
-                self.sessions.subscribe(from, subscribe, &self.config, context.now);
+                let is_storage =
+                    self.topology.nodes.get(&from).is_some_and(|spec| spec.role == Role::Storage);
+                self.sessions.subscribe(from, subscribe, is_storage, &self.config, context.now);
                 self.stirred = true;
             }
             ToRouter::Unsubscribe { session } => self.sessions.unsubscribe(from, session),

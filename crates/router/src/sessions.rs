@@ -21,6 +21,7 @@ pub struct Cursor {
     sent_bytes: u64,
     limit_bytes: u64,
     may_replay: bool,
+    is_storage: bool,
     topology_version: u64,
     expires: Time,
 }
@@ -44,7 +45,14 @@ impl Sessions {
         self.cursors.len()
     }
 
-    pub fn subscribe(&mut self, node: NodeId, subscribe: Subscribe, config: &Config, now: Time) {
+    pub fn subscribe(
+        &mut self,
+        node: NodeId,
+        subscribe: Subscribe,
+        is_storage: bool,
+        config: &Config,
+        now: Time,
+    ) {
         let Subscribe { session, ranges, after, consumed_bytes, window_bytes, may_replay, topology_version } =
             subscribe;
         let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return };
@@ -61,6 +69,7 @@ impl Sessions {
             place: after,
             sent_bytes: consumed_bytes,
             limit_bytes: 0,
+            is_storage,
             may_replay,
             topology_version,
             expires: now,
@@ -104,7 +113,10 @@ impl Sessions {
     ) {
         self.cursors.retain(|_, cursor| context.now < cursor.expires);
         let mut informed = None;
-        for (&(node, session), cursor) in &mut self.cursors {
+        // Sending takes a while, and every commit waits for its gateway and its checkers.
+        let (storage, others): (Vec<_>, Vec<_>) =
+            self.cursors.iter_mut().partition(|(_, cursor)| cursor.is_storage);
+        for (&(node, session), cursor) in others.into_iter().chain(storage) {
             if cursor.topology_version < topology.version && cursor.has_credit() {
                 cursor.topology_version = topology.version;
                 if informed.replace(node) != Some(node) {

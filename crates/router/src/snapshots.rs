@@ -13,6 +13,7 @@ use protocol::message::stream::FromRouter;
 use protocol::{Context, Epoch, NodeId, Time, Topology};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// Beyond this many in flight, the next waits for an answer or until patience runs out.
 const MOST_IN_FLIGHT: usize = 4;
@@ -52,6 +53,8 @@ impl Request {
 pub struct Snapshots {
     waiting: Vec<(NodeId, u64)>,
     in_flight: VecDeque<Request>,
+    /// How long an answer usually takes.
+    usual: Duration,
     pub requests: u64,
 }
 
@@ -75,6 +78,8 @@ impl Snapshots {
             Some((index, request.leaders_epoch().or_else(own)?))
         });
         let Some((last, epoch)) = settled else { return };
+        let took = (context.now - self.in_flight[last].sent).min(4 * self.usual + Duration::from_millis(1));
+        self.usual = (7 * self.usual + took) / 8;
         for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
             context.send(node, FromRouter::Snapshot { request, epoch });
         }
@@ -90,7 +95,8 @@ impl Snapshots {
             return Time::NEVER;
         }
         let spacing = if self.in_flight.len() < MOST_IN_FLIGHT {
-            config.snapshot_spacing(topology)
+            // More requests in a round trip would cost more in packets than they save in waiting.
+            config.snapshot_spacing(topology).max(self.usual / MOST_IN_FLIGHT as u32)
         } else {
             config.fetch_patience
         };

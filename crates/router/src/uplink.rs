@@ -7,6 +7,7 @@ use protocol::message::stream::{Progress, ToRouter};
 use protocol::{Context, NodeId, Role, Time, Topology};
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Default)]
 pub struct Uplink {
@@ -15,6 +16,8 @@ pub struct Uplink {
     heard_at: Time,
     reported_at: Time,
     has_news: bool,
+    /// The least time between reports.
+    spacing: Duration,
     /// The latest from each member, so it cannot outgrow the topology.
     progress: BTreeMap<NodeId, Progress>,
     next_search: Time,
@@ -56,7 +59,7 @@ impl Uplink {
         config: &Config,
         context: &mut Context,
     ) -> Time {
-        let spacing = if self.has_news { config.report_spacing(topology) } else { config.heartbeat_interval };
+        let spacing = if self.has_news { self.spacing } else { config.heartbeat_interval };
         if context.now < self.reported_at + spacing {
             return self.reported_at + spacing;
         }
@@ -72,7 +75,8 @@ impl Uplink {
         if self.leader.is_none() || self.is_silent(config, context.now) {
             self.search(topology, config, context);
         }
-        (self.reported_at, self.has_news) = (context.now, false);
+        (self.reported_at, self.has_news, self.spacing) =
+            (context.now, false, config.report_spacing(topology));
         context.now + config.heartbeat_interval
     }
 

@@ -33,6 +33,7 @@ pub struct Leader {
     /// As of the last cut that we proposed, which may not be committed yet.
     proposed: State,
     proposed_at: Time,
+    tick: Duration,
     covered_at: Option<Time>,
     /// Routers have spoken since we last looked for something to cover.
     has_news: bool,
@@ -60,6 +61,7 @@ impl Leader {
             clock: Clock::start(context.now),
             first_epoch: epoch,
             proposed_at: Time::ZERO,
+            tick: Duration::ZERO,
             covered_at: None,
             has_news: false,
             watermark: Watermark::new(&state.topology, config.router_patience),
@@ -141,6 +143,7 @@ impl Leader {
     fn review(&mut self) {
         let (now, State { cut, topology }) = (self.clock.now, &self.proposed);
         self.review_at = now + self.config.idle_interval / 4;
+        self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
         let verdict = self.retention.judge(topology, &self.config, cut.epoch);
         // What was once durable stays trimmable, even if a replica has since lost its disk.
         let unwanted = verdict.unwanted.max(self.verdict.unwanted);
@@ -182,7 +185,7 @@ impl Leader {
         if self.config.wait_for_all && !self.roll_call.is_complete(last.epoch, router, context) {
             return now + BUSY_SLEEP;
         }
-        let earliest = self.proposed_at + self.config.tick.unwrap_or_else(|| topology.tick());
+        let earliest = self.proposed_at + self.tick;
         let latest = self.proposed_at + self.config.idle_interval;
         let must_cut = now >= latest || self.next_topology.is_some();
         if !must_cut && !self.has_news {

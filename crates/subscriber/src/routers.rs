@@ -61,7 +61,7 @@ impl Routers {
 /// How long something usually takes, and so how long to wait for it.
 #[derive(Default)]
 pub struct Patience {
-    usual: Duration,
+    pub usual: Duration,
 }
 
 impl Patience {

@@ -101,7 +101,9 @@ impl Snapshots {
         {
             return self.hedge_at;
         }
-        let due = last.map_or(now, |request| request.sent + self.config.snapshot_spacing);
+        // More requests in a round trip would cost more in packets than they save in waiting.
+        let spacing = self.config.snapshot_spacing.max(self.patience.usual / 4);
+        let due = last.map_or(now, |request| request.sent + spacing);
         if now < due {
             return due.min(self.hedge_at);
         }
