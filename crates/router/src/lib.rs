@@ -16,7 +16,6 @@ mod fetch;
 mod live;
 mod merge;
 mod replay;
-mod roll_call;
 mod run;
 mod sessions;
 mod snapshots;
@@ -34,7 +33,6 @@ use protocol::{
 };
 use rand::seq::IteratorRandom;
 use replay::{Replay, Sources};
-use roll_call::RollCall;
 use sessions::Sessions;
 use snapshots::Snapshots;
 use std::sync::Arc;
@@ -55,7 +53,6 @@ pub struct Router {
     sessions: Sessions,
     /// Some session may have something to be sent.
     stirred: bool,
-    roll_call: Option<RollCall>,
     restarts: u64,
 }
 
@@ -72,7 +69,6 @@ impl Router {
             replay: Replay::new(),
             sessions: Sessions::default(),
             stirred: false,
-            roll_call: None,
             restarts: 0,
         }
     }
@@ -140,12 +136,6 @@ impl Router {
                 }
             }
             FromSequencer::Trim(trims) => self.notify_journals(&trims, context),
-            FromSequencer::CallRoll(epoch) => {
-                if self.roll_call.as_ref().is_none_or(|call| call.epoch != epoch || call.is_over()) {
-                    self.roll_call = Some(RollCall::new(from, epoch, &self.topology));
-                    self.tails.renew_all();
-                }
-            }
         }
     }
 
@@ -174,7 +164,6 @@ impl Router {
             (FromJournal::GetTopology, _) => context.send(from, ToJournal::Topology(self.topology.clone())),
             (FromJournal::Slice { session, slice }, Some(live)) => {
                 let (journal, before) = (slice.journal, live.merger.held(slice.journal));
-                self.roll_call.iter_mut().for_each(|call| call.heard(journal, context));
                 self.tails.receive(session, slice, &mut live.merger, context);
                 if live.merger.held(journal) > before {
                     self.uplink.note_news();

@@ -56,11 +56,6 @@ impl Tails {
         self.due = Time::ZERO;
     }
 
-    pub fn renew_all(&mut self) {
-        self.sessions.values_mut().for_each(|session| session.renew_at = Time::ZERO);
-        self.review();
-    }
-
     pub fn receive(&mut self, number: u64, slice: Slice, merger: &mut Merger, context: &mut Context) {
         let session = self.sessions.get_mut(&slice.journal).filter(|session| session.number == number);
         let Some(session) = session else { return };

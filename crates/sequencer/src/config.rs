@@ -11,8 +11,6 @@ pub struct Config {
     pub tick: Option<Duration>,
     /// The time between cuts when there is nothing new.
     pub idle_interval: Duration,
-    /// The textbook rule, kept to measure what it costs: no cut until every journal has reported.
-    pub wait_for_all: bool,
     /// Cuts do not wait for a router that has been silent for this long.
     pub router_patience: Duration,
     /// A checker whose stream has not moved for this long loses its seats.
@@ -37,7 +35,6 @@ impl Default for Config {
             segment_bytes: 4 << 20,
             tick: None,
             idle_interval: Duration::from_millis(100),
-            wait_for_all: false,
             router_patience: Duration::from_millis(150),
             checker_patience: Duration::from_millis(250),
             checker_probation: Duration::from_secs(2),

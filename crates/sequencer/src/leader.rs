@@ -5,7 +5,6 @@
 use crate::clock::Clock;
 use crate::history::{History, State};
 use crate::retention::{Retention, Verdict};
-use crate::roll_call::RollCall;
 use crate::seating::Seating;
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
@@ -46,7 +45,6 @@ pub struct Leader {
     review_at: Time,
     notify_at: Time,
     notices: usize,
-    pub roll_call: RollCall,
 }
 
 impl Leader {
@@ -72,7 +70,6 @@ impl Leader {
             review_at: Time::ZERO,
             notify_at: Time::ZERO,
             notices: 0,
-            roll_call: RollCall::default(),
             proposed: state,
         }
     }
@@ -135,7 +132,7 @@ impl Leader {
             self.clock.stop();
             return Ok(Time::NEVER);
         }
-        let next_cut = self.cut_if_due(group, context);
+        let next_cut = self.cut_if_due(group);
         let is_busy = self.covered_at.is_some_and(|at| now - at < self.config.idle_interval);
         Ok(self.clock.run_until(if is_busy { next_cut.min(now + BUSY_SLEEP) } else { next_cut }))
     }
@@ -179,12 +176,8 @@ impl Leader {
     }
 
     /// Returns when to look again.
-    fn cut_if_due(&mut self, group: &mut Group, context: &mut Context) -> Time {
+    fn cut_if_due(&mut self, group: &mut Group) -> Time {
         let (now, State { cut: last, topology }) = (self.clock.now, &self.proposed);
-        let router = self.watermark.live_routers(now).next();
-        if self.config.wait_for_all && !self.roll_call.is_complete(last.epoch, router, context) {
-            return now + BUSY_SLEEP;
-        }
         let earliest = self.proposed_at + self.tick;
         let latest = self.proposed_at + self.config.idle_interval;
         let must_cut = now >= latest || self.next_topology.is_some();

@@ -12,7 +12,6 @@ mod history;
 mod leader;
 mod proposal;
 mod retention;
-mod roll_call;
 mod seating;
 mod watermark;
 
@@ -129,7 +128,6 @@ impl Sequencer {
             ToSequencer::Join => leader.join(from, &history.newest, context),
             ToSequencer::Holdings(holdings) => leader.hear(from, holdings),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
-            ToSequencer::AllPresent(epoch) => leader.roll_call.all_present(epoch),
             ToSequencer::GetSnapshot { .. } | ToSequencer::GetCuts { .. } => {}
         }
     }

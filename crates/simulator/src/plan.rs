@@ -52,7 +52,6 @@ impl Plan {
             Shape { machines: 3, journals: 2, shards: 2, seats: 2, checkers: 3, ranges: 2, storage: 3 };
         let mut settings = Settings::default();
         settings.gateway.first_committer_wins = false;
-        settings.sequencer.wait_for_all = false;
         Plan::new(&shape, &mut Dice::new(0), (50, 100), settings)
     }
 
@@ -201,7 +200,6 @@ impl Shrinker {
         let brisk = sequencer::Config {
             timing: self.timing(Timing::URGENT),
             tick: Some(self.dice.millis(1..=4)),
-            wait_for_all: false,
             least_retention,
             most_retention: least_retention * self.dice.between(1..=4),
             trim_interval: self.dice.millis(50..=500),

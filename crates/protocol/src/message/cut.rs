@@ -68,8 +68,6 @@ pub enum ToSequencer {
         after: Epoch,
     },
     Propose(Arc<Topology>),
-    /// Every journal has spoken since the roll was called for this epoch.
-    AllPresent(Epoch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,5 +96,4 @@ pub enum FromSequencer {
     },
     /// For one router to pass on to every journal replica.
     Trim(Vec<(JournalId, Trim)>),
-    CallRoll(Epoch),
 }

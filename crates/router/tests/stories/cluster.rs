@@ -120,12 +120,7 @@ impl Cluster {
             Some(Role::Sequencer) => {
                 sequencer::format(&mut disk, &seed, me).unwrap();
                 let (least_retention, most_retention) = (Duration::from_secs(5), Duration::from_secs(8));
-                let config = sequencer::Config {
-                    wait_for_all: false,
-                    least_retention,
-                    most_retention,
-                    ..Default::default()
-                };
+                let config = sequencer::Config { least_retention, most_retention, ..Default::default() };
                 Box::new(sequencer::Sequencer::open(me, seed, Box::new(disk), config).unwrap())
             }
             role => return self.listen(me, role),
