@@ -53,8 +53,13 @@ impl Session {
             false => datum::parse_text(ty, literal, &self.context).ok(),
         };
         let values = literals.iter().zip(&program.parameters).map(value).collect::<Option<_>>();
-        Ok(values
-            .map(|values| (script, Prepared { statement: None, parameters: types, columns: None }, values)))
+        Ok(values.map(|values| {
+            (
+                script,
+                Prepared { statement: None, parameters: types, columns: None, is_deferred: false },
+                values,
+            )
+        }))
     }
 }
 
