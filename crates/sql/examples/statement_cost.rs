@@ -74,7 +74,7 @@ async fn run(mut session: Session, text: &str, number: usize, times: &Cell<Vec<D
             if !is_prepared {
                 return session.simple(&text, &mut client).await;
             }
-            session.bind("", "statement", &[Some(parameter.as_bytes())], &formats, formats.clone())?;
+            session.bind("", "statement", &[Some(parameter.as_bytes())], &formats, formats.clone()).await?;
             session.execute("", 0, true, &mut client).await?;
             session.sync(&mut client).await
         });
