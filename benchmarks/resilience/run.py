@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-from cluster import Cluster, Sale, disk_mib, frozen, memory_mib, pause_one_percent, repeating, slowed
+from cluster import Cluster, Sale, disk_mib, frozen, memory_mib, pause_one_percent, repeating, signal_all, slowed
 
 FIGURES = "commits_per_s,read_p50,read_p99,read_p999,commit_p50,commit_p99,commit_p999,errors"
 ROLES = ("gateway", "checker", "journal", "sequencer", "router", "storage")
@@ -173,6 +173,16 @@ def lost_range(cluster):
     report_recovery(cluster)
 
 
+def restart(cluster):
+    """Every process is killed in mid-sale, so that all subscribers replay at once."""
+    sale = cluster.sell(cluster.options.seconds + 5)
+    time.sleep(cluster.options.seconds)
+    signal_all([process["pid"] for process in cluster.processes()], signal.SIGKILL)
+    row(f"# healthy again after {cluster.wait_for_health()} s")
+    row(f"# acknowledged commits lost: {sale.summary()['acknowledged_and_lost']}")
+    report_recovery(cluster)
+
+
 def surge(cluster):
     """A second crowd takes the load from half of capacity to four times capacity, and leaves again."""
     options = cluster.options
@@ -213,7 +223,8 @@ def capacity(cluster):
 
 
 def main():
-    experiments = {it.__name__: it for it in (capacity, journals, roles, laggards, wide, lost_range, surge, steady)}
+    experiments = (capacity, journals, roles, laggards, wide, lost_range, restart, surge, steady)
+    experiments = {experiment.__name__: experiment for experiment in experiments}
     summaries = "\n".join(f"{name:12}{experiment.__doc__}" for name, experiment in experiments.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=summaries, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("experiments", nargs="+", choices=experiments, metavar="experiment")
