@@ -48,6 +48,8 @@ pub enum Scenario {
     Nonsense,
     /// Garbled SQL, which must get rows or an SQLSTATE
     Gibberish,
+    /// Random queries, which must get the same rows with indexes and without
+    Twins,
 }
 
 impl std::fmt::Display for Scenario {
@@ -67,6 +69,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 Scenario::Storm | Scenario::OnSale => run.play(),
                 Scenario::Failover => run.fail_over(),
                 Scenario::Nonsense => run.talk_nonsense(),
+                Scenario::Twins => run.question_twins(),
                 Scenario::Gibberish => run.talk_gibberish(),
             }
             ManuallyDrop::into_inner(run).summary()
@@ -111,7 +114,7 @@ impl Run {
             Scenario::Failover => (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady()),
             // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
             Scenario::OnSale => plan.settings.journal.piece_bytes *= 40,
-            Scenario::Gibberish => plan = Plan::ordinary(),
+            Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
             _ => {}
         }
         trace.note(format_args!("{plan:?}\n{mix:?}"));

@@ -2,6 +2,7 @@
 
 mod gibberish;
 pub mod on_sale;
+mod twins;
 
 use crate::clock::Clock;
 use crate::dice::Dice;

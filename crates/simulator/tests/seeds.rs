@@ -44,6 +44,11 @@ fn garbled_sql_gets_rows_or_an_sqlstate() {
 }
 
 #[test]
+fn indexes_and_rewrites_change_no_answer() {
+    check(Scenario::Twins, 0..30);
+}
+
+#[test]
 fn commits_resume_within_a_second_of_any_one_loss() {
     check(Scenario::Failover, 0..50);
 }
