@@ -31,6 +31,7 @@ impl Run {
         }
         self.take_away(&victims);
         let gap = self.longest_gap(&victims);
+        self.note(format_args!("the longest gap is {gap:?}"));
         let bucket = BUCKETS.iter().find(|(millis, _)| gap < Duration::from_millis(*millis));
         self.stage.count(
             bucket.unwrap_or_else(|| panic!("slow failover: a gateway commits nothing for {gap:?}")).1,
