@@ -106,6 +106,10 @@ impl Directory {
         Ok(file)
     }
 
+    pub fn is_supervised(&self) -> bool {
+        File::open(self.root.join("lock")).is_ok_and(|file| file.try_lock_shared().is_err())
+    }
+
     /// While this file exists, the cluster holds only part of a backup.
     pub fn unfinished_restore(&self) -> PathBuf {
         self.root.join("unfinished-restore")

@@ -73,7 +73,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     let _lock = directory.lock()?;
     let console = ports::listen(&format!("{host}:{}", file.ports.console))?;
-    if !directory.has_cluster() {
+    if let Err(error) = directory.topology() {
+        if directory.has_cluster() {
+            tracing::warn!("{error:#}; asking the other machines for it");
+        }
         directory.save_topology(&*runtime::block_on(join(&file, &site.security()?))?)?;
     }
     let is_ours = directory.topology()?.cluster == file.cluster()?;

@@ -64,7 +64,11 @@ pub fn ensure_running(monitor: &Monitor) -> Result<()> {
 
 /// The supervisor knows the id of a process that is too frozen to tell it.
 fn add_local_knowledge(status: &mut Status, directory: &Directory) -> Result<()> {
-    let running = directory.running()?;
+    let mut running = directory.running()?;
+    if !directory.is_supervised() {
+        // It was killed, and the ids may by now be strangers'.
+        running.pids.clear();
+    }
     let security = running.site.security()?;
     for process in &mut status.processes {
         process.address = security.locate(&process.address);

@@ -77,6 +77,8 @@ impl Supervisor {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
             tokio::select! {
+                // Ctrl-C also kills the children, and they should not be restarted for it.
+                biased;
                 _ = interrupts.recv() => break,
                 _ = terminations.recv() => break,
                 _ = deaths.recv() => self.children.iter_mut().for_each(|(node, child)| child.reap(*node)),
