@@ -16,6 +16,10 @@ const STAGES = [
   ["gateway", "Gateways"], ["checker", "Checkers"], ["journal", "Journals"],
   ["sequencer", "Sequencer"], ["router", "Routers"], ["storage", "Subscribers"],
 ];
+const WAITS = [
+  ["snapshot", "a snapshot"], ["lookup", "storage"], ["claim", "a row's claim"],
+  ["check", "the checkers"], ["journal", "the journal"], ["receipt", "the receipt, journal included"],
+];
 
 const number = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const show = (value) => (value == null ? "–" : number.format(value));
@@ -97,6 +101,16 @@ function stage([role, title], all) {
     element("div", "cells", ...cells));
 }
 
+// One bar for each stage, as wide as its share of the time.
+function waits(means) {
+  const bars = WAITS.filter(([stage]) => stage in means).map(([stage, label]) => {
+    const bar = element("span", "", `${label} `, element("b", "", `${show(means[stage])} ms`));
+    bar.style.flexGrow = 100 * means[stage];
+    return bar;
+  });
+  return bars.length ? [element("small", "", "Mean wait for"), ...bars] : [];
+}
+
 // Why the cluster is slow, worst first.
 function findings({ problems, processes }, { hottest_rows: [hottest] }) {
   const ready = processes.filter((process) => process.ready);
@@ -109,6 +123,11 @@ function findings({ problems, processes }, { hottest_rows: [hottest] }) {
     ...worst(load, SATURATED, () => "has no processor time to spare"),
     ...worst(starvation, STARVED, (it) => `waits for a processor ${Math.round(100 * Math.min(1, starvation(it)))}% of the time`),
   ];
+  const turnedAway = ready.reduce((sum, it) => sum + (it.rates.gateway_admission_refusals_total ?? 0), 0);
+  if (turnedAway > 0) warnings.unshift(`The cluster is overloaded: gateways turn away ${show(turnedAway)} transactions a second`);
+  if (ready.some((it) => it.leader && it.metrics.sequencer_throttled)) {
+    warnings.unshift("Commits are held back, because two replicas of a range have fallen behind");
+  }
   if (hottest?.contentions_per_s > HOT_PER_S) {
     warnings.unshift(`${hottest.row} is hot: transactions wait or lose on it ${show(hottest.contentions_per_s)} times a second`);
   }
@@ -139,6 +158,7 @@ function draw({ status, activity }) {
   fill("charts", CHARTS.map((it) => chart(it, activity.moments)));
   // Redrawing would take away the tooltip that is being read.
   if (!document.querySelector("#pipeline .cell:hover")) fill("pipeline", STAGES.map((it) => stage(it, status.processes)));
+  fill("waits", waits(activity.waits_ms));
   fill("rows", ranking(activity.hottest_rows, "Nothing is contended.", (it) =>
     ({ label: it.row, weight: it.contentions_per_s, figures: [`${show(it.contentions_per_s)}/s`] })));
   fill("statements", ranking(activity.slowest_statements, "No statement has run lately.", (it) =>

@@ -49,6 +49,8 @@ pub struct Summary {
     moments: VecDeque<Moment>,
     /// Of each node's counters that have no labels.
     rates: BTreeMap<u64, Rates>,
+    /// How long transactions have lately waited at each stage of their way, on average.
+    waits_ms: BTreeMap<String, f64>,
     hottest_rows: Vec<HotRow>,
     slowest_statements: Vec<Statement>,
 }
@@ -100,15 +102,19 @@ impl Activity {
             |rates: &Rates| rates.clone().into_iter().filter(|(name, _)| !name.contains('{')).collect();
         let rows = labelled(&self.recent, "gateway_row_contentions_total{row=");
         let rows = rows.filter(|(_, rate)| *rate >= MIN_HOT_RATE);
-        let calls: Rates = labelled(&self.recent, "gateway_statement_calls_total{statement=").collect();
-        let statements = labelled(&self.recent, "gateway_statement_microseconds_total{statement=");
-        let statements = statements.filter_map(|(text, micros)| {
-            let calls_per_s = *calls.get(&text)?;
-            Some(Statement { text, calls_per_s, mean_ms: micros / calls_per_s / 1000.0 })
-        });
+        let statements = means(
+            &self.recent,
+            "gateway_statement_calls_total{statement=",
+            "gateway_statement_microseconds_total{statement=",
+        );
+        let statements =
+            statements.map(|(text, calls_per_s, mean_ms)| Statement { text, calls_per_s, mean_ms });
+        let stages =
+            means(&self.recent, "gateway_waits_total{stage=", "gateway_wait_microseconds_total{stage=");
         Summary {
             moments: self.moments.clone(),
             rates: self.nodes.iter().map(|(node, reading)| (node.0, unlabelled(&reading.rates))).collect(),
+            waits_ms: stages.map(|(stage, _, mean_ms)| (stage, mean_ms)).collect(),
             hottest_rows: top(
                 rows.map(|(row, contentions_per_s)| HotRow { row, contentions_per_s }),
                 |row| row.contentions_per_s,
@@ -116,6 +122,15 @@ impl Activity {
             slowest_statements: top(statements, |statement| statement.mean_ms),
         }
     }
+}
+
+/// For each value of a label: how often something happens each second, and for how many milliseconds.
+fn means<'a>(rates: &'a Rates, counts: &'a str, micros: &'a str) -> impl Iterator<Item = (String, f64, f64)> {
+    let micros: Rates = labelled(rates, micros).collect();
+    labelled(rates, counts).filter_map(move |(label, rate)| {
+        let mean_ms = micros.get(&label)? / rate / 1000.0;
+        Some((label, rate, mean_ms))
+    })
 }
 
 impl Reading {

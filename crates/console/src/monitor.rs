@@ -117,9 +117,13 @@ impl State {
         self.requested_version <= self.topology.version && self.topology.nodes.keys().all(settled)
     }
 
-    /// The newest epoch that a sequencer has reported.
-    pub fn epoch(&self) -> Option<Epoch> {
-        self.topology.sequencer.iter().filter_map(|node| self.report(*node)?.epoch).max()
+    /// Where the sequencer should be by `now`, going by its last reports.
+    fn epoch(&self, now: Time) -> Option<Epoch> {
+        let projected = |node| match &self.contacts.get(node)?.word {
+            Word::Heard { report, at, .. } => Some(report.epoch?.after((now - *at).min(FOLLOW_INTERVAL))),
+            _ => None,
+        };
+        self.topology.sequencer.iter().filter_map(projected).max()
     }
 
     fn start_round(&mut self, context: &mut Context) {
@@ -154,7 +158,8 @@ impl Node for Monitor {
         let state = &mut *self.0.borrow_mut();
         match message {
             Message::Admin(Admin::Report { report, pid, topology_version }) => {
-                let lag_ms = state.epoch().zip(report.epoch).map(|(now, its)| now.0.saturating_sub(its.0));
+                let lag_ms =
+                    state.epoch(context.now).zip(report.epoch).map(|(now, its)| now.0.saturating_sub(its.0));
                 state.contacts.insert(
                     from,
                     Contact { word: Word::Heard { report, at: context.now, pid, lag_ms }, asked: None },

@@ -83,7 +83,7 @@ impl Monitor {
             problems,
             console: None,
             topology_version: topology.version,
-            epoch: state.epoch(),
+            epoch: processes.values().filter_map(|process| process.epoch).max(),
             processes: processes.into_values().collect(),
         }
     }

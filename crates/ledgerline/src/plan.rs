@@ -130,7 +130,10 @@ fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Resul
     let naming = |hosts: &[Host], role| hosts.iter().filter(|host| host.roles.contains(&role)).count();
     let for_gateways = naming(&hosts, Role::Gateway);
     counts.gateways.get_or_insert(if for_gateways > 0 { for_gateways } else { hosts.len().div_ceil(3) });
-    for (role, total) in counts.processes_for(hosts.iter().map(|host| host.cores).sum()) {
+    let cores = hosts.iter().map(|host| host.cores).sum();
+    // Across a network, a router's packets to its subscribers are what limits it.
+    counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(40).min(256));
+    for (role, total) in counts.processes_for(cores) {
         let is_named = naming(&hosts, role) > 0;
         for _ in 0..total {
             let mut in_zone = BTreeMap::new();

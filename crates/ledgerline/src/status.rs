@@ -124,7 +124,7 @@ fn detail(role: Role, processes: &[&Process]) -> String {
         _ => String::new(),
     };
     if let Some(lag_ms) =
-        processes.iter().filter_map(|process| process.lag_ms).max().filter(|lag| *lag >= 200)
+        processes.iter().filter_map(|process| process.lag_ms).max().filter(|lag| *lag >= 500)
     {
         detail += &format!(", the slowest {lag_ms} ms behind");
     }
