@@ -8,6 +8,7 @@ use protocol::{Fatal, Node, NodeId, Role, Topology};
 use runtime::Endpoint;
 use rustix::process::{Pid, Signal};
 use std::os::fd::AsFd;
+use std::path::Path;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -131,10 +132,13 @@ impl Share {
 fn memory_bytes() -> usize {
     let system = rustix::system::sysinfo();
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let limits = std::path::Path::new(group).ancestors().filter_map(|group| {
-        let limit = std::fs::read_to_string(format!("/sys/fs/cgroup/{}/memory.max", group.display()));
-        limit.ok()?.trim().parse().ok()
+    let versions = [("0::/", "", "memory.max"), (":memory:/", "memory", "memory.limit_in_bytes")];
+    let limits = versions.into_iter().flat_map(|(marker, hierarchy, file)| {
+        let group = groups.lines().find_map(|line| Some(line.split_once(marker)?.1)).unwrap_or_default();
+        Path::new(group).ancestors().filter_map(move |group| {
+            let path = Path::new("/sys/fs/cgroup").join(hierarchy).join(group).join(file);
+            std::fs::read_to_string(path).ok()?.trim().parse().ok()
+        })
     });
     limits.fold(system.totalram as usize * system.mem_unit as usize, usize::min)
 }
