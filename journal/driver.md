@@ -64,3 +64,16 @@ the change, and 28% in both runs with it. It stays, because it costs one cheap s
 In a profile of `up` under peak, `tcp_sendmsg` took 20% of the cluster's processor time, of which 8% was
 waking the reader, which any socket must do. Much of the rest was replies to clients, who need TCP. That
 leaves about 5% to gain, on one machine only, for a second transport that fault tests could not cut.
+
+## Tried and dropped: a higher priority for the commit path
+
+Every commit waits for the sequencer, the routers, a checker and a journal, and they use little
+processor time. So I expected them to gain from going first on a machine that is full. With the cluster
+and its clients confined to four cores, peak in a closed loop, three alternating runs of 3 s:
+
+| those roles at | commits/s with 32 clients | with 256 clients |
+|---|---|---|
+| nice 0 | 933, 1,198, 929 | 2,516, 2,415, 2,428 |
+| nice -10 | 896, 959, 763 | 2,579, 2,389, 1,725 |
+
+There is no gain. My guess is that waking them sooner only makes their batches smaller.
