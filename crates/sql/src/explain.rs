@@ -179,6 +179,7 @@ impl<'a> Printer<'a> {
                     .iter()
                     .map(|(comparison, value)| format!("{key} {} {}", comparison.symbol(), self.expr(value))),
             );
+            parts.extend(range.pattern.iter().map(|pattern| format!("{key} LIKE {}", self.expr(pattern))));
             details.push(("Index Cond", parts.join(" AND ")));
         }
         details.push(("Filter", self.list(&scan.filter, " AND ")));

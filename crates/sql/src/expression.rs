@@ -48,6 +48,7 @@ pub enum Op {
     Operand,
     Array,
     Record(Rc<[Text]>),
+    /// Of a record, or of each in an array.
     Field(usize),
     Subscript,
     /// The array, then a lower and an upper bound for each dimension.

@@ -186,6 +186,8 @@ pub struct KeyBounds {
     pub prefix: Vec<KeyValues>,
     /// Limits on the column after those.
     pub limits: Vec<(Comparison, Expr)>,
+    /// What that column must be LIKE.
+    pub pattern: Option<Expr>,
 }
 
 #[derive(Clone, Debug)]
@@ -592,7 +594,7 @@ impl KeyBounds {
             KeyValues::One(expr) | KeyValues::Any(expr) => Some(expr),
             KeyValues::Null => None,
         });
-        prefix.chain(self.limits.iter_mut().map(|limit| &mut limit.1))
+        prefix.chain(self.limits.iter_mut().map(|limit| &mut limit.1)).chain(&mut self.pattern)
     }
 }
 

@@ -233,6 +233,23 @@ fn keys_hold_against_rivals() {
 }
 
 #[test]
+fn a_parent_may_change_but_not_vanish_under_a_new_child() {
+    tell(
+        "
+        a BEGIN; INSERT INTO child VALUES (1, 1)
+        b UPDATE t SET note = 'renamed' WHERE id = 1
+        a COMMIT                                    => COMMIT / ERROR 40001
+        a BEGIN; INSERT INTO child VALUES (2, 2)
+        b ALTER TABLE t ALTER note TYPE varchar(9); DELETE FROM t WHERE id = 2
+        a COMMIT                                    => ERROR 40001
+        b INSERT INTO t VALUES (2)
+        a BEGIN; DELETE FROM t WHERE id = 2
+        b ALTER TABLE child ALTER code TYPE varchar(9); INSERT INTO child VALUES (2, 2)
+        a COMMIT                                    => ERROR 40001",
+    );
+}
+
+#[test]
 fn a_writer_cannot_miss_a_new_index_or_constraint() {
     tell(
         "

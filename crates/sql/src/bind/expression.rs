@@ -342,8 +342,9 @@ impl Binder<'_> {
         let mut plan = query.plan;
         let outer =
             plan.free(std::slice::from_ref(&output)).into_iter().map(|slot| Expr::slot(slot, Type::UNKNOWN));
-        let outer = outer.collect();
-        let volatile = plan.is_volatile() || output.is_volatile();
+        let outer: Vec<_> = outer.collect();
+        // One that is not correlated runs once, whatever is in it.
+        let volatile = !outer.is_empty() && (plan.is_volatile() || output.is_volatile());
         self.subqueries += 1;
         Expr::new(
             Op::Subquery(Box::new(Subquery { id: self.subqueries, kind, plan, output, volatile })),

@@ -38,7 +38,10 @@ impl Editor<'_> {
             let mut table = self.table(relation)?;
             self.online = is_alone
                 && alter.cmds.len() == 1
-                && command.subtype() == ast::AlterTableType::AtAddConstraint;
+                && matches!(
+                    command.subtype(),
+                    ast::AlterTableType::AtAddConstraint | ast::AlterTableType::AtValidateConstraint
+                );
             let old = self.binder().layout(self.catalog.table(table.oid))?;
             let rewrite = self.command(&mut table, command)?;
             if let Some(changed) =
@@ -100,9 +103,16 @@ impl Editor<'_> {
             },
             AtValidateConstraint => {
                 let constraint = constraint_oid(table, &command.name)?;
-                table.checks.iter_mut().for_each(|check| check.validated |= check.oid == constraint);
-                table.foreign_keys.iter_mut().for_each(|key| key.validated |= key.oid == constraint);
-                self.tasks.push(Task::Validate { table: table.oid, constraint });
+                if table.indexes.iter().any(|index| index.oid == constraint) {
+                    return Err(super::wrong_kind(
+                        Name { schema: None, name: &command.name },
+                        "check or foreign key",
+                    ));
+                }
+                if !self.online {
+                    super::task::mark_done(table, constraint);
+                }
+                self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: false });
             }
             AtSetRelOptions | AtResetRelOptions => {
                 check_storage_options(&unpack!(definition()?, List)?.items)?
@@ -235,8 +245,11 @@ impl Editor<'_> {
             self.catalog.references_to(this.oid).filter(|(_, key)| key.parent_columns.contains(&place));
         for (child, key) in own.chain(others) {
             check_key_types(current(child.oid), key, current(key.parent))?;
-            self.tasks
-                .extend((!is_unchanged).then_some(Task::Validate { table: child.oid, constraint: key.oid }));
+            self.tasks.extend((!is_unchanged).then_some(Task::Validate {
+                table: child.oid,
+                constraint: key.oid,
+                is_new: false,
+            }));
         }
         Ok((!is_unchanged).then(|| vec![(place, value)]))
     }

@@ -115,7 +115,11 @@ impl Editor<'_> {
             }
             other => return Err(unsupported(&other)),
         }
-        self.tasks.extend(validates.then_some(Task::Validate { table: table.oid, constraint: oid }));
+        self.tasks.extend(validates.then_some(Task::Validate {
+            table: table.oid,
+            constraint: oid,
+            is_new: true,
+        }));
         Ok(())
     }
 

@@ -31,6 +31,8 @@ pub enum Task {
     Validate {
         table: Oid,
         constraint: Oid,
+        /// If it fails, the constraint goes.
+        is_new: bool,
     },
     NotNull {
         table: Oid,
@@ -46,6 +48,13 @@ pub enum Task {
 fn layout_of(context: &Context, table: Oid) -> datum::Result<Rc<Layout>> {
     let catalog = context.catalog();
     Binder::new(context, &catalog).layout(catalog.table(table))
+}
+
+/// Says of an index or a constraint that it covers the old rows too.
+pub fn mark_done(table: &mut Table, oid: Oid) {
+    table.indexes.iter_mut().for_each(|index| index.ready |= index.oid == oid);
+    table.checks.iter_mut().for_each(|check| check.validated |= check.oid == oid);
+    table.foreign_keys.iter_mut().for_each(|key| key.validated |= key.oid == oid);
 }
 
 impl Task {
@@ -108,10 +117,9 @@ impl Task {
             let mut editor = Editor::new(context, transaction);
             let Some(Object::Table(table)) = editor.catalog.get(self.table()) else { return Ok(()) };
             let mut table = Table::clone(table);
-            table.indexes.iter_mut().for_each(|index| index.ready |= index.oid == oid);
-            table.checks.iter_mut().for_each(|check| check.validated |= check.oid == oid);
-            table.foreign_keys.iter_mut().for_each(|key| key.validated |= key.oid == oid);
-            if !succeeded {
+            if succeeded {
+                mark_done(&mut table, oid);
+            } else if !matches!(self, Task::Validate { is_new: false, .. }) {
                 super::drop::remove_part(&mut table, oid);
             }
             editor.catalog.put(table);

@@ -321,7 +321,10 @@ fn structure(expr: &Expr, values: &[Value]) -> Result<Value> {
             Value::Record(fields.map(field).collect())
         }
         _ if values.iter().any(Value::is_null) => Value::Null,
-        Op::Field(place) => values[0].record()[*place].value.clone(),
+        Op::Field(place) => match &values[0] {
+            Value::Array(rows) => rows.iter().map(|row| row.record()[*place].value.clone()).collect(),
+            row => row.record()[*place].value.clone(),
+        },
         Op::Subscript => datum::subscript(&values[0], expr.arguments[0].ty, &values[1..]),
         _ => {
             let bounds: Vec<_> = values[1..].chunks(2).map(|pair| (pair[0].int(), pair[1].int())).collect();

@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use datum::{Error, Type, Value, code};
 use protocol::row::Columns;
+use protocol::{Key, TableId};
 use transaction::{Reading, Transaction};
 
 use super::Execution;
@@ -76,6 +77,11 @@ pub(super) async fn enforce(
                 Side::Child => moves(changes, &key.columns).filter_map(|[_, new]| new).collect(),
                 Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
             };
+            if side == Side::Parent && !keys.is_empty() {
+                parent_keys(context, key, &keys)?
+                    .iter()
+                    .try_for_each(|parent| transaction.delete(tether(parent)))?;
+            }
             if !keys.is_empty() && context.is_deferred(key) {
                 context.deferred.borrow_mut().push(Obligation { constraint: key.oid, side, keys });
             } else {
@@ -133,22 +139,13 @@ pub async fn verify(
     if keys.is_empty() {
         return Ok(());
     }
-    let parent = Binder::new(context, &catalog).layout(catalog.table(key.parent))?;
-    let index = parent
-        .table
-        .indexes
-        .iter()
-        .position(|index| index.oid == key.parent_index)
-        .expect("it cannot be dropped");
-    let place_in_key =
-        |key_part: &Expr| key.parent_columns.iter().position(|&place| Some(place) == key_part.as_slot());
-    let order: Vec<usize> = parent.indexes[index].keys.iter().filter_map(place_in_key).collect();
-    let mut scratch = Vec::new();
-    let parent_keys: Vec<_> = keys
-        .iter()
-        .map(|values| parent.indexes[index].key(order.iter().map(|&place| &values[place]), &mut scratch))
-        .collect();
-    let found = transaction.get(&parent_keys, Reading::Required(Columns::NONE)).await?;
+    let parents = parent_keys(context, key, &keys)?;
+    transaction.guard_schema(TableId(key.parent));
+    parents.iter().for_each(|parent| transaction.require(tether(parent), Columns::ALL));
+    let is_serializable = context.isolation.get() == "serializable";
+    let found = transaction
+        .get(&parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })
+        .await?;
     let missing = keys
         .into_iter()
         .zip(found)
@@ -161,6 +158,25 @@ pub async fn verify(
         }
         None => Ok(()),
     }
+}
+
+/// Where the parents with these values would be, in the index that the foreign key refers to.
+fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> datum::Result<Vec<Key>> {
+    let catalog = context.catalog();
+    let parent = Binder::new(context, &catalog).layout(catalog.table(key.parent))?;
+    let index = parent.table.indexes.iter().position(|index| index.oid == key.parent_index);
+    let index = &parent.indexes[index.expect("it cannot be dropped")];
+    let place_in_key =
+        |part: &Expr| key.parent_columns.iter().position(|&place| Some(place) == part.as_slot());
+    let (order, mut scratch): (Vec<_>, _) =
+        (index.keys.iter().filter_map(place_in_key).collect(), Vec::new());
+    Ok(keys.iter().map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch)).collect())
+}
+
+/// A key beside the parent's that holds nothing, and is written only when the parent goes away.
+/// Children require this rather than the row, so that the parent's other columns are free to change.
+fn tether(parent: &Key) -> Key {
+    parent.successor()
 }
 
 /// Changes the children of the parents in `changes` that were deleted or given another key.
@@ -235,6 +251,7 @@ async fn children(
     if keys.is_empty() {
         return Ok((layout, Vec::new()));
     }
+    transaction.guard_schema(TableId(child.oid));
     let column = |place: usize| Expr::slot(place, child.columns[place].ty);
     let is_listed = |(part, &place): (usize, &usize)| {
         let values: BTreeSet<_> = keys.iter().map(|values| values[part].clone()).collect();

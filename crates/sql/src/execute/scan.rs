@@ -155,6 +155,12 @@ impl Execution<'_> {
             let is_lower = matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
             tighten(if is_lower { &mut lower } else { &mut upper }, is_lower, value, comparison.is_strict());
         }
+        if let Some(pattern) = bounds.pattern.as_ref().filter(|_| prefixes.columns == bounds.prefix.len()) {
+            let Value::Text(pattern) = self.evaluate(pattern).await? else { return Ok(()) };
+            let start = pattern.split(['%', '_', '\\']).next().unwrap_or_default();
+            tighten(&mut lower, true, start.into(), false);
+            after_all_with(start).into_iter().for_each(|end| tighten(&mut upper, false, end.into(), true));
+        }
         let most = match prefixes.columns {
             0 => MOST_ENUMERATED,
             known if scan.locks.is_some() && known + 1 == index.keys.len() => MOST_CLAIMED_AHEAD,
@@ -188,6 +194,14 @@ fn tighten(bound: &mut Bound<Value>, is_lower: bool, value: Value, strict: bool)
     if is_tighter {
         *bound = if strict { Bound::Excluded(value) } else { Bound::Included(value) };
     }
+}
+
+/// The first string after all that begin with `start`.
+fn after_all_with(start: &str) -> Option<String> {
+    let mut end = start.trim_end_matches(char::MAX).to_owned();
+    let last = end.pop()?;
+    end.extend((last..=char::MAX).nth(1));
+    Some(end)
 }
 
 fn few_integers(lower: &Bound<Value>, upper: &Bound<Value>, most: i64) -> Option<Vec<Value>> {

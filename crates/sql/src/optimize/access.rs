@@ -97,7 +97,7 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     let stops_early = wish.limit.is_some() && direction.is_some();
     let read = if stops_early { rows.sqrt() } else { rows };
     let cost = (read + if asks_all { ALL_BUCKETS } else { 0.0 }) * if index == 0 { 1.0 } else { 2.0 };
-    ranges.retain(|range| !range.prefix.is_empty() || !range.limits.is_empty());
+    ranges.retain(|range| !range.prefix.is_empty() || !range.limits.is_empty() || range.pattern.is_some());
     let access = Access { index, ranges, ordered: direction.is_some(), reverse: direction == Some(true) };
     Choice { access, rows: rows.max(1.0), cost }
 }
@@ -122,17 +122,37 @@ fn bounds(scan: &Scan, keys: &[Expr], conjuncts: &[&Expr]) -> KeyBounds {
             {
                 Some(KeyValues::Any(array.clone()))
             }
+            (Op::Quantified { test, all: false, .. }, [row, rows])
+                if **test == Op::CompareRows(Comparison::Equal) && is_known(rows) && array_is_flat(key) =>
+            {
+                let place = row.arguments.iter().position(|field| field.is_same(key))?;
+                Some(KeyValues::Any(Expr::new(Op::Field(place), vec![rows.clone()], datum::Type::ANYARRAY)))
+            }
             (Op::IsNull, [value]) if value.is_same(key) => Some(KeyValues::Null),
             _ => None,
         };
         let Some(values) = equal.or_else(|| conjuncts.iter().find_map(listed)) else {
             let limits = comparisons.filter(|test| test.1 != Comparison::NotEqual);
             bounds.limits = limits.map(|(_, comparison, value)| (comparison, value.clone())).collect();
+            bounds.pattern = conjuncts
+                .iter()
+                .find_map(|conjunct| pattern_for(key, conjunct))
+                .filter(|pattern| is_known(pattern))
+                .cloned();
             break;
         };
         bounds.prefix.push(values);
     }
     bounds
+}
+
+/// The pattern in `key LIKE pattern`, unless it is known to start with a wildcard.
+fn pattern_for<'a>(key: &Expr, conjunct: &'a Expr) -> Option<&'a Expr> {
+    let (Op::Call(like), [value, pattern]) = (&conjunct.op, &conjunct.arguments[..]) else { return None };
+    let is_like = like.name == "~~" && value.ty == datum::Type::TEXT && value.is_same(key);
+    let is_open =
+        || matches!(pattern.as_constant(), Some(datum::Value::Text(text)) if text.starts_with(['%', '_']));
+    (is_like && !is_open()).then_some(pattern)
 }
 
 /// A list of arrays would be taken for one array with more dimensions.
@@ -152,7 +172,8 @@ fn guess_rows(range: &KeyBounds, key_length: usize, unique: bool) -> f64 {
         length if length == key_length => 10.0 / (length as f64).sqrt(),
         length => 100.0 / length as f64,
     };
-    range.prefix.iter().map(spread).product::<f64>() * each / [1.0, 3.0, 9.0][range.limits.len().min(2)]
+    range.prefix.iter().map(spread).product::<f64>() * each
+        / [1.0, 3.0, 9.0][(range.limits.len() + usize::from(range.pattern.is_some())).min(2)]
 }
 
 /// Whether the index gives `order` when read backwards, or `None` if it does not give it at all.

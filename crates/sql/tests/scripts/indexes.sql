@@ -133,3 +133,19 @@ SELECT max(d) FROM grid WHERE c = 'k0';
 --> 1000000000
 ROLLBACK;
 --> ROLLBACK
+SELECT count(*) FROM grid WHERE c LIKE 'k%';
+--> count:int8
+--> 23128
+SELECT count(*) FROM grid WHERE c LIKE 'k1' AND c > 'k';
+--> count:int8
+--> 3385
+SELECT count(*) FROM grid WHERE c LIKE '\k_' OR c LIKE NULL;
+--> count:int8
+--> 21598
+SELECT count(*) FROM grid WHERE c LIKE 'm\ove_';
+--> count:int8
+--> 100
+UPDATE grid SET c = 'held' WHERE (a, b) IN (SELECT a, b FROM grid WHERE a = 9 AND c IS NULL ORDER BY b LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING b;
+--> b:int4
+--> 12
+--> 5

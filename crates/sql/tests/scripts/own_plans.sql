@@ -86,3 +86,22 @@ EXPLAIN UPDATE orders SET account = account + 1 WHERE id = 1;
 --> Update on orders
 -->   ->  Index Scan using orders_pkey on orders
 -->         Index Cond: id = 1
+-- A subquery's rows are keys to look up, and a pattern's start is a range.
+EXPLAIN DELETE FROM seats WHERE (event, seat) IN (SELECT event, seat FROM seats WHERE event = 1 LIMIT 2 FOR UPDATE SKIP LOCKED);
+--> QUERY PLAN:text
+--> Delete on seats
+-->   ->  Index Scan using seats_pkey on seats
+-->         Index Cond: event = ANY (FIELD((SubPlan 1))) AND seat = ANY (FIELD((SubPlan 1)))
+-->         Filter: (RECORD(seats.event, seats.seat) = ANY (SubPlan 1))
+--> SubPlan 1
+-->   ->  Limit
+-->         ->  Lock Rows
+-->               ->  Index Scan using seats_pkey on seats
+-->                     Index Cond: event = 1
+CREATE TABLE fans (name varchar(20) PRIMARY KEY);
+--> CREATE TABLE
+EXPLAIN SELECT * FROM fans WHERE name LIKE 'Ad%';
+--> QUERY PLAN:text
+--> Index Scan using fans_pkey on fans
+-->   Index Cond: name LIKE 'Ad%'
+-->   Filter: (fans.name ~~ 'Ad%')
