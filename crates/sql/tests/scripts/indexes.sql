@@ -145,7 +145,7 @@ SELECT count(*) FROM grid WHERE c LIKE '\k_' OR c LIKE NULL;
 SELECT count(*) FROM grid WHERE c LIKE 'm\ove_';
 --> count:int8
 --> 100
-UPDATE grid SET c = 'held' WHERE (a, b) IN (SELECT a, b FROM grid WHERE a = 9 AND c IS NULL ORDER BY b LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING b;
+WITH held AS (UPDATE grid SET c = 'held' WHERE (a, b) IN (SELECT a, b FROM grid WHERE a = 9 AND c IS NULL ORDER BY b LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING b) SELECT b FROM held ORDER BY b;
 --> b:int4
---> 12
 --> 5
+--> 12
