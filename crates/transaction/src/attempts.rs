@@ -51,6 +51,8 @@ pub struct Attempts {
     /// While nothing commits, new transactions therefore inherit the doubling of those before them.
     doublings: u32,
     next_review: Time,
+    /// Counted in reviews, so that our own pauses make no outcome unknown.
+    time_awake: Duration,
     commits: u64,
     refusals: u64,
     voids: u64,
@@ -66,7 +68,7 @@ struct Live {
     deadline: Epoch,
     generation: Generation,
     stage_began: Time,
-    give_up: Time,
+    give_up: Duration,
     doublings: u32,
     commits_before: u64,
     /// Each checker asked, and whether it has granted.
@@ -190,7 +192,9 @@ impl Attempts {
             return Time::NEVER;
         }
         if now >= self.next_review {
-            self.end_where(|live| live.give_up <= now, Live::without_verdict, context);
+            self.time_awake += REVIEW_INTERVAL;
+            let time_awake = self.time_awake;
+            self.end_where(|live| live.give_up < time_awake, Live::without_verdict, context);
             self.next_review = now + REVIEW_INTERVAL;
         }
         self.append_granted(journals, stream, context);
@@ -228,7 +232,7 @@ impl Attempts {
         for (checker, footprint) in footprints {
             context.send(checker, ToChecker::Check(Check { attempt: id, transaction, deadline, footprint }));
         }
-        let give_up = context.now + allowed + config.commit_patience;
+        let give_up = self.time_awake + allowed + config.commit_patience;
         self.live.insert(
             id,
             Live {
