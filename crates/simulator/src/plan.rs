@@ -50,8 +50,7 @@ impl Plan {
     pub fn ordinary() -> Plan {
         let shape =
             Shape { machines: 3, journals: 2, shards: 2, seats: 2, checkers: 3, ranges: 2, storage: 3 };
-        let mut settings = Settings::default();
-        settings.gateway.first_committer_wins = false;
+        let settings = Settings::default();
         Plan::new(&shape, &mut Dice::new(0), (50, 100), settings)
     }
 
@@ -309,7 +308,6 @@ impl Shrinker {
         let usual = transaction::Config {
             subscriber: self.subscriber(),
             admission: self.admission(),
-            first_committer_wins: self.dice.percent(5),
             ..Default::default()
         };
         shrink! { self, usual;

@@ -34,8 +34,7 @@ impl Transaction {
         if serializable && !can_validate {
             return Err(Error::TooLarge("reads too many separate rows to be serializable"));
         }
-        let mut validated =
-            serializable || can_validate && self.state().writes.has_deltas() && !config.first_committer_wins;
+        let mut validated = serializable || can_validate && self.state().writes.has_deltas();
         let (mut voids, mut pause, mut give_up) = (0, config.retry_after, None);
         loop {
             let mut obstacle = Error::Unavailable("a journal");

@@ -45,8 +45,6 @@ pub struct Config {
     pub renew_claims_every: Duration,
     /// A transaction that does nothing for this long loses its claims.
     pub idle_claims_lapse_after: Duration,
-    /// The textbook rule: no claims, and deltas conflict like any write.
-    pub first_committer_wins: bool,
 }
 
 impl Default for Config {
@@ -62,7 +60,6 @@ impl Default for Config {
             commit_patience: Duration::from_secs(5),
             renew_claims_every: Duration::from_millis(100),
             idle_claims_lapse_after: Duration::from_secs(5),
-            first_committer_wins: false,
         }
     }
 }

@@ -120,12 +120,7 @@ impl Transaction {
     pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
         let (topology, mode) = (self.database.topology(), mode.claim_mode());
         let Some(keys) = self.still_to_claim(keys, mode, &topology).into_iter().next() else { return };
-        if let Some(seat) = topology
-            .checkers
-            .get(&keys[0])
-            .1
-            .filter(|_| self.has_snapshot() && !self.database.config().first_committer_wins)
-        {
+        if let Some(seat) = topology.checkers.get(&keys[0]).1.filter(|_| self.has_snapshot()) {
             let question =
                 Question::Claim { claim: self.enter_queues(seat.node, &keys, mode), wait: Patience::None };
             let reply = self.database.ask(seat.node, question, self.database.config().ask_again_after);
@@ -136,14 +131,12 @@ impl Transaction {
     /// Waits its turn for rows that the statement has read. Fails with [`Error::Rerun`] if one has
     /// changed and the snapshot could follow, so call it before the client sees any result.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
-        if !self.database.config().first_committer_wins {
-            self.snapshot().await?;
-            let topology = self.database.seated_topology().await?;
-            for keys in self.still_to_claim(keys, mode.claim_mode(), &topology) {
-                if let Some((key, epoch)) = self.claim(keys, mode.claim_mode(), wait).await? {
-                    self.refresh(key, epoch).await?;
-                    return Err(Error::Rerun);
-                }
+        self.snapshot().await?;
+        let topology = self.database.seated_topology().await?;
+        for keys in self.still_to_claim(keys, mode.claim_mode(), &topology) {
+            if let Some((key, epoch)) = self.claim(keys, mode.claim_mode(), wait).await? {
+                self.refresh(key, epoch).await?;
+                return Err(Error::Rerun);
             }
         }
         keys.iter().for_each(|key| self.note_locked(key, mode));
@@ -260,9 +253,6 @@ impl Transaction {
     pub async fn lock_some(&self, candidates: &[Key], want: usize, mode: LockMode) -> Result<Vec<usize>> {
         let mut open: Vec<usize> = (0..candidates.len()).collect();
         let mut taken = Vec::new();
-        if self.database.config().first_committer_wins {
-            taken.extend(open.drain(..).take(want));
-        }
         self.snapshot().await?;
         while taken.len() < want && !open.is_empty() {
             let picks = self.pick(candidates, &open, want - taken.len(), mode.claim_mode()).await?;
