@@ -17,8 +17,11 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How many transactions may be under way at once.
+    /// How many transactions may always be under way at once.
     pub passes: usize,
+    /// So may as many as have lately been let in during this long. By Little's law, the gate is
+    /// then in nobody's way while transactions take less than this on average.
+    pub tolerable_latency: Duration,
     /// A transaction stops counting after about this long, so that idle sessions, long scans and
     /// reads of a lost range cannot shut the gate.
     pub pass_lifetime: Duration,
@@ -32,6 +35,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             passes: 256,
+            tolerable_latency: Duration::from_millis(100),
             pass_lifetime: Duration::from_secs(1),
             patience: Duration::from_secs(1),
             patience_in_overload: Duration::from_millis(50),
@@ -51,6 +55,8 @@ pub(crate) struct Admission {
     /// What is handed out now, and what was handed out in the half lifetime before.
     recent: [Pass; 2],
     renew_at: Time,
+    /// How many were handed out in this half lifetime, and in the one before.
+    issued: [usize; 2],
     /// Bounded by the number of sessions, and in time by the patience.
     queue: VecDeque<(Option<Time>, Sender<Admitted>)>,
     queued_since: Option<Time>,
@@ -60,8 +66,8 @@ pub(crate) struct Admission {
 
 impl Admission {
     /// `None` means that the caller must [`Self::wait`].
-    pub fn enter(&self, config: &Config) -> Option<Pass> {
-        self.free_pass(config).filter(|_| self.queue.is_empty())
+    pub fn enter(&mut self, config: &Config) -> Option<Pass> {
+        if self.queue.is_empty() { self.issue(config) } else { None }
     }
 
     pub fn wait(&mut self, sender: Sender<Admitted>) {
@@ -73,13 +79,21 @@ impl Admission {
         self.recent.iter().map(|pass| Rc::strong_count(&pass.0) - 1).sum()
     }
 
-    fn free_pass(&self, config: &Config) -> Option<Pass> {
-        (self.under_way() < config.passes).then(|| self.recent[0].clone())
+    fn limit(&self, config: &Config) -> usize {
+        let share = config.tolerable_latency.div_duration_f64(config.pass_lifetime / 2).min(0.5);
+        config.passes.max((self.issued[0].max(self.issued[1]) as f64 * share) as usize)
+    }
+
+    fn issue(&mut self, config: &Config) -> Option<Pass> {
+        let is_free = self.under_way() < self.limit(config);
+        self.issued[0] += usize::from(is_free);
+        is_free.then(|| self.recent[0].clone())
     }
 
     pub fn tick(&mut self, config: &Config, now: Time) -> Time {
         if now >= self.renew_at {
             self.recent[1] = std::mem::take(&mut self.recent[0]);
+            self.issued = [0, self.issued[0]];
             self.renew_at = now + config.pass_lifetime / 2;
         }
         for (since, _) in self.queue.iter_mut().rev().take_while(|(since, _)| since.is_none()) {
@@ -89,16 +103,18 @@ impl Admission {
         let patience = if is_overloaded { config.patience_in_overload } else { config.patience };
         while let Some((since, _)) = self.queue.front() {
             let waited = now - since.unwrap_or(now);
-            let answer = match self.free_pass(config) {
-                _ if waited > patience => Err(Error::Overloaded),
-                Some(pass) => Ok((pass, waited)),
-                None => return now + REVIEW_INTERVAL,
+            let answer = if waited > patience {
+                Err(Error::Overloaded)
+            } else if let Some(pass) = self.issue(config) {
+                Ok((pass, waited))
+            } else {
+                return now + REVIEW_INTERVAL;
             };
             self.refusals += u64::from(answer.is_err());
             self.queue.pop_front().expect("looked at above").1.send(answer);
         }
         // A queue that was emptied by refusing it says nothing about the load.
-        if 2 * self.under_way() < config.passes || !is_overloaded {
+        if 2 * self.under_way() < self.limit(config) || !is_overloaded {
             self.queued_since = None;
         }
         Time::NEVER
@@ -129,7 +145,7 @@ mod tests {
 
     impl Gate {
         fn with_one_pass() -> Gate {
-            let config = Config { passes: 1, ..Config::default() };
+            let config = Config { passes: 1, tolerable_latency: Duration::ZERO, ..Config::default() };
             Gate { admission: Admission::default(), config, now: Time::ZERO }
         }
 
@@ -163,6 +179,16 @@ mod tests {
         assert!(answer(&mut next).is_none());
         gate.run_for(600);
         assert!(answer(&mut next).unwrap().is_ok());
+    }
+
+    #[test]
+    fn the_gate_widens_for_many_quick_transactions() {
+        let mut gate = Gate::with_one_pass();
+        gate.config.tolerable_latency = Duration::from_millis(100);
+        (0..1000).for_each(|_| drop(gate.admission.enter(&gate.config).unwrap()));
+        gate.run_for(1);
+        let slow: Vec<_> = std::iter::from_fn(|| gate.admission.enter(&gate.config)).collect();
+        assert_eq!(slow.len(), 200);
     }
 
     #[test]
