@@ -6,6 +6,7 @@
 //! The `recorder` runs the `workloads` and writes a `history`, while the `nemesis` breaks machines. `check` then
 //! judges the history, and needs nothing else.
 
+mod adya;
 mod check;
 mod history;
 mod nemesis;
@@ -48,6 +49,8 @@ enum Command {
     },
     /// Check a history that was recorded earlier
     Check { history: PathBuf },
+    /// Be the client of `adya run exec`
+    Adya(adya::Arguments),
 }
 
 /// Blocks until the command is done, so call it outside any async runtime. Fails if a promise was broken.
@@ -67,6 +70,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             judge(&history)
         }
         Command::Check { history } => judge(&history),
+        Command::Adya(arguments) => adya::serve(&arguments),
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Arguments {
     /// Also run the on-sale's peak at this many commits a second, and audit it
     #[arg(long)]
     rate: Option<u32>,
-    /// Also run this shell command, with a gateway in $URL, and require it to succeed
+    /// Also run this shell command, with the gateways in $URLS, and require it to succeed
     #[arg(long, value_name = "COMMAND")]
     alongside: Vec<String>,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=200))]
@@ -183,7 +183,7 @@ impl Nemesis<'_> {
         }
         for line in &self.arguments.alongside {
             let mut command = Command::new("sh");
-            command.args(["-c", line]).env("URL", &self.urls[0]);
+            command.args(["-c", line]).env("URLS", self.urls.join(" "));
             commands.push((line.clone(), command));
         }
         commands.into_iter().map(|(name, mut command)| Ok((name, command.spawn()?))).collect()
