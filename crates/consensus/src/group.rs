@@ -154,7 +154,7 @@ impl Group {
 
     pub fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
         if self.leader() == Some(peer) {
-            self.expect_no_leader(context);
+            self.expect_no_leader(self.config.timing.heartbeat / 4, context);
             self.raft.leader_id = raft::INVALID_ID;
         }
         if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(peer))

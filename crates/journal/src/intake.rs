@@ -8,9 +8,10 @@ use crate::{Config, batch};
 use bytes::Bytes;
 use consensus::Group;
 use protocol::message::append::{Append, AppendReply, Entry};
-use protocol::{Context, Epoch, HashMap, NodeId};
+use protocol::{Context, Epoch, HashMap, NodeId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 /// What an append counts for in the backlog besides its changes, so that questions are bounded too.
 const APPEND_OVERHEAD_BYTES: u64 = 64;
@@ -23,6 +24,7 @@ pub struct Intake {
     /// Taken, and not yet proposed. With the group's backlog, bounded by [`Config::backlog_bytes`].
     waiting: VecDeque<Waiting>,
     waiting_bytes: u64,
+    batched_at: Time,
     /// The indexes of the newest large entry, and those of its pieces that are yet to be proposed.
     large: Range<u64>,
     pieces: VecDeque<Entry>,
@@ -71,6 +73,7 @@ impl Intake {
             passed: Epoch::default(),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
+            batched_at: Time::ZERO,
             large: 0..0,
             pieces: VecDeque::new(),
             proposed: VecDeque::new(),
@@ -135,7 +138,9 @@ impl Intake {
         if self.large.contains(&(group.committed() + 1)) { self.large.start - 1 } else { group.committed() }
     }
 
-    pub fn propose(&mut self, group: &mut Group, context: &mut Context) {
+    /// Returns when to call again, if appends are waiting only for `spacing` to pass.
+    pub fn propose(&mut self, spacing: Duration, group: &mut Group, context: &mut Context) -> Time {
+        let mut next_call = Time::NEVER;
         while !group.is_handing_over()
             && group.last().index - group.committed() < self.config.batches_in_flight
             && group.backlog_bytes() <= self.config.backlog_bytes
@@ -144,7 +149,12 @@ impl Intake {
                 self.waiting_bytes -= piece.changes.as_bytes().len() as u64;
                 self.propose_batch(batch::piece(&piece, self.large.end - 1), group);
             } else if self.waiting.front().is_some_and(|next| !next.is_large(&self.config)) {
-                self.propose_small(group);
+                let due = self.batched_at + spacing;
+                if context.now < due && self.waiting_bytes < self.config.batch_bytes {
+                    next_call = due;
+                    break;
+                }
+                self.propose_small(group, context.now);
             } else if group.committed() + 1 >= self.large.end
                 && let Some(Waiting { gateway, number, entry: Some(entry) }) = self.waiting.pop_front()
             {
@@ -158,9 +168,10 @@ impl Intake {
             }
         }
         self.acknowledge(group, context);
+        next_call
     }
 
-    fn propose_small(&mut self, group: &mut Group) {
+    fn propose_small(&mut self, group: &mut Group, now: Time) {
         let mut batch = batch::begin(self.waiting_bytes.min(self.config.batch_bytes) as usize);
         let (empty_length, first) = (batch.len(), self.proposed.len());
         while ((batch.len() - empty_length) as u64) < self.config.batch_bytes
@@ -174,6 +185,7 @@ impl Intake {
         }
         if batch.len() > empty_length {
             self.propose_batch(batch.into(), group);
+            self.batched_at = now;
         }
         self.proposed.range_mut(first..).for_each(|(index, ..)| *index = group.last().index);
     }

@@ -32,6 +32,8 @@ pub struct Config {
     pub backlog_bytes: u64,
     /// While this many batches are on their way to a quorum, appends gather into the next.
     pub batches_in_flight: u64,
+    /// The least time between batches that are not full. `None` is half of the topology's tick.
+    pub batch_spacing: Option<Duration>,
     /// The most log that is put in one batch, or read for one slice.
     pub batch_bytes: u64,
     /// An entry that is larger is cut into pieces of about this size.
@@ -50,6 +52,7 @@ impl Default for Config {
             disk_budget_bytes: 2 << 30,
             backlog_bytes: 32 << 20,
             batches_in_flight: 2,
+            batch_spacing: None,
             batch_bytes: 512 << 10,
             piece_bytes: 512 << 10,
             replay_bytes_per_second: 256 << 20,
@@ -163,6 +166,13 @@ impl Journal {
         }
     }
 
+    /// Each batch costs a sync on every replica and a message to every router, and the cuts cannot
+    /// use many more than one a tick. A wait too short for a timer to keep is not worth having.
+    fn batch_spacing(&self) -> Duration {
+        let half_tick = Some(self.topology.tick() / 2).filter(|wait| *wait >= Duration::from_millis(1));
+        self.config.batch_spacing.or(half_tick).unwrap_or_default()
+    }
+
     fn is_over_budget(&self) -> bool {
         self.group.bytes_after(0) > self.config.disk_budget_bytes
     }
@@ -197,8 +207,8 @@ impl Node for Journal {
         }
         self.follow_leadership(context);
         self.trim();
-        self.intake.propose(&mut self.group, context);
-        let next = self.group.flush(context);
+        let next_batch = self.intake.propose(self.batch_spacing(), &mut self.group, context);
+        let next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {
             self.outlet.serve(id, self.intake.finished(&self.group), &self.group, context)?;
         }

@@ -150,6 +150,17 @@ fn appends_of_one_turn_share_a_batch_and_a_router_sees_only_its_keys() {
 }
 
 #[test]
+fn a_lone_append_leaves_at_once_and_those_behind_it_wait_for_company() {
+    let mut rig = Rig::new(Config { batch_spacing: Some(Duration::from_millis(10)), ..Config::default() });
+    rig.tail(0, KeyRange::all(), 0, 10_000);
+    for (number, key) in (1..).zip(["a", "b", "c"]) {
+        rig.append(0, number, key);
+        rig.run(3);
+    }
+    assert_eq!(rig.heard(), ["durable 1", "a", "durable 3", "b c"]);
+}
+
+#[test]
 fn a_repeated_append_never_enters_the_log_twice() {
     let mut rig = Rig::new(Config::default());
     rig.tail(0, KeyRange::all(), 0, 10_000);

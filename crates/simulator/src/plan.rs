@@ -215,7 +215,8 @@ impl Shrinker {
     }
 
     fn journal(&mut self) -> journal::Config {
-        let usual = journal::Config::default();
+        let batch_spacing = self.dice.percent(self.percent).then(|| self.dice.millis(1..=4));
+        let usual = journal::Config { batch_spacing, ..Default::default() };
         shrink! { self, journal::Config { group: self.group(usual.group.clone()), ..usual };
             disk_budget_bytes: count 1_024..=32_768,
             backlog_bytes: count 256..=4_096,

@@ -71,12 +71,11 @@ impl Group {
         }
     }
 
-    /// Stands soon, after those who come earlier in the wanted list.
-    pub(super) fn expect_no_leader(&mut self, context: &mut Context) {
+    /// Stands soon, but a `step` after each who comes earlier in the wanted list.
+    pub(super) fn expect_no_leader(&mut self, step: Duration, context: &mut Context) {
         let others = self.wanted.replicas.iter().filter(|replica| Some(**replica) != self.leader());
         let rank = others.take_while(|replica| **replica != self.config.me).count() as u32;
-        let step = self.config.timing.heartbeat / 4;
-        self.timers.next = context.now + step * (rank + 1);
+        self.timers.next = context.now + self.config.timing.heartbeat / 4 + step * rank;
         self.timers.loyal_until = Time::ZERO;
     }
 

@@ -173,7 +173,8 @@ impl Group {
         // A vote for ourselves in a term that we will never campaign in is a vote for nobody else.
         self.raft.vote = self.raft.id;
         self.settle(None);
-        self.expect_no_leader(context);
+        // Replicas that start together rejoin up to a probe apart, and the preferred one should win.
+        self.expect_no_leader(2 * self.config.timing.heartbeat, context);
         self.counters.rejoins += 1;
         tracing::info!(term, last = self.last().index, "caught up with the group");
     }

@@ -1,0 +1,41 @@
+# Large write sets
+
+One transaction may write 255 MiB, and everything else in the system is sized for entries of a few
+hundred bytes and for timeouts of 250 ms. The test is one `INSERT … SELECT` on a default `ledgerline up`,
+with a small update every 50 ms beside it. The machine was badly overloaded throughout (load 100 to 140
+on 32 cores), so the times are upper bounds, and each is a single run.
+
+## In the journal
+
+An entry over 512 KiB is cut into pieces at consecutive Raft indexes, so no message between replicas, no
+sync and no turn grows with it. Each piece names the index of the last, and the pieces count only if that
+one is committed in their term. Routers get them once all are committed, and report no position between
+them, so a cut covers all of the entry or none.
+
+We considered mixing small entries in between the pieces, with a small last entry to commit them. Then a
+cut could fall among the pieces, and replay and trimming would both have to reach back past it. Keeping
+them together costs only that this one journal is busy meanwhile, and gateways go to another.
+
+## What that did not cure
+
+We had thought that pieces were enough. With them, a million rows (170 MB) took 35 s and left the cluster
+failing for longer. Once routers had been fixed, it did not commit at all. Each cause was a step that is
+too slow for a failure detector:
+
+| where | what we saw | cure |
+|---|---|---|
+| router | The epoch was sent whole, again on every switch of router: 470 GB sent, and 4 GB resident | Epochs travel in parts that any router can resume |
+| checker | Judging a million keys took longer than the sequencer's patience, so it lost its seat, and its successor had no history: "snapshot too old" | It asks for grace one turn before it starts |
+| journal | Decoding a 240 MB append silenced the leader. 4 elections, and no commit in 90 s | The runtime decodes messages over 4 MiB on another thread |
+
+| write set | commit | longest small update beside it | router's peak memory |
+|---|---|---|---|
+| 1,000,000 rows, 170 MB | 5.2 s | 2.0 s, and one error | 542 MiB |
+| 100,000 rows, 240 MB | 3.4 s | 3.3 s, and one error | 785 MiB |
+
+## Still missed
+
+The design says that a large write set does not hold up the stream. It does: an epoch is applied whole, so
+reads wait while storage applies it. A router also holds about three times its shard's share of the entry
+while it passes, whatever its memory limit. Both shrink as shards and ranges are added. Removing them
+would mean streaming the rows to storage before they commit, and making them visible afterwards.
