@@ -9,10 +9,7 @@ mod election;
 mod library;
 mod membership;
 mod peer;
-mod reads;
 mod recovery;
-
-pub use reads::ReadTicket;
 
 use crate::log::{Ballot, Log};
 use crate::{Config, Disk};
@@ -37,8 +34,6 @@ pub enum Event {
     Restore { position: Position, state: Bytes },
     /// The next entry. The group's own entries have no `data`.
     Commit { position: Position, data: Bytes },
-    /// What has been applied is now new enough for this ticket and every earlier one.
-    ReadsConfirmed(ReadTicket),
 }
 
 pub struct Group {
@@ -49,7 +44,6 @@ pub struct Group {
     /// Until this is gone, the replica takes no part in Raft.
     recovery: Option<recovery::Recovery>,
     timers: election::Timers,
-    reads: reads::Reads,
     wanted: membership::Wanted,
     /// The membership that the library has been told.
     adopted: Members,
@@ -98,7 +92,6 @@ impl Group {
             peers: BTreeMap::new(),
             recovery: Some(Default::default()),
             timers: Default::default(),
-            reads: Default::default(),
             wanted: Default::default(),
             adopted,
             held: VecDeque::new(),
@@ -147,8 +140,6 @@ impl Group {
             Body::Status { status, copy } => self.take_status(from, status, copy),
             _ if self.recovery.is_some() => {}
             Body::Raft { term, message } => self.step(from, term, message, context),
-            Body::Confirm { term, round } => self.confirm(from, term, round, context),
-            Body::Confirmed { term, round } => self.take_confirmation(from, term, round),
         }
     }
 
@@ -241,9 +232,7 @@ impl Group {
             let indexes = self.applied.index + 1..=self.committed();
             self.unapplied = self.log().commands(indexes, self.config.message_bytes)?.into();
         }
-        let Some((position, data)) = self.unapplied.pop_front() else {
-            return Ok(self.newly_confirmed().map(Event::ReadsConfirmed));
-        };
+        let Some((position, data)) = self.unapplied.pop_front() else { return Ok(None) };
         self.applied = position;
         Ok(Some(Event::Commit { position, data }))
     }
@@ -288,7 +277,6 @@ impl Group {
             if std::mem::take(&mut self.has_unsent_entries) && self.raft.state == StateRole::Leader {
                 self.raft.bcast_append();
             }
-            self.ask_for_confirmation(context.now >= self.timers.next, context);
             self.run_timers(context);
             self.send_raft_messages(context);
         }
@@ -383,6 +371,7 @@ impl Group {
     }
 
     /// A term no earlier than any that this replica has voted in, even with a disk that it has lost.
+    /// A leader is up to date if a majority of its voters, asked afterwards, name no later term.
     pub fn trusted_term(&self) -> Option<u64> {
         self.recovery.is_none().then(|| self.term())
     }

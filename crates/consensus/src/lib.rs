@@ -8,7 +8,7 @@
 //!
 //! 1. passes it messages with [`Group::receive`],
 //! 2. calls [`Group::poll`], and applies every [`Group::next_event`],
-//! 3. calls [`Group::propose`] and [`Group::begin_read`] as it likes,
+//! 3. calls [`Group::propose`] as it likes,
 //! 4. calls [`Group::flush`], which starts one sync and one round of messages for all of that.
 
 mod disk;
@@ -16,7 +16,7 @@ mod group;
 mod log;
 
 pub use disk::{Disk, FileDisk, FileId, MemoryDisk, Operation};
-pub use group::{Event, Group, ReadTicket};
+pub use group::{Event, Group};
 
 use bytes::Bytes;
 use protocol::message::replication::{Content, LogEntry, Members};

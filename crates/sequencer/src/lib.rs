@@ -137,7 +137,6 @@ impl Sequencer {
             Event::Restore { state, .. } => self.history = Some(History::beginning_with(decode(&state)?)),
             Event::Commit { data, .. } if data.is_empty() => {}
             Event::Commit { position, data } => self.commit(decode(&data)?, position.index, context),
-            Event::ReadsConfirmed(_) => {}
         }
         let committed = self.history.as_ref().map(|history| &history.newest.topology);
         if let Some(topology) = committed.filter(|topology| topology.version > self.topology.version) {

@@ -20,8 +20,6 @@ pub struct Peer {
     pub unanswered: u32,
     /// For a leader: for how many heartbeats in a row it has been less than one behind.
     pub steady: u32,
-    /// For a leader: the newest round of reads that it has confirmed.
-    pub confirmed_round: u64,
 }
 
 impl Peer {

@@ -78,6 +78,11 @@ impl Segments {
             if previous.map(|last| (last.header.sequence, last.end)) != Some(segment.header.previous) {
                 runs.push((VecDeque::new(), Index::starting_at(&segment.header)));
             }
+            if runs.len() > 1 || runs.iter().any(|(_, index)| !index.is_whole()) {
+                tracing::warn!(
+                    "the log has a gap, from a crash or from corruption; the peers will make up for it"
+                );
+            }
             let (chain, index) = runs.last_mut().expect("a run was begun");
             segment.replay(disk, index)?;
             chain.push_back(segment);

@@ -214,15 +214,11 @@ fn a_leader_whose_disk_hangs_goes_on_committing_and_then_hands_over() {
 }
 
 #[test]
-fn a_leader_that_is_cut_off_confirms_no_read() {
+fn a_leader_that_is_cut_off_steps_down() {
     let mut world = running();
-    world.begin_read(0);
-    world.run(5);
-    assert_eq!(world.reads_confirmed, 1);
+    assert!(world.is_confirmed(0));
     world.isolate(0);
-    world.begin_read(0);
-    world.run(1000);
-    assert_eq!((world.reads_confirmed, world.group(0).leading()), (1, None));
+    assert!(world.run_until(|world| world.group(0).leading().is_none()) < 300);
 }
 
 #[test]

@@ -25,7 +25,6 @@ impl Storm {
                 0..60 if world.group(node).backlog_bytes() < 2000 => {
                     world.group(node).propose(format!("{node} at {millis}").into());
                 }
-                60..100 => world.begin_read(node),
                 100..102 => {
                     let applied = world.group(node).applied().index;
                     world.trim(node, applied.saturating_sub(millis % 20));

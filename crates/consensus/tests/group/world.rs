@@ -1,10 +1,10 @@
 //! A few replicas on a network and disks that a test controls, in steps of a millisecond.
 //!
 //! Every step checks that no two replicas ever commit different things at one index, that no term
-//! has two leaders, and that no read is confirmed on stale state.
+//! has two leaders, and that a leader whom a majority confirms has applied every commit.
 
 use bytes::Bytes;
-use consensus::{Config, Event, Group, MemoryDisk, ReadTicket, Timing};
+use consensus::{Config, Event, Group, MemoryDisk, Timing};
 use protocol::message::replication::Replication;
 use protocol::{Context, Message, NodeId, Position, Time};
 use rand::rngs::SmallRng;
@@ -18,8 +18,6 @@ pub const CLUSTER: u64 = 7;
 pub struct Process {
     pub group: Group,
     context: Context,
-    /// Each with the newest index that anyone had committed when it began.
-    reads: Vec<(ReadTicket, u64)>,
     pub paused: bool,
 }
 
@@ -45,7 +43,6 @@ pub struct World {
     pub hung_disk: Option<usize>,
     pub wanted: (u64, Vec<NodeId>),
     pub committed: BTreeMap<u64, (Position, Bytes)>,
-    pub reads_confirmed: u64,
     leaders: BTreeMap<u64, usize>,
 }
 
@@ -78,7 +75,6 @@ impl World {
             hung_disk: None,
             wanted: (0, ids(&[0, 1, 2])),
             committed: BTreeMap::new(),
-            reads_confirmed: 0,
             leaders: BTreeMap::new(),
         };
         for _ in 0..3 {
@@ -106,7 +102,7 @@ impl World {
         self.disks[node].hold_syncs(true);
         let group = Group::open(tiny(node), Box::new(self.disks[node].clone())).unwrap();
         let context = Context::new(NodeId(node as u64), self.random.random(), Waker::noop().clone());
-        self.processes[node] = Some(Process { group, context, reads: Vec::new(), paused: false });
+        self.processes[node] = Some(Process { group, context, paused: false });
     }
 
     pub fn crash(&mut self, node: usize) {
@@ -151,10 +147,12 @@ impl World {
         (0..self.processes.len()).filter(|node| term(*node).is_some()).max_by_key(|node| term(*node))
     }
 
-    pub fn begin_read(&mut self, node: usize) {
-        let newest = self.committed.last_key_value().map_or(0, |(index, _)| *index);
-        let process = self.process(node);
-        process.reads.extend(process.group.begin_read().map(|ticket| (ticket, newest)));
+    /// Whether a majority would tell a reader that this replica still leads.
+    pub fn is_confirmed(&self, node: usize) -> bool {
+        let group = |node: usize| self.processes[node].as_ref().map(|process| &process.group);
+        let Some(leader) = group(node).filter(|group| group.leading().is_some()) else { return false };
+        let terms = leader.voters().iter().filter_map(|voter| group(voter.0 as usize)?.trusted_term());
+        2 * terms.filter(|term| *term <= leader.term()).count() > leader.voters().len()
     }
 
     pub fn run(&mut self, millis: u64) {
@@ -196,6 +194,13 @@ impl World {
     pub fn step(&mut self) {
         self.millis += 1;
         (0..self.processes.len()).for_each(|node| self.turn(node));
+        let newest = self.committed.last_key_value().map_or(0, |(index, _)| *index);
+        for node in 0..self.processes.len() {
+            assert!(
+                !self.is_confirmed(node) || self.group(node).applied().index >= newest,
+                "{node} would read stale"
+            );
+        }
     }
 
     fn turn(&mut self, node: usize) {
@@ -226,7 +231,7 @@ impl World {
     }
 
     fn apply(&mut self, node: usize, process: &mut Process) -> Result<(), protocol::Fatal> {
-        let Process { group, context, reads, .. } = process;
+        let Process { group, context, .. } = process;
         group.poll(context)?;
         while let Some(event) = group.next_event()? {
             match event {
@@ -237,12 +242,6 @@ impl World {
                 Event::Restore { position, state } => {
                     assert_eq!(position, self.committed[&position.index].0);
                     assert_eq!(state, position.index.to_string());
-                }
-                Event::ReadsConfirmed(confirmed) => {
-                    for (_, newest) in reads.extract_if(.., |(ticket, _)| *ticket <= confirmed) {
-                        assert!(group.applied().index >= newest, "replica {node} confirmed a stale read");
-                        self.reads_confirmed += 1;
-                    }
                 }
             }
         }

@@ -27,15 +27,6 @@ pub enum Body {
         term: u64,
         message: Raft,
     },
-    /// A leader asks whether it still leads, for the sake of the reads of one round.
-    Confirm {
-        term: u64,
-        round: u64,
-    },
-    Confirmed {
-        term: u64,
-        round: u64,
-    },
     /// A replica that has just started asks for a [`Status`], and perhaps for the log after an index.
     Probe {
         copy_after: Option<u64>,
