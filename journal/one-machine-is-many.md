@@ -23,7 +23,7 @@ On a shared 32-core machine, with load averages from 20 to 150, so all are upper
 
 | what | figure |
 |---|---|
-| Reopening 19 processes after SIGKILL, until `ready` | 0.4 to 0.6 s |
+| Reopening 20 processes after SIGKILL, until `ready` | 0.4 to 0.6 s |
 | 48 journals and 300 subscribers, idle, with 1.2 million rows | 1.4 cores |
 | The same, memory of one idle subscriber, not shared with others | 10 MB |
 | Rolling restart of 21 processes under 1,000 commits/s | 12 s, and at most 100 ms without a commit |
