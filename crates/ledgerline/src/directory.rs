@@ -166,6 +166,7 @@ impl Directory {
     fn replace(&self, name: &str, bytes: &[u8], sync: fn(&File) -> std::io::Result<()>) -> Result<()> {
         let (draft, path) = (self.root.join(format!("{name}.new")), self.root.join(name));
         let write = || {
+            fs::create_dir_all(&self.root)?;
             let mut file = File::create(&draft)?;
             file.write_all(bytes)?;
             sync(&file)?;

@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 /// How long to wait for something before saying what it is.
 const QUIET_WAIT: Duration = Duration::from_secs(20);
 const DISCOVERY_TIME: Duration = Duration::from_secs(2);
+/// More than one, since a machine's first node may have been drained.
+const DISCOVERY_PORTS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -141,7 +143,7 @@ async fn join(file: &ClusterFile, security: &Security) -> Result<Arc<Topology>> 
     }
 }
 
-/// The newest topology that the first node of any machine in `file` knows.
+/// The newest topology that one of the first nodes of any machine in `file` knows.
 async fn discover(file: &ClusterFile, security: &Security) -> Result<Option<Arc<Topology>>> {
     let cluster = file.cluster()?;
     let ask = async |address: String| {
@@ -156,6 +158,7 @@ async fn discover(file: &ClusterFile, security: &Security) -> Result<Option<Arc<
             _ => None,
         }
     };
-    let addresses = file.machines.iter().map(|machine| format!("{}:{}", machine.host, file.ports.first_node));
+    let ports = (file.ports.first_node..=u16::MAX).take(DISCOVERY_PORTS);
+    let addresses = ports.flat_map(|port| file.machines.iter().map(move |it| format!("{}:{port}", it.host)));
     Ok(join_all(addresses.map(ask)).await.into_iter().flatten().max_by_key(|topology| topology.version))
 }

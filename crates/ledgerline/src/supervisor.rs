@@ -152,6 +152,11 @@ impl Supervisor {
         if !self.children.values().any(is_due) {
             return Ok(());
         }
+        if !self.directory.has_cluster() {
+            // The disk was emptied under us, and a child can start from nothing but these two files.
+            self.directory.save_running(&self.running)?;
+            self.directory.save_topology(&self.topology)?;
+        }
         for (&node, child) in self.children.iter_mut().filter(|(_, child)| is_due(child)) {
             let pid = child.spawn(node, &self.directory).with_context(|| format!("cannot start {node}"))?;
             self.running.pids.insert(node.0, pid);

@@ -23,6 +23,8 @@ const MAX_STRANGERS: usize = 1024;
 const HANDOVER_TIME: Duration = Duration::from_secs(1);
 /// How long it stays after that, to vote for its successor and point the way there.
 const PARTING_TIME: Duration = Duration::from_millis(50);
+/// A turn that comes this much later than it was wanted follows a stall.
+const STALL_TIME: Duration = Duration::from_millis(10);
 
 /// A node's place on the network.
 pub struct Endpoint {
@@ -69,6 +71,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         network,
         events: Vec::new(),
         started: Instant::now(),
+        due: Time::NEVER,
         traffic: Traffic::default(),
         stop_by: None,
     };
@@ -86,6 +89,8 @@ struct Driver<N> {
     /// Swapped with the network's, so that neither is allocated again.
     events: Vec<Event>,
     started: Instant,
+    /// When the node wants its next turn.
+    due: Time,
     traffic: Traffic,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
@@ -102,10 +107,15 @@ impl<N: Node> Driver<N> {
     fn poll(&mut self, task: &mut task::Context, alarm: &mut Alarm) -> Result<(), Fatal> {
         self.network.driver.set(Some(task.waker().clone()));
         self.context.now = Time::ZERO + self.started.elapsed();
+        // After a stall, what arrived during it is read before any peer is judged silent.
+        if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
+            wake_after_sockets(task);
+            return Ok(());
+        }
         let wanted = self.turn()?;
+        self.due = wanted.max(self.context.now);
         if wanted <= self.context.now {
-            // Asks to be woken once the sockets have had their chance.
-            let _ = pin!(tokio::task::yield_now()).poll(task);
+            wake_after_sockets(task);
             return Ok(());
         }
         Ok(alarm.wake_by(wanted, self.context.now, task)?)
@@ -162,6 +172,10 @@ impl<N> Drop for Driver<N> {
     fn drop(&mut self) {
         self.network.close();
     }
+}
+
+fn wake_after_sockets(task: &mut task::Context) {
+    let _ = pin!(tokio::task::yield_now()).poll(task);
 }
 
 /// Also deepens the backlog as far as the system allows: a caller that finds it full waits a second.

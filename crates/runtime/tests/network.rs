@@ -27,10 +27,15 @@ struct Memory {
     /// Each message's number and size.
     received: Vec<(u64, usize)>,
     disconnections: usize,
+    period: Option<Duration>,
+    /// Messages of any kind.
+    heard: usize,
+    heard_by_tick: Vec<usize>,
 }
 
 impl Node for Puppet {
     fn receive(&mut self, _from: NodeId, message: Message, _context: &mut Context) {
+        self.1.borrow_mut().heard += 1;
         if let Message::ReadReply(ReadReply { id, answer: Answer::Row(Some(row)) }) = message {
             self.1.borrow_mut().received.push((id, row.len()));
         }
@@ -40,7 +45,9 @@ impl Node for Puppet {
         let mut memory = self.1.borrow_mut();
         memory.waker = Some(context.waker.clone());
         context.outbox.append(&mut memory.outbox);
-        Ok(Time::NEVER)
+        let heard = memory.heard;
+        memory.heard_by_tick.push(heard);
+        Ok(memory.period.map_or(Time::NEVER, |period| context.now + period))
     }
 
     fn disconnected(&mut self, _peer: NodeId, _context: &mut Context) {
@@ -188,5 +195,22 @@ fn a_node_of_another_cluster_is_told_so() {
         let other = Topology { cluster: 8, ..Topology::clone(&topology) };
         let refusal = Call::dial(&other, A, &Security::default()).await.err().unwrap();
         assert_eq!(refusal.to_string(), "the peer belongs to another cluster");
+    });
+}
+
+#[test]
+fn after_a_stall_a_node_hears_what_arrived_before_it_looks_at_the_clock() {
+    runtime::block_on(async {
+        let (topology, [first, _]) = two_nodes();
+        let (a, _) = Puppet::start(&topology, A, &first);
+        let mut call = Call::dial(&topology, A, &Security::default()).await.unwrap();
+        a.1.borrow_mut().period = Some(Duration::from_millis(5));
+        call.ask(Admin::Inspect).await.unwrap();
+
+        std::thread::sleep(Duration::from_millis(50));
+        call.send(Admin::StopWaitingForPeers).await.unwrap();
+        a.1.borrow_mut().heard_by_tick.clear();
+        a.until(|memory| !memory.heard_by_tick.is_empty()).await;
+        assert_eq!(a.1.borrow().heard_by_tick[0], 1);
     });
 }
