@@ -79,3 +79,7 @@ meantime. In a small cluster every journal's leader can be on the lost machine:
 That is the longest gap in commits over 600 simulated losses of a machine or a process
 (`simulator 0 -s failover -n 600 --paths`). With the shorter times, 48 idle journals used 0.35 cores in
 all, on a busy machine.
+
+The simulator later learned to cut links one way, and 1.2% of gaps were over 600 ms again. A leader that
+could send but not hear took one timeout to step down, and its followers took another to notice. It now
+tells them as it steps down, and no gap of the 600 is over 600 ms (90.2% are under 300).

@@ -140,6 +140,8 @@ impl Group {
             Body::Status { status, copy } => self.take_status(from, status, copy),
             _ if self.recovery.is_some() => {}
             Body::Raft { term, message } => self.step(from, term, message, context),
+            Body::Resign { term } if term == self.term() => self.disconnected(from, context),
+            Body::Resign { .. } => {}
         }
     }
 

@@ -6,7 +6,7 @@
 use super::Group;
 use super::library::{node_id, raft_id};
 use super::recovery::recency;
-use protocol::message::replication::Raft;
+use protocol::message::replication::{Body, Raft};
 use protocol::{Context, NodeId, Time};
 use raft::eraftpb::{Message, MessageType};
 use raft::{CAMPAIGN_PRE_ELECTION, INVALID_ID, ProgressState, StateRole};
@@ -154,6 +154,11 @@ impl Group {
         let voters = &self.log().members().voters;
         if 2 * voters.iter().filter(|voter| !self.is_silent(**voter)).count() <= voters.len() {
             tracing::warn!(term = self.term(), "stepping down: no quorum answers");
+            self.followers()
+                .into_iter()
+                .for_each(|follower| self.send(follower, Body::Resign { term: self.term() }, context));
+            self.raft.msgs.clear();
+            self.timers.next = context.now + self.config.timing.election;
             return self.raft.become_follower(self.term(), INVALID_ID);
         }
         for follower in self.followers() {

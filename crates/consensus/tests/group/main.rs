@@ -222,6 +222,13 @@ fn a_leader_that_is_cut_off_steps_down() {
 }
 
 #[test]
+fn a_deaf_leader_resigns() {
+    let mut world = running();
+    world.cut = [(1, 0), (2, 0)].into();
+    assert!(world.run_until(|world| world.leader() == Some(1)) < 300);
+}
+
+#[test]
 fn a_trimmed_log_reuses_its_files() {
     let mut world = running();
     for round in 0..500 {

@@ -27,6 +27,10 @@ pub enum Body {
         term: u64,
         message: Raft,
     },
+    /// A leader that hears nobody may still be heard, and spares its followers their timeout.
+    Resign {
+        term: u64,
+    },
     /// A replica that has just started asks for a [`Status`], and perhaps for the log after an index.
     Probe {
         copy_after: Option<u64>,
