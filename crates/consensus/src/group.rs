@@ -177,7 +177,7 @@ impl Group {
             Raft::Transfer(Transfer::Base(base)) => Some(base.clone()),
             _ => None,
         };
-        self.before_step(from, term, &message, context);
+        self.before_step(from, &message, context);
         let message = library::to_message(from, self.config.me, term, message);
         let kind = message.msg_type;
         self.raft.step(message).expect("the library refuses only proposals");

@@ -38,12 +38,8 @@ fn up_to(limit: Duration, context: &mut Context) -> Duration {
 }
 
 impl Group {
-    pub(super) fn before_step(&mut self, from: NodeId, term: u64, message: &Raft, context: &mut Context) {
+    pub(super) fn before_step(&mut self, from: NodeId, message: &Raft, context: &mut Context) {
         let Raft::RequestVote { trial, last, .. } = message else { return };
-        // A leader that stands again has stepped down, perhaps because it can send and not receive.
-        if self.leader() == Some(from) && term > self.term() {
-            self.expect_no_leader(self.config.timing.heartbeat / 4, context);
-        }
         if self.raft.state == StateRole::Follower && context.now >= self.timers.loyal_until {
             self.raft.leader_id = INVALID_ID;
         }
