@@ -135,6 +135,7 @@ impl<'a> Editor<'a> {
         let name = Name::of(relation);
         match self.find(name).ok_or_else(|| undefined_relation(name))? {
             Object::Table(table) if table.name == name.name => Ok(Table::clone(table)),
+            Object::View(_) => Err(Error::unsupported(format_args!("this statement on the view \"{name}\""))),
             _ => Err(wrong_kind(name, "table")),
         }
     }
@@ -161,7 +162,10 @@ impl<'a> Editor<'a> {
 
     /// The schema to create a relation in, or `None` if it is there and the statement allows that.
     fn place_for(&self, relation: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
-        refuse([(relation.relpersistence == "t", "a temporary relation")])?;
+        refuse([(
+            relation.relpersistence == "t" || relation.schemaname == "pg_temp",
+            "a temporary relation",
+        )])?;
         let schema = self.schema_for(Name::of(relation))?;
         Ok(self.is_free(schema, &relation.relname, if_not_exists)?.then_some(schema))
     }

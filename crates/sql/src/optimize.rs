@@ -33,6 +33,7 @@ struct Optimized {
 const TABLE_ROWS: f64 = 100_000.0;
 
 pub fn program(program: &mut Program) {
+    liveness::prune(program);
     let bound = program.ctes.clone();
     query(&mut program.plan, &mut program.outputs, &bound);
     for cte in &mut program.ctes {

@@ -151,7 +151,9 @@ pub fn unsupported(syntax: &impl std::fmt::Debug) -> Error {
     let debug = format!("{syntax:?}");
     let name = debug.split(['(', ' ']).next().unwrap_or_default();
     let name = name.replace("Trig", "Trigger").replace("Triggerger", "Trigger").replace("Stmt", "");
-    for letter in name.trim_start_matches("Object").trim_start_matches("At").chars() {
+    let is_word = |rest: &&str| rest.starts_with(char::is_uppercase);
+    let bare = ["Object", "At", "Constr"].iter().find_map(|prefix| name.strip_prefix(prefix).filter(is_word));
+    for letter in bare.unwrap_or(&name).chars() {
         if letter.is_uppercase() && !words.is_empty() {
             words.push(' ');
         }

@@ -127,11 +127,6 @@ impl Binder<'_> {
     }
 
     fn aggregate(&mut self, name: &str, call: &ast::FuncCall) -> Result<Expr> {
-        let level = self.level();
-        if level.allows < Allows::Aggregates {
-            let message = format!("aggregate functions are not allowed in {}", level.clause);
-            return Err(Error::new(code::GROUPING_ERROR, message));
-        }
         let mut aggregate = self.within_clause("an aggregate's arguments", Allows::Scalars, |binder| {
             binder.aggregate_call(name, call)
         })?;
@@ -140,6 +135,11 @@ impl Binder<'_> {
         let is_outer = inputs().any(|input| input.reads(|_| true))
             && !inputs().any(|input| input.reads(|slot| slot >= first_slot));
         refuse([(is_outer, "an aggregate of an outer query's columns")])?;
+        let level = self.level();
+        if level.allows < Allows::Aggregates {
+            let message = format!("aggregate functions are not allowed in {}", level.clause);
+            return Err(Error::new(code::GROUPING_ERROR, message));
+        }
         let ty = aggregate.function.result;
         for known in &self.level().aggregates {
             aggregate.slot = known.slot;

@@ -26,10 +26,15 @@ impl Binder<'_> {
     ) -> Result<Query> {
         let Some(clause) = clause else { return body(self) };
         let (visible, is_top) = (self.cte_names.len(), self.levels.is_empty());
-        let mut scopes = Vec::new();
+        // Under RECURSIVE, a name means its query even before that is defined.
+        for definition in clause.ctes.iter().filter(|_| clause.recursive) {
+            let name = unpack!(definition, CommonTableExpr)?.ctename.as_str().into();
+            self.cte_names.push(CteName { name, cte: 0, generation: 0, columns: None });
+        }
+        let (own, mut scopes) = (self.cte_names.len(), Vec::new());
         for definition in &clause.ctes {
             let definition = unpack!(definition, CommonTableExpr)?;
-            if self.cte_names[visible..].iter().any(|known| known.name == definition.ctename) {
+            if self.cte_names[own..].iter().any(|known| known.name == definition.ctename) {
                 let message = format!("WITH query name \"{}\" specified more than once", definition.ctename);
                 return Err(Error::new(code::DUPLICATE_ALIAS, message));
             }
@@ -137,9 +142,9 @@ impl Binder<'_> {
     pub(super) fn cte_reference(&mut self, name: Name) -> Result<Option<Query>> {
         let found = self.cte_names.iter().rfind(|known| name.schema.is_none() && known.name == name.name);
         let Some(&CteName { cte, generation, ref columns, .. }) = found else { return Ok(None) };
-        let mut outputs = columns
-            .clone()
-            .ok_or_else(|| Error::unsupported("reading a WITH query that has no RETURNING"))?;
+        let mut outputs = columns.clone().ok_or_else(|| {
+            Error::unsupported("reading a WITH query that comes later, or has no RETURNING,")
+        })?;
         let mut slots = Vec::new();
         for output in &mut outputs {
             let slot = self.slot_like(output);

@@ -12,6 +12,7 @@ use crate::parse::{Name, Syntax, ast, malformed, required, strings, syntax_error
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &ast::Node) -> Result<Expr> {
+        let sets_before = self.level().sets.len();
         let expr = match required(&node.node)? {
             Syntax::AConst(constant) => self.literal(constant)?,
             Syntax::ColumnRef(reference) => {
@@ -42,6 +43,11 @@ impl Binder<'_> {
             Syntax::SetToDefault(_) => return Err(syntax_error("DEFAULT is not allowed in this context")),
             other => return Err(unsupported(other)),
         };
+        let is_conditional = matches!(node.node, Some(Syntax::CaseExpr(_) | Syntax::CoalesceExpr(_)));
+        crate::parse::refuse([(
+            is_conditional && self.level().sets.len() > sets_before,
+            "a set-returning function in CASE or COALESCE",
+        )])?;
         Ok(self.fold(expr))
     }
 

@@ -249,6 +249,14 @@ impl Binder<'_> {
         let middle = self.level().relations.len();
         let mut right = self.source(required(&join.rarg)?)?;
         let mut condition = self.hiding(start, |binder| binder.condition("JOIN/ON", &join.quals))?;
+        let kind = join.jointype();
+        if matches!(kind, ast::JoinType::JoinRight | ast::JoinType::JoinFull) {
+            left = self.mark_presence(left, start..middle);
+        }
+        if matches!(kind, ast::JoinType::JoinLeft | ast::JoinType::JoinFull) {
+            let end = self.level().relations.len();
+            right = self.mark_presence(right, middle..end);
+        }
         let relations = &self.level().relations;
         let sides = [&relations[start..middle], &relations[middle..]]
             .map(|side| unqualified(side).cloned().collect::<Vec<_>>());
@@ -272,6 +280,16 @@ impl Binder<'_> {
             ast::JoinType::JoinFull => left.join(JoinKind::Full, right, condition),
             _ => left.join(JoinKind::Inner, right, condition),
         })
+    }
+
+    /// Gives the relations on the outer side of a join a way to tell a missing row from one of NULLs.
+    fn mark_presence(&mut self, plan: Plan, relations: std::ops::Range<usize>) -> Plan {
+        let slot = self.new_slot("present");
+        for relation in &mut self.level().relations[relations] {
+            let key = relation.table.as_ref().map(|(layout, first)| first + layout.key[0]);
+            relation.presence.get_or_insert(Expr::slot(key.unwrap_or(slot), Type::UNKNOWN));
+        }
+        plan.project(vec![(slot, Expr::constant(true, Type::BOOL))])
     }
 
     /// The columns that a join shows. Those of USING come first, and add to `condition`.

@@ -77,6 +77,8 @@ impl Binder<'_> {
             !is_plain && !select.locking_clause.is_empty(),
             "FOR UPDATE with grouping, DISTINCT or windows",
         )])?;
+        let is_distinct_on = select.distinct_clause.first().is_some_and(|key| key.node.is_some());
+        refuse([(is_distinct_on && !sets.is_empty(), "DISTINCT ON with a set-returning function")])?;
         plan = self.plan_windows(plan, windows)?;
         if !sets.is_empty() {
             plan = plan.join(

@@ -47,18 +47,29 @@ pub struct Relation {
     /// It is a function with one column, for which its bare name stands.
     pub is_scalar: bool,
     pub is_join: bool,
+    /// On the outer side of a join: something that is NULL just when the relation has no row.
+    pub presence: Option<Expr>,
     /// It is a function, VALUES or a CTE, which FOR UPDATE passes over.
     pub is_constant: bool,
 }
 
 impl Relation {
     pub fn as_record(&self) -> Expr {
-        let names = self.columns.iter().map(|column| column.name.clone()).collect();
-        Expr::new(
-            Op::Record(names),
-            self.columns.iter().map(|column| column.value.clone()).collect(),
-            Type::RECORD,
-        )
+        // An alias does not rename the fields of a table's row.
+        let names = match &self.table {
+            Some((layout, _)) => layout
+                .table
+                .visible()
+                .take(self.columns.len())
+                .map(|(_, column)| column.name.as_str().into())
+                .collect(),
+            _ => self.columns.iter().map(|column| column.name.clone()).collect(),
+        };
+        let values = self.columns.iter().map(|column| column.value.clone()).collect();
+        let record = Expr::new(Op::Record(names), values, Type::RECORD);
+        let Some(presence) = &self.presence else { return record };
+        let is_absent = Expr::test(Op::IsNull, vec![presence.clone()]);
+        Expr::new(Op::Case, vec![is_absent, Expr::null(Type::RECORD), record], Type::RECORD)
     }
 }
 

@@ -124,8 +124,7 @@ impl Binder<'_> {
     }
 
     fn immutable(&mut self, clause: &'static str, text: &str) -> Result<Expr> {
-        let mut value = self.row_expression(clause, &parse_expression(text)?)?;
-        self.settle(&mut value)?;
+        let value = self.row_expression(clause, &parse_expression(text)?)?;
         if value.volatility() != Volatility::Immutable {
             return Err(Error::new(
                 INVALID_OBJECT_DEFINITION,

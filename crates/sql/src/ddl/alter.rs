@@ -220,6 +220,15 @@ impl Editor<'_> {
             !self.views_using(table.oid, Some(place)).is_empty(),
             "altering the type of a column that a view uses",
         )])?;
+        let generated = &self.binder().layout(self.catalog.table(table.oid))?.generated;
+        let is_generated = table.columns[place].generated == Generated::Stored;
+        refuse([
+            (
+                generated.iter().any(|(_, value)| value.reads(|slot| slot == place)),
+                "altering the type of a column that a generated column uses",
+            ),
+            (is_generated && definition.raw_default.is_some(), "USING for a generated column"),
+        ])?;
         let (ty, modifier) = self.binder().type_name(required(&definition.type_name)?)?;
         check_column_type(&table.columns[place].name, ty)?;
         let mut binder = self.binder().over_table(table);

@@ -226,6 +226,15 @@ impl Editor<'_> {
             initially_deferred: constraint.initdeferred,
             validated: true,
         };
+        let assigns = key.on_update == ReferentialAction::Cascade
+            || [key.on_update, key.on_delete]
+                .iter()
+                .any(|action| matches!(action, ReferentialAction::SetNull | ReferentialAction::SetDefault));
+        let is_generated = key
+            .columns
+            .iter()
+            .any(|&place| table.columns[place].generated == crate::catalog::Generated::Stored);
+        refuse([(assigns && is_generated, "a foreign key whose action sets a generated column")])?;
         check_key_types(table, &key, &parent).map(|()| key)
     }
 }

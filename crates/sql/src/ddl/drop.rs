@@ -12,7 +12,7 @@ use crate::parse::{Name, Syntax, ast, required, strings, unpack, unsupported};
 /// The name in a statement that may be about any kind of object.
 pub fn object_name(node: &ast::Node) -> Result<Vec<&str>> {
     match required(&node.node)? {
-        Syntax::List(list) => strings(&list.items),
+        Syntax::List(list) => strings(&list.items).map_err(|_| Error::unsupported("this kind of object")),
         Syntax::TypeName(ty) => strings(&ty.names),
         Syntax::String(name) => Ok(vec![&name.sval]),
         other => Err(unsupported(other)),

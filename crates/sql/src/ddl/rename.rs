@@ -69,6 +69,9 @@ impl Editor<'_> {
         if !self.is_absent(name, alter.missing_ok) {
             let (object, schema) =
                 (self.subject(alter.object_type(), name)?, self.catalog.schema_oid(&alter.newschema)?);
+            if schema == object.identity().1 {
+                return Ok(tag(alter.object_type()));
+            }
             for sequence in self.owned_sequences(object.oid(), None) {
                 self.relocate(sequence.oid, schema, &sequence.name)?;
             }

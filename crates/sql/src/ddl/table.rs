@@ -22,6 +22,7 @@ impl Editor<'_> {
             (create.partspec.is_some() || create.partbound.is_some(), "partitioning"),
             (!create.inh_relations.is_empty(), "inheritance"),
             (create.of_typename.is_some(), "a typed table"),
+            (create.oncommit() > ast::OnCommitAction::OncommitNoop, "ON COMMIT"),
             (!create.tablespacename.is_empty(), "a tablespace"),
         ])?;
         check_storage_options(&create.options)?;

@@ -152,7 +152,12 @@ impl Partition<'_> {
             (FrameEdge::Offset { preceding, .. }, Value::Record(pair)) => {
                 let (key, own, limit) = (&self.window.order[0], &pair[0].value, &pair[1].value);
                 let direction = compare_values(key, limit, own);
-                if own.is_null() != limit.is_null() || direction.is_ne() && direction.is_lt() != *preceding {
+                let is_lost = |value: &Value| match value {
+                    Value::Float(number) => number.is_nan(),
+                    Value::Numeric(number) => number.to_string() == "NaN",
+                    other => other.is_null(),
+                };
+                if is_lost(own) != is_lost(limit) || direction.is_ne() && direction.is_lt() != *preceding {
                     return Err(invalid());
                 }
                 let is_before = |other: &Row| {

@@ -210,7 +210,10 @@ impl Execution<'_> {
                     self.set_row(write.first, &old);
                     self.set_row(clause.excluded, &row);
                     let Some(change) = self.updated(write, update, key.clone(), old).await? else { continue };
-                    self.changed.borrow_mut().insert(key);
+                    // Its assignments may have run a WITH query that changed the row first.
+                    if !self.changed.borrow_mut().insert(key) {
+                        continue;
+                    }
                     let keys = if let Change::Row { new: Some(new), .. } = &change {
                         arbiter_keys(new)?
                     } else {

@@ -4,6 +4,11 @@ use super::{Optimized, Wish, access, optimize};
 use crate::expression::{Comparison, Expr, Op};
 use crate::plan::{Join, JoinKind, JoinMethod, Node, Plan, Slots};
 
+/// For so few left rows, a round trip each is better than reading all of a table that may be large.
+const FEW_ROWS: f64 = 100.0;
+/// The most operators in a plan that is optimized on trial, since trials nest.
+const LARGEST_TRIAL: usize = 12;
+
 pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     let volatile = conjuncts.extract_if(.., |conjunct| conjunct.is_volatile()).collect();
     let right_slots = plan.inputs[1].written();
@@ -124,13 +129,40 @@ fn attach(kind: JoinKind, mut left: Optimized, mut right: Plan, mut condition: V
             let pays = left.rows * keyed.rows <= access::choose(scan, &local, &anything).rows.max(1000.0);
             (keys.any(|key| reads(key, &left_slots)) && pays).then_some(JoinMethod::Lookup)
         }
-        _ => (!right.free(&[]).is_disjoint(&left_slots)).then_some(JoinMethod::Loop),
+        _ => {
+            let is_lateral = !right.free(&[]).is_disjoint(&left_slots);
+            let pays = || left.rows <= FEW_ROWS && is_keyed(&right, &condition, &left_slots);
+            (is_lateral || pays()).then_some(JoinMethod::Loop)
+        }
     };
     let Some(method) = method.or((left.rows <= 1.0 && !right.is_volatile()).then_some(JoinMethod::Loop))
     else {
         return hash(kind, left, optimize(right, local, &anything), correlated);
     };
     combine(Join { kind, condition: Vec::new(), method }, left, optimize(right, condition, &anything))
+}
+
+/// Whether, given one left row, a small plan would read only parts of its tables.
+fn is_keyed(right: &Plan, condition: &[Expr], left_slots: &Slots) -> bool {
+    fn size(plan: &Plan) -> usize {
+        1 + plan.inputs.iter().map(size).sum::<usize>()
+    }
+    if size(right) > LARGEST_TRIAL || right.clone().is_volatile() {
+        return false;
+    }
+    let (mut all_narrow, mut any_keyed) = (true, false);
+    optimize(right.clone(), condition.to_vec(), &Wish::default()).plan.walk(&mut |plan| {
+        if let Node::Scan(scan) = &mut plan.node {
+            all_narrow &= scan.access.ranges.first().is_some_and(|range| !range.prefix.is_empty());
+            any_keyed |= scan
+                .access
+                .ranges
+                .iter_mut()
+                .flat_map(|range| range.expressions())
+                .any(|key| reads(key, left_slots));
+        }
+    });
+    all_narrow && any_keyed
 }
 
 fn hash(kind: JoinKind, mut left: Optimized, mut right: Optimized, mut condition: Vec<Expr>) -> Optimized {

@@ -12,6 +12,28 @@ pub(super) fn annotate(program: &mut Program) {
     program.ctes.iter_mut().for_each(|cte| annotate_query(&mut cte.plan, &mut cte.outputs, &looked_at));
 }
 
+/// Drops the computed columns that nothing reads.
+pub(super) fn prune(program: &mut Program) {
+    fn within(plan: &mut Plan, outputs: &mut [Expr], read: &Slots, pruned: &mut bool) {
+        plan.walk(&mut |plan| {
+            let Node::Project(values) = &mut plan.node else { return };
+            *pruned |=
+                values.extract_if(.., |(slot, value)| !read.contains(slot) && !value.is_volatile()).count()
+                    > 0;
+            if values.is_empty() {
+                *plan = plan.inputs.remove(0);
+            }
+        });
+        each_subquery(plan, outputs, &mut |plan, output| within(plan, output, read, pruned));
+    }
+    let mut pruned = true;
+    while std::mem::take(&mut pruned) {
+        let read = looked_at(&mut program.plan, &mut program.outputs, &mut program.ctes);
+        within(&mut program.plan, &mut program.outputs, &read, &mut pruned);
+        program.ctes.iter_mut().for_each(|cte| within(&mut cte.plan, &mut cte.outputs, &read, &mut pruned));
+    }
+}
+
 /// Every slot whose value can affect what a statement does.
 pub fn looked_at(plan: &mut Plan, outputs: &mut [Expr], ctes: &mut [Cte]) -> Slots {
     let mut slots = Slots::new();

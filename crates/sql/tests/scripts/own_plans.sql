@@ -105,3 +105,13 @@ EXPLAIN SELECT * FROM fans WHERE name LIKE 'Ad%';
 --> Index Scan using fans_pkey on fans
 -->   Index Cond: name LIKE 'Ad%'
 -->   Filter: (fans.name ~~ 'Ad%')
+-- A few rows do not make a subquery read its whole table.
+EXPLAIN SELECT * FROM seats LEFT JOIN (SELECT account, sum(total) FROM orders GROUP BY 1) spent ON account = sold_to WHERE event = 1;
+--> QUERY PLAN:text
+--> Nested Loop Left Join
+-->   ->  Index Scan using seats_pkey on seats
+-->         Index Cond: event = 1
+-->   ->  Aggregate
+-->         Group Key: orders.account
+-->         ->  Index Scan using orders_account_idx on orders
+-->               Index Cond: account = seats.sold_to

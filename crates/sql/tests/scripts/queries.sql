@@ -408,3 +408,23 @@ DROP TABLE venues CASCADE;
 --> DROP TABLE
 SELECT * FROM billing;
 --> ERROR 42P01
+-- A row that an outer join leaves out is NULL, not a row of NULLs.
+CREATE TABLE halls (id int);
+--> CREATE TABLE
+INSERT INTO halls VALUES (1), (9), (NULL);
+--> INSERT 0 3
+SELECT h.id, count(p.*), json_agg(p) FILTER (WHERE p.id = 14 OR p IS NULL) FROM halls h LEFT JOIN performances p ON p.venue_id = h.id GROUP BY 1;
+--> id:int4 | count:int8 | json_agg:json
+--> 1 | 2 | NULL
+--> 9 | 1 | [{"id":14,"venue_id":9,"title":"Faust"}]
+--> NULL | 0 | [null]
+SELECT a::text, b::text FROM (SELECT * FROM halls) a FULL JOIN halls b ON a.id = b.id;
+--> a:text | b:text
+--> () | NULL
+--> (1) | (1)
+--> (9) | (9)
+--> NULL | ()
+WITH RECURSIVE halls (n) AS (SELECT 1 UNION SELECT 2) SELECT * FROM halls;
+--> n:int4
+--> 1
+--> 2
