@@ -170,6 +170,7 @@ async fn copy_in(
                 context,
                 transaction,
                 vec![Changes { layout: layout.clone(), rows: std::mem::take(&mut rows) }],
+                None,
             )
             .await?;
             memory.clear();

@@ -142,7 +142,13 @@ impl<'a> Execution<'a> {
         }
         let changes = self.changes.take();
         if !changes.is_empty() {
-            Box::pin(apply(self.context, self.transaction, changes)).await?;
+            Box::pin(apply(
+                self.context,
+                self.transaction,
+                changes,
+                self.program.writes.then(|| self.lock_wait()),
+            ))
+            .await?;
         }
         self.context.locks.settle(&self.lock_tally);
         Ok(())

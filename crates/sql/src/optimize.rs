@@ -12,7 +12,7 @@ use datum::{Type, Value};
 pub use liveness::looked_at;
 
 use crate::expression::{Expr, Op, Slot, SubqueryKind};
-use crate::plan::{Cte, JoinKind, Limit, Node, Plan, Program, SortKey};
+use crate::plan::{Cte, JoinKind, Limit, Node, Plan, Program, Slots, SortKey};
 
 /// What the operators above would like of a plan's rows.
 #[derive(Clone, Default)]
@@ -123,11 +123,12 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
         plan.inputs[0] = first;
         return Optimized { plan, ordered: false, rows: 1.0 }.filter(conjuncts);
     }
+    let own = if conjuncts.is_empty() { Slots::new() } else { plan.written() };
     let inputs = std::mem::take(&mut plan.inputs);
     let mut pushed = vec![Vec::new(); inputs.len()];
     conjuncts.retain(|conjunct| {
         let below: Option<Vec<_>> =
-            (0..inputs.len()).map(|input| push_below(&plan.node, input, conjunct)).collect();
+            (0..inputs.len()).map(|input| push_below(&plan.node, &own, input, conjunct)).collect();
         let Some(below) = below.filter(|below| !below.is_empty()) else { return true };
         pushed.iter_mut().zip(below).for_each(|(pushed, conjunct)| pushed.push(conjunct));
         false
@@ -177,8 +178,11 @@ fn first_row_for_extreme(plan: &Plan) -> Option<Plan> {
 }
 
 /// The form that a condition on `node`'s rows takes on those of one input, if it can move there.
-fn push_below(node: &Node, input: usize, conjunct: &Expr) -> Option<Expr> {
-    let reads_only = |keys: &[Slot]| !keys.is_empty() && !conjunct.reads(|slot| !keys.contains(&slot));
+/// Slots that are not its `own` belong to an outer row.
+fn push_below(node: &Node, own: &Slots, input: usize, conjunct: &Expr) -> Option<Expr> {
+    let reads_only = |keys: &[Slot]| {
+        !keys.is_empty() && !conjunct.reads(|slot| own.contains(&slot) && !keys.contains(&slot))
+    };
     match node {
         _ if conjunct.is_volatile() => None,
         Node::With { .. } => Some(conjunct.clone()),

@@ -221,9 +221,12 @@ fn keys_hold_against_rivals() {
     tell(
         "
         a BEGIN; INSERT INTO child VALUES (1, 1, 'x')
-        b BEGIN; INSERT INTO child VALUES (2, 2, 'x')
+        b BEGIN; INSERT INTO child VALUES (1, 2, 'y')
         c BEGIN; DELETE FROM t WHERE id = 1
+        d BEGIN
+        d INSERT INTO child VALUES (2, 2, 'x')      => …
         a COMMIT
+        d …                                         => ERROR 23505
         b COMMIT                                    => ERROR 40001
         c COMMIT                                    => ERROR 40001
         a BEGIN; INSERT INTO child VALUES (3, 2)
@@ -271,9 +274,9 @@ fn a_conflict_names_its_row() {
     let mut world = World::new();
     let (mut first, mut second) = (world.set_up(SETUP), world.connect());
     world.ask(&mut first, "BEGIN; INSERT INTO child VALUES (1, 1, 'x')");
-    world.ask(&mut second, "INSERT INTO child VALUES (2, 2, 'x')");
+    world.ask(&mut second, "INSERT INTO child VALUES (1, 2, 'y')");
     let error = world.cluster.block_on(first.run("COMMIT")).unwrap_err();
-    assert_eq!(error.detail.as_deref(), Some("Key (code)=(x) of table \"child\"."));
+    assert_eq!(error.detail.as_deref(), Some("Key (id)=(1) of table \"child\"."));
 }
 
 #[test]

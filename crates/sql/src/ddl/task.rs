@@ -234,6 +234,6 @@ pub(super) async fn copy_rows(
             return Ok(count);
         }
         count += changes.rows.len() as u64;
-        write_rows(context, transaction, &changes).await?;
+        write_rows(context, transaction, &changes, None).await?;
     }
 }

@@ -9,12 +9,15 @@ use bytes::Bytes;
 use datum::{Environment, Error, Result, Value, code};
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId};
-use transaction::{Addition, Transaction};
+use transaction::{Addition, LockMode, Transaction, Wait};
 
 use super::{foreign, pace};
 use crate::catalog::{Entry, IndexKind, KeySource, Layout};
 use crate::context::Context;
 use crate::failure::{Outcome, show};
+
+/// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
+const MOST_QUEUED_FOR: usize = 64;
 
 pub struct Changes {
     pub layout: Rc<Layout>,
@@ -60,10 +63,16 @@ pub fn complete_row(layout: &Layout, row: &mut [Value], environment: &dyn Enviro
     Ok(())
 }
 
-pub async fn apply(context: &Context, transaction: &Transaction, changes: Vec<Changes>) -> Outcome<()> {
+/// With a `wait`, the caller must be ready to run the statement again.
+pub async fn apply(
+    context: &Context,
+    transaction: &Transaction,
+    changes: Vec<Changes>,
+    wait: Option<Wait>,
+) -> Outcome<()> {
     let mut related = Vec::new();
     for changes in changes {
-        write(context, transaction, &changes).await?;
+        write(context, transaction, &changes, wait).await?;
         if changes.layout.is_referenced || !changes.layout.table.foreign_keys.is_empty() {
             related.push(changes);
         }
@@ -78,7 +87,12 @@ struct Probe {
 }
 
 /// Writes rows and their index entries, but knows nothing of foreign keys.
-pub async fn write(context: &Context, transaction: &Transaction, changes: &Changes) -> Outcome<()> {
+pub async fn write(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+    wait: Option<Wait>,
+) -> Outcome<()> {
     let layout = &*changes.layout;
     transaction.guard_schema(TableId(layout.table.oid));
     let mut scratch = context.engine.scratch.take();
@@ -120,6 +134,13 @@ pub async fn write(context: &Context, transaction: &Transaction, changes: &Chang
         }
     }
     context.engine.scratch.set(scratch);
+    // Two people do pick the same name at once. Queueing for it gives the second 23505 rather than 40001.
+    // A primary key is nearly always generated, and not worth the message.
+    let chosen =
+        probes.iter().zip(&probed).filter(|(probe, _)| probe.index != 0 && probed.len() <= MOST_QUEUED_FOR);
+    let chosen: Vec<Key> = chosen.map(|(_, key)| key.clone()).collect();
+    let wait = wait.filter(|_| !chosen.is_empty());
+    wait.inspect(|_| transaction.claim_ahead(&chosen, LockMode::Write));
     if !probed.is_empty() {
         let (found, mut seen) = (transaction.get(&probed, Columns::NONE).await?, HashSet::default());
         let mut is_taken =
@@ -130,6 +151,9 @@ pub async fn write(context: &Context, transaction: &Transaction, changes: &Chang
         {
             return Err(unique_violation(layout, *index, row, context).into());
         }
+    }
+    if let Some(wait) = wait {
+        Box::pin(transaction.lock(&chosen, LockMode::Write, wait)).await?;
     }
     for (key, stored) in puts {
         pace(context, 1).await;

@@ -235,7 +235,7 @@ async fn act(
         rows.push(Change::Row { old: Some(old), new: Some(new) });
     }
     let changes = Changes { layout, rows };
-    write(context, transaction, &changes).await?;
+    write(context, transaction, &changes, None).await?;
     Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
 }
 
