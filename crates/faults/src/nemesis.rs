@@ -57,6 +57,10 @@ pub struct Arguments {
     #[arg(long, allow_hyphen_values = true)]
     #[arg(default_value = "--gateways 3 --journals 3 --subscribers 6 --checkers 2 --shards 2")]
     plan: String,
+    /// The size to which `reshape` takes it, and from which it takes it back. Keep the gateways as they are
+    #[arg(long, allow_hyphen_values = true)]
+    #[arg(default_value = "--gateways 3 --journals 5 --subscribers 10 --checkers 3 --shards 3")]
+    other_plan: String,
     #[command(flatten)]
     clients: Clients,
 }
@@ -70,7 +74,8 @@ impl Arguments {
 pub fn run(arguments: &Arguments) -> Result<()> {
     network::enter_sandbox()?;
     ensure!(!arguments.dir.exists(), "{} exists already", arguments.dir.display());
-    let cluster = Cluster::create(&arguments.dir, arguments.machines.into(), &arguments.plan)?;
+    let cluster =
+        Cluster::create(&arguments.dir, arguments.machines.into(), [&arguments.plan, &arguments.other_plan])?;
     let urls = cluster.await_health(RECOVERY_SECONDS).context("the new cluster did not start")?.urls();
     let writer = Writer::create(&arguments.history())?;
     let mut nemesis = Nemesis { arguments, cluster, urls: &urls, writer: &writer };
@@ -162,6 +167,9 @@ impl Nemesis<'_> {
     }
 
     fn recover(&self, kind: Kind) -> Result<()> {
+        if kind == Kind::Reshape {
+            cluster::output(self.cluster.scale(2 * RECOVERY_SECONDS)?)?;
+        }
         self.cluster.await_health(RECOVERY_SECONDS)?;
         // A bad block lies unnoticed until it is read. This reads them all, and the replica then has to mend itself.
         if kind == Kind::Corrupt && self.cluster.verify().is_err() {

@@ -1,4 +1,4 @@
-//! The cluster under test, handled as an operator would: by `plan`, `init`, `run`, `status` and `verify`.
+//! The cluster under test, handled as an operator would: by `plan`, `init`, `run`, `status`, `scale` and `verify`.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -37,17 +37,26 @@ impl Status {
 
 pub struct Cluster {
     root: PathBuf,
+    /// The cluster file in force, and the one that it takes turns with.
+    files: [String; 2],
     /// Each leads a process group, which is the whole machine.
     supervisors: Vec<Child>,
 }
 
 impl Cluster {
-    pub fn create(root: &Path, machines: usize, plan: &str) -> Result<Cluster> {
+    pub fn create(root: &Path, machines: usize, plans: [&str; 2]) -> Result<Cluster> {
         fs::create_dir_all(root).with_context(|| format!("creating {}", root.display()))?;
-        let mut cluster = Cluster { root: root.to_owned(), supervisors: Vec::new() };
-        let mut planning = ledgerline("plan")?;
-        planning.args(plan.split_whitespace()).args((0..machines).map(network::host));
-        fs::write(root.join("cluster.toml"), output(planning)?)?;
+        let [first, second] = plans.map(|plan| {
+            let mut planning = ledgerline("plan")?;
+            planning
+                .args(["--cluster", "fa17"])
+                .args(plan.split_whitespace())
+                .args((0..machines).map(network::host));
+            output(planning)
+        });
+        let mut cluster =
+            Cluster { root: root.to_owned(), files: [first?, second?], supervisors: Vec::new() };
+        fs::write(cluster.file(), &cluster.files[0])?;
         (0..machines).try_for_each(network::plug_in)?;
         (0..machines).try_for_each(|machine| output(cluster.command(machine, "init")?).map(drop))?;
         cluster.supervisors = (0..machines).map(|machine| cluster.spawn(machine)).collect::<Result<_>>()?;
@@ -116,6 +125,19 @@ impl Cluster {
         }
     }
 
+    pub fn swap_files(&mut self) -> Result<()> {
+        self.files.reverse();
+        Ok(fs::write(self.file(), &self.files[0])?)
+    }
+
+    /// A command that makes the cluster what its file says, and fails if that takes longer than `seconds`.
+    pub fn scale(&self, seconds: u32) -> Result<Command> {
+        let mut command = Command::new("timeout");
+        command.arg(seconds.to_string()).arg(std::env::current_exe()?).arg("scale");
+        command.arg("--file").arg(self.file()).arg("--dir").arg(self.disk(0));
+        Ok(command)
+    }
+
     pub fn verify(&self) -> Result<String> {
         let mut command = ledgerline("verify")?;
         command.arg("--dir").arg(self.disk(0));
@@ -134,6 +156,10 @@ impl Cluster {
         Ok(panics)
     }
 
+    fn file(&self) -> PathBuf {
+        self.root.join("cluster.toml")
+    }
+
     fn log(&self, machine: usize) -> PathBuf {
         self.root.join(format!("{}.log", network::host(machine)))
     }
@@ -147,7 +173,7 @@ impl Cluster {
     fn command(&self, machine: usize, verb: &str) -> Result<Command> {
         let mut command = network::on(machine);
         command.arg(std::env::current_exe()?).args([verb, "--insecure", "--host", &network::host(machine)]);
-        command.arg("--file").arg(self.root.join("cluster.toml")).arg("--dir").arg(self.disk(machine));
+        command.arg("--file").arg(self.file()).arg("--dir").arg(self.disk(machine));
         Ok(command)
     }
 }

@@ -6,7 +6,7 @@ use std::fmt;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use super::cluster::{Cluster, Process, Status, output};
 use super::network;
 
+const SCALING_SECONDS: u32 = 10;
 const FLURRY_BLOWS: usize = 60;
 const BLOCK_BYTES: usize = 4096;
 /// Long enough for the cluster to give a machine up for dead, and start replacing it.
@@ -59,6 +60,8 @@ pub enum Kind {
     FullDisk,
     /// Dozens of kills, pauses and cuts anywhere, each landing in the recovery from the last
     Flurry,
+    /// A flurry while the cluster grows or shrinks
+    Reshape,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -153,7 +156,7 @@ impl Kind {
                 with_disks.into_iter().chain([Machine, LeaderMachine]).collect()
             }
             Kind::Corrupt => with_disks.to_vec(),
-            Kind::Flurry => vec![Everything],
+            Kind::Flurry | Kind::Reshape => vec![Everything],
         }
     }
 
@@ -203,6 +206,13 @@ impl Kind {
             Kind::Corrupt => victim.while_down(cluster, || corrupt(&data, random))?,
             Kind::FullDisk => fill_disk(victim, cluster, 2 * time)?,
             Kind::Flurry => flurry(victim, cluster, random)?,
+            Kind::Reshape => {
+                cluster.swap_files()?;
+                let mut scaling = cluster.scale(SCALING_SECONDS)?.stderr(Stdio::null()).spawn()?;
+                flurry(victim, cluster, random)?;
+                network::heal(machines)?;
+                scaling.wait()?;
+            }
         }
         network::heal(machines)
     }
