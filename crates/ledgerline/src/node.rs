@@ -119,8 +119,9 @@ impl Share {
         let roles: Vec<_> =
             topology.nodes.values().filter(|it| site.runs(&it.machine)).map(|it| it.role).collect();
         let count = |role| roles.iter().filter(|it| **it == role).count().max(1);
-        // Gateways do about half of a cluster's work, not counting their clients'.
-        let gateway_cores = if roles.len() == 1 { cores() } else { cores() / 2 };
+        // Even on a machine of their own, the rest goes to the network and to clients beside them.
+        // Fewer, busier threads also send fewer, fuller packets.
+        let gateway_cores = cores() / 2;
         Share {
             gateway_workers: (gateway_cores / count(Role::Gateway)).max(1),
             storage_memory_bytes: (memory_bytes() / 3 / count(Role::Storage)).clamp(32 << 20, 4 << 30),
