@@ -1,0 +1,72 @@
+# Checking the promises from outside
+
+**Problem.** The simulator shares the authors' picture of the system, and has no real sockets, disks or
+supervisor. So [docs/promises.md](../docs/promises.md) was listed from the customer's brief and the design, and
+`ledgerline faults` was written from that list, by someone who wrote none of the database.
+
+All runs had five network namespaces as machines, on one 32-core machine that was shared, at a load average of
+50 to 180 and once 440. Verdicts do not depend on that. Gaps do, and are upper bounds.
+
+## Choices
+
+- **A mark in every writing transaction.** The final state then says what became of each one, so an outcome in
+  doubt is checked as strictly as a known one. Lone statements cannot carry a mark, and are bounded by counting.
+- **One graph for snapshot isolation.** Each transaction is two points, its snapshot and its commit, and any cycle
+  is a breach. That replaces a search for each named anomaly, and covers the reads of transactions that failed.
+- **Clients are never cut off from their gateway,** because a gateway that has lost the cluster is the one most
+  likely to answer wrongly.
+- **Gaps come from probes that touch eight partitions.** "Something committed somewhere" would hide a dead checker.
+
+## Can it fail?
+
+It fails PostgreSQL at READ COMMITTED (2,339 violations in 10 s) and passes it at REPEATABLE READ. We also planted
+ten of the simulator's bugs in the real binary, and ran each for 15 to 120 s under the faults that suit it.
+
+| planted bug | result |
+|---|---|
+| an entry commits after its deadline | caught, in flurries |
+| intents are not checked | caught, with no fault |
+| pending deltas are not counted | caught, with no fault |
+| deltas pass although reads are not validated | caught, with no fault |
+| a read waits for longer than two seconds | caught, with a whole range frozen |
+| a replica answers for an epoch that it has not applied | missed with one replica frozen; caught in flurries |
+| an unknown outcome is reported as an abort | missed with machines isolated; caught with them deafened |
+| a range that was read holds no shared intent | **missed** |
+| an empty replica takes itself for whole | **missed**, twice |
+| a read joins a request for a snapshot that is in flight | **missed**, twice |
+
+So the simulator is the sharper tool, and this one is the more real. We did not establish why the last three get
+through. The last needs a commit to be acknowledged within one loopback round trip, and this kernel cannot delay packets.
+
+Planting them showed a hole in the first 362 faults: none lasted over 4 s while a gateway was cut off, and a commit is
+patient for 5, so not one client had seen 40003. A fifth of all faults now last 6 to 8 s.
+
+## Runs
+
+| commit | faults | operations | beside it | broken promises |
+|---|---|---|---|---|
+| 2b80b60 | 236, of 14 kinds | 737,779 | peak at 200 commits/s: 180,223 acknowledged, all found | none |
+| just before b8e94a3 | 126, of 14 kinds | 386,463 | | none |
+| just before 63073de | 29 flurries of 60 steps | 155,621 | | none |
+| just before 3578d7b | 12 flurries while growing or shrinking | 103,189 | | none |
+
+The short version in `make test` did find one: after every process was killed, a read could wait 2.6 to 3.6 s, in
+3 runs of 8.
+
+## adya
+
+| run | committed | verdict |
+|---|---|---|
+| no faults; REPEATABLE READ, and READ COMMITTED, as strong snapshot isolation | 3,823 and 3,802 | valid |
+| no faults; SERIALIZABLE as strictly serializable | 3,425 | valid |
+| 58 faults; REPEATABLE READ as strong snapshot isolation | 14,669 | valid |
+| 33 faults; SERIALIZABLE as strictly serializable | 7,521 | valid |
+| a weaker level: our REPEATABLE READ as serializable | 3,839 | caught, G2-item |
+| a weaker level: PostgreSQL's READ COMMITTED as snapshot isolation | 1,941 | caught, G-single-item |
+| planted: a replica answers for an epoch that it has not applied | 3,738 | caught, G-single-item |
+| planted: intents are not checked; an entry commits after its deadline | 1,504 and 2,440 | **missed**, while our checker caught both in the same runs |
+
+**The two runs with faults failed at first,** with aborted reads of three transactions. Each had ended after 5 to
+7 s, which is when a commit gets 40003, and adya's PostgreSQL client files every error from COMMIT as an abort. So
+the test was wrong. We gave adya a client that differs in filing 40003 as unknown (`ledgerline faults adya`), had it
+reviewed by someone else, and repeated both runs with the same seeds. Each then met two 40003s, and passed.
