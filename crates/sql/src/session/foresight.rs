@@ -103,8 +103,15 @@ impl Parameters {
 pub struct Foresight {
     known: Parameters,
     statements: usize,
-    /// Kept only in a lesson: each statement, what was known by then, and the keys that it read.
-    lesson: Option<Vec<(Rc<Habits>, Parameters, Vec<Key>)>>,
+    /// Kept only by a transaction that is learned from.
+    lesson: Option<Vec<Step>>,
+}
+
+/// One statement of a lesson, with what was known by then and the keys that it read.
+struct Step {
+    habits: Rc<Habits>,
+    known: Parameters,
+    read: Vec<Key>,
 }
 
 impl Foresight {
@@ -126,11 +133,11 @@ impl Foresight {
 
     pub fn after(&mut self, statement: &Statement, transaction: &Transaction) {
         if let Some(lesson) = self.lesson.as_mut().filter(|_| self.statements <= MOST_STATEMENTS) {
-            lesson.push((
-                statement.habits.clone(),
-                self.known.clone(),
-                transaction.keys_read_by_statement(MOST_VALUES),
-            ));
+            lesson.push(Step {
+                habits: statement.habits.clone(),
+                known: self.known.clone(),
+                read: transaction.keys_read_by_statement(MOST_VALUES),
+            });
         }
     }
 }
@@ -138,10 +145,10 @@ impl Foresight {
 impl Drop for Foresight {
     fn drop(&mut self) {
         let Some(lesson) = &self.lesson else { return };
-        for (place, (habits, known, _)) in lesson.iter().enumerate() {
+        for (place, Step { habits, known, .. }) in lesson.iter().enumerate() {
             let (so_far, to_come) = lesson.split_at(place + 1);
-            let is_new = |key: &&Key| !so_far.iter().any(|(_, _, read)| read.contains(key));
-            habits.learn(known, to_come.iter().flat_map(|(_, _, read)| read).filter(is_new).collect());
+            let is_new = |key: &&Key| !so_far.iter().any(|step| step.read.contains(key));
+            habits.learn(known, to_come.iter().flat_map(|step| &step.read).filter(is_new).collect());
         }
     }
 }
