@@ -116,14 +116,7 @@ fn encode_list<'a>(elements: impl Iterator<Item = &'a Value>, out: &mut Vec<u8>)
     out.push(END);
 }
 
-/// Whether [`decode`] gives back the very value, and not just an equal one (1.0 for 1.00).
-pub fn is_lossless(ty: Type) -> bool {
-    let ty = ty.element().unwrap_or(ty);
-    !ty.is_float()
-        && !matches!(ty, Type::NUMERIC | Type::BPCHAR | Type::INTERVAL | Type::JSONB | Type::RECORD)
-}
-
-/// Takes one value from the front of `input`.
+/// Takes one value from the front of `input`. It may be only equal to the one encoded: 1.0 for 1.00.
 pub fn decode(ty: Type, descending: bool, input: &mut &[u8]) -> Result<Value> {
     let mut reader = Reader { input, mask: if descending { 0xff } else { 0 } };
     reader.value(ty).ok_or_else(|| Error::new(code::DATA_CORRUPTED, format!("a key holds no valid {ty}")))
