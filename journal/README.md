@@ -1,0 +1,36 @@
+# The journal
+
+One page for each key decision: the problem, the options with their measurements, and what we guessed wrong.
+A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they stand now.
+
+## Versions
+
+- [Version 0.1](version-0.1.md): the textbook rules, beside PostgreSQL
+
+## The commit path
+
+- [The Raft log](the-raft-log.md): why we keep our own files
+- [A replica that comes back](a-replica-that-comes-back.md): keeping Raft safe with an empty or old disk
+- [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
+
+## Storage
+
+- [Old versions](versions-as-snapshots.md): RocksDB's snapshots, behind an ordered cache
+- [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
+- [Placement](placement.md): one stateless planner, and slivers before replicas
+
+## SQL and clients
+
+- [Values without types](values-without-types.md): and how we know that they are PostgreSQL's
+- [The client's side of a gateway](the-clients-side-of-a-gateway.md): one read and one write for each statement
+
+## Processes
+
+- [The driver](driver.md): one write for each peer, and a timer of its own
+- [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
+
+## Testing and measuring
+
+- [The simulator](the-simulator.md): and what it found
+- [The fault test](the-fault-test.md): holding real processes to the promises
+- [The load generator](the-load-generator.md): figures that do not flatter the database
