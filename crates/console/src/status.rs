@@ -127,10 +127,12 @@ fn process(state: &State, node: NodeId) -> Process {
     let spec = &state.topology.nodes[&node];
     let word = state.contacts.get(&node).map_or(&Word::Awaited, |contact| &contact.word);
     let report = state.report(node).cloned().unwrap_or_default();
+    let is_rejoining = report.metrics.iter().any(|(name, value)| name == "raft_recovering" && *value > 0);
     let (condition, pid, lag_ms) = match *word {
         Word::Awaited => ("not heard from yet", None, None),
         Word::Unreachable => ("down", None, None),
         Word::Silent => ("not answering", None, None),
+        Word::Heard { pid, lag_ms, .. } if is_rejoining => ("rejoining", Some(pid), lag_ms),
         Word::Heard { pid, lag_ms, .. } if !report.ready => ("catching up", Some(pid), lag_ms),
         Word::Heard { pid, lag_ms, .. } if lag_ms > Some(MAX_LAG_MS) => ("lagging", Some(pid), lag_ms),
         Word::Heard { pid, lag_ms, .. } => ("ready", Some(pid), lag_ms),

@@ -1,6 +1,7 @@
 //! The commands for many machines, with loopback addresses for hosts.
 
 use crate::harness::*;
+use serde_json::Value;
 use std::fs;
 use std::process::Command;
 use tempfile::{TempDir, tempdir};
@@ -8,9 +9,30 @@ use tempfile::{TempDir, tempdir};
 struct Fleet {
     directory: TempDir,
     network: String,
+    port: u16,
 }
 
 impl Fleet {
+    /// Three machines, each with a gateway.
+    fn start() -> (Fleet, [Process; 3]) {
+        let (network, port) =
+            (format!("127.255.{}", rand::random::<u8>()), rand::random_range(20_000..32_000));
+        let fleet = Fleet { directory: tempdir().unwrap(), network, port };
+        let ports =
+            format!("--client-port {port} --console-port {} --first-node-port {}", port + 1, port + 2);
+        let hosts = [1, 2, 3].map(|number| fleet.host(number)).join(" ");
+        let plan = ledgerline(&format!("plan {hosts} --gateways 3 --journals 2 {ports}")).succeeds();
+        fs::write(fleet.directory.path().join("cluster.toml"), plan).unwrap();
+        (1..=3).for_each(|number| drop(fleet.on_machine("init", number).succeeds()));
+        let machines = [1, 2, 3].map(|number| fleet.run(number));
+        fleet.verify_from(1);
+        (fleet, machines)
+    }
+
+    fn url(&self, number: u8) -> String {
+        format!("postgres://ledgerline@{}:{}/ledgerline", self.host(number), self.port)
+    }
+
     fn host(&self, number: u8) -> String {
         format!("{}.{number}", self.network)
     }
@@ -35,21 +57,14 @@ impl Fleet {
     }
 }
 
+const TABLE: &str = "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)";
+
 #[test]
 fn a_machine_is_replaced_under_its_own_name_and_then_under_another() {
-    let network = format!("127.255.{}", rand::random::<u8>());
-    let fleet = Fleet { directory: tempdir().unwrap(), network };
-    let port = rand::random_range(20_000..32_000);
-    let ports = format!("--client-port {port} --console-port {} --first-node-port {}", port + 1, port + 2);
-    let hosts = [1, 2, 3].map(|number| fleet.host(number)).join(" ");
-    let plan = ledgerline(&format!("plan {hosts} --gateways 3 --journals 2 {ports}")).succeeds();
+    let (fleet, [_first, second, third]) = Fleet::start();
     let file = fleet.directory.path().join("cluster.toml");
-    fs::write(&file, &plan).unwrap();
-    (1..=3).for_each(|number| drop(fleet.on_machine("init", number).succeeds()));
-    let [_first, second, third] = [1, 2, 3].map(|number| fleet.run(number));
-    fleet.verify_from(1);
-    let url = |number| format!("postgres://ledgerline@{}:{port}/ledgerline", fleet.host(number));
-    query(&url(2), "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)");
+    let plan = fs::read_to_string(&file).unwrap();
+    query(&fleet.url(2), TABLE);
 
     drop(second);
     fs::rename(fleet.directory.path().join("machine-2"), fleet.directory.path().join("lost")).unwrap();
@@ -63,5 +78,25 @@ fn a_machine_is_replaced_under_its_own_name_and_then_under_another() {
     fleet.command("scale --file cluster.toml", 1).succeeds();
     fleet.verify_from(4);
     assert!(!fleet.command("status --json", 4).succeeds().contains(&fleet.host(3)));
-    assert_eq!(query(&url(4), "SELECT sum(n) FROM t"), "500500");
+    assert_eq!(query(&fleet.url(4), "SELECT sum(n) FROM t"), "500500");
+}
+
+#[test]
+fn with_one_machine_gone_and_another_restarted_an_operator_restores_the_quorum() {
+    let (fleet, [_first, second, third]) = Fleet::start();
+    query(&fleet.url(1), TABLE);
+    drop((third, second));
+    let _second = fleet.run(2);
+
+    let waiting = eventually("a sequencer and two journal replicas to wait for their peers", || {
+        let status: Value = serde_json::from_str(&fleet.command("status --json", 1).succeeds()).unwrap();
+        let rejoining =
+            status["processes"].as_array()?.iter().filter(|process| process["state"] == "rejoining");
+        Some(rejoining.map(|process| process["node"].clone()).collect::<Vec<_>>()).filter(|it| it.len() == 3)
+    });
+    psql(&fleet.url(1), "INSERT INTO t VALUES (0)").fails_with("40001");
+    for node in waiting {
+        fleet.command(&format!("force-rejoin n{node}"), 1).succeeds();
+    }
+    assert_eq!(query(&fleet.url(1), "DELETE FROM t WHERE n = 1000; SELECT count(*) FROM t"), "999");
 }
