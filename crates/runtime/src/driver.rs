@@ -72,7 +72,6 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         events: Vec::new(),
         started: Instant::now(),
         due: Time::NEVER,
-        traffic: Traffic::default(),
         stop_by: None,
     };
     poll_fn(|task| {
@@ -91,15 +90,8 @@ struct Driver<N> {
     started: Instant,
     /// When the node wants its next turn.
     due: Time,
-    traffic: Traffic,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
-}
-
-#[derive(Default)]
-struct Traffic {
-    turns: u64,
-    messages_sent: u64,
 }
 
 impl<N: Node> Driver<N> {
@@ -122,14 +114,13 @@ impl<N: Node> Driver<N> {
     }
 
     fn turn(&mut self) -> Result<Time, Fatal> {
-        let Driver { node, context, network, events, traffic, stop_by, .. } = self;
+        let Driver { node, context, network, events, stop_by, .. } = self;
         std::mem::swap(events, &mut network.events.borrow_mut());
         for event in events.drain(..) {
             match event {
                 Event::Received(from, Message::Admin(Admin::Inspect)) => {
                     let (pid, topology_version) = (std::process::id(), node.topology().version);
-                    context
-                        .send(from, Admin::Report { report: report(node, traffic), pid, topology_version });
+                    context.send(from, Admin::Report { report: report(node), pid, topology_version });
                 }
                 Event::Received(from, Message::Admin(Admin::GetTopology)) => {
                     context.send(from, Admin::Topology(node.topology()));
@@ -141,13 +132,12 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, message) if !message.may_come_from(from) => {}
                 Event::Received(from, message) => node.receive(from, message, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
-                Event::WantsReport(asker) => drop(asker.send(report(node, traffic))),
+                Event::WantsReport(asker) => drop(asker.send(report(node))),
             }
         }
         let wanted = node.tick(context)?;
         network.topology.replace(node.topology());
-        traffic.turns += 1;
-        traffic.messages_sent += context.outbox.len() as u64;
+        metrics::count_turn(context.outbox.len());
         for (to, message) in context.outbox.drain(..) {
             network.send(to, message);
         }
@@ -225,10 +215,8 @@ async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
     Ok(())
 }
 
-fn report(node: &impl Node, traffic: &Traffic) -> Report {
+fn report(node: &impl Node) -> Report {
     let mut report = node.report();
     report.metrics.extend(metrics::of_process());
-    report.metrics.push(("turns_total".to_owned(), traffic.turns));
-    report.metrics.push(("messages_sent_total".to_owned(), traffic.messages_sent));
     report
 }

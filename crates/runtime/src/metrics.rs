@@ -5,9 +5,14 @@ use protocol::Report;
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 const MAX_REQUEST_BYTES: u64 = 8 << 10;
+
+// Of the whole process, because a gateway drives a node on each of its threads.
+static TURNS: AtomicU64 = AtomicU64::new(0);
+static MESSAGES_SENT: AtomicU64 = AtomicU64::new(0);
 
 /// Each report comes with its labels, such as `node="7",role="router"`.
 pub fn prometheus<'a>(reports: impl IntoIterator<Item = (String, &'a Report)>) -> String {
@@ -36,12 +41,19 @@ pub fn is_counter(name: &str) -> bool {
     name.ends_with("_total") || name.ends_with("_bucket")
 }
 
-/// What the operating system knows of this process.
+pub(crate) fn count_turn(messages_sent: usize) {
+    TURNS.fetch_add(1, Relaxed);
+    MESSAGES_SENT.fetch_add(messages_sent as u64, Relaxed);
+}
+
+/// What this process has done, and what the operating system knows of it.
 pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let cpu_micros = time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000;
     let second_field = |path| std::fs::read_to_string(path).ok()?.split(' ').nth(1)?.parse::<u64>().ok();
     let metrics = [
+        ("turns_total", TURNS.load(Relaxed)),
+        ("messages_sent_total", MESSAGES_SENT.load(Relaxed)),
         ("process_cpu_microseconds_total", cpu_micros),
         // The time for which the node's thread was ready to run, and found no processor free.
         (
