@@ -10,7 +10,7 @@ demo: build
 	target/release/ledgerline demo
 
 test: lint
-	cargo test --release --locked --workspace
+	cargo test --release --locked --workspace --no-fail-fast
 	tests/clients/run
 
 lint:
