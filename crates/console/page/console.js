@@ -3,7 +3,7 @@
 const LAGGING_MS = 500;
 const SATURATED = 0.9;
 const STARVED = 0.25;
-const HOT_PER_S = 20;
+const HOT_PER_S = 5;
 const MAX_FINDINGS = 6;
 
 const CHARTS = [
