@@ -95,12 +95,14 @@ impl Key {
 }
 
 impl Clone for Key {
+    #[inline]
     fn clone(&self) -> Key {
         Key::from(&self[..])
     }
 }
 
 impl From<&[u8]> for Key {
+    #[inline]
     fn from(bytes: &[u8]) -> Key {
         Key(SmallVec::from_slice(bytes))
     }
@@ -109,12 +111,14 @@ impl From<&[u8]> for Key {
 impl Deref for Key {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }
 }
 
 impl Borrow<[u8]> for Key {
+    #[inline]
     fn borrow(&self) -> &[u8] {
         self
     }

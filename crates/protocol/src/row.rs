@@ -51,6 +51,7 @@ impl<'a> Cell<'a> {
     }
 
     /// Takes the first cell off a row.
+    #[inline]
     pub fn take(row: &mut &'a [u8]) -> Result<Cell<'a>, Malformed> {
         let (scale, high) = match *row.split_off_first().ok_or(Malformed)? {
             NULL => return Ok(Cell::Null),

@@ -275,6 +275,7 @@ impl Shrinker {
             long_scan_rows_per_turn: count 1..=8,
             most_long_scans: count 1..=2,
             page_rows: count 4..=32,
+            least_barren_rows: count 1..=2,
             page_bytes: count 256..=2_048,
             copy_bytes_per_second: count 50_000..=500_000,
             copy_patience: millis 50..=300,

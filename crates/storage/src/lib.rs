@@ -13,6 +13,7 @@
 //!      Flusher  Reader ◀── gateways, sisters, the Verifier
 //! ```
 
+mod barren;
 mod cache;
 mod copier;
 pub mod engine;
@@ -60,9 +61,12 @@ pub struct Config {
     pub long_scan_rows_per_turn: usize,
     /// Beyond this many, a long scan is answered with its short beginning.
     pub most_long_scans: usize,
-    /// A page ends once this many rows, or bytes, have been looked at.
+    /// A page ends once this many rows, or bytes, have been looked at. Here and above, a row that
+    /// is filtered out counts for an eighth.
     pub page_rows: usize,
     pub page_bytes: usize,
+    /// A run of this many rows that scans keep filtering out is worth remembering.
+    pub least_barren_rows: usize,
 
     pub copy_bytes_per_second: u64,
     /// A sister that takes longer over a page is passed over.
@@ -88,6 +92,7 @@ impl Default for Config {
             most_long_scans: 256,
             page_rows: 2048,
             page_bytes: 256 << 10,
+            least_barren_rows: 16,
             copy_bytes_per_second: 64 << 20,
             copy_patience: Duration::from_secs(1),
             copy_buffer_bytes: 16 << 20,

@@ -1,6 +1,7 @@
 //! Tells placement where the reads and the bytes are.
 
 use crate::engine::Engine;
+use protocol::message::read::Lookup;
 use protocol::{Key, KeyRange, Time};
 use rand::Rng;
 
@@ -14,21 +15,21 @@ const LONGEST_MIDDLE: usize = 256;
 pub struct Meter {
     since: Time,
     reads: u64,
-    samples: Vec<Key>,
+    samples: Vec<KeyRange>,
 }
 
 impl Meter {
-    pub fn count(&mut self, key: &Key, random: &mut impl Rng) {
+    pub fn count(&mut self, lookup: &Lookup, random: &mut impl Rng) {
         self.reads += 1;
         if self.samples.len() < MOST_SAMPLES {
-            self.samples.push(key.clone());
+            self.samples.push(span(lookup));
         } else if let Some(sample) = self.samples.get_mut(random.random_range(0..self.reads) as usize) {
-            *sample = key.clone();
+            *sample = span(lookup);
         }
     }
 
-    /// The reads per second since the last time, and keys that each stand for an equal share of them.
-    pub fn take(&mut self, now: Time) -> (u64, Vec<Key>) {
+    /// The reads per second since the last time, and samples that each stand for an equal share of them.
+    pub fn take(&mut self, now: Time) -> (u64, Vec<KeyRange>) {
         let Meter { since, reads, mut samples } =
             std::mem::replace(self, Meter { since: now, ..Meter::default() });
         samples.sort_unstable();
@@ -36,6 +37,13 @@ impl Meter {
         let quantiles =
             (0..count).map(|index| samples[(2 * index + 1) * samples.len() / (2 * count)].clone());
         (reads * 1000 / ((now - since).as_millis() as u64).max(100), quantiles.collect())
+    }
+}
+
+fn span(lookup: &Lookup) -> KeyRange {
+    match lookup {
+        Lookup::Key(key) => KeyRange::only(key.clone()),
+        Lookup::Scan(scan) => scan.range.clone(),
     }
 }
 

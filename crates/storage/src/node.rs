@@ -1,13 +1,12 @@
 //! The storage node: follows its stream, and gives its parts their turns.
 
 use crate::Config;
-use crate::cache::Cache;
 use crate::copier::{Copier, Delivery};
 use crate::engine::{Engine, Error, Result};
 use crate::flusher::Flusher;
 use crate::key_set::KeySet;
 use crate::load::{self, Meter};
-use crate::reader::{Asker, Reader, Subject, first_key};
+use crate::reader::{Asker, Reader, Subject};
 use crate::store::{Owner, Store};
 use protocol::codec::FORMAT_VERSION;
 use protocol::message::load::{GetLoad, KeptRange, Load};
@@ -58,7 +57,7 @@ impl<E: Engine> Storage<E> {
             me,
             store: Store::new(
                 engine,
-                Cache::new(config.cache_bytes, config.cache_block_bytes),
+                &config,
                 Owner { format: FORMAT_VERSION, cluster: seed.cluster, node: me },
             ),
             subscriber: Subscriber::new(seed, config.subscriber.clone()),
@@ -94,7 +93,7 @@ impl<E: Engine> Storage<E> {
         // While the engine is congested the stream waits, and reads go on.
         let writes = if self.congestion.0 { self.congestion.1 } else { self.write(context)? };
         let reads = self.reader.tick(&self.store, context)?;
-        self.store.fill_cache()?;
+        self.store.learn_from_reads()?;
         self.take_stock(context.now);
         Ok(writes.min(reads))
     }
@@ -235,20 +234,20 @@ impl<E: Engine> Storage<E> {
     }
 
     fn load(&mut self, GetLoad { large_bytes }: GetLoad, now: Time) -> Load {
-        let (reads_per_second, read_keys) = self.meter.take(now);
+        let (reads_per_second, reads) = self.meter.take(now);
         let kept = |keys: &KeyRange| {
             let size_bytes = self.store.engine.size_bytes(keys);
             let middle = (size_bytes > large_bytes).then(|| load::middle(&self.store.engine, keys));
             KeptRange { keys: keys.clone(), size_bytes, middle }
         };
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
-        Load { applied, durable, ranges: self.safe_ranges().map(kept).collect(), reads_per_second, read_keys }
+        Load { applied, durable, ranges: self.safe_ranges().map(kept).collect(), reads_per_second, reads }
     }
 
     fn receive_read(&mut self, node: NodeId, Read { id, snapshot, lookup }: Read, context: &mut Context) {
         // A sister's copy is load that will pass by itself.
         if node.is_visitor() {
-            self.meter.count(first_key(&lookup), &mut context.random);
+            self.meter.count(&lookup, &mut context.random);
         }
         self.newest_known = self.newest_known.max(snapshot);
         self.reader.receive(Asker { node, id, snapshot }, Subject::Read(lookup));
@@ -312,6 +311,7 @@ impl<E: Engine> Node for Storage<E> {
             ),
             ("storage_cache_bytes", store.cache.used_bytes() as u64),
             ("storage_cache_misses_total", store.cache.misses.get()),
+            ("storage_barren_jumps_total", store.barren.jumps.get()),
             ("storage_rows_written_total", self.rows_written),
             ("storage_flushes_total", self.flusher.flushes),
             ("storage_reads_total", counters.reads),

@@ -18,7 +18,7 @@ pub enum Subject {
     Probe(Question),
 }
 
-pub fn first_key(lookup: &Lookup) -> &Key {
+fn first_key(lookup: &Lookup) -> &Key {
     match lookup {
         Lookup::Key(key) => key,
         Lookup::Scan(scan) => &scan.range.start,
@@ -211,14 +211,21 @@ impl Reader {
     ) -> Result<bool> {
         let Config { page_rows, page_bytes, .. } = self.config;
         let Some(version) = store.at(asker.snapshot) else { return Ok(false) };
+        cursor.jump(&store.barren, asker.snapshot);
         let Some(keys) = cursor.next_keys(&version.held) else { return Ok(false) };
         let most_rows = page_rows.min(cursor.seen_rows + rows);
         match cursor.sink {
-            Sink::Rows(_) => {
-                cursor.advance(&store.rows(version, asker.snapshot), &keys, most_rows, page_bytes)?
-            }
+            Sink::Rows(_) => cursor.advance(
+                &store.rows(version, asker.snapshot),
+                &keys,
+                most_rows,
+                page_bytes,
+                &store.barren,
+            )?,
             // It is the disk that is to be checked.
-            Sink::Checksum(_) => cursor.advance(&version.rows, &keys, most_rows, page_bytes)?,
+            Sink::Checksum(_) => {
+                cursor.advance(&version.rows, &keys, most_rows, page_bytes, &store.barren)?
+            }
         }
         let has_room = cursor.seen_rows < page_rows && cursor.seen_bytes < page_bytes;
         Ok(has_room && cursor.next_keys(&version.held).is_some())

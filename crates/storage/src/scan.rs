@@ -1,13 +1,17 @@
 //! A scan that can stop after any row and go on in a later turn.
 
+use crate::barren::{Barren, passes};
 use crate::engine::{Result, Snapshot, Walk};
 use crate::key_set::KeySet;
 use bytes::Bytes;
 use protocol::message::probe::Contents;
 use protocol::message::read::{Page, Scan};
-use protocol::{Key, KeyRange};
+use protocol::{Epoch, Key, KeyRange};
 use std::ops::ControlFlow;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// A row that is filtered out is neither copied nor sent, so this many count as one.
+const FAILURES_PER_ROW: usize = 8;
 
 /// What becomes of the rows.
 pub enum Sink {
@@ -21,11 +25,21 @@ pub struct Cursor {
     pub sink: Sink,
     pub seen_rows: usize,
     pub seen_bytes: usize,
+    failures: usize,
+    /// How many rows had failed when the first of this slice passed.
+    failures_before_pass: Option<usize>,
 }
 
 impl Cursor {
     pub fn new(scan: Scan, sink: Sink) -> Cursor {
-        Cursor { scan: Scan { limit: scan.limit.max(1), ..scan }, sink, seen_rows: 0, seen_bytes: 0 }
+        Cursor {
+            scan: Scan { limit: scan.limit.max(1), ..scan },
+            sink,
+            seen_rows: 0,
+            seen_bytes: 0,
+            failures: 0,
+            failures_before_pass: None,
+        }
     }
 
     pub fn rest(&self) -> Option<KeyRange> {
@@ -39,6 +53,21 @@ impl Cursor {
         run.filter(|_| self.scan.limit > 0)?.intersection(rest)
     }
 
+    /// Whether it is of the kind that [`Barren`] can help.
+    fn can_jump(&self) -> bool {
+        !self.scan.reverse && !self.scan.filters.is_empty()
+    }
+
+    pub fn jump(&mut self, barren: &Barren, snapshot: Epoch) {
+        if let Some(end) = self
+            .can_jump()
+            .then(|| barren.jump(&self.scan.range.start, &self.scan.filters, snapshot))
+            .flatten()
+        {
+            self.scan.range.start = end.clone();
+        }
+    }
+
     /// Goes through `keys` until it has seen `most_rows` or `most_bytes` since it began.
     pub fn advance(
         &mut self,
@@ -46,9 +75,11 @@ impl Cursor {
         keys: &KeyRange,
         most_rows: usize,
         most_bytes: usize,
+        barren: &Barren,
     ) -> Result<()> {
         let walk = Walk { reverse: self.scan.reverse, bulk: self.seen_rows > 0 };
-        let mut last = None;
+        let (mut last, failures_before) = (None, self.failures);
+        self.failures_before_pass = None;
         rows.scan(keys, walk, |key, row| {
             self.see(key, row);
             if self.scan.limit > 0 && self.seen_rows < most_rows && self.seen_bytes < most_bytes {
@@ -57,6 +88,10 @@ impl Cursor {
             last = Some(Key::from(key));
             ControlFlow::Break(())
         })?;
+        if self.can_jump() {
+            let failures = self.failures_before_pass.unwrap_or(self.failures) - failures_before;
+            barren.sight(keys, &self.scan.filters, failures);
+        }
         if self.scan.reverse {
             self.scan.range.end = last.unwrap_or_else(|| keys.start.clone());
         } else {
@@ -66,14 +101,20 @@ impl Cursor {
     }
 
     fn see(&mut self, key: &[u8], row: &[u8]) {
+        if !passes(&self.scan.filters, row) {
+            self.failures += 1;
+            self.seen_rows += usize::from(self.failures.is_multiple_of(FAILURES_PER_ROW));
+            self.seen_bytes += row.len() / FAILURES_PER_ROW;
+            return;
+        }
+        self.failures_before_pass.get_or_insert(self.failures);
         self.seen_rows += 1;
         self.seen_bytes += key.len() + row.len();
         match &mut self.sink {
-            Sink::Rows(rows) if self.scan.filters.iter().all(|filter| filter.may_pass(row)) => {
+            Sink::Rows(rows) => {
                 rows.push((key.into(), Bytes::copy_from_slice(row)));
                 self.scan.limit -= 1;
             }
-            Sink::Rows(_) => {}
             Sink::Checksum(contents) => {
                 contents.add(Contents { rows: 1, checksum: xxh3_64_with_seed(row, xxh3_64(key)) });
             }

@@ -8,6 +8,8 @@
 //! The engine keeps one plain value for each key. Older versions are the engine's own snapshots,
 //! one for each epoch that changed anything, so they need no encoding and no garbage collector.
 
+use crate::Config;
+use crate::barren::Barren;
 use crate::cache::{Cache, Cached};
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::fold::{Outcome, by_key, divide, fold};
@@ -103,6 +105,7 @@ type Shared<E> = Arc<Version<<E as Engine>::Snapshot>>;
 pub struct Store<E: Engine> {
     pub engine: E,
     pub cache: Cache,
+    pub barren: Barren,
     owner: Owner,
     applied: Epoch,
     held: Arc<KeySet>,
@@ -117,11 +120,12 @@ pub struct Store<E: Engine> {
 }
 
 impl<E: Engine> Store<E> {
-    pub fn new(engine: E, cache: Cache, owner: Owner) -> Store<E> {
+    pub fn new(engine: E, config: &Config, owner: Owner) -> Store<E> {
         let (held, replicas, versions, pinned) = Default::default();
         Store {
             engine,
-            cache,
+            cache: Cache::new(config.cache_bytes, config.cache_block_bytes),
+            barren: Barren::new(config.least_barren_rows),
             owner,
             applied: Epoch(0),
             held,
@@ -161,6 +165,7 @@ impl<E: Engine> Store<E> {
         (self.held, self.replicas, self.versions, self.pinned, self.topology_version) = Default::default();
         self.applied = Epoch(0);
         self.cache.forget(&KeyRange::all());
+        self.barren.forget_all();
         self.engine.erase()
     }
 
@@ -236,13 +241,20 @@ impl<E: Engine> Store<E> {
         self.cache.over(&version.rows, epoch)
     }
 
-    /// Brings into the cache what readers have been missing.
-    pub fn fill_cache(&mut self) -> Result<()> {
-        let Some(start) = self.cache.take_wish() else { return Ok(()) };
-        let (Some(run), Some(newest)) = (self.held.around(&start), self.versions.back()) else {
-            return Ok(());
-        };
-        self.cache.fill(KeyRange { start, end: run.end.clone() }, &newest.rows, newest.epoch)
+    /// Looks up in the newest rows what would have spared this turn's readers some work.
+    pub fn learn_from_reads(&mut self) -> Result<()> {
+        let Some(newest) = self.versions.back() else { return Ok(()) };
+        let held_from = |start: Key| Some(KeyRange { end: self.held.around(&start)?.end.clone(), start });
+        if let Some(keys) = self.cache.take_wish().and_then(held_from) {
+            self.cache.fill(keys, &newest.rows, newest.epoch)?;
+        }
+        if let Some((wished, filters)) = self.barren.take_wish()
+            && let Some(keys) = held_from(wished.start.clone()).and_then(|held| held.intersection(&wished))
+        {
+            let now = self.applied.max(newest.epoch);
+            self.barren.learn(keys, filters, &self.cache.over(&newest.rows, now), now)?;
+        }
+        Ok(())
     }
 
     pub fn pin(&mut self, epoch: Epoch, until: Epoch) {
@@ -263,6 +275,9 @@ impl<E: Engine> Store<E> {
         let dropped = self.held.without(&self.assigned());
         dropped.ranges().iter().for_each(|keys| self.engine.delete_range(keys));
         dropped.ranges().iter().for_each(|keys| self.cache.forget(keys));
+        if !dropped.ranges().is_empty() {
+            self.barren.forget_all();
+        }
         self.set_held(self.held.without(&dropped));
         self.publish_between_epochs()?;
         Ok(before != self.replicas)
@@ -299,6 +314,7 @@ impl<E: Engine> Store<E> {
                 Outcome::Row(row) => {
                     self.engine.put(key, &row);
                     self.cache.write(key, Some(&row), epoch);
+                    self.barren.write(key, &row);
                 }
             }
             written += 1;
@@ -317,6 +333,7 @@ impl<E: Engine> Store<E> {
     pub fn advance(&mut self, epoch: Epoch, oldest: Epoch) {
         assert!(self.applied <= epoch, "{epoch} came after {}", self.applied);
         self.applied = epoch;
+        self.barren.forget_unused(epoch);
         self.pinned.retain(|_, (_, until)| epoch <= *until);
         while self.versions.get(1).is_some_and(|next| next.epoch <= oldest) {
             self.versions.pop_front();

@@ -23,8 +23,8 @@ pub struct Piece {
     pub middle: Option<Key>,
     /// Per second, over all replicas.
     pub reads: f64,
-    /// Keys in order, each with the reads that it stands for.
-    pub samples: Vec<(Key, f64)>,
+    /// What has been asked for, in order, each with the reads that it stands for.
+    pub samples: Vec<(KeyRange, f64)>,
     /// It was cut in this round, so its size is a guess.
     pub is_new: bool,
 }
@@ -193,7 +193,7 @@ impl<'a> Draft<'a> {
         let lower_share = buckets(&lower_keys).len() as f64 / buckets(&whole.keys).len().max(1) as f64;
         let part = |keys: KeyRange, share: f64| {
             let samples: Vec<_> =
-                whole.samples.iter().filter(|(key, _)| keys.contains(key)).cloned().collect();
+                whole.samples.iter().filter(|(asked, _)| keys.contains(&asked.start)).cloned().collect();
             let (reads, size_bytes) = (samples.iter().map(|sample| sample.1).sum(), whole.size_bytes * share);
             let (spec, safe) = (whole.spec.clone(), whole.safe.clone());
             Piece { keys, spec, safe, size_bytes, middle: None, reads, samples, is_new: true }
@@ -285,11 +285,11 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
                 piece.safe.push(node);
             }
         }
-        let reads = load.reads_per_second as f64 / load.read_keys.len() as f64;
-        for key in load.read_keys.iter().filter(|key| **key < Key::end()) {
-            let piece = &mut pieces[topology.ranges.index_of(key)];
+        let reads = load.reads_per_second as f64 / load.reads.len() as f64;
+        for asked in load.reads.iter().filter(|asked| asked.start < Key::end()) {
+            let piece = &mut pieces[topology.ranges.index_of(&asked.start)];
             piece.reads += reads;
-            piece.samples.push((key.clone(), reads));
+            piece.samples.push((asked.clone(), reads));
         }
     }
     pieces.iter_mut().for_each(|piece| piece.samples.sort_by(|left, right| left.0.cmp(&right.0)));

@@ -2,10 +2,11 @@
 //!
 //! A hot range is cut into slivers, which are then moved to cool nodes. That is better than more
 //! replicas of the whole, each of which would have to apply all its writes. Only what cannot be cut,
-//! such as one row, gets more replicas.
+//! such as one row or what one scan covers, gets more replicas.
 
 use super::History;
 use super::draft::{Draft, Piece};
+use crate::REPLICAS;
 use protocol::{Join, Key, NodeId};
 
 /// A node is hot above this many times the mean, and is then relieved until it is below…
@@ -14,8 +15,6 @@ const HOT: f64 = 1.5;
 const RELIEVED: f64 = 1.15;
 /// A sliver gives each of its replicas about this share of the mean.
 const SLIVER: f64 = 0.25;
-/// A range cannot usefully be cut if this share of its reads is of one key.
-const DOMINANT: f64 = 0.75;
 
 pub fn hot_reads(draft: &Draft) -> f64 {
     (draft.mean_reads * HOT).max(draft.mean_reads + draft.config.least_excess_reads as f64)
@@ -52,7 +51,7 @@ fn quantile(piece: &Piece, share: f64) -> Key {
         below += reads;
         below >= share * piece.reads
     });
-    found.map_or(&piece.keys.start, |(key, _)| key).clone()
+    found.map_or(&piece.keys.start, |(asked, _)| &asked.start).clone()
 }
 
 fn relieve(draft: &mut Draft, node: NodeId, history: &History) {
@@ -103,34 +102,25 @@ fn move_to_coolest(draft: &mut Draft, index: usize, from: NodeId) {
 
 /// Returns false if cutting would not help.
 fn cut(draft: &mut Draft, index: usize) -> bool {
-    let piece = &draft.pieces[index];
-    let is_small = piece.size_bytes * 32.0 <= draft.config.most_range_bytes as f64;
-    let cuts = cuts(piece, sliver_reads(draft) * piece.future().count() as f64, is_small);
+    let cuts = cuts(&draft.pieces[index], sliver_reads(draft) * REPLICAS as f64);
     let is_cut = !cuts.is_empty();
     cuts.into_iter().fold(index, |rest, at| draft.split(rest, at, "splits_for_load"));
     is_cut
 }
 
-/// Keys inside a piece that divide it into parts of about `reads` each.
-fn cuts(piece: &Piece, reads: f64, is_small: bool) -> Vec<Key> {
-    let same_key = piece.samples.chunk_by(|left, right| left.0 == right.0);
-    let keys: Vec<_> =
-        same_key.map(|run| (&run[0].0, run.iter().map(|sample| sample.1).sum::<f64>())).collect();
-    let is_narrow = is_small && super::draft::buckets(&piece.keys).is_empty();
-    if is_narrow && keys.iter().any(|(_, weight)| *weight >= DOMINANT * piece.reads) {
-        return Vec::new();
-    }
-    let (mut cuts, mut gathered) = (Vec::new(), 0.0);
-    for (key, weight) in keys {
-        if gathered + weight > reads {
-            cuts.push(key.clone());
+/// Keys inside a piece that divide it into parts of about `reads` each. A read that is that popular
+/// by itself gets a part of its own, uncut, since every cut would cost it another request.
+fn cuts(piece: &Piece, reads: f64) -> Vec<Key> {
+    let (mut cuts, mut gathered) = (Vec::<Key>::new(), 0.0);
+    for alike in piece.samples.chunk_by(|left, right| left.0.start == right.0.start) {
+        let (asked, weight) = (&alike[alike.len() / 2].0, alike.iter().map(|sample| sample.1).sum::<f64>());
+        if cuts.last().is_some_and(|last| asked.start < *last) {
+            continue;
+        } else if gathered + weight > reads {
+            cuts.push(asked.start.clone());
             gathered = 0.0;
         }
-        gathered += weight;
-        if weight > reads {
-            // Not right after it, for it may be where a scan starts.
-            cuts.push(Key::from(&key[..key.len().saturating_sub(1)]).prefix_end());
-        }
+        if weight > reads { cuts.push(asked.end.clone()) } else { gathered += weight }
     }
     cuts.retain(|key| piece.keys.contains(key) && *key != piece.keys.start);
     cuts.sort();

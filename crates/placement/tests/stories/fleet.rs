@@ -259,12 +259,12 @@ impl Fleet {
                 topology.ranges.get(&key).1.replicas.iter().filter(|it| loads.contains_key(it)).collect();
             replicas
                 .choose(random)
-                .map(|node| loads.entry(**node).and_modify(|load| load.read_keys.push(key)));
+                .map(|node| loads.entry(**node).and_modify(|load| load.reads.push(KeyRange::only(key))));
         }
         for load in loads.values_mut() {
             load.reads_per_second =
-                (load.read_keys.len() as f64 * self.reads_per_second / samples.max(1) as f64) as u64;
-            load.read_keys.truncate(128);
+                (load.reads.len() as f64 * self.reads_per_second / samples.max(1) as f64) as u64;
+            load.reads.truncate(128);
         }
         self.served = loads.iter().map(|(node, load)| (*node, load.reads_per_second as f64)).collect();
         loads

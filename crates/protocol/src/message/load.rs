@@ -17,8 +17,8 @@ pub struct Load {
     /// The ranges that it has whole, and would still have after a crash.
     pub ranges: Vec<KeptRange>,
     pub reads_per_second: u64,
-    /// Each stands for an equal share of the reads.
-    pub read_keys: Vec<Key>,
+    /// What was asked for. Each stands for an equal share of the reads.
+    pub reads: Vec<KeyRange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -101,6 +101,34 @@ fn a_filter_leaves_rows_out() {
 }
 
 #[test]
+fn scans_jump_the_taken_head_of_a_queue_but_miss_no_row_that_is_given_back() {
+    let mut world = World::new(&[(0, &[0], &[])]);
+    world.config.short_scan_rows = 8;
+    world.start(0, Disk::default().open());
+    world.commit((0..1000).map(|number| (number, Put(i64::from(number < 900)))));
+    let filters = vec![Filter { column: 0, test: Test::Between { low: 0, high: 0, scale: 0 } }];
+    let first_free = Lookup::Scan(Scan { filters, limit: 1, ..scan(0, 1000) });
+    let ask = |world: &mut World, epoch| match world.read(0, epoch, first_free.clone()) {
+        Answer::Page(page) => page.rows.first().map(|(key, _)| key.clone()),
+        refusal => panic!("{refusal:?}"),
+    };
+    let before = world.epoch;
+    let pages = (0..10)
+        .take_while(|_| {
+            let now = world.epoch;
+            ask(&mut world, now).is_none()
+        })
+        .count();
+    assert_eq!(pages, 2, "the first two get only a short way, and teach the node");
+
+    let given_back = world.commit([(500, Add(-1))]);
+    let taken_again = world.commit([(500, Put(1))]);
+    assert_eq!(ask(&mut world, given_back), Some(key(500)));
+    assert_ne!(ask(&mut world, taken_again), Some(key(500)));
+    assert_eq!(ask(&mut world, before), None, "what was learned says nothing of earlier epochs");
+}
+
+#[test]
 fn a_crash_is_made_good_by_replay() {
     let (mut world, disks) = stocked();
     world.run_millis(1_100);
