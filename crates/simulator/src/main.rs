@@ -1,12 +1,12 @@
 //! Runs many seeds on many cores, or tells the story of one.
 
 use clap::Parser;
-use simulator::{Scenario, Verbosity, simulate};
+use simulator::{Scenario, Summary, Verbosity, simulate};
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::sync::{Mutex, mpsc};
+use std::time::{Duration, Instant};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -55,7 +55,7 @@ fn main() -> ExitCode {
     let work = || {
         let offsets = std::iter::repeat_with(|| taken.fetch_add(1, Ordering::Relaxed));
         for offset in offsets.take_while(|offset| *offset < arguments.seeds) {
-            let result = simulate(arguments.scenario, first + offset, verbosity);
+            let result = simulate_or_give_up(arguments.scenario, first + offset, verbosity);
             let mut totals = totals.lock().expect("counting does not panic");
             totals.add(first + offset, result);
             if totals.failed >= arguments.failures {
@@ -74,8 +74,16 @@ fn main() -> ExitCode {
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
+/// A node that loops within one turn stops simulated time, so only real time can notice.
+fn simulate_or_give_up(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || sender.send(simulate(scenario, seed, verbosity)));
+    let limit = if verbosity == Verbosity::Silent { Duration::from_secs(300) } else { Duration::MAX };
+    receiver.recv_timeout(limit).unwrap_or_else(|_| Err(format!("endless: still running after {limit:?}")))
+}
+
 impl Totals {
-    fn add(&mut self, seed: u64, result: Result<simulator::Summary, String>) {
+    fn add(&mut self, seed: u64, result: Result<Summary, String>) {
         match result {
             Ok(summary) => {
                 self.passed += 1;
