@@ -36,7 +36,7 @@ use crate::parse::{Syntax, unsupported};
 use crate::plan::{Cte, Plan, Program};
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
-const MAX_SIZE: usize = 1 << 20;
+const MAX_SIZE: usize = 1 << 18;
 
 pub struct Binder<'a> {
     context: &'a Context,

@@ -184,7 +184,13 @@ impl Engine {
                 match work(&transaction).await {
                     Err(failure) if failure.is_rerun() => {}
                     Err(failure) => break Err(failure),
-                    Ok(result) => break transaction.commit().await.map(|_| result).map_err(Into::into),
+                    Ok(result) => match transaction.commit().await {
+                        // 40003 would say that the client's own transaction may have committed.
+                        Err(transaction::Error::OutcomeUnknown) => {
+                            break Err(transaction::Error::Unavailable("a commit").into());
+                        }
+                        committed => break committed.map(|_| result).map_err(Into::into),
+                    },
                 }
             };
             drop(transaction);

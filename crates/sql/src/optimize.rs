@@ -31,6 +31,8 @@ struct Optimized {
 
 /// The size that every table is taken to have.
 const TABLE_ROWS: f64 = 100_000.0;
+/// A condition with more parts than this is not moved through computed columns.
+const LARGEST_CONDITION: usize = 10_000;
 
 pub fn program(program: &mut Program) {
     liveness::prune(program);
@@ -209,7 +211,13 @@ fn substitute<'a>(conjunct: &Expr, value_of: impl Fn(Slot) -> Option<&'a Expr>) 
             *expr = Expr { ty: expr.ty, ..value.clone() };
         }
     });
-    Some(conjunct)
+    // Nested subqueries that each use a column twice would double it at every step.
+    let mut size = 0;
+    let is_too_large = conjunct.any(&mut |_| {
+        size += 1;
+        size > LARGEST_CONDITION
+    });
+    (!is_too_large).then_some(conjunct)
 }
 
 /// What to wish of `node`'s inputs, and whether their granting it grants `wish`.

@@ -189,6 +189,22 @@ fn nesting_is_answered_or_refused_but_never_overflows_the_stack() {
 }
 
 #[test]
+fn nesting_that_doubles_at_each_level_does_not_hang() {
+    let test = || {
+        let mut world = World::new();
+        let mut connection =
+            world.set_up("CREATE TABLE t (n bigint, b bool); INSERT INTO t VALUES (1, true)");
+        for (before, after) in [("(", " IN (b, b))"), ("(", " BETWEEN b AND b)"), ("((", ", b) < (b, b))")] {
+            let text = format!("SELECT {}b{} FROM t", before.repeat(60), after.repeat(60));
+            assert_eq!(world.ask(&mut connection, &text), "ERROR 54001");
+        }
+        let doubled = format!("{}t{}", "(SELECT n + n AS n FROM ".repeat(60), ") s".repeat(60));
+        assert_eq!(world.ask(&mut connection, &format!("SELECT count(*) FROM {doubled} WHERE n > 0")), "1");
+    };
+    std::thread::Builder::new().stack_size(sql::STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
 fn the_rows_of_a_dropped_table_leave_storage() {
     let mut world = World::new();
     let mut connection =

@@ -103,9 +103,9 @@ impl Binder<'_> {
         })
     }
 
-    fn column_reference(&self, reference: &ast::ColumnRef) -> Result<Expr> {
+    fn column_reference(&mut self, reference: &ast::ColumnRef) -> Result<Expr> {
         match star_qualifier(reference)? {
-            Some(Some(relation)) => Ok(self.relation(relation)?.as_record()),
+            Some(Some(relation)) => self.whole_row(relation),
             Some(None) => Err(syntax_error("* is not allowed here")),
             None => self.column(&strings(&reference.fields)?),
         }

@@ -56,7 +56,8 @@ impl Binder<'_> {
         self.spend_on_operand()?;
         match (required(&left.node)?, required(&right.node)?) {
             (Syntax::RowExpr(left), Syntax::RowExpr(right)) => {
-                let (left, right) = (self.row(&left.args)?, self.row(&right.args)?);
+                let (before, left, right) = (self.operators, self.row(&left.args)?, self.row(&right.args)?);
+                self.spend_on_copies(before, 1)?;
                 self.compare_rows(name, left, right)
             }
             (Syntax::RowExpr(left), Syntax::SubLink(link))
@@ -78,10 +79,17 @@ impl Binder<'_> {
         self.check_size()
     }
 
+    /// Counts what has been bound since the count was `before` once more for each copy of it.
+    fn spend_on_copies(&mut self, before: usize, copies: usize) -> Result<()> {
+        self.operators += (self.operators - before + 1) * copies;
+        self.check_size()
+    }
+
     /// Each column of a subquery's only row.
     pub(super) fn row_subquery(&mut self, link: &ast::SubLink) -> Result<Vec<Expr>> {
-        let query = self.subselect(link)?;
+        let (before, query) = (self.operators, self.subselect(link)?);
         let outputs = query.values();
+        self.spend_on_copies(before, outputs.len())?;
         let row = self.subquery(SubqueryKind::Scalar, query, record(outputs.clone()), Type::RECORD);
         let field =
             |(place, output): (usize, Expr)| Expr::new(Op::Field(place), vec![row.clone()], output.ty);
@@ -146,11 +154,13 @@ impl Binder<'_> {
     fn in_list(&mut self, name: &str, left: &ast::Node, items: &[ast::Node]) -> Result<Expr> {
         let all = name != "=";
         if items.len() > 1 && !matches!(left.node, Some(Syntax::RowExpr(_))) {
-            let (value, values) = (self.expression(left)?, self.expressions(items)?);
+            let (before, value) = (self.operators, self.expression(left)?);
+            let (spent, values) = (self.operators - before, self.expressions(items)?);
             let types: Vec<_> = std::iter::once(value.ty).chain(types_of(&values)).collect();
             let common =
                 common_type("IN", &types).ok().filter(|ty| ty.element().is_none() && *ty != Type::RECORD);
             let Some(ty) = common.filter(|_| !values.iter().any(|value| value.reads(|_| true))) else {
+                self.spend_on_copies(self.operators - spent, values.len())?;
                 let tests = values.into_iter().map(|item| self.operator(name, vec![value.clone(), item]));
                 return Ok(Expr::test(if all { Op::And } else { Op::Or }, tests.collect::<Result<_>>()?));
             };

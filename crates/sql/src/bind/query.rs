@@ -246,6 +246,13 @@ impl Binder<'_> {
         let determined =
             tables.filter(|(layout, first)| layout.key_slots(*first).all(|slot| keys.contains(&slot)));
         let determined: Slots = determined.flat_map(|(layout, first)| layout.slots(*first)).collect();
+        let is_grouped = |row: &&super::scope::Relation| {
+            row.table.as_ref().is_some_and(|table| determined.contains(&table.1))
+                || projected.iter().any(|key| key.1.any(&mut |part| *part == row.as_record()))
+        };
+        if let Some(row) = level.whole_rows.iter().find(|row| !is_grouped(row)) {
+            return Err(ungrouped(&format!("{}.*", row.name)));
+        }
         let mut read = Slots::new();
         let late = selection.outputs.iter_mut().map(|output| &mut output.value).chain(&mut selection.keys);
         let late = late.chain(&mut having).chain(level.sets.iter_mut().map(|set| &mut set.call));
@@ -255,11 +262,7 @@ impl Binder<'_> {
         }
         for &slot in read.intersection(inputs) {
             if !keys.contains(&slot) && !determined.contains(&slot) {
-                let name = &self.slots[slot].name;
-                let message = format!(
-                    "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
-                );
-                return Err(Error::new(code::GROUPING_ERROR, message));
+                return Err(ungrouped(&self.slots[slot].name));
             }
             keys.extend((!keys.contains(&slot)).then_some(slot));
         }
@@ -420,6 +423,12 @@ impl Binder<'_> {
         }
         Ok((Union { branches: vec![first, second], slots }, outputs))
     }
+}
+
+fn ungrouped(column: &str) -> Error {
+    let message =
+        format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
+    Error::new(code::GROUPING_ERROR, message)
 }
 
 /// Replaces each largest part of `expr` that has been computed with the slot that holds it.

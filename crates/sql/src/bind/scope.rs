@@ -22,6 +22,8 @@ pub struct Level {
     pub windows: Vec<PendingWindow>,
     pub named_windows: Vec<ast::WindowDef>,
     pub sets: Vec<SetCall>,
+    /// The relations whose whole rows are used outside aggregates, after any grouping.
+    pub whole_rows: Vec<Relation>,
     /// Slots from this one on belong to this level or to those within it.
     pub first_slot: Slot,
 }
@@ -138,7 +140,18 @@ impl Binder<'_> {
         })
     }
 
-    pub(super) fn column(&self, names: &[&str]) -> Result<Expr> {
+    pub(super) fn whole_row(&mut self, name: &str) -> Result<Expr> {
+        let relation = self.relation(name)?.clone();
+        let record = relation.as_record();
+        let level = self.levels.iter_mut().rfind(|level| level.relations.iter().any(|own| own.name == name));
+        level
+            .filter(|level| level.allows > Allows::Scalars)
+            .into_iter()
+            .for_each(|level| level.whole_rows.push(relation.clone()));
+        Ok(record)
+    }
+
+    pub(super) fn column(&mut self, names: &[&str]) -> Result<Expr> {
         let missing = |name| Error::new(code::UNDEFINED_COLUMN, format!("column {name} does not exist"));
         match *names {
             [.., relation, name] => only_match(self.relation(relation)?.columns.iter(), name)?
@@ -151,7 +164,7 @@ impl Binder<'_> {
                     }
                 }
                 let relation = self.relation(name).map_err(|_| missing(format!("\"{name}\"")))?;
-                Ok(if relation.is_scalar { relation.columns[0].value.clone() } else { relation.as_record() })
+                if relation.is_scalar { Ok(relation.columns[0].value.clone()) } else { self.whole_row(name) }
             }
             [] => Err(crate::parse::malformed()),
         }

@@ -428,3 +428,22 @@ WITH RECURSIVE halls (n) AS (SELECT 1 UNION SELECT 2) SELECT * FROM halls;
 --> n:int4
 --> 1
 --> 2
+SELECT h::text FROM halls h GROUP BY id;
+--> ERROR 42803
+SELECT h::text, count(*) FROM halls h GROUP BY h;
+--> h:text | count:int8
+--> () | 1
+--> (1) | 1
+--> (9) | 1
+SELECT h::text, count(*) FROM halls h GROUP BY h::text;
+--> h:text | count:int8
+--> () | 1
+--> (1) | 1
+--> (9) | 1
+SELECT to_json(p) FROM performances p GROUP BY id;
+--> to_json:json
+--> {"id":10,"venue_id":1,"title":"Aida"}
+--> {"id":11,"venue_id":1,"title":"Tosca"}
+--> {"id":12,"venue_id":2,"title":"Aida"}
+--> {"id":13,"venue_id":null,"title":"Norma"}
+--> {"id":14,"venue_id":9,"title":"Faust"}
