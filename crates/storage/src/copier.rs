@@ -26,8 +26,8 @@ const SHUNNED_FOR_REFUSING: Duration = Duration::from_millis(200);
 const SHUNNED_FOR_SILENCE: Duration = Duration::from_secs(10);
 /// A page is installed in one go, and reads wait meanwhile.
 const PAGE_ROWS: u32 = 512;
-/// Small rows cost more processor than disk, so the throttle takes each to be this much larger.
-const ROW_COST_BYTES: u64 = 128;
+/// Small rows cost more processor than disk, so the throttle takes each to be at least this large.
+const LEAST_ROW_BYTES: u64 = 512;
 
 pub enum Delivery {
     Rows(Page),
@@ -128,7 +128,7 @@ impl Copier {
         match request.delivery {
             Some(Delivery::Rows(page)) => {
                 let bytes: u64 = page.rows.iter().map(|(key, row)| (key.len() + row.len()) as u64).sum();
-                let cost = bytes + ROW_COST_BYTES * page.rows.len() as u64;
+                let cost = bytes.max(LEAST_ROW_BYTES * page.rows.len() as u64);
                 let allowance = Duration::from_micros(cost * 1_000_000 / self.config.copy_bytes_per_second);
                 self.next_request = request.sent + allowance;
                 self.copied_bytes += bytes;
