@@ -52,7 +52,7 @@ pub fn run(Arguments { port, exit }: Arguments) -> Result<()> {
 }
 
 async fn sell(url: &str) -> Result<()> {
-    let seats = (node::cores() * 250).clamp(500, 8000);
+    let seats = (node::cores() * 100).clamp(400, 2000);
     let fans = seats * 8;
     println!("\nOpening {fans} wallets…");
     bench(format!("load --accounts {fans} --events 0 --stadiums 0 {url}")).await?;
