@@ -6,9 +6,13 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 ## Versions
 
 - [Version 0.1](version-0.1.md): the textbook rules, beside PostgreSQL
+- [What breaks first](what-breaks-first.md): at the target, at 1,000 machines and at ten times the load
 
 ## The commit path
 
+- [Keys and guards](keys-and-guards.md): where the hash goes, and schema changes as transactions
+- [Claims](claims.md): on every write, and beside the read
+- [Round trips](round-trips.md): what a checkout waits for on separate machines
 - [The Raft log](the-raft-log.md): why we keep our own files
 - [A replica that comes back](a-replica-that-comes-back.md): keeping Raft safe with an empty or old disk
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes

@@ -53,6 +53,33 @@ patient for 5, so not one client had seen 40003. A fifth of all faults now last 
 The short version in `make test` did find one: after every process was killed, a read could wait 2.6 to 3.6 s, in
 3 runs of 8.
 
+## On separate machines
+
+One run at `daa4b3c`, with the recorder on a machine of its own and the cluster on 15 others: four gateways, three
+journals, two ranges. Peak ran beside it, at 3,000 commits/s (half of capacity) during the freezes and single power
+losses, and at 1,500 afterwards. There were 33 faults:
+
+- 8 machines frozen for 3 s, and 8 that lost power, dropping what they had not synced
+- power lost at once by all journals and sequencers, by all storage, and by all routers and checkers
+- 9 partitions: of one machine, one way only, of a gateway from all but its clients, and of a third of the cluster
+- the clocks of every journal and sequencer moved an hour, half of them each way
+- a storage machine and a journal machine replaced by empty ones, the last as the recording ended
+
+No promise was broken in 295,295 operations, of which 7 ended in doubt. Every order acknowledged to the benchmark was
+found, the audit was clean, and `verify` passed. The longest gap in the probes' work at any other gateway, in ms:
+
+| one machine, with | frozen: commits, reads | power lost | cut off |
+|---|---|---|---|
+| a sequencer (each of the three in turn) | 293, 264 | 280, 261 | 276, 263 |
+| a router and checkers | 375, 60 | 315, 90 | 419, 91 |
+| a journal's leader and two followers | 105, 54 | 105, 47 | 102, 60 |
+| two storage replicas | 85, 51 | 81, 104 | 142, 62 |
+| a gateway | 63, 54 | 111, 43 | 86, 63 |
+| no fault | 93, 69 | | |
+
+So the limit of 1 s holds, and the aim of 300 ms is missed when a checker is lost. After each freeze and single power
+loss, the p99 of commits was over 100 ms for one second of the timeline at most.
+
 ## adya
 
 | run | committed | verdict |
