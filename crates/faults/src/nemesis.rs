@@ -102,7 +102,11 @@ impl Nemesis<'_> {
         let seed = self.arguments.seed.unwrap_or_else(rand::random);
         eprintln!("The seed is {seed}.");
         let mut random = SmallRng::seed_from_u64(seed);
-        let (began, companions, mut deck) = (Instant::now(), self.start_companions()?, Vec::new());
+        let companions = self.start_companions()?;
+        if self.arguments.rate.is_some() {
+            self.await_first_order().context("the sale did not begin, with no fault")?;
+        }
+        let (began, mut deck) = (Instant::now(), Vec::new());
         while began.elapsed() < duration {
             if deck.is_empty() {
                 deck = self.deck()?;
@@ -195,6 +199,23 @@ impl Nemesis<'_> {
             commands.push((line.clone(), command));
         }
         commands.into_iter().map(|(name, mut command)| Ok((name, command.spawn()?))).collect()
+    }
+
+    /// Faults are to strike in mid-sale. A benchmark that is still connecting would just give up.
+    fn await_first_order(&self) -> Result<()> {
+        let url = self.urls[0].parse().map_err(anyhow::Error::msg)?;
+        let watch = async {
+            let mut connection = client::Connection::open(&url).await?;
+            loop {
+                match connection.run("SELECT 1 FROM orders LIMIT 1").await {
+                    Ok(1..) => return Ok(()),
+                    Err(error) if !error.is_retryable() => return Err(error),
+                    _ => tokio::time::sleep(Duration::from_millis(50)).await,
+                }
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(runtime.block_on(client::within(Duration::from_secs(RECOVERY_SECONDS.into()), watch))?)
     }
 
     /// What only the cluster's own tools and logs can tell.
