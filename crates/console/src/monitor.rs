@@ -94,6 +94,18 @@ impl Monitor {
         }
     }
 
+    /// Waits until some node answers, or returns false once all have turned us away.
+    pub async fn hear_anyone(&self) -> bool {
+        let any = |is: fn(&Word) -> bool| self.0.borrow().contacts.values().any(|contact| is(&contact.word));
+        while !any(|word| matches!(word, Word::Heard { .. })) {
+            if !any(|word| matches!(word, Word::Awaited | Word::Silent)) {
+                return false;
+            }
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        true
+    }
+
     /// Every node's metrics, for Prometheus. One that does not answer shows only as not ready.
     pub fn metrics(&self) -> String {
         let (state, silent) = (self.0.borrow(), Report::default());

@@ -68,7 +68,7 @@ pub fn restore(Restore { directory, from, counts }: Restore) -> Result<()> {
 
 fn reach(directory: &Directory, threads: usize) -> Result<Cluster> {
     let topology = status::observe(directory, async |monitor| {
-        status::ensure_running(monitor)?;
+        status::ensure_running(monitor).await?;
         Ok(monitor.topology())
     })?;
     Ok(Cluster { topology, security: directory.running()?.site.security()?, threads })

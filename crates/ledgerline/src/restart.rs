@@ -40,7 +40,7 @@ pub struct ForceRejoin {
 pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()> {
     let security = directory.running()?.site.security()?;
     status::observe(&directory, async |monitor| {
-        status::ensure_running(monitor)?;
+        status::ensure_running(monitor).await?;
         let mut nodes = monitor.topology().nodes.clone();
         nodes.retain(|_, spec| host.as_ref().is_none_or(|host| spec.machine == *host));
         ensure!(!nodes.is_empty(), "no process runs on that host");

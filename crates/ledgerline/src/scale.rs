@@ -35,7 +35,7 @@ pub fn run(Arguments { directory, counts, file }: Arguments) -> Result<()> {
     let site = directory.running()?.site;
     let security = site.security()?;
     status::observe(&directory, async |monitor| {
-        status::ensure_running(monitor)?;
+        status::ensure_running(monitor).await?;
         match (site.place, file) {
             (Place::Loopback(_), None) => resize(monitor, &security, counts).await,
             (Place::Machine { .. }, Some(file)) => {

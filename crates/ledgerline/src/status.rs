@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const MAX_PROBLEMS_SHOWN: usize = 12;
+/// When every node is silent at once, it is more likely that this machine has stalled than that they are gone.
+const STALL_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -56,8 +58,8 @@ pub fn observe<T>(directory: &Directory, task: impl AsyncFnOnce(&Monitor) -> Res
     })
 }
 
-pub fn ensure_running(monitor: &Monitor) -> Result<()> {
-    let answers = monitor.status().processes.iter().any(|process| process.pid.is_some());
+pub async fn ensure_running(monitor: &Monitor) -> Result<()> {
+    let answers = tokio::time::timeout(STALL_PATIENCE, monitor.hear_anyone()).await.unwrap_or(false);
     ensure!(answers, "the cluster is not running, or none of it can be reached");
     Ok(())
 }

@@ -10,7 +10,7 @@ use storage::Verifier;
 pub fn run(directory: &Directory) -> Result<()> {
     let endpoint = Endpoint::visitor(directory.running()?.site.security()?);
     let verdict = status::observe(directory, async |monitor| {
-        status::ensure_running(monitor)?;
+        status::ensure_running(monitor).await?;
         let (sender, verdict) = tokio::sync::oneshot::channel();
         let verifier =
             Verifier::new(monitor.topology()).on_verdict(|verdict| drop(sender.send(verdict.clone())));

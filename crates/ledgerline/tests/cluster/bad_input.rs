@@ -1,6 +1,8 @@
 use crate::harness::*;
+use rustix::process::Signal;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::time::Duration;
 use tempfile::tempdir;
 
 /// What comes back for `bytes`, until the other side hangs up.
@@ -69,4 +71,17 @@ fn mistaken_commands_say_what_is_wrong() {
     ] {
         ledgerline(line).current_dir(&directory).fails_with(complaint);
     }
+}
+
+#[test]
+fn a_command_does_not_take_a_stalled_cluster_for_a_stopped_one() {
+    let directory = tempdir().unwrap();
+    let cluster = Cluster::up(directory.path(), "--journals 1 --subscribers 3");
+    let pids = cluster.pids();
+    pids.iter().for_each(|pid| signal(pid, Signal::STOP));
+    let mut verify = cluster.command("verify");
+    let verdict = std::thread::spawn(move || verify.outcome());
+    std::thread::sleep(Duration::from_secs(2));
+    pids.iter().for_each(|pid| signal(pid, Signal::CONT));
+    verdict.join().unwrap().unwrap();
 }
