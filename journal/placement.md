@@ -17,7 +17,7 @@ which is just when they matter. Keys can be sorted into whatever the ranges now 
 
 More replicas of the hot range would need no splitting. But to get under twice the mean it would take 75 of them at 300
 subscribers, each applying all of the event's writes: a quarter of the cluster's, 25 times over. So the range is cut where
-its sampled reads are, into slivers of a quarter of the mean, and those move. Only what cannot be cut, the inventory row, gets more
+its sampled reads are, into slivers of a quarter of the mean, and those move. Only what cannot be cut (the inventory row, or what one popular scan covers) gets more
 replicas. I did not build the other way.
 
 The busiest node against the mean, for each second after the event turns hot:

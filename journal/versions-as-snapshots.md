@@ -48,3 +48,13 @@ outgrows its memory. So there is no warming up after a load or a copy.
 
 My first version filled one block for each sampled miss. With rows of 1 KB that is one row, and hot scans on a
 large store still took 677 µs after half a minute. A fill now takes 32 rows.
+
+## Scans over a sold prefix
+
+"Best available" asks for the first free seats of an event, and each buyer's scan walked all the sold ones again: 13 pages
+of 2,048 rejected rows on average. Any table that serves as a queue has this shape. A mark on each cache block would have
+divided the work by 32, but only for cached rows, and it would still grow with the table.
+
+So a node remembers *stretches* in which no row passes a given set of filters, and a write that passes cuts the stretch. It
+learns one only when two scans have begun at the same key, so an audit teaches it nothing. A buyer now makes 5 lookups in all,
+and costs storage 230 µs with its writes, at a load average of 300. Scans in reverse do not jump.
