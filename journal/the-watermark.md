@@ -1,0 +1,79 @@
+# The watermark: cuts that do not wait
+
+With 48 journals each paused 1% of the time, one of them is paused 38% of the time. Version 0.1 made no cut until
+every journal had reported since the last one, so each of those pauses was everybody's. Now a cut covers whatever
+is there, and what a paused journal holds lands in a later epoch or goes void.
+
+## What it cost, and what it costs now
+
+`benchmarks/resilience/run.py journals`: 48 journals, 12 storage processes, 2 gateways and the load generator on one
+quiet 32-core machine. The peak mix, open loop, at half of the rate that keeps every p99 within 100 ms. Pauses are
+`SIGSTOP`, of the leader alone or of the whole group. The old rule is `wait_for_all` in the sequencer's settings, last
+present in ea7927f, and is the only difference between the two builds.
+
+![p99s under each kind of pause](figures/paused-journals.svg)
+
+@TABLE@
+
+## Against the model
+
+`merge_stall.py`, the sampling model from the design, has 48 journals paused for 40 or 1,000 ms. It puts the p99.9 of a
+checkout at 53 and 1,009 ms when waiting for all, and at 58 and 104 ms with cuts. The running system has the same shape:
+waiting costs about the length of the pause, and cuts cost one deadline and a retry, whatever the length.
+
+It differs in two ways. In the model, waiting for all stalls a third of the *reads*, because a read there must wait for the
+watermark to pass the present. Our old rule was kinder than the textbook's: it stamped last too, so a read took the last cut
+as its snapshot and did not wait. Only commits show its cost, and the comparison flatters it. And a paused leader costs the
+old rule no more than 300 ms, because its followers elect another, which the model leaves out.
+
+## Why routers report, and not journals
+
+The design had each journal tell the sequencer its position once the entries had left for the routers. But "left" means
+written to a socket. If the journal then freezes whole with the bytes still in its process, the cut covers entries that no
+router can get, and every stream stops until it wakes. That is the stall that we set out to remove.
+
+So routers report what they *hold*. For each journal a cut takes the best router of each shard, and then the worst shard.
+It is the same number of hops (journal, router, sequencer, router), and it has three more effects:
+
+- The sequencer hears from the routers only, in one message for all journals.
+- A router that is slow or out of credit holds the cut back, unless its twin keeps up. So back-pressure needs no mechanism of its own.
+- A router may lack an entry that its twin reported. It keeps a little of what it has merged, so that its twin can fetch it.
+
+We did not build the other way, so this rests on the argument and on two stories in `crates/router/tests`, not on a measurement.
+
+## What is left: the other roles
+
+`run.py roles` pauses every process for 100 ms, 1% of the time. One run of 12 s for each row at 4,400 commits/s, on 14da437.
+In so short a run the sequencer's leader is paused about once, so p99 falls on either side of that one pause by luck.
+
+| paused | read p99 | p99.9 | commit p99 | p99.9 | errors | new generations |
+|---|---|---|---|---|---|---|
+| nothing | 8.4 | 15 | 33 | 68 | 0 | 0 |
+| everything | 25 | 102 | 98 | 126 | 0 | 0 |
+| sequencers | 18 | 95 | 40 | 123 | 0 | 0 |
+| checker | 8.3 | 16 | 37 | 123 | 0 | 0 |
+| routers | 7.4 | 16 | 23 | 46 | 0 | 0 |
+| storage | 5.7 | 10 | 18 | 24 | 0 | 0 |
+
+Routers and storage have twins, and their pauses vanish. A gateway, a checker and the sequencer's leader have none, so theirs
+are felt in full by those who need them.
+
+**Snapshots.** The first version used Raft's read index: gateway, router, leader, followers and back, six hops (b623ca0 is the last
+commit with that code). Since c5ab4a2 the router asks all three replicas itself and counts the majority, which is four. We did not
+time the two against each other. Since 5e5753d two followers are enough, if neither has logged a cut that the router lacks. I hoped that
+this would hide the leader's pauses from reads. It does when the leader stops between cuts, and on a quiet cluster. Under load a cut is
+nearly always in flight, and the p99.9 of 95 ms above shows a pause that was not hidden. Hiding those too would need followers to
+publish cuts, and then the leader's word would no longer be enough for the common case.
+
+**Epochs stand still** while the sequencer is paused or cannot commit. Its pauses above voided no attempt.
+
+**Checkers** first lost their seats after 400 ms. In the simulator's failover scenario, 600 seeds, that left 30% of failures with a gap of
+300 to 600 ms. At 250 ms, with each report sent by two routers so that one router's pause cannot unseat anybody, it is 3.5%.
+
+## What went wrong on the way
+
+- A backlog between a journal and the routers made entries late, so they went void, so they were retried, which fed the backlog. The
+  simulator found it as a run that never ends. A tail now names an epoch that has passed, and the journal leaves out what is void already.
+- A router that had missed cuts asked for one page of them each time that a new cut arrived. With small pages it never caught up.
+- With one link cut, between a router and the sequencer's leader, a gateway that could reach only that router got no snapshot for as long as the
+  cut lasted. The fault test on real processes found it. Such a router now polls the followers.
