@@ -31,7 +31,6 @@ use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
 use protocol::{
     Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Role, Time, Topology,
 };
-use rand::seq::IteratorRandom;
 use replay::{Replay, Sources};
 use sessions::Sessions;
 use snapshots::Snapshots;
@@ -252,14 +251,8 @@ impl Router {
             sessions.serve(std::iter::once(&live.ring).chain(replay.chunks()), topology, context);
             *stirred = false;
         }
-        // The leader may be well, and only our link to it broken. Its followers have the cuts too.
-        let mut polling = Time::NEVER;
-        if uplink.is_silent(config, context.now) {
-            let followers = topology.sequencer.iter().filter(|replica| Some(**replica) != uplink.leader);
-            if let Some(&follower) = followers.choose(&mut context.random) {
-                polling = live.ask_for_cuts(follower, config, context);
-            }
-        }
+        let detour = uplink.detour(topology, config, context);
+        let polling = detour.map_or(Time::NEVER, |follower| live.ask_for_cuts(follower, config, context));
         Ok(tailing.min(repairing).min(replaying).min(polling))
     }
 }

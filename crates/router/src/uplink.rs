@@ -37,7 +37,20 @@ impl Uplink {
         self.heard_at = now;
     }
 
-    pub fn is_silent(&self, config: &Config, now: Time) -> bool {
+    /// The leader may be well, and only our link to it broken. A follower can then stand between us.
+    pub fn detour(&self, topology: &Topology, config: &Config, context: &mut Context) -> Option<NodeId> {
+        if !self.is_silent(config, context.now) {
+            return None;
+        }
+        topology
+            .sequencer
+            .iter()
+            .copied()
+            .filter(|replica| Some(*replica) != self.leader)
+            .choose(&mut context.random)
+    }
+
+    fn is_silent(&self, config: &Config, now: Time) -> bool {
         now - self.heard_at > config.tail_patience
     }
 
@@ -71,7 +84,9 @@ impl Uplink {
                 progress: std::mem::take(&mut self.progress).into_iter().collect(),
             })
         });
-        self.leader.into_iter().for_each(|leader| context.send(leader, message.clone()));
+        for sequencer in self.leader.into_iter().chain(self.detour(topology, config, context)) {
+            context.send(sequencer, message.clone());
+        }
         if self.leader.is_none() || self.is_silent(config, context.now) {
             self.search(topology, config, context);
         }

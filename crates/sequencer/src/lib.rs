@@ -120,6 +120,9 @@ impl Sequencer {
         let (Some(leader), Some(history)) = (&mut self.leader, &self.history) else {
             if let Some(leader) = self.group.leader().filter(|leader| *leader != context.me) {
                 context.send(from, FromSequencer::Leader { leader, term: self.group.term() });
+                if let ToSequencer::Holdings(holdings) = message {
+                    context.send(leader, ToSequencer::Relayed { router: from, holdings });
+                }
             }
             return;
         };
@@ -127,6 +130,7 @@ impl Sequencer {
         match message {
             ToSequencer::Join => leader.join(from, &history.newest, context),
             ToSequencer::Holdings(holdings) => leader.hear(from, holdings),
+            ToSequencer::Relayed { router, holdings } => leader.hear(router, holdings),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
             ToSequencer::GetSnapshot { .. } | ToSequencer::GetCuts { .. } => {}
         }

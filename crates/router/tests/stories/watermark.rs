@@ -122,6 +122,19 @@ fn a_gateway_whose_only_router_is_cut_off_from_the_sequencers_leader_is_still_se
 }
 
 #[test]
+fn commits_go_on_when_one_twin_cannot_reach_the_journal_and_the_other_cannot_reach_the_sequencer() {
+    let mut cluster = Cluster::start();
+    for (leader, router) in
+        [cluster.leader(&JOURNALS[0]), cluster.leader(&SEQUENCERS)].into_iter().zip(SHARDS[0])
+    {
+        cluster.severed.extend([(leader, router), (router, leader)]);
+    }
+    cluster.run_for(400);
+    cluster.write(0, &[b"a"]);
+    assert!(cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"a")) < 50);
+}
+
+#[test]
 fn a_ticket_never_joins_a_request_in_flight() {
     let mut cluster = Cluster::start();
     let first = cluster.listener(GATEWAY).subscriber.request_snapshot();
