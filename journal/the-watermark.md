@@ -13,7 +13,22 @@ present in ea7927f, and is the only difference between the two builds.
 
 ![p99s under each kind of pause](figures/paused-journals.svg)
 
-@TABLE@
+| paused | wait for all: commits/s | commit p99 | cuts: commits/s | commit p99 | read p99 | void attempts |
+|---|---|---|---|---|---|---|
+| nothing (three sales in each run) | 4,391 to 4,430 | 23, 28, 47 | 4,387 to 4,413 | 24, 26, 50 / 22, 25, 25 | 8.5, 8.6, 13 / 7.9, 8.9, 9.6 | 0, 2, 232 / 0 |
+| leader, 50 ms | 4,386 | 91 | 4,419 / 4,406 | 35 / 28 | 11.6 / 9.3 | 139 / 160 |
+| leader, 500 ms | 4,405 | 305 | 4,413 / 4,408 | 29 / 25 | 10.3 / 9.3 | 15 / 41 |
+| leader, 5 s | 4,412 | 264 | 4,425 / 4,386 | 29 / 23 | 10.2 / 8.6 | 3 / 7 |
+| whole, 50 ms | 4,401 | 79 | 4,419 / 4,400 | 29 / 25 | 9.6 / 8.3 | 116 / 87 |
+| whole, 500 ms | 4,400 | 789 | 4,421 / 4,384 | 24 / 23 | 8.9 / 8.4 | 11 / 23 |
+| whole, 5 s | 1,839 | 5,100 | 4,398 / 4,387 | 26 / 24 | 8.8 / 8.6 | 0 / 0 |
+
+Milliseconds; two runs of cuts (14da437 / 08a95e9), with 12 s or about 53,000 commits for each figure, and one of the old rule with 7 s.
+No client saw an error. The first run began on a cold cluster, whose first undisturbed sale had a p99 of 50 ms, and its next row is
+1.35 times the median undisturbed p99. The second run has a warm-up. Its worst p99 is 1.10 times the undisturbed median for commits,
+and 1.04 for reads. Sales this short hold a single pause of 5 s, which is 0.9% of all journals' time in 12 s and 1.5% in 7 s.
+
+Short pauses cost more than long ones, because it is the *start* of a pause that catches appends.
 
 ## Against the model
 
@@ -77,3 +92,5 @@ publish cuts, and then the leader's word would no longer be enough for the commo
 - A router that had missed cuts asked for one page of them each time that a new cut arrived. With small pages it never caught up.
 - With one link cut, between a router and the sequencer's leader, a gateway that could reach only that router got no snapshot for as long as the
   cut lasted. The fault test on real processes found it. Such a router now polls the followers.
+- That cured the reads and not the commits. One cut link can part one twin from a journal's leader and the other twin from the sequencer's, so that
+  nobody can report what the journal holds. Followers now pass reports on.
