@@ -140,6 +140,32 @@ fn gateways_never_draw_the_same_value_from_a_sequence() {
     let answers =
         world.cluster.block_on(join_all(connections.iter_mut().map(|connection| connection.ask(insert))));
     assert_eq!(answers, ["INSERT 0 3000"; 4]);
+    world.ask(&mut connections[0], "SELECT setval('t_id_seq', 1000000)");
+    for (connection, next) in connections.iter_mut().zip(1_000_001..) {
+        assert!(world.ask(connection, "SELECT nextval('t_id_seq')").parse::<i32>().unwrap() >= next);
+    }
+}
+
+#[test]
+fn a_sequence_counts_in_order_when_slow_and_is_seldom_visited_when_busy() {
+    let mut world = World::new();
+    world.set_up("CREATE SEQUENCE slow; CREATE SEQUENCE busy");
+    let mut connections: Vec<_> = (0..4).map(|_| world.connect()).collect();
+    for expected in 1..=80 {
+        let connection = &mut connections[expected % 4];
+        assert_eq!(world.ask(connection, "SELECT nextval('slow')"), expected.to_string());
+        world.cluster.block_on(connection.wait(150));
+    }
+    let draws = connections.iter_mut().map(async |connection| {
+        let mut values = Vec::new();
+        for _ in 0..2000 {
+            values.push(connection.ask("SELECT nextval('busy')").await.parse::<i64>().unwrap());
+            connection.wait(5).await;
+        }
+        values[200..].windows(2).filter(|pair| pair[1] != pair[0] + 1).count()
+    });
+    let jumps = world.cluster.block_on(join_all(draws));
+    assert!(jumps.iter().all(|&jumps| jumps <= 5), "{jumps:?}");
 }
 
 #[test]

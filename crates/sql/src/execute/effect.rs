@@ -20,7 +20,10 @@ impl Execution<'_> {
             | Effect::CurrentValue
             | Effect::LastValue
             | Effect::SetValue
-            | Effect::SequenceState => super::sequence::call(context, effect, arguments).await?,
+            | Effect::SequenceState => {
+                super::sequence::call(context, self.transaction.schema_version().await?, effect, arguments)
+                    .await?
+            }
             Effect::ExportSnapshot => format!("{:016X}", self.transaction.export_snapshot().await?.0).into(),
             Effect::TransactionId => (self.transaction.public_id().await? as i64).into(),
             Effect::TransactionStatus => {

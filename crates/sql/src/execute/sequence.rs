@@ -2,15 +2,15 @@
 //!
 //! Invariant: a value is handed out only after a commit has moved the stored position past it.
 //! A sequence that is used slowly takes one value at a time, and so counts exactly as in PostgreSQL.
-//! Blocks grow while they are used up quickly.
+//! Blocks follow demand, so a busy thread comes back about once in five seconds.
 
-use std::cell::{Cell as Flag, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use datum::{Error, Field, Result, Type, Value, code};
+use futures_util::lock::Mutex;
 use protocol::row::{self, Cell, Columns};
-use protocol::{HashMap, Key};
+use protocol::{Epoch, HashMap, Key};
 use transaction::{LockMode, Transaction, Wait};
 
 use crate::catalog::{Object, Privileges, SEQUENCES, Sequence, corrupt};
@@ -18,25 +18,29 @@ use crate::context::Context;
 use crate::expression::Effect;
 use crate::failure::Outcome;
 
-/// A block is not used for longer than this, which bounds how long a `setval` elsewhere goes unseen.
-const BLOCK_LIFE_MICROS: i64 = 250_000;
+/// A block is sized to last this long, and is not used for more than twice that.
+const BLOCK_MICROS: i64 = 5_000_000;
 const LARGEST_BLOCK: i64 = 65_536;
-/// So many values must be taken in quick succession before blocks start to grow.
+/// A block holds at most this many times what was used of the last.
+const GROWTH: i64 = 8;
+/// So many values must be taken, at most `BRISK_MICROS` apart on average, before blocks start to grow.
 const PATIENCE: i64 = 16;
+const BRISK_MICROS: i64 = 500_000;
 
-/// By the sequence's incarnation.
+/// By the sequence's incarnation. One session refills a block while the thread's others wait.
 #[derive(Default)]
-pub struct SequenceBlocks(RefCell<HashMap<u64, Rc<Block>>>);
+pub struct SequenceBlocks(RefCell<HashMap<u64, Rc<Mutex<Block>>>>);
 
 #[derive(Default)]
 struct Block {
     /// The last value handed out, and the last that is ours.
-    range: Flag<Option<(i64, i64)>>,
-    taken_at: Flag<i64>,
-    /// How many values have been used without a pause.
-    streak: Flag<i64>,
-    /// One session refills while the thread's others wait.
-    refilling: futures_util::lock::Mutex<()>,
+    range: Option<(i64, i64)>,
+    taken_at: i64,
+    /// It is void for transactions of any later schema version.
+    version: Epoch,
+    used: i64,
+    /// How many values have been used briskly, in earlier blocks.
+    streak: i64,
 }
 
 /// `last` has been handed out if `called`, and is next if not.
@@ -44,9 +48,32 @@ struct Block {
 struct Position {
     last: i64,
     called: bool,
+    /// Some thread may hold unused values.
+    lent: bool,
 }
 
-pub(super) async fn call(context: &Context, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
+impl Block {
+    fn draw(&mut self, increment: i64) -> Option<i64> {
+        let (last, end) = self.range.filter(|(last, end)| last != end)?;
+        let value =
+            last.checked_add(increment).filter(|&value| (value < end) == (last < end) || value == end)?;
+        (self.range, self.used) = (Some((value, end)), self.used + 1);
+        Some(value)
+    }
+
+    fn next_size(&mut self, age_micros: i64) -> i64 {
+        self.streak = if age_micros < self.used * BRISK_MICROS { self.streak + self.used } else { 0 };
+        let demand = self.used * BLOCK_MICROS / age_micros.max(1);
+        if self.streak < PATIENCE { 1 } else { demand.min(self.used * GROWTH).clamp(1, LARGEST_BLOCK) }
+    }
+}
+
+pub(super) async fn call(
+    context: &Context,
+    version: Epoch,
+    effect: Effect,
+    arguments: &[Value],
+) -> Outcome<Value> {
     let undefined = |what: String| {
         Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, what + " is not yet defined in this session")
     };
@@ -72,20 +99,23 @@ pub(super) async fn call(context: &Context, effect: Effect, arguments: &[Value])
     match effect {
         Effect::NextValue => {
             context.check_writable("nextval()")?;
-            let value = next(context, &sequence, &block).await?;
+            let value = next(context, version, &sequence, &block).await?;
             remember(value);
             Ok(value.into())
         }
         Effect::SetValue => {
             context.check_writable("setval()")?;
-            let position =
-                Position { last: arguments[1].int(), called: arguments.get(2).is_none_or(Value::bool) };
+            let position = Position {
+                last: arguments[1].int(),
+                called: arguments.get(2).is_none_or(Value::bool),
+                lent: false,
+            };
             set(context, &sequence, &block, position).await?;
             position.called.then(|| remember(position.last));
             Ok(position.last.into())
         }
         Effect::SequenceState => {
-            let Position { last, called } =
+            let Position { last, called, .. } =
                 context.engine.aside(async |transaction| read(transaction, &sequence).await).await?;
             let field = |ty, value| Field { name: Default::default(), ty, value };
             Ok(Value::Record(
@@ -105,36 +135,30 @@ pub(super) async fn call(context: &Context, effect: Effect, arguments: &[Value])
     }
 }
 
-async fn next(context: &Context, sequence: &Sequence, block: &Block) -> Outcome<i64> {
-    let host = &context.engine.host;
-    let is_fresh = || (0..BLOCK_LIFE_MICROS).contains(&(host.now_micros() - block.taken_at.get()));
-    let _turn = block.refilling.lock().await;
-    block.streak.set(if is_fresh() { block.streak.get() + 1 } else { 0 });
-    if let Some((used, end)) = block.range.get().filter(|(used, end)| used != end && is_fresh())
-        && let Some(value) = used
-            .checked_add(sequence.increment)
-            .filter(|&value| (value <= end) == (used < end) || value == end)
+async fn next(context: &Context, version: Epoch, sequence: &Sequence, block: &Mutex<Block>) -> Outcome<i64> {
+    let (host, mut block) = (&context.engine.host, block.lock().await);
+    let age_micros = host.now_micros() - block.taken_at;
+    if version <= block.version
+        && age_micros < 2 * BLOCK_MICROS
+        && let Some(value) = block.draw(sequence.increment)
     {
-        block.range.set(Some((value, end)));
         return Ok(value);
     }
-    let size = if block.streak.get() < PATIENCE { 1 } else { block.streak.get().min(LARGEST_BLOCK) };
-    let leftover = block.range.take();
+    let (size, leftover) = (block.next_size(age_micros), block.range.take());
     let range = context.engine.aside(async |transaction| {
         let mut position = read(transaction, sequence).await?;
         transaction.lock(&[key(sequence)], LockMode::Write, Wait::Forever).await?;
         // If nobody has taken a block since ours, what we left of it need not become a gap.
-        if let Some((used, _)) = leftover.filter(|&(_, end)| position == Position { last: end, called: true })
-        {
+        if let Some((used, _)) = leftover.filter(|&(_, end)| position.lent && position.last == end) {
             position.last = used;
         }
         let (first, last) = take(sequence, position, size)?;
-        write(transaction, sequence, Position { last, called: true })?;
+        write(transaction, sequence, Position { last, called: true, lent: position.lent || size > 1 })?;
         Ok((first, last))
     });
     let range = range.await?;
-    block.range.set(Some(range));
-    block.taken_at.set(host.now_micros());
+    *block =
+        Block { range: Some(range), taken_at: host.now_micros(), version, used: 1, streak: block.streak };
     Ok(range.0)
 }
 
@@ -155,7 +179,12 @@ fn take(sequence: &Sequence, position: Position, size: i64) -> Result<(i64, i64)
     Ok((first, (i128::from(first) + steps * i128::from(increment)) as i64))
 }
 
-async fn set(context: &Context, sequence: &Sequence, block: &Block, position: Position) -> Outcome<()> {
+async fn set(
+    context: &Context,
+    sequence: &Sequence,
+    block: &Mutex<Block>,
+    position: Position,
+) -> Outcome<()> {
     let Sequence { minimum, maximum, name, .. } = sequence;
     if !(*minimum..=*maximum).contains(&position.last) {
         let message = format!(
@@ -164,19 +193,16 @@ async fn set(context: &Context, sequence: &Sequence, block: &Block, position: Po
         );
         return Err(Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
     }
-    let _turn = block.refilling.lock().await;
-    block.range.set(None);
-    block.streak.set(0);
-    let was_used = context.engine.aside(async |transaction| {
-        let before = read(transaction, sequence).await?;
-        write(transaction, sequence, position)?;
-        Ok(before.last.abs_diff(sequence.first) >= PATIENCE as u64)
+    let mut block = block.lock().await;
+    *block = Block::default();
+    let set = context.engine.aside(async |transaction| {
+        if read(transaction, sequence).await?.lent {
+            // A new schema version is how every thread hears that its block is void.
+            transaction.change_schema(SEQUENCES);
+        }
+        write(transaction, sequence, position)
     });
-    // Other threads may hold blocks. Outlast them.
-    if was_used.await? {
-        context.engine.database.sleep(Duration::from_micros(BLOCK_LIFE_MICROS as u64)).await;
-    }
-    Ok(())
+    set.await
 }
 
 fn key(sequence: &Sequence) -> Key {
@@ -186,19 +212,20 @@ fn key(sequence: &Sequence) -> Key {
 
 async fn read(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
     let Some(stored) = transaction.get(&[key(sequence)], Columns::ALL).await?.remove(0) else {
-        return Ok(Position { last: sequence.first, called: false });
+        return Ok(Position { last: sequence.first, called: false, lent: false });
     };
     match row::cells(&stored).collect::<Vec<_>>()[..] {
-        [Ok(Cell::Number { mantissa, .. }), Ok(called)] => {
-            Ok(Position { last: mantissa as i64, called: called != Cell::Null })
+        [Ok(Cell::Number { mantissa, .. }), Ok(called), Ok(lent)] => {
+            Ok(Position { last: mantissa as i64, called: called != Cell::Null, lent: lent != Cell::Null })
         }
         _ => Err(corrupt("a sequence cannot be read").into()),
     }
 }
 
 fn write(transaction: &Transaction, sequence: &Sequence, position: Position) -> Outcome<()> {
-    let called = if position.called { Cell::integer(1) } else { Cell::Null };
-    Ok(transaction.put(key(sequence), row::from_cells([Cell::integer(position.last), called]))?)
+    let [called, lent] =
+        [position.called, position.lent].map(|flag| if flag { Cell::integer(1) } else { Cell::Null });
+    Ok(transaction.put(key(sequence), row::from_cells([Cell::integer(position.last), called, lent]))?)
 }
 
 /// Whoever may insert into a table may draw from its own sequences.
