@@ -29,6 +29,9 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 ## SQL and clients
 
 - [Values without types](values-without-types.md): and how we know that they are PostgreSQL's
+- [The executor](operators-as-coroutines.md): coroutines over one frame
+- [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
+- [Changes of schema](changes-of-schema.md): guards in place of locks
 - [The client's side of a gateway](the-clients-side-of-a-gateway.md): one read and one write for each statement
 
 ## Processes
