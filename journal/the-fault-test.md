@@ -57,7 +57,7 @@ The short version in `make test` did find one: after every process was killed, a
 
 One run at `daa4b3c`, with the recorder on a machine of its own and the cluster on 15 others: four gateways, three
 journals, two ranges. Peak ran beside it, at 3,000 commits/s (half of capacity) during the freezes and single power
-losses, and at 1,500 afterwards. There were 33 faults:
+losses, and at 1,500 afterwards. There were 31 faults:
 
 - 8 machines frozen for 3 s, and 8 that lost power, dropping what they had not synced
 - power lost at once by all journals and sequencers, by all storage, and by all routers and checkers
