@@ -41,6 +41,7 @@ reasonable alone, waiting for each other.
 | No checker for good | Placement had put them all on one machine, and counted silent nodes where it meant machines | 154546d |
 | A row stayed locked for good, in 1 of 100,000 | A machine could send but not receive. Its gateway waited at a deposed checker on the same machine, and kept renewing its claims at the others | 950aa99 |
 | Three panics by overflow | Garbled messages. Two came from visitors who spoke as members, which drivers now refuse | c878bbc |
+| A router sent a batch that could not be decoded | It resumed a large epoch at whatever byte a garbled subscription named, even inside a change | Rounded to a change |
 | XX000 for `COPY … (FORMAT)` | An option without its value | bc77d59 |
 
 Six of the first seven showed under a shrunken setting. As shipped they would have needed a small router, 65,536

@@ -54,9 +54,10 @@ impl Merged {
         let mut is_all = true;
         let parts = ranges.iter().filter_map(|range| {
             let (first, last) = (self.seek(&range.start), self.seek(&range.end));
-            let start = first.saturating_add(skip).min(last);
+            // The subscriber names the place, and a wrong one must not split a change.
+            let start = if skip == 0 { first } else { self.boundary(first.saturating_add(skip)) }.min(last);
             let end = if last - start <= limit { last } else { self.boundary(start + limit) };
-            (skip, limit) = (skip - (start - first), limit.saturating_sub(end - start));
+            (skip, limit) = (skip.saturating_sub(start - first), limit.saturating_sub(end - start));
             is_all &= end == last;
             (start < end).then(|| self.changes.between(start..end))
         });

@@ -322,7 +322,8 @@ impl Process {
             }
             let mut rest = &write[..];
             while let Ok(encoded) = codec::take_bytes(&mut rest) {
-                let message: Message = codec::decode(encoded).expect("what was encoded can be decoded");
+                let message = codec::decode::<Message>(encoded);
+                let message = message.unwrap_or_else(|_| panic!("malformed: {from} sends {me} {encoded:?}"));
                 trace.detail(format_args!("{from} > {me} {message:?}"));
                 if message.may_come_from(from) {
                     self.node.receive(from, message, &mut self.context);
