@@ -75,6 +75,8 @@ struct Portal {
     rest: Option<(VecDeque<Vec<Value>>, Completion)>,
     /// It is a cursor WITH HOLD, which outlives its transaction.
     held: bool,
+    /// The transaction that made it has committed.
+    committed: bool,
 }
 
 /// A statement with what it needs in order to run.
@@ -348,6 +350,7 @@ impl Session {
             formats: result_formats,
             rest: None,
             held: false,
+            committed: false,
         })
     }
 

@@ -109,7 +109,7 @@ impl Session {
     pub(super) fn rollback(&mut self) {
         if let Some(open) = self.open.take() {
             *self.context.state.borrow_mut() = open.before;
-            self.portals.retain(|portal| portal.held);
+            self.portals.retain(|portal| portal.committed);
         }
         self.end();
     }
@@ -117,6 +117,7 @@ impl Session {
     fn end(&mut self) {
         (self.open, self.status) = (None, Status::Idle);
         self.portals.retain(|portal| portal.held);
+        self.portals.iter_mut().for_each(|portal| portal.committed = true);
         let mut state = self.context.state.borrow_mut();
         state.settings = state.lasting_settings.clone();
         state.constraint_modes.clear();

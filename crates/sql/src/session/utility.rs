@@ -282,6 +282,7 @@ impl Session {
             formats,
             rest,
             held,
+            committed: false,
         })?;
         Ok("DECLARE CURSOR")
     }

@@ -233,3 +233,17 @@ TRUNCATE log;
 --> TRUNCATE TABLE
 SELECT * FROM log;
 --> line:text
+-- A held cursor outlives a commit, but not the rollback of the transaction that made it.
+DECLARE kept CURSOR WITH HOLD FOR SELECT 1;
+--> DECLARE CURSOR
+BEGIN;
+--> BEGIN
+DECLARE lost CURSOR WITH HOLD FOR SELECT 1;
+--> DECLARE CURSOR
+ROLLBACK;
+--> ROLLBACK
+FETCH kept;
+--> ?column?:int4
+--> 1
+FETCH lost;
+--> ERROR 34000
