@@ -31,3 +31,14 @@ would win. Switching methods while running would cure that, and need no statisti
 
 My wrong guess was that a clean generator meant a clean binder. It writes only what its author thought of, and its author wrote
 the binder. Once it was taught whole rows, it soon found that we accepted them ungrouped.
+
+With that fixed, the same seeds (7000, 8000 and 9000, 66 rounds each, at 41ff85d) came out as follows. The generator writes only what we
+mean to support, so its share of refusals says nothing about other people's SQL; of the regression scripts we refused about a fifth.
+
+| of 107,514 statements | |
+|---|---|
+| the same answer, or the same SQLSTATE | 107,249 |
+| not compared, since PostgreSQL refused it or took over a second | 181 |
+| accepted by us alone, since we judge uniqueness at the end of the statement | 52 |
+| an error that depends on the order of evaluation | 32 |
+| refused, or wrong | 0 |
