@@ -49,6 +49,8 @@ A third of its seeds run placement, with thresholds of a few hundred bytes and a
 - A journal's leader that had been replaced never heard of it, since notices went only to listed replicas. After a restart it
   did not even know which journal it led.
 - "Do nothing if most nodes are silent" counted processes. One machine of three can run most of them, so it now counts machines.
+- A group whose new member died before it had joined was stuck: the others were not ready without it, and it was replaced only
+  while they were.
 - A node was sent one full-sized range at a time, and stood idle for the rounds between two. It is now sent four.
 
 ## Balancing an empty cluster

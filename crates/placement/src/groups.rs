@@ -1,6 +1,6 @@
 //! Places everything but ranges: the sequencer, journals, routers, checkers and gateways.
 //!
-//! Invariant: a Raft group has one member replaced at a time, and only while the others are ready.
+//! Invariant: a Raft group has one member replaced at a time, and only while the others answer.
 //! The member that leaves stays in the topology, draining, until its group has moved on without it.
 
 use crate::Config;
@@ -144,9 +144,13 @@ impl Planner<'_> {
             return group;
         };
         let leaver = group.remove(place);
-        // Routers have no state to lose, so a dead one is replaced whatever its twin is doing.
-        let may_go =
-            (role == Role::Router && dead.is_some()) || group.iter().all(|node| self.survey.is_ready(*node));
+        let may_go = match dead {
+            // Routers have no state to lose, so a dead one is replaced whatever its twin is doing.
+            Some(_) if role == Role::Router => true,
+            // If it died while it was joining, the others will not be ready until it is replaced.
+            Some(_) => group.iter().all(|node| self.survey.is_sound(*node)),
+            None => group.iter().all(|node| self.survey.is_ready(*node)),
+        };
         let successor = may_go.then(|| self.successor(role, &group, leaver)).flatten();
         if successor.is_some() {
             self.drain(leaver);

@@ -36,6 +36,8 @@ pub struct Fleet {
     pub hot_share: f64,
     pub silent: BTreeSet<String>,
     pub copied_bytes: f64,
+    /// Nodes that answer, but not that they are ready.
+    pub unready: Vec<NodeId>,
     /// A node that serves more reads than this answers only after the plan has been made.
     pub overload: Option<f64>,
     /// What each storage node served in the last second.
@@ -158,8 +160,12 @@ impl Fleet {
             Message::GetLoad(_) => loads.remove(&node).map(Message::Load),
             Message::Admin(Admin::GetTopology) => Some(Admin::Topology(self.topology().clone()).into()),
             Message::Admin(Admin::Inspect) => {
-                let report =
-                    Report { ready: true, leader: true, epoch: Some(self.epoch()), metrics: Vec::new() };
+                let report = Report {
+                    ready: !self.unready.contains(&node),
+                    leader: true,
+                    epoch: Some(self.epoch()),
+                    metrics: Vec::new(),
+                };
                 Some(Admin::Report { report, pid: 0, topology_version: self.topology().version }.into())
             }
             Message::ToSequencer(ToSequencer::Propose(next))

@@ -175,6 +175,20 @@ fn a_death_is_made_good_when_moves_have_taken_every_other_machine() {
 }
 
 #[test]
+fn a_newcomer_that_dies_before_it_has_joined_its_group_is_replaced_in_turn() {
+    let mut fleet = Fleet::new(6, 1, 0);
+    let sequencer = fleet.topology().sequencer.clone();
+    fleet.edit(|topology| drain(topology, |node, _| node == sequencer[2]));
+    fleet.run(2);
+    let machine = fleet.topology().nodes[&fleet.topology().sequencer[2]].machine.clone();
+    fleet.unready = sequencer.clone();
+    fleet.silent.insert(machine.clone());
+    fleet.run(40);
+    assert!(!uses(&fleet, &machine));
+    assert!(fleet.topology().nodes.contains_key(&sequencer[2]), "it is still a voter");
+}
+
+#[test]
 fn a_drained_machine_gives_up_every_role() {
     let mut fleet = selling(6, 0, GB);
     fleet.edit(|topology| drain(topology, |_, machine| machine == "m1"));
