@@ -72,11 +72,12 @@ impl Cluster {
 }
 
 /// Repeats `step`, which must be safe to repeat, while it fails for a reason that may pass.
+/// "Snapshot too old" is one: a new checker says it to every transaction that began before it.
 pub(crate) async fn persist<T>(mut step: impl AsyncFnMut() -> transaction::Result<T>) -> Result<T> {
     let started = Instant::now();
     loop {
         match step().await {
-            Err(error @ (Error::SnapshotTooOld | Error::TooLarge(_))) => return Err(error.into()),
+            Err(error @ Error::TooLarge(_)) => return Err(error.into()),
             Err(_) if started.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(100)).await,
             outcome => return Ok(outcome?),
         }

@@ -11,7 +11,7 @@ use runtime::Call;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-use transaction::{Database, Isolation, Reading};
+use transaction::{Database, Error, Isolation, Reading};
 
 /// A part is restored by one transaction, which should not hold up the stream for long.
 const PART_BYTES: usize = 1 << 20;
@@ -73,9 +73,13 @@ async fn copy_bucket(database: &Database, store: &Store<'_>, epoch: Epoch, bucke
     while let Some(scan) = next {
         let read = async || {
             transaction.end_statement();
-            transaction.scan(std::slice::from_ref(&scan), Reading::Untracked).await
+            match transaction.scan(std::slice::from_ref(&scan), Reading::Untracked).await {
+                // We cannot move to a newer snapshot, so there is no point in trying again.
+                Err(error @ Error::SnapshotTooOld) => Ok(Err(error)),
+                outcome => outcome.map(Ok),
+            }
         };
-        let page = persist(read).await?.remove(0);
+        let page = persist(read).await??.remove(0);
         bytes += page.rows.iter().map(|(key, row)| key.len() + row.len()).sum::<usize>();
         rows.extend(page.rows);
         next = page.rest.map(|range| Scan { range, ..scan });
