@@ -11,6 +11,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 ## The commit path
 
 - [Keys and guards](keys-and-guards.md): where the hash goes, and schema changes as transactions
+- [Hot rows](hot-rows.md): from an abort storm to 14,000 commits a second on one row
 - [Claims](claims.md): on every write, and beside the read
 - [Round trips](round-trips.md): what a checkout waits for on separate machines
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
