@@ -45,3 +45,5 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The simulator](the-simulator.md): and what it found
 - [The fault test](the-fault-test.md): holding real processes to the promises
 - [The load generator](the-load-generator.md): figures that do not flatter the database
+- [The standard suites](standard-suites.md): workloads that we did not design
+- [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found
