@@ -49,9 +49,45 @@ patient for 5, so not one client had seen 40003. A fifth of all faults now last 
 | just before b8e94a3 | 126, of 14 kinds | 386,463 | | none |
 | just before 63073de | 29 flurries of 60 steps | 155,621 | | none |
 | just before 3578d7b | 12 flurries while growing or shrinking | 103,189 | | none |
+| cf7352a | 44, of all kinds | 163,315 | peak at 100 commits/s | none |
+| 61054b8 | 103, of all kinds | 323,855 | peak at 100 commits/s: 47,952 acknowledged, all found | none |
+| 61054b8 | 101 kills, freezes, power-offs and cut links | 470,308 | | none |
+| 61054b8 | 84, of all kinds | | | **`Recovers`, once** |
+
+The counts include a few rounds of `calm`, which does nothing: about one in eighty.
+
+In the last run a long outage made placement rebuild a journal replica on another machine. Asked later to grow
+from three journals to five, `scale` refused, because it forms new journals only from the processes that it adds, and
+three of those six were on the machine that had been out. The seed is 14066884036104838051. No answer was wrong.
 
 The short version in `make test` did find one: after every process was killed, a read could wait 2.6 to 3.6 s, in
-3 runs of 8.
+3 runs of 8. The wait for the catalog had not been counted against the limit (fixed in dd7e5b6).
+
+## Gaps
+
+The longest time for which a probe at another gateway got nothing done, on 61054b8, over four or five faults each.
+The only load was the test's own, about 1,000 transactions a second, so this is not a benchmark at half of capacity.
+
+| worst gap in ms, commits / reads | killed | frozen |
+|---|---|---|
+| sequencer's leader | 377 / 334 | 269 / 266 |
+| sequencer's follower | 246 / 198 | 241 / 143 |
+| journal's leader | 158 / 140 | 249 / 221 |
+| journal's follower | 474 / 238 | 230 / 189 |
+| router | 228 / 157 | 273 / 66 |
+| checker | 310 / 192 | 293 / 71 |
+| storage | 178 / 163 | 452 / 142 |
+| gateway | 239 / 75 | 96 / 92 |
+| any machine | 347 / 191 | 408 / 233 |
+| the machine of the sequencer's leader | 244 / 130 | 516 / 238 |
+
+The run beside it, with peak, had one gap of 1,024 ms around a frozen machine. In two earlier runs, while other work
+on the host ran at a higher priority, losing one storage process gave gaps of up to 9 s. Idle gateways were silent for
+200 to 500 ms at the same moments, and old and new builds side by side then recovered alike, so we put that down to the host.
+
+Cutting one link between two live machines was worse than any death, because everyone else still hears both ends.
+It stopped a gateway's snapshots for the whole cut, and commits at two gateways for 2.7 s. Both were fixed, and neither
+came back in the last runs. A gateway that is cut from a checker still waits out the cut, 7.4 s at the longest.
 
 ## On separate machines
 
