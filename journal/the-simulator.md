@@ -40,8 +40,10 @@ reasonable alone, waiting for each other.
 | A failover took 1.2 s, in 1 of 6,000 | A router was sent to a new leader before that could serve, and then ignored its greeting as old news | 98a7292 |
 | No checker for good | Placement had put them all on one machine, and counted silent nodes where it meant machines | 154546d |
 | A row stayed locked for good, in 1 of 100,000 | A machine could send but not receive. Its gateway waited at a deposed checker on the same machine, and kept renewing its claims at the others | 950aa99 |
+| A member was never replaced | A newcomer to a Raft group died before it could vote. Placement waited for the others to be ready, and they waited for the newcomer | 61054b8 |
+| A gateway never found the cluster again, in 2 of 100,000 | While it was cut off, all the routers and sequencers that it knew were replaced or lost, and it asked nobody else | It asks storage too |
 | Three panics by overflow | Garbled messages. Two came from visitors who spoke as members, which drivers now refuse | c878bbc |
-| A router sent a batch that could not be decoded | It resumed a large epoch at whatever byte a garbled subscription named, even inside a change | Rounded to a change |
+| A router sent a batch that could not be decoded | It resumed a large epoch at whatever byte a garbled subscription named, even inside a change | b348786 |
 | XX000 for `COPY … (FORMAT)` | An option without its value | bc77d59 |
 
 Six of the first seven showed under a shrunken setting. As shipped they would have needed a small router, 65,536
@@ -74,6 +76,8 @@ a gap in the simulator, or a rule that is not needed alone.
 These are the number of the first failing seed, one run each, so read them as orders of magnitude. The lesson is that
 passing seeds say little about a rule until its mutant dies: a storm of independent faults almost never builds the three
 steps that the rules for old disks exist for.
+
+The list has since grown to 85. On 82865fc all 85 were caught, the most stubborn at seed 5,022.
 
 Two mutants were dropped from the list, uncaught: that a restarted replica takes the highest term as voted in, and
 that a leader forgets what a follower held in an earlier life. With three voters and one lost disk we could not

@@ -11,7 +11,7 @@ use crate::store::{Owner, Store};
 use protocol::codec::FORMAT_VERSION;
 use protocol::message::load::{GetLoad, KeptRange, Load};
 use protocol::message::read::{Answer, Read, ReadReply};
-use protocol::message::stream::RangeReport;
+use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{Changes, Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, Report, Time, Topology};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -260,6 +260,9 @@ impl<E: Engine> Node for Storage<E> {
             Message::Read(read) => self.receive_read(from, read, context),
             Message::FromRouter(message) => self.subscriber.receive(from, message, context),
             Message::Hold(hold) => self.store.pin(hold.snapshot, self.store.applied().after(HOLD)),
+            Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology().version => {
+                context.send(from, FromRouter::Topology(self.topology()));
+            }
             Message::GetLoad(question) => context.send(from, self.load(question, context.now)),
             Message::Probe(probe) => {
                 let asker = Asker { node: from, id: probe.id, snapshot: probe.snapshot };

@@ -298,7 +298,8 @@ impl Subscriber {
             let roles = if self.next_search == Time::ZERO {
                 &[Role::Router][..]
             } else {
-                &[Role::Router, Role::Sequencer]
+                // While we were cut off, every router and sequencer that we know may have been replaced.
+                &[Role::Router, Role::Sequencer, Role::Storage]
             };
             for role in roles {
                 if let Some(node) = topology.nodes_in(*role).choose(&mut context.random) {

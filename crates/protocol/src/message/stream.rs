@@ -108,7 +108,7 @@ pub enum ToRouter {
         request: u64,
     },
     Progress(Progress),
-    /// Answered only if there is a version after `known`. Sequencers answer it too.
+    /// Answered only if there is a version after `known`. Sequencers and storage answer it too.
     GetTopology {
         known: u64,
     },

@@ -252,6 +252,8 @@ impl Cluster {
             (None, Message::FromRouter(message)) => {
                 self.listeners.get_mut(&to).unwrap().subscriber.receive(from, message, context)
             }
+            // Real storage would answer, so routers get no help here that they could lean on.
+            (None, Message::ToRouter(protocol::message::stream::ToRouter::GetTopology { .. })) => {}
             (None, message) => {
                 assert!(matches!(message, Message::AppendReply(AppendReply::Durable { .. })), "{message:?}")
             }
