@@ -21,6 +21,9 @@ A storm seed averages 3.8 simulated seconds, 16,000 turns, 7 faults and 99 commi
 took 15 minutes on 12 cores, of a machine whose load average was over 100. Clients are nearly idle between faults
 and crowd around them, since a commit costs turns and most bugs need one in flight. The profile is flat.
 
+Two runs of 100,000 each found something new: one seed failed on ece5dda, and four on b348786, for two reasons. All
+five were stalls, and their causes are fixed below. Expect the next rule that is added to bring its own.
+
 ## The bugs
 
 **None gave a wrong answer or lost data.** We had expected the opposite. The commit protocol had been
