@@ -124,6 +124,7 @@ loss, the p99 of commits was over 100 ms for one second of the timeline at most.
 | no faults; SERIALIZABLE as strictly serializable | 3,425 | valid |
 | 58 faults; REPEATABLE READ as strong snapshot isolation | 14,669 | valid |
 | 33 faults; SERIALIZABLE as strictly serializable | 7,521 | valid |
+| 26 faults on 61054b8; REPEATABLE READ as strong snapshot isolation | 10,981 | valid |
 | a weaker level: our REPEATABLE READ as serializable | 3,839 | caught, G2-item |
 | a weaker level: PostgreSQL's READ COMMITTED as snapshot isolation | 1,941 | caught, G-single-item |
 | planted: a replica answers for an epoch that it has not applied | 3,738 | caught, G-single-item |
