@@ -29,8 +29,26 @@ The busiest node against the mean, for each second after the event turns hot:
 | Model, 1,000 with 3 TB | 83.0 | 82.7 | 82.7 | 83.5 | 38.4 | 21.3 | 7.4 | 2.8 | 1.7 | 1.6 |
 | 48 real processes, 1,000 commits/s | 2.8 | 2.9 | 2.7 | 3.0 | 1.8 | 1.5 | 1.5 | 1.6 | 1.5 | 1.5 |
 
-The model is `crates/placement/tests/stories`, and the last row `benchmarks/elasticity hot`. In the model, 20 dead machines of
+The model is `crates/placement/tests/stories`, and the last row `benchmarks/elasticity hot` on a busy machine. In the model, 20 dead machines of
 the 1,000 are made good 12 s after they are given up, and after the rush the 300 nodes are back to their 100 ranges.
+
+## Under a sale
+
+`benchmarks/elasticity` at 61054b8, alone on a 32-core machine: peak at 3,000 commits/s, 2,000 connections, 6 million rows. One run
+of each. No run had an error, and every audit and `verify` passed.
+
+| trial | commit p99 | read p99 | |
+|---|---|---|---|
+| Undisturbed | 30.4 ms | 7.2 ms | |
+| From 6 subscribers and 3 journals to 24 and 12, and back | 42.2 | 15.2 | Grown in 13 s, shrunk in 28 |
+| An event turns hot, 48 subscribers | 17.4 | 5.7 | The busiest: 3.5 times the mean, and 1.5 to 1.8 from the fifth second |
+| Two of six machines destroyed in turn | 40.8 | 15.4 | Each made good in 47 s, 30 of them spent waiting |
+
+The aim while scaling was at most twice the undisturbed p99. Commits meet it, and reads miss it, at 2.1 times.
+
+An earlier run, with 200 connections and copies three times as fast, was far worse: p99s of 117 ms and 6 s while scaling, 230,761 reads
+timed out while machines were destroyed, and the busiest subscriber stayed at 1.7 to 2.3 times the mean. Even its undisturbed read p99
+was 44 ms, so I take the cause to be requests queueing for a connection. But both things changed at once, and I have not told them apart.
 
 ## What the model did not show
 
