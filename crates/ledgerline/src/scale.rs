@@ -188,10 +188,45 @@ fn reconcile(topology: &Topology, machines: &[Machine], ports: Ports) -> Result<
         }
     }
     let new_journals = (total(Role::Journal) / REPLICAS).saturating_sub(groups(&next, Role::Journal).len());
+    make_room_for_journals(&mut next, &mut added, new_journals, ports)?;
     for replicas in cluster_file::group(&added, Role::Journal, REPLICAS, new_journals)? {
         next.found_journal(replicas);
     }
     Ok(next)
+}
+
+/// A machine whose replicas were rebuilt elsewhere may be due more processes than there are new
+/// journals. Each one too many then takes over an old journal's replica, whose machine gives its
+/// place to a new journal.
+fn make_room_for_journals(
+    topology: &mut Topology,
+    added: &mut BTreeMap<NodeId, NodeSpec>,
+    journals: usize,
+    ports: Ports,
+) -> Result<()> {
+    loop {
+        let mut due = BTreeMap::<&str, usize>::new();
+        for spec in added.values().filter(|spec| spec.role == Role::Journal) {
+            *due.entry(&spec.machine).or_default() += 1;
+        }
+        let usable: usize = due.values().map(|&count| count.min(journals)).sum();
+        let crowded = due.iter().max_by_key(|(_, count)| **count).filter(|(_, count)| **count > journals);
+        let Some((&crowded, _)) = crowded.filter(|_| usable < journals * REPLICAS) else { return Ok(()) };
+        let can_move_there = |replicas: &Vec<NodeId>| {
+            replicas.iter().map(|node| &topology.nodes[node]).all(|it| !it.draining && it.machine != crowded)
+        };
+        let has_room =
+            |node: &NodeId| due.get(&topology.nodes[node].machine[..]).is_none_or(|count| *count < journals);
+        let Some(leaver) =
+            groups(topology, Role::Journal).into_iter().filter(can_move_there).flatten().find(has_room)
+        else {
+            return Ok(());
+        };
+        let mut spec = topology.nodes[&leaver].clone();
+        spec.address = format!("{}:{}", spec.machine, free_port(topology, &spec.machine, ports)?);
+        drain(topology, leaver);
+        added.insert(topology.add_node(spec.clone()), spec);
+    }
 }
 
 fn drain(topology: &mut Topology, node: NodeId) {
@@ -230,6 +265,25 @@ mod tests {
         let shrunk = resized(&large, counts(3, 6));
         assert!(staying(&shrunk).eq(staying(&small)));
         assert_eq!(resized(&shrunk, counts(3, 6)), shrunk);
+    }
+
+    #[test]
+    fn journals_can_be_added_after_a_machine_has_lost_its_replicas_to_the_others() {
+        let mut before = Topology::empty(1);
+        for hosts in [["b", "c", "d"], ["b", "c", "e"]] {
+            let replicas = hosts.map(|host| before.add_node(NodeSpec::new(Role::Journal, "", host)));
+            before.found_journal(replicas.to_vec());
+        }
+        let machines = [("a", 3), ("b", 2), ("c", 3), ("d", 2), ("e", 2)].map(|(host, count)| Machine {
+            host: host.into(),
+            zone: None,
+            run: BTreeMap::from([(Role::Journal, count)]),
+        });
+
+        let after = reconcile(&before, &machines, Ports::DEFAULT).unwrap();
+        assert_eq!(after.journals.len(), 4);
+        assert_eq!(after.nodes.values().filter(|spec| spec.draining).count(), 1);
+        assert_eq!(reconcile(&after, &machines, Ports::DEFAULT).unwrap(), after);
     }
 
     #[test]
