@@ -148,7 +148,12 @@ impl Planner<'_> {
             // Routers have no state to lose, so a dead one is replaced whatever its twin is doing.
             Some(_) if role == Role::Router => true,
             // If it died while it was joining, the others will not be ready until it is replaced.
-            Some(_) => group.iter().all(|node| self.survey.is_sound(*node)),
+            // One of them must lead, or the list could move on until it names no voter at all.
+            Some(_) => {
+                group.iter().all(|node| self.survey.is_ready(*node))
+                    || group.iter().all(|node| self.survey.is_sound(*node))
+                        && group.iter().any(|node| self.survey.leads(*node))
+            }
             None => group.iter().all(|node| self.survey.is_ready(*node)),
         };
         let successor = may_go.then(|| self.successor(role, &group, leaver)).flatten();

@@ -13,7 +13,7 @@ use std::time::Duration;
 const MOST_UNFLUSHED: Duration = Duration::from_secs(120);
 
 enum Word {
-    Report { ready: bool, epoch: Option<Epoch> },
+    Report { ready: bool, leader: bool, epoch: Option<Epoch> },
     Load(Load),
 }
 
@@ -54,8 +54,10 @@ impl Survey {
         self.contacts.values_mut().for_each(|contact| contact.word = None);
     }
 
-    pub fn hear_report(&mut self, node: NodeId, &Report { ready, epoch, .. }: &Report) {
-        self.contacts.entry(node).and_modify(|contact| contact.word = Some(Word::Report { ready, epoch }));
+    pub fn hear_report(&mut self, node: NodeId, &Report { ready, leader, epoch, .. }: &Report) {
+        self.contacts
+            .entry(node)
+            .and_modify(|contact| contact.word = Some(Word::Report { ready, leader, epoch }));
     }
 
     pub fn hear_load(&mut self, node: NodeId, load: Load) {
@@ -94,6 +96,10 @@ impl Survey {
     /// Whether it answers, and has done so for long enough to be given work.
     pub fn is_sound(&self, node: NodeId) -> bool {
         self.contacts.get(&node).is_some_and(|contact| contact.word.is_some() && contact.suspicion == 0)
+    }
+
+    pub fn leads(&self, node: NodeId) -> bool {
+        matches!(self.word(node), Some(Word::Report { leader: true, .. }))
     }
 
     pub fn is_ready(&self, node: NodeId) -> bool {
