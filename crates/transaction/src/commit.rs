@@ -11,7 +11,7 @@ use protocol::row::{Columns, Delta};
 use protocol::{
     AttemptId, Change, Changes, ChangesBuilder, Epoch, Key, NodeId, Operation, TableId, Topology,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 impl Error {
     pub(crate) fn changed(key: Key) -> Error {
@@ -36,6 +36,7 @@ impl Transaction {
         }
         let mut validated = serializable || can_validate && self.state().writes.has_deltas();
         let (mut voids, mut pause, mut give_up) = (0, config.retry_after, None);
+        let mut queued_for = BTreeSet::new();
         loop {
             let mut obstacle = Error::Unavailable("a journal");
             let fate = self.attempt(validated, voids).await?;
@@ -58,7 +59,12 @@ impl Transaction {
                 }
                 Fate::Refused(Refusal::Claimed(key)) => {
                     self.queue_for(key.clone(), validated).await?;
-                    (obstacle, give_up) = (Error::Conflict(key), None);
+                    // A turn may be any time in coming. But two that keep losing theirs to each other
+                    // would go round for ever, so only the first wait for a key is free.
+                    if queued_for.insert(key.clone()) {
+                        give_up = None;
+                    }
+                    obstacle = Error::Conflict(key);
                 }
                 Fate::Refused(refusal) => {
                     self.database.sleep(pause).await;
