@@ -24,6 +24,13 @@ and crowd around them, since a commit costs turns and most bugs need one in flig
 Two runs of 100,000 each found something new: one seed failed on ece5dda, and four on b348786, for two reasons. All
 five were stalls, and their causes are fixed below. Expect the next rule that is added to bring its own.
 
+A third, stopped after 65,000, found two more stalls, also fixed below. The fourth, on e224782, passed 99,998 of 100,000.
+**Those two are open**, and neither has a wrong answer:
+
+- Seed 3003178: commits go on, but placement, with tiny thresholds, is still moving ranges 30 s after the last fault.
+- Seed 3079737: the closing audit never ends. Its reader asks again every 50 ms and a reply takes about 75, so the
+  fault may be the simulator's own.
+
 ## The bugs
 
 **None gave a wrong answer or lost data.** We had expected the opposite. The commit protocol had been
@@ -46,6 +53,8 @@ reasonable alone, waiting for each other.
 | A member was never replaced | A newcomer to a Raft group died before it could vote. Placement waited for the others to be ready, and they waited for the newcomer | 61054b8 |
 | A gateway never found the cluster again, in 2 of 100,000 | While it was cut off, all the routers and sequencers that it knew were replaced or lost, and it asked nobody else | It asks storage too |
 | Three panics by overflow | Garbled messages. Two came from visitors who spoke as members, which drivers now refuse | c878bbc |
+| Two commits went round for ever, in 1 of 65,000 | With a lease shorter than its renewal, each kept losing its row to the other, and every wait in a queue restarted its patience | e224782 |
+| A journal never recovered, in 1 of 65,000 | Placement replaced all three members while the old leader, no longer listed, still led | It replaces a dead member only while a listed one leads |
 | A router sent a batch that could not be decoded | It resumed a large epoch at whatever byte a garbled subscription named, even inside a change | b348786 |
 | XX000 for `COPY … (FORMAT)` | An option without its value | bc77d59 |
 
