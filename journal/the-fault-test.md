@@ -53,12 +53,15 @@ patient for 5, so not one client had seen 40003. A fifth of all faults now last 
 | 61054b8 | 103, of all kinds | 323,855 | peak at 100 commits/s: 47,952 acknowledged, all found | none |
 | 61054b8 | 101 kills, freezes, power-offs and cut links | 470,308 | | none |
 | 61054b8 | 84, of all kinds | | | **`Recovers`, once** |
+| a9eeaa2 | 14 long outages, growings and shrinkings | 844,244 | peak at 200 commits/s | none |
+| e224782 | 104, of all kinds, from the seed that had failed | 863,129 | peak at 200 commits/s: 96,137 acknowledged, all found | none |
 
 The counts include a few rounds of `calm`, which does nothing: about one in eighty.
 
-In the last run a long outage made placement rebuild a journal replica on another machine. Asked later to grow
+In the run that failed, a long outage made placement rebuild a journal replica on another machine. Asked later to grow
 from three journals to five, `scale` refused, because it forms new journals only from the processes that it adds, and
 three of those six were on the machine that had been out. The seed is 14066884036104838051. No answer was wrong.
+It is fixed in a9eeaa2. One run there gave no verdict: after 71 s the test could not unmount the disk that it had filled.
 
 The short version in `make test` did find one: after every process was killed, a read could wait 2.6 to 3.6 s, in
 3 runs of 8. The wait for the catalog had not been counted against the limit (fixed in dd7e5b6).
