@@ -15,6 +15,7 @@ use storage::rocks::Rocks;
 use storage::{Config, Storage};
 
 const ROUTER: NodeId = NodeId(9);
+const FIRST_NEWCOMER: u64 = 10;
 const HOT_ROWS: u64 = 4000;
 
 #[derive(Parser)]
@@ -36,6 +37,9 @@ struct Arguments {
     /// Also time a copy to a second node
     #[arg(long)]
     copy: bool,
+    /// Copy to this many nodes in turn, a part each, and delete each part before the next, to save disk
+    #[arg(long, default_value_t = 1)]
+    copy_parts: u64,
 }
 
 struct Subject {
@@ -188,7 +192,8 @@ fn browse(subject: &mut Subject, arguments: &Arguments, random: &mut SmallRng) {
     println!("answered {} random gets/s", answered / arguments.seconds);
 }
 
-fn copy(sister: &mut Subject, mut newcomer: Subject) {
+/// Returns how many bytes were copied.
+fn copy(sister: &mut Subject, mut newcomer: Subject) -> u64 {
     newcomer.apply(sister.streamed, Changes::default());
     while newcomer.metric("storage_ranges_copying") > 0 {
         newcomer.turn(sister.sent.pop());
@@ -201,8 +206,22 @@ fn copy(sister: &mut Subject, mut newcomer: Subject) {
             std::thread::sleep(Duration::from_micros(500));
         }
     }
-    let gigabytes = newcomer.metric("storage_copied_bytes_total") as f64 / 1e9;
-    println!("copied {gigabytes:.1} GB in {:.1?}", newcomer.started.elapsed());
+    newcomer.metric("storage_copied_bytes_total")
+}
+
+/// Node 1 has every row. Each part is a range, which another node is joining.
+fn ranges(&Arguments { rows, copy_parts, .. }: &Arguments) -> RangeMap<RangeSpec> {
+    let bound = |part| match part {
+        0 => Key::start(),
+        _ if part == copy_parts => Key::end(),
+        _ => key(2 * rows * part / copy_parts),
+    };
+    let range = |part| {
+        let joining = vec![Join { node: NodeId(FIRST_NEWCOMER + part), replaces: None }];
+        let spec = RangeSpec { id: RangeId(part), since: Epoch(0), replicas: vec![NodeId(1)], joining };
+        (KeyRange { start: bound(part), end: bound(part + 1) }, spec)
+    };
+    (0..copy_parts).map(range).collect::<Vec<_>>().try_into().unwrap()
 }
 
 fn main() {
@@ -210,9 +229,7 @@ fn main() {
     let directory = tempfile::tempdir_in(&arguments.directory).unwrap();
     let mut topology = Topology { shards: RangeMap::even(vec![vec![ROUTER]]), ..Topology::empty(1) };
     topology.nodes.insert(ROUTER, NodeSpec::new(Role::Router, "", ""));
-    for range in topology.ranges.values_mut() {
-        (range.replicas, range.joining) = (vec![NodeId(1)], vec![Join { node: NodeId(2), replaces: None }]);
-    }
+    topology.ranges = ranges(&arguments);
     let topology = Arc::new(topology);
     let start = |number| Subject::start(number, &topology, directory.path(), &arguments);
 
@@ -241,6 +258,11 @@ fn main() {
     assert_eq!(subject.read(subject.streamed, Lookup::Key(key(0))), 1);
     println!("answered {:.1?} after a restart", subject.started.elapsed());
     if arguments.copy {
-        copy(&mut subject, start(2));
+        let (started, mut bytes) = (Instant::now(), 0);
+        for number in FIRST_NEWCOMER..FIRST_NEWCOMER + arguments.copy_parts {
+            bytes += copy(&mut subject, start(number));
+            std::fs::remove_dir_all(directory.path().join(number.to_string())).unwrap();
+        }
+        println!("copied {:.1} GB in {:.1?}", bytes as f64 / 1e9, started.elapsed());
     }
 }
