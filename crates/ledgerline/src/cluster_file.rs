@@ -184,6 +184,9 @@ impl ClusterFile {
 
 /// Forms `count` groups of `size` from the nodes in `role`, each on distinct machines, and in
 /// distinct zones as far as that leaves a way to finish.
+///
+/// Machines that have formed a group form the next ones too, for as long as they can. They then mirror
+/// each other, so few sets of dead machines can lose a group, and a reader needs only one of each set.
 pub fn group(
     nodes: &BTreeMap<NodeId, NodeSpec>,
     role: Role,
@@ -194,25 +197,31 @@ pub fn group(
     for (&id, spec) in nodes.iter().rev().filter(|(_, spec)| spec.role == role) {
         unused.entry(&spec.machine).or_default().push(id);
     }
-    let mut groups = Vec::new();
+    let mut groups = Vec::<Vec<NodeId>>::new();
     for groups_left in (1..=count).rev() {
         let mut group: Vec<NodeId> = Vec::new();
         let mut unused_in_zone = BTreeMap::new();
         for id in unused.values().flatten() {
             *unused_in_zone.entry(&nodes[id].zone).or_insert(0) += 1;
         }
+        let mut mirrors: Vec<_> = groups.last().into_iter().flatten().map(|id| &*nodes[id].machine).collect();
+        if mirrors.iter().any(|machine| unused[machine].is_empty()) {
+            mirrors.clear();
+        }
         for _ in 0..size {
             let members = || group.iter().map(|member| &nodes[member]);
             let candidates = unused.iter_mut().filter(|(machine, ids)| {
                 !ids.is_empty() && members().all(|member| member.machine != **machine)
             });
-            let best = candidates.max_by_key(|(_, ids)| {
+            let best = candidates.max_by_key(|(machine, ids)| {
                 let next = ids[ids.len() - 1];
                 let zone = &nodes[&next].zone;
                 let in_same_zone = members().filter(|member| member.zone == *zone).count();
                 (
                     ids.len() >= groups_left,
                     Reverse(in_same_zone),
+                    unused_in_zone[zone] >= groups_left,
+                    mirrors.contains(machine),
                     unused_in_zone[zone],
                     ids.len(),
                     Reverse(next),

@@ -190,6 +190,26 @@ mod tests {
     }
 
     #[test]
+    fn machines_mirror_each_other_in_threes_and_hold_neighbouring_ranges() {
+        for (hosts, zones) in (60..=75).flat_map(|hosts| [1, 3].map(|zones| (hosts, zones))) {
+            let host = |index| format!("h{index},roles=storage,zone=z{}", index % zones);
+            let others = ["a", "b", "c", "g,roles=gateway"].map(String::from);
+            let topology =
+                plan_for((0..hosts).map(host).chain(others), 1, 300).unwrap().first_topology().unwrap();
+            let machines = |nodes: &[_]| nodes.iter().map(|it| &topology.nodes[it].machine).collect();
+            let mut sets: Vec<BTreeSet<_>> =
+                topology.ranges.values().map(|it| machines(&it.replicas)).collect();
+            sets.dedup();
+            let leftovers = if hosts % 3 == 0 { 0 } else { 4 };
+            assert!(
+                sets.len() <= hosts / 3 + leftovers,
+                "{} sets of {hosts} hosts in {zones} zones",
+                sets.len()
+            );
+        }
+    }
+
+    #[test]
     fn a_role_can_have_hosts_of_its_own_and_larger_hosts_get_more() {
         let hosts = ["g,roles=gateway", "a,cores=8", "b,cores=2", "c,cores=2", "d,cores=2", "e,cores=2"];
         let file = plan_for(hosts.map(String::from), 4, 12).unwrap();
