@@ -37,13 +37,17 @@ pub struct Ports {
     /// The port of the console, on every machine
     #[arg(long = "console-port", default_value_t = Ports::DEFAULT.console)]
     pub console: u16,
-    /// A machine's processes listen to one another on consecutive ports from here
+    /// A machine's processes listen to one another on consecutive ports from here, and its switch on the one before
     #[arg(long = "first-node-port", default_value_t = Ports::DEFAULT.first_node)]
     pub first_node: u16,
 }
 
 impl Ports {
     pub const DEFAULT: Ports = Ports { clients: 5432, console: 8432, first_node: 9400 };
+
+    pub fn switch(self) -> u16 {
+        self.first_node.saturating_sub(1)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,7 +157,7 @@ impl ClusterFile {
             let processes = machine.run.values().fold(0usize, |sum, count| sum.saturating_add(*count));
             ensure!(processes > 0, "the machine {host} runs nothing");
             let end = u16::try_from(processes).ok().and_then(|it| self.ports.first_node.checked_add(it));
-            let ports = self.ports.first_node..end.with_context(|| format!("{host} has too few ports"))?;
+            let ports = self.ports.switch()..end.with_context(|| format!("{host} has too few ports"))?;
             let Ports { clients, console, .. } = self.ports;
             let overlap = clients == console || ports.contains(&clients) || ports.contains(&console);
             ensure!(!overlap, "on {host}, the ports for clients, the console and nodes overlap");

@@ -14,7 +14,7 @@ use crate::credentials::Credentials;
 use anyhow::{Context, Result, bail, ensure};
 use protocol::codec::{self, FORMAT_VERSION};
 use protocol::{NodeId, Role, Topology};
-use runtime::{Loopback, Security};
+use runtime::{Loopback, Security, SwitchAddress};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -47,6 +47,7 @@ pub enum Place {
     Machine {
         host: String,
         client_port: u16,
+        switch_port: u16,
     },
 }
 
@@ -72,6 +73,12 @@ impl Site {
             Place::Loopback(_) => "127.0.0.1",
             Place::Machine { host, .. } => host,
         }
+    }
+
+    /// Processes that share a host with all the others need none.
+    pub fn switch(&self) -> Option<SwitchAddress> {
+        let Place::Machine { host, switch_port, .. } = &self.place else { return None };
+        Some(SwitchAddress { host: host.clone(), port: *switch_port })
     }
 
     pub fn security(&self) -> Result<Security> {

@@ -36,7 +36,7 @@ pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result
 fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let seed = directory.topology()?;
     let site = directory.running()?.site;
-    let security = site.security()?;
+    let security = site.switch().into_iter().fold(site.security()?, runtime::Security::through);
     let spec = seed.nodes.get(&me).context("it is not in the topology")?.clone();
     let listener = ports::listen(&security.locate(&spec.address))?;
     let data = directory.node(spec.role, me);

@@ -4,6 +4,7 @@
 //! they are. Until then a stranger can make us hold one [`Hello`], for [`GREETING_TIME`].
 
 use crate::Security;
+use crate::cell::Cell;
 use crate::frame::{self, invalid};
 use crate::metrics::PageRequest;
 use crate::security::Stream;
@@ -49,6 +50,7 @@ impl Hello {
     const MAGIC: [u8; 6] = *b"LEDGER";
     /// Whom a tool calls when it has an address and no topology yet.
     pub const ANYONE: NodeId = NodeId(u64::MAX);
+    pub const SWITCH: NodeId = NodeId(u64::MAX - 1);
 
     pub fn new(cluster: u64, from: NodeId, to: NodeId) -> Hello {
         Hello { version: FORMAT_VERSION, cluster, from, to }
@@ -107,8 +109,8 @@ impl Caller {
         tune(&socket)?;
         let mut start = [0; 4];
         socket.peek(&mut start[..1]).await?;
-        let (mut stream, trusted) = match start[0] {
-            b'G' => (Stream::Left(socket), !security.uses_tls()),
+        let (mut stream, trusted): (Stream, _) = match start[0] {
+            b'G' => (Box::new(socket), !security.uses_tls()),
             _ => (security.as_callee(socket).await?, true),
         };
         stream.read_exact(&mut start).await?;
@@ -117,13 +119,7 @@ impl Caller {
         }
         let hello = Hello::read(&mut (&start[..]).chain(&mut stream)).await?;
         assert!(trusted, "no greeting begins with G");
-        let answer = Hello::new(cluster, me, hello.from);
-        if let Err(refusal) = answer.expect(hello) {
-            // Our greeting lets the caller tell its operator what is wrong.
-            answer.write(&mut stream).await?;
-            return Err(refusal);
-        }
-        Ok(Caller::Node(Offer { stream, answer }))
+        Offer::check(stream, hello, cluster, me).await.map(Caller::Node)
     }
 }
 
@@ -134,6 +130,22 @@ pub struct Offer {
 }
 
 impl Offer {
+    /// From a caller that a switch has let in.
+    pub async fn hear(mut stream: Stream, cluster: u64, me: NodeId) -> io::Result<Offer> {
+        let hello = Hello::read(&mut stream).await?;
+        Offer::check(stream, hello, cluster, me).await
+    }
+
+    async fn check(mut stream: Stream, hello: Hello, cluster: u64, me: NodeId) -> io::Result<Offer> {
+        let answer = Hello::new(cluster, me, hello.from);
+        if let Err(refusal) = answer.expect(hello) {
+            // Our greeting lets the caller tell its operator what is wrong.
+            answer.write(&mut stream).await?;
+            return Err(refusal);
+        }
+        Ok(Offer { stream, answer })
+    }
+
     pub fn caller(&self) -> NodeId {
         self.answer.to
     }
@@ -159,7 +171,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    fn new(stream: Stream) -> Connection {
+    pub fn new(stream: Stream) -> Connection {
         Connection {
             stream,
             input: vec![0; MIN_BUFFER_BYTES],
@@ -174,13 +186,17 @@ impl Connection {
     pub async fn dial(address: &str, security: &Security, hello: Hello) -> io::Result<Connection> {
         let socket = timeout(CONNECT_TIME, connect(&security.locate(address))).await??;
         tune(&socket)?;
-        let greet = async {
-            let mut stream = security.as_caller(socket).await?;
+        let stream = timeout(GREETING_TIME, security.as_caller(socket)).await??;
+        Connection::greet(stream, hello).await
+    }
+
+    pub async fn greet(mut stream: Stream, hello: Hello) -> io::Result<Connection> {
+        let exchange = async {
             hello.write(&mut stream).await?;
-            hello.expect(Hello::read(&mut stream).await?)?;
-            Ok(Connection::new(stream))
+            hello.expect(Hello::read(&mut stream).await?)
         };
-        timeout(GREETING_TIME, greet).await?
+        timeout(GREETING_TIME, exchange).await??;
+        Ok(Connection::new(stream))
     }
 
     /// Reads once, and delivers the messages that this completes.
@@ -195,13 +211,7 @@ impl Connection {
             message??.into_iter().for_each(deliver);
             return Poll::Ready(Ok(()));
         }
-        let mut room = ReadBuf::new(&mut self.input[self.received..]);
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut room))?;
-        if room.filled().is_empty() {
-            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-        }
-        let filled = self.received + room.filled().len();
-        self.save_acknowledgements();
+        let filled = ready!(self.poll_fill(context))?;
         if let Some(length) = frame::length(&self.input[..filled]).filter(|length| *length > HUGE_BYTES) {
             self.receive_huge(filled, length);
             return Poll::Ready(Ok(()));
@@ -210,12 +220,44 @@ impl Connection {
         while let Some(message) = frame::take(&mut rest)? {
             deliver(message);
         }
-        self.received = rest.len();
-        if self.received < filled {
-            self.input.copy_within(filled - self.received..filled, 0);
+        self.keep(rest.len(), filled);
+        Poll::Ready(Ok(()))
+    }
+
+    /// The same, for a switch's line.
+    pub fn poll_receive_cells(
+        &mut self,
+        context: &mut Context,
+        mut deliver: impl FnMut(Cell) -> io::Result<()>,
+    ) -> Poll<io::Result<()>> {
+        let filled = ready!(self.poll_fill(context))?;
+        let mut rest = &self.input[..filled];
+        while let Some(cell) = Cell::take(&mut rest)? {
+            deliver(cell)?;
+        }
+        self.keep(rest.len(), filled);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Returns how much of the input is now filled.
+    fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
+        let mut room = ReadBuf::new(&mut self.input[self.received..]);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut room))?;
+        if room.filled().is_empty() {
+            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+        }
+        let filled = self.received + room.filled().len();
+        self.save_acknowledgements();
+        Poll::Ready(Ok(filled))
+    }
+
+    /// Keeps the last `rest` bytes of what is filled, for the next read to complete.
+    fn keep(&mut self, rest: usize, filled: usize) {
+        self.received = rest;
+        if rest < filled {
+            self.input.copy_within(filled - rest..filled, 0);
         }
         self.fit_input(filled);
-        Poll::Ready(Ok(()))
     }
 
     /// The buffer is given its address space at once, so that it is never copied, but its pages only
@@ -235,11 +277,9 @@ impl Connection {
     /// Where nothing flows back, Linux acknowledges each read with a packet of its own, which costs as much
     /// as the one that it answers. This has it acknowledge every other one, until the stream next pauses.
     fn save_acknowledgements(&mut self) {
-        if std::mem::replace(&mut self.only_listening, true) {
-            let socket = match &self.stream {
-                Stream::Left(plain) => plain,
-                Stream::Right(tls) => tls.get_ref().0,
-            };
+        if std::mem::replace(&mut self.only_listening, true)
+            && let Some(socket) = self.stream.tcp()
+        {
             let _ = SockRef::from(socket).set_tcp_quickack(false);
         }
     }

@@ -1,9 +1,10 @@
 //! The turn: every event that has gathered, one tick, and the outbox.
 
 use crate::alarm::Alarm;
-use crate::connection::{Caller, GREETING_TIME};
+use crate::connection::{Caller, GREETING_TIME, Offer};
 use crate::link::{Event, Network};
-use crate::{Security, metrics};
+use crate::listener::{listen, register};
+use crate::{Security, SwitchAddress, metrics};
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time};
 use std::convert::Infallible;
@@ -11,20 +12,20 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::{Duration, Instant};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
-/// Callers that have yet to say who they are. Any more wait in the kernel's backlog.
-const MAX_STRANGERS: usize = 1024;
 /// How long a node that is asked to stop may take to find another leader for its group, or to finish its work.
 const HANDOVER_TIME: Duration = Duration::from_secs(1);
 /// How long it stays after that, to vote for its successor and point the way there.
 const PARTING_TIME: Duration = Duration::from_millis(50);
 /// A turn that comes this much later than it was wanted follows a stall.
 const STALL_TIME: Duration = Duration::from_millis(10);
+/// How long it then listens first. The whole machine may have stalled, its switch too.
+const RECOVERY_TIME: Duration = Duration::from_millis(2);
 
 /// A node's place on the network.
 pub struct Endpoint {
@@ -61,7 +62,11 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
     let (listener, mut alarm) = (endpoint.listener.map(register).transpose()?, Alarm::new()?);
     let network = Network::new(endpoint.me, endpoint.security, node.topology());
     if let Some(listener) = listener {
-        network.spawn(listen(listener, network.clone()));
+        let host = network.clone();
+        network.spawn(listen(listener, move |socket| greet(socket, host.clone())));
+    }
+    if let Some(switch) = network.security.switch.clone() {
+        network.spawn(tend_line(switch, network.clone()));
     }
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
     let context = Context::new(endpoint.me, rand::random(), waker);
@@ -72,6 +77,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         events: Vec::new(),
         started: Instant::now(),
         due: Time::NEVER,
+        recovered: Time::ZERO,
         stop_by: None,
     };
     poll_fn(|task| {
@@ -90,6 +96,7 @@ struct Driver<N> {
     started: Instant,
     /// When the node wants its next turn.
     due: Time,
+    recovered: Time,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
 }
@@ -101,8 +108,10 @@ impl<N: Node> Driver<N> {
         self.context.now = Time::ZERO + self.started.elapsed();
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
-            wake_after_sockets(task);
-            return Ok(());
+            self.recovered = self.context.now + RECOVERY_TIME;
+        }
+        if self.context.now < self.recovered {
+            return Ok(alarm.wake_by(self.recovered, self.context.now, task)?);
         }
         let wanted = self.turn()?;
         self.due = wanted.max(self.context.now);
@@ -168,35 +177,31 @@ fn wake_after_sockets(task: &mut task::Context) {
     let _ = pin!(tokio::task::yield_now()).poll(task);
 }
 
-/// Also deepens the backlog as far as the system allows: a caller that finds it full waits a second.
-pub fn register(listener: std::net::TcpListener) -> io::Result<TcpListener> {
-    socket2::SockRef::from(&listener).listen(i32::MAX)?;
-    listener.set_nonblocking(true)?;
-    TcpListener::from_std(listener)
-}
-
-async fn listen(listener: TcpListener, network: Rc<Network>) {
-    let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
-    while let Ok(permit) = strangers.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                let greeting = tokio::time::timeout(GREETING_TIME, greet(socket, network.clone()));
-                let complainer = network.clone();
-                network.spawn(async move {
-                    match greeting.await {
-                        Ok(Err(error)) if complainer.should_log(&error) => {
-                            tracing::warn!(%address, %error, "refused a caller");
-                        }
-                        _ => {}
-                    }
-                    drop(permit);
-                });
+/// Keeps up the line to our switch, and answers the circuits that come in on it.
+async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
+    let (topology, me) = (network.topology.borrow().clone(), network.me);
+    let accept = |circuit| {
+        let greeting = timeout(GREETING_TIME, Offer::hear(Box::new(circuit), topology.cluster, me));
+        let host = network.clone();
+        network.spawn(async move {
+            match greeting.await {
+                Ok(Ok(offer)) => host.offer(offer),
+                Ok(Err(error)) => crate::complain(&error, format_args!("refused a caller")),
+                Err(_) => {}
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+        });
+    };
+    loop {
+        topology.nodes.get(&me).inspect(|spec| network.line.listen_at(&spec.address));
+        let Err(error) = match switch.dial().await {
+            Ok(mut connection) => {
+                poll_fn(|task| network.line.poll_exchange(task, &mut connection, accept)).await
             }
-        }
+            Err(error) => Err(error),
+        };
+        crate::complain(&error, format_args!("lost the line to the switch"));
+        network.line.close_all();
+        tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
 

@@ -6,17 +6,26 @@
 
 mod alarm;
 mod call;
+mod cell;
+mod circuit;
 mod connection;
 mod driver;
 mod frame;
 mod link;
+mod listener;
 mod metrics;
+mod pace;
 mod security;
+mod switch;
 
 pub use call::Call;
-pub use driver::{Endpoint, drive, register};
+pub use driver::{Endpoint, drive};
+pub use listener::register;
 pub use metrics::{is_counter, prometheus};
 pub use security::{Loopback, Security, tls_for_clients};
+pub use switch::{Switch, SwitchAddress};
+
+use std::time::{Duration, Instant};
 
 /// Runs `future` on this thread, with everything that it starts by `tokio::task::spawn_local`.
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
@@ -34,4 +43,18 @@ pub fn abort_on_panic() {
         report(panic);
         std::process::abort();
     }));
+}
+
+/// Connections break all the time. Only a peer that says something wrong is worth a warning, and not
+/// each time, since one that is misconfigured keeps redialling.
+fn complain(error: &std::io::Error, what: std::fmt::Arguments) {
+    const INTERVAL: Duration = Duration::from_secs(10);
+    thread_local!(static LAST: std::cell::Cell<Option<Instant>> = Default::default());
+    if error.kind() == std::io::ErrorKind::InvalidData && LAST.get().is_none_or(|it| it.elapsed() > INTERVAL)
+    {
+        LAST.set(Some(Instant::now()));
+        tracing::warn!(%error, "{what}");
+    } else {
+        tracing::debug!(%error, "{what}");
+    }
 }

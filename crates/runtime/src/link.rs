@@ -3,6 +3,7 @@
 //! Invariant: messages to a peer arrive once and in order, or else the node is told
 //! [`Event::Disconnected`] before anything crosses the next connection.
 
+use crate::circuit::Line;
 use crate::connection::{Connection, Hello, Offer};
 use crate::{Security, frame};
 use protocol::{HashMap, Message, NodeId, Report, Topology};
@@ -12,7 +13,7 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -21,8 +22,6 @@ use tokio::task::JoinSet;
 const MAX_QUEUE_BYTES: usize = 64 << 20;
 const MIN_BACK_OFF: Duration = Duration::from_millis(5);
 const MAX_BACK_OFF: Duration = Duration::from_millis(100);
-/// A misconfigured peer keeps redialling, and must not flood the log.
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub enum Event {
     Received(NodeId, Message),
@@ -40,7 +39,8 @@ pub struct Network {
     pub driver: Cell<Option<Waker>>,
     links: RefCell<HashMap<NodeId, Rc<RefCell<Link>>>>,
     tasks: RefCell<JoinSet<()>>,
-    last_complaint: Cell<Option<Instant>>,
+    /// To our switch, if we have one.
+    pub line: Line,
 }
 
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Network {
             driver: Cell::default(),
             links: RefCell::default(),
             tasks: RefCell::default(),
-            last_complaint: Cell::default(),
+            line: Line::default(),
         })
     }
 
@@ -116,16 +116,6 @@ impl Network {
         let mut tasks = self.tasks.borrow_mut();
         while tasks.try_join_next().is_some() {}
         tasks.spawn_local(task);
-    }
-
-    /// Connections break all the time. Only a peer that says something wrong is worth a warning.
-    pub fn should_log(&self, error: &io::Error) -> bool {
-        let is_due = self.last_complaint.get().is_none_or(|last| last.elapsed() > COMPLAINT_INTERVAL);
-        let should = is_due && error.kind() == io::ErrorKind::InvalidData;
-        if should {
-            self.last_complaint.set(Some(Instant::now()));
-        }
-        should
     }
 
     pub fn close(&self) {
@@ -168,11 +158,7 @@ impl Tender {
                 }
                 Err(error) => error,
             };
-            if self.network.should_log(&error) {
-                tracing::warn!(peer = %self.peer, %error, "dropped a connection");
-            } else {
-                tracing::debug!(peer = %self.peer, %error, "lost a connection");
-            }
+            crate::complain(&error, format_args!("lost the connection to {}", self.peer));
             self.forget_queue();
             self.network.notify(Event::Disconnected(self.peer));
             let _ = tokio::time::timeout(back_off, self.offered()).await;
@@ -224,7 +210,12 @@ impl Tender {
         let topology = self.network.topology.borrow().clone();
         let spec = topology.nodes.get(&self.peer).ok_or_else(|| io::Error::other("not in the topology"))?;
         let hello = Hello::new(topology.cluster, self.network.me, self.peer);
-        Connection::dial(&spec.address, &self.network.security, hello).await
+        match &self.network.security.switch {
+            Some(switch) if !switch.is_beside(&spec.address) => {
+                Connection::greet(Box::new(self.network.line.open(&spec.address)), hello).await
+            }
+            _ => Connection::dial(&spec.address, &self.network.security, hello).await,
+        }
     }
 
     /// Moves bytes both ways until the connection is of no more use.

@@ -1,5 +1,6 @@
 //! Mutual TLS between nodes. Whoever holds a certificate from the cluster's authority is trusted.
 
+use crate::SwitchAddress;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -8,17 +9,37 @@ use std::error::Error;
 use std::io;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-use tokio_util::either::Either;
+pub(crate) type Stream = Box<dyn Socket>;
 
-pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin {
+    fn tcp(&self) -> Option<&TcpStream> {
+        None
+    }
+}
+
+impl Socket for UnixStream {}
+
+impl Socket for TcpStream {
+    fn tcp(&self) -> Option<&TcpStream> {
+        Some(self)
+    }
+}
+
+impl Socket for TlsStream<TcpStream> {
+    fn tcp(&self) -> Option<&TcpStream> {
+        Some(self.get_ref().0)
+    }
+}
 
 /// How connections between nodes are protected. By default they are not.
 #[derive(Clone, Default)]
 pub struct Security {
     tls: Option<(TlsConnector, TlsAcceptor)>,
     loopback: Option<Loopback>,
+    pub(crate) switch: Option<SwitchAddress>,
 }
 
 /// Where a cluster that lives on one host is for now. Its topology says `127.0.x.y:port`, and each
@@ -32,6 +53,11 @@ pub struct Loopback {
 impl Security {
     pub fn on_loopback(self, loopback: Loopback) -> Security {
         Security { loopback: Some(loopback), ..self }
+    }
+
+    /// Has a driven node reach other machines through its own machine's switch.
+    pub fn through(self, switch: SwitchAddress) -> Security {
+        Security { switch: Some(switch), ..self }
     }
 
     /// Where to find the node that has `address` in the topology.
@@ -67,7 +93,7 @@ impl Security {
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(chain, key)?;
-        Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())), loopback: None })
+        Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())), ..Security::default() })
     }
 
     pub(crate) fn uses_tls(&self) -> bool {
@@ -75,14 +101,14 @@ impl Security {
     }
 
     pub(crate) async fn as_caller(&self, socket: TcpStream) -> io::Result<Stream> {
-        let Some((connector, _)) = &self.tls else { return Ok(Either::Left(socket)) };
+        let Some((connector, _)) = &self.tls else { return Ok(Box::new(socket)) };
         let name = ServerName::try_from(Self::NODE_NAME).expect("a valid host name");
-        Ok(Either::Right(Box::new(connector.connect(name, socket).await?.into())))
+        Ok(Box::new(TlsStream::from(connector.connect(name, socket).await?)))
     }
 
     pub(crate) async fn as_callee(&self, socket: TcpStream) -> io::Result<Stream> {
-        let Some((_, acceptor)) = &self.tls else { return Ok(Either::Left(socket)) };
-        Ok(Either::Right(Box::new(acceptor.accept(socket).await?.into())))
+        let Some((_, acceptor)) = &self.tls else { return Ok(Box::new(socket)) };
+        Ok(Box::new(TlsStream::from(acceptor.accept(socket).await?)))
     }
 }
 

@@ -1,20 +1,24 @@
 //! Real nodes on real sockets.
 
+use futures_util::future::select;
 use protocol::message::admin::Admin;
 use protocol::message::read::{Answer, ReadReply};
 use protocol::*;
-use runtime::{Call, Endpoint, Security};
+use runtime::{Call, Endpoint, Security, Switch, SwitchAddress};
 use std::cell::RefCell;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_local};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
+const C: NodeId = NodeId(3);
 
 /// Sends what it is told to, and remembers what happens.
 #[derive(Clone)]
@@ -65,8 +69,11 @@ impl Node for Puppet {
 
 impl Puppet {
     fn start(topology: &Arc<Topology>, me: NodeId, listener: &TcpListener) -> (Puppet, JoinHandle<Fatal>) {
+        Puppet::start_at(topology, Endpoint::member(me, listener.try_clone().unwrap(), Security::default()))
+    }
+
+    fn start_at(topology: &Arc<Topology>, endpoint: Endpoint) -> (Puppet, JoinHandle<Fatal>) {
         let puppet = Puppet(topology.clone(), Rc::default());
-        let endpoint = Endpoint::member(me, listener.try_clone().unwrap(), Security::default());
         (puppet.clone(), spawn_local(runtime::drive(puppet, endpoint)))
     }
 
@@ -87,30 +94,145 @@ impl Puppet {
     }
 }
 
+fn topology_of(addresses: impl IntoIterator<Item = String>) -> Arc<Topology> {
+    let specs = addresses.into_iter().map(|address| NodeSpec::new(Role::Router, address, ""));
+    Arc::new(Topology { nodes: (1..).map(NodeId).zip(specs).collect(), ..Topology::empty(7) })
+}
+
 fn two_nodes() -> (Arc<Topology>, [TcpListener; 2]) {
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let spec = |listener: &TcpListener| NodeSpec {
-        role: Role::Router,
-        address: listener.local_addr().unwrap().to_string(),
-        machine: String::new(),
-        zone: None,
-        draining: false,
+    (topology_of(listeners.iter().map(|it| it.local_addr().unwrap().to_string())), listeners)
+}
+
+/// A host of the loopback network, with a switch. Its nodes listen on no port, so nothing gets around that.
+struct Machine {
+    address: SwitchAddress,
+    switch: Option<(oneshot::Sender<()>, std::thread::JoinHandle<()>)>,
+}
+
+impl Machine {
+    /// `A` is on the first, and `B` and `C` are on the second.
+    fn pair() -> (Arc<Topology>, [Machine; 2]) {
+        let machines = [(); 2].map(|()| {
+            let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).to_string();
+            let mut machine = Machine { address: SwitchAddress { host, port: 9399 }, switch: None };
+            machine.switch_on();
+            machine
+        });
+        let address = |(machine, port): (usize, u16)| format!("{}:{port}", machines[machine].address.host);
+        (topology_of([(0, 1), (1, 1), (1, 2)].map(address)), machines)
+    }
+
+    /// Its budget is so small that every write has to wait its turn.
+    fn switch_on(&mut self) {
+        let listener = TcpListener::bind((&self.address.host[..], self.address.port)).unwrap();
+        let switch = Switch::new(7, self.address.clone(), listener, Security::default(), 10).unwrap();
+        let (power, cut) = oneshot::channel();
+        let run = move || runtime::block_on(async { drop(select(pin!(switch.run()), cut).await) });
+        self.switch = Some((power, std::thread::spawn(run)));
+    }
+
+    fn switch_off(&mut self) {
+        let (power, thread) = self.switch.take().unwrap();
+        drop(power);
+        thread.join().unwrap();
+    }
+
+    fn endpoint(&self, me: NodeId) -> Endpoint {
+        let unknown_to_all = TcpListener::bind("127.0.0.1:0").unwrap();
+        Endpoint::member(me, unknown_to_all, Security::default().through(self.address.clone()))
+    }
+}
+
+/// Repeats a message until it arrives, as a protocol would.
+async fn reach(from: &Puppet, to: &Puppet, id: NodeId) {
+    to.1.borrow_mut().received.clear();
+    let arrived = |memory: &Memory| {
+        if from.1.borrow().outbox.is_empty() {
+            from.send(id, 0, 0);
+        }
+        !memory.received.is_empty()
     };
-    let range = RangeSpec { id: RangeId(0), since: Epoch(0), replicas: vec![], joining: vec![] };
-    let topology = Topology {
-        cluster: 7,
-        version: 0,
-        since: Epoch(0),
-        generation: Generation(0),
-        spent: Default::default(),
-        nodes: [A, B].into_iter().zip(listeners.iter().map(spec)).collect(),
-        sequencer: vec![],
-        journals: [].into(),
-        shards: RangeMap::even(vec![vec![]]),
-        checkers: RangeMap::even(vec![None]),
-        ranges: RangeMap::even(vec![range]),
-    };
-    (Arc::new(topology), listeners)
+    to.until(arrived).await;
+}
+
+impl Memory {
+    /// Leaves out what [`reach`] sent.
+    fn numbered(&self) -> Vec<(u64, usize)> {
+        self.received.iter().copied().filter(|(id, _)| *id > 0).collect()
+    }
+}
+
+#[test]
+fn switches_lose_nothing_large_or_small() {
+    runtime::block_on(async {
+        let (topology, [near, far]) = Machine::pair();
+        let [a, b, c] =
+            [near.endpoint(A), far.endpoint(B), far.endpoint(C)].map(|it| Puppet::start_at(&topology, it).0);
+        reach(&a, &b, B).await;
+        reach(&a, &c, C).await;
+        let size = |id| if id == 500 { 20 << 20 } else { id as usize * 7 };
+        let messages: Vec<_> = (1..1000).map(|id| (id, size(id))).collect();
+        for &(id, bytes) in &messages {
+            [(&a, B), (&a, C), (&b, A)].iter().for_each(|(from, to)| from.send(*to, id, bytes));
+            tokio::task::yield_now().await;
+        }
+        for puppet in [a, b, c] {
+            puppet.until(|memory| memory.numbered() == messages).await;
+        }
+    });
+}
+
+#[test]
+fn the_death_of_a_node_or_a_switch_is_hinted_at_and_mends() {
+    runtime::block_on(async {
+        let (topology, [near, mut far]) = Machine::pair();
+        let (a, _) = Puppet::start_at(&topology, near.endpoint(A));
+        let (b, life) = Puppet::start_at(&topology, far.endpoint(B));
+        reach(&a, &b, B).await;
+        a.1.borrow_mut().disconnections = 0;
+        life.abort();
+        a.until(|memory| memory.disconnections > 0).await;
+        let (b, _) = Puppet::start_at(&topology, far.endpoint(B));
+        reach(&a, &b, B).await;
+
+        a.1.borrow_mut().disconnections = 0;
+        far.switch_off();
+        a.until(|memory| memory.disconnections > 0).await;
+        b.until(|memory| memory.disconnections > 0).await;
+        far.switch_on();
+        reach(&a, &b, B).await;
+    });
+}
+
+#[test]
+fn a_frozen_node_holds_up_none_of_its_neighbours() {
+    runtime::block_on(async {
+        let (topology, [near, far]) = Machine::pair();
+        let [a, c] = [near.endpoint(A), far.endpoint(C)].map(|it| Puppet::start_at(&topology, it).0);
+        let (thaw, frozen) = std::sync::mpsc::channel::<()>();
+        let (seed, address) = (topology.clone(), far.address.clone());
+        std::thread::spawn(move || {
+            runtime::block_on(async {
+                let (b, _) = Puppet::start_at(&seed, Machine { address, switch: None }.endpoint(B));
+                while b.1.borrow().heard == 0 {
+                    b.send(A, 0, 0);
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+                let _ = frozen.recv();
+            })
+        });
+        a.until(|memory| memory.heard > 0).await;
+        reach(&a, &c, C).await;
+        a.1.borrow_mut().disconnections = 0;
+        for id in 1..=200 {
+            a.send(B, id, 1 << 20);
+            a.send(C, id, 1);
+            c.until(|memory| memory.numbered().len() == id as usize).await;
+        }
+        assert!(a.1.borrow().disconnections > 0, "its own queue has overflowed");
+        drop(thaw);
+    });
 }
 
 #[test]

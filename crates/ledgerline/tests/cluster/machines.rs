@@ -19,7 +19,7 @@ impl Fleet {
             (format!("127.255.{}", rand::random::<u8>()), rand::random_range(20_000..32_000));
         let fleet = Fleet { directory: tempdir().unwrap(), network, port };
         let ports =
-            format!("--client-port {port} --console-port {} --first-node-port {}", port + 1, port + 2);
+            format!("--client-port {port} --console-port {} --first-node-port {}", port + 1, port + 3);
         let hosts = [1, 2, 3].map(|number| fleet.host(number)).join(" ");
         let plan = ledgerline(&format!("plan {hosts} --gateways 3 --journals 2 {ports}")).succeeds();
         fs::write(fleet.directory.path().join("cluster.toml"), plan).unwrap();

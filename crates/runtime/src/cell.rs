@@ -1,0 +1,60 @@
+//! What crosses a line to or from a switch: pieces of many circuits, one after another.
+//!
+//! A circuit is a stream of bytes between two nodes. It has a number on each line that it crosses.
+//! Whoever dialled the line gives out the even numbers, and the other end the odd ones.
+
+use crate::frame::invalid;
+use std::io;
+
+const HEADER_BYTES: usize = 11;
+pub const MAX_DATA_BYTES: usize = u16::MAX as usize;
+
+#[derive(Clone, Copy)]
+pub enum Cell<'a> {
+    /// The dialler is the node at this `host:port`, or the switch of this host.
+    Name(&'a str),
+    /// The sender would like at least this many microseconds between packets.
+    Pace(u64),
+    /// A new circuit, to the node at this address.
+    Open(u64, &'a str),
+    Data(u64, &'a [u8]),
+    /// The reader has made room for one more instalment.
+    Credit(u64),
+    Close(u64),
+}
+
+impl<'a> Cell<'a> {
+    pub fn put(self, out: &mut Vec<u8>) {
+        let (kind, number, body): (u8, u64, &[u8]) = match self {
+            Cell::Name(name) => (0, 0, name.as_bytes()),
+            Cell::Pace(micros) => (1, micros, &[]),
+            Cell::Open(circuit, address) => (2, circuit, address.as_bytes()),
+            Cell::Data(circuit, bytes) => (3, circuit, bytes),
+            Cell::Credit(circuit) => (4, circuit, &[]),
+            Cell::Close(circuit) => (5, circuit, &[]),
+        };
+        out.push(kind);
+        out.extend_from_slice(&number.to_le_bytes());
+        out.extend_from_slice(&u16::try_from(body.len()).expect("data is cut to fit").to_le_bytes());
+        out.extend_from_slice(body);
+    }
+
+    /// Takes the first cell from `input`, unless part of it is yet to come.
+    pub fn take(input: &mut &'a [u8]) -> io::Result<Option<Cell<'a>>> {
+        let Some((header, rest)) = input.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+        let [kind, number @ .., low, high] = *header;
+        let length = u16::from_le_bytes([low, high]).into();
+        let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+        *input = rest;
+        let (number, text) = (u64::from_le_bytes(number), || str::from_utf8(body).map_err(invalid));
+        Ok(Some(match kind {
+            0 => Cell::Name(text()?),
+            1 => Cell::Pace(number),
+            2 => Cell::Open(number, text()?),
+            3 => Cell::Data(number, body),
+            4 => Cell::Credit(number),
+            5 => Cell::Close(number),
+            _ => return Err(invalid(format!("there is no cell of kind {kind}"))),
+        }))
+    }
+}

@@ -1,0 +1,184 @@
+//! A node's end of the line to its machine's [switch](crate::Switch), and the circuits on it.
+//!
+//! Invariant: a circuit has at most [`WINDOW_BYTES`] on their way in each direction. So a reader that
+//! is frozen holds up only its own writer, and a huge message lets others pass between its pieces.
+
+use crate::cell::{Cell, MAX_DATA_BYTES};
+use crate::connection::Connection;
+use crate::frame::invalid;
+use crate::security::Socket;
+use protocol::HashMap;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker, ready};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+const INSTALMENT_BYTES: usize = 64 << 10;
+const WINDOW_BYTES: usize = 4 * INSTALMENT_BYTES;
+
+#[derive(Clone, Default)]
+pub struct Line(Rc<RefCell<Shared>>);
+
+#[derive(Default)]
+struct Shared {
+    /// Bounded by the circuits' windows.
+    queue: Vec<u8>,
+    task: Option<Waker>,
+    ends: HashMap<u64, End>,
+    last_number: u64,
+}
+
+#[derive(Default)]
+struct End {
+    unread: VecDeque<u8>,
+    /// Read, and not yet given back as credit.
+    owed_bytes: usize,
+    /// Written, and not yet given back as credit.
+    spent_bytes: usize,
+    is_closed: bool,
+    task: Option<Waker>,
+}
+
+impl Shared {
+    fn send(&mut self, cell: Cell) {
+        cell.put(&mut self.queue);
+        self.task.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Changes a circuit's end, unless it has been dropped, and wakes its user.
+    fn update(&mut self, number: u64, change: impl FnOnce(&mut End)) {
+        if let Some(end) = self.ends.get_mut(&number) {
+            change(end);
+            end.task.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+impl Line {
+    /// Whether anyone is at `address` shows only when the circuit is read.
+    pub fn open(&self, address: &str) -> Circuit {
+        let mut shared = self.0.borrow_mut();
+        shared.last_number += 2;
+        let number = shared.last_number;
+        shared.send(Cell::Open(number, address));
+        drop(shared);
+        self.attach(number)
+    }
+
+    fn attach(&self, number: u64) -> Circuit {
+        self.0.borrow_mut().ends.insert(number, End::default());
+        Circuit { line: self.clone(), number }
+    }
+
+    /// Asks for the circuits that others open to `address`.
+    pub fn listen_at(&self, address: &str) {
+        self.0.borrow_mut().send(Cell::Name(address));
+    }
+
+    /// Moves cells both ways until the connection fails.
+    pub fn poll_exchange(
+        &self,
+        context: &mut Context,
+        connection: &mut Connection,
+        mut accept: impl FnMut(Circuit),
+    ) -> Poll<io::Result<std::convert::Infallible>> {
+        let mut shared = self.0.borrow_mut();
+        shared.task.get_or_insert_with(|| context.waker().clone());
+        let _ = connection.poll_send(context, &mut shared.queue)?;
+        drop(shared);
+        loop {
+            ready!(connection.poll_receive_cells(context, |cell| self.receive(cell, &mut accept)))?;
+        }
+    }
+
+    fn receive(&self, cell: Cell, accept: impl FnOnce(Circuit)) -> io::Result<()> {
+        let update = |number, change: &dyn Fn(&mut End)| self.0.borrow_mut().update(number, change);
+        match cell {
+            Cell::Open(number, _) => accept(self.attach(number)),
+            Cell::Data(number, bytes) => update(number, &|end| {
+                end.is_closed |= end.unread.len() + bytes.len() > WINDOW_BYTES;
+                if !end.is_closed {
+                    end.unread.extend(bytes);
+                }
+            }),
+            Cell::Credit(number) => {
+                update(number, &|end| end.spent_bytes = end.spent_bytes.saturating_sub(INSTALMENT_BYTES));
+            }
+            Cell::Close(number) => update(number, &|end| end.is_closed = true),
+            Cell::Name(_) | Cell::Pace(_) => return Err(invalid("the switch takes us for another switch")),
+        }
+        Ok(())
+    }
+
+    /// The connection has failed, and every circuit with it.
+    pub fn close_all(&self) {
+        let mut shared = self.0.borrow_mut();
+        shared.queue.clear();
+        for number in shared.ends.keys().copied().collect::<Vec<_>>() {
+            shared.update(number, |end| end.is_closed = true);
+        }
+    }
+}
+
+pub struct Circuit {
+    line: Line,
+    number: u64,
+}
+
+impl AsyncRead for Circuit {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, room: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let mut shared = self.line.0.borrow_mut();
+        let end = shared.ends.get_mut(&self.number).expect("it is there until it is dropped");
+        if end.unread.is_empty() && !end.is_closed {
+            end.task = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        let (unread, _) = end.unread.as_slices();
+        let length = unread.len().min(room.remaining());
+        room.put_slice(&unread[..length]);
+        end.unread.drain(..length);
+        let instalments = (end.owed_bytes + length) / INSTALMENT_BYTES;
+        end.owed_bytes = (end.owed_bytes + length) % INSTALMENT_BYTES;
+        (0..instalments).for_each(|_| shared.send(Cell::Credit(self.number)));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Circuit {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let mut shared = self.line.0.borrow_mut();
+        let end = shared.ends.get_mut(&self.number).expect("it is there until it is dropped");
+        if end.is_closed {
+            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+        }
+        if end.spent_bytes == WINDOW_BYTES {
+            end.task = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        let length = bytes.len().min(WINDOW_BYTES - end.spent_bytes).min(MAX_DATA_BYTES);
+        end.spent_bytes += length;
+        shared.send(Cell::Data(self.number, &bytes[..length]));
+        Poll::Ready(Ok(length))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Socket for Circuit {}
+
+impl Drop for Circuit {
+    fn drop(&mut self) {
+        let mut shared = self.line.0.borrow_mut();
+        shared.ends.remove(&self.number);
+        shared.send(Cell::Close(self.number));
+    }
+}

@@ -1,0 +1,63 @@
+//! How long a busy line waits between writes, so that a machine keeps within its budget of them.
+//!
+//! Under the budget nothing waits. Over it the gap widens, which slows only the lines that are
+//! written to more often than that, and makes their packets fuller.
+
+use protocol::Time;
+use std::time::Duration;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
+/// A shorter wait saves less than the timer costs.
+const LEAST_GAP: Duration = Duration::from_micros(100);
+/// Beyond this the budget gives way.
+pub const WIDEST_GAP: Duration = Duration::from_millis(4);
+
+pub struct Pace {
+    per_second: u32,
+    pub gap: Duration,
+    reviewed: Time,
+    /// Since the review.
+    pub writes: u32,
+    pub reads: u32,
+}
+
+impl Pace {
+    pub fn new(per_second: u32) -> Pace {
+        Pace { per_second, gap: Duration::ZERO, reviewed: Time::ZERO, writes: 0, reads: 0 }
+    }
+
+    pub fn review(&mut self, now: Time) {
+        let elapsed = now - self.reviewed;
+        if elapsed < REVIEW_INTERVAL {
+            return;
+        }
+        let used =
+            f64::from(self.writes.max(self.reads)) / f64::from(self.per_second) / elapsed.as_secs_f64();
+        let gap = self.gap.max(LEAST_GAP).mul_f64(used.min(1.5)).min(WIDEST_GAP);
+        self.gap = if gap > LEAST_GAP { gap } else { Duration::ZERO };
+        (self.reviewed, self.writes, self.reads) = (now, 0, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The gap after a second in which each of `lines` has something to say every 50 µs.
+    fn settle(pace: &mut Pace, lines: u32) -> Duration {
+        for _ in 0..50 {
+            pace.writes = lines * (REVIEW_INTERVAL.as_micros() / pace.gap.as_micros().max(50)) as u32;
+            pace.review(pace.reviewed + REVIEW_INTERVAL);
+        }
+        pace.gap
+    }
+
+    #[test]
+    fn the_gap_follows_the_number_of_busy_lines() {
+        let mut pace = Pace::new(40_000);
+        assert_eq!(settle(&mut pace, 1), Duration::ZERO);
+        assert!((900..1100).contains(&settle(&mut pace, 40).as_micros()));
+        assert_eq!(settle(&mut pace, 1000), WIDEST_GAP);
+        assert_eq!(settle(&mut pace, 1), Duration::ZERO);
+    }
+}

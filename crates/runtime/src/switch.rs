@@ -1,0 +1,362 @@
+//! A machine's switch, which carries all that its nodes say to another machine over one connection.
+//!
+//! A packet costs far more than its bytes. With a connection for each pair of threads, nearly every
+//! message in a wide cluster is a packet. Here each thread has one *line* to its switch, and each
+//! switch one line, a *trunk*, to each other switch. Circuits run over three lines in a row.
+//!
+//! Invariant: a circuit's bytes arrive once and in order, or else both its ends are told that it has
+//! closed. To a node it is just a connection, and the switch never looks inside.
+
+use crate::alarm::Alarm;
+use crate::cell::Cell;
+use crate::connection::{Caller, Connection, Hello};
+use crate::listener::listen;
+use crate::pace::{Pace, WIDEST_GAP};
+use crate::{Security, register};
+use protocol::{HashMap, Time};
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::SocketAddr;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::{Duration, Instant};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::spawn_local;
+
+/// Circuits' windows keep a queue far below this. A line that passes it is dropped.
+const MAX_QUEUE_BYTES: usize = 128 << 20;
+/// This much is worth a write of its own, however recent the last.
+const FULL_BYTES: usize = 32 << 10;
+/// Each wakes a thread of this machine.
+const LOCAL_WRITES_PER_SECOND: u32 = 30_000;
+/// Lines that are due this soon share one ring of the alarm.
+const ALARM_SLACK: Duration = Duration::from_micros(150);
+
+/// Where a switch is. All the switches of a cluster have the same port.
+#[derive(Clone, Debug)]
+pub struct SwitchAddress {
+    pub host: String,
+    pub port: u16,
+}
+
+impl SwitchAddress {
+    fn local(&self) -> io::Result<SocketAddr> {
+        SocketAddr::from_abstract_name(format!("ledgerline {}:{}", self.host, self.port))
+    }
+
+    pub(crate) async fn dial(&self) -> io::Result<Connection> {
+        let socket = std::os::unix::net::UnixStream::connect_addr(&self.local()?)?;
+        socket.set_nonblocking(true)?;
+        between_our_own(UnixStream::from_std(socket)?)
+    }
+
+    pub(crate) fn is_beside(&self, address: &str) -> bool {
+        host_of(address) == self.host
+    }
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
+/// A line within a machine has no TLS, so no other user may be at its far end.
+fn between_our_own(socket: UnixStream) -> io::Result<Connection> {
+    match socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
+        true => Ok(Connection::new(Box::new(socket))),
+        false => Err(crate::frame::invalid("the other end of the line belongs to another user")),
+    }
+}
+
+pub struct Switch {
+    setting: Setting,
+    for_switches: std::net::TcpListener,
+    for_nodes: std::os::unix::net::UnixListener,
+    packets_per_second: u32,
+}
+
+struct Setting {
+    cluster: u64,
+    address: SwitchAddress,
+    security: Security,
+}
+
+impl Switch {
+    /// Nodes may dial it from now on. It keeps to `packets_per_second` each way by making them fuller.
+    pub fn new(
+        cluster: u64,
+        address: SwitchAddress,
+        for_switches: std::net::TcpListener,
+        security: Security,
+        packets_per_second: u32,
+    ) -> io::Result<Switch> {
+        let for_nodes = std::os::unix::net::UnixListener::bind_addr(&address.local()?)?;
+        for_nodes.set_nonblocking(true)?;
+        Ok(Switch {
+            setting: Setting { cluster, address, security },
+            for_switches,
+            for_nodes,
+            packets_per_second,
+        })
+    }
+
+    /// Must run inside a [`crate::block_on`] of its own, and ends with it.
+    pub async fn run(self) -> io::Result<Infallible> {
+        let board = Rc::new(Board {
+            setting: self.setting,
+            started: Instant::now(),
+            state: RefCell::new(State {
+                lines: HashMap::default(),
+                named: HashMap::default(),
+                last_line: 0,
+                trunk_pace: Pace::new(self.packets_per_second),
+                local_pace: Pace::new(LOCAL_WRITES_PER_SECOND),
+                resting: BinaryHeap::new(),
+                timekeeper: None,
+            }),
+        });
+        let answerer = board.clone();
+        spawn_local(listen(register(self.for_switches)?, move |socket| answerer.clone().answer(socket)));
+        spawn_local(board.clone().answer_nodes(UnixListener::from_std(self.for_nodes)?));
+        let mut alarm = Alarm::new()?;
+        poll_fn(|context| {
+            board.keep_time(&mut alarm, context)?;
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+type LineId = u64;
+
+/// What the tasks of all lines share.
+struct Board {
+    setting: Setting,
+    started: Instant,
+    state: RefCell<State>,
+}
+
+struct State {
+    lines: HashMap<LineId, Line>,
+    /// The newest line to each node of this machine, and to each other machine.
+    named: HashMap<String, LineId>,
+    last_line: LineId,
+    trunk_pace: Pace,
+    local_pace: Pace,
+    /// Lines with something to write, and when they may. Each is here once at most.
+    resting: BinaryHeap<Reverse<(Time, LineId)>>,
+    timekeeper: Option<Waker>,
+}
+
+#[derive(Default)]
+struct Line {
+    is_trunk: bool,
+    queue: Vec<u8>,
+    /// Where each circuit on it goes on: another line, and its number there.
+    circuits: HashMap<u64, (LineId, u64)>,
+    last_number: u64,
+    written: Time,
+    is_resting: bool,
+    /// The gaps that the other switch has asked of us, and we of it.
+    their_gap: Duration,
+    our_gap: Duration,
+    task: Option<Waker>,
+}
+
+impl Line {
+    fn send(&mut self, cell: Cell) {
+        cell.put(&mut self.queue);
+        if !self.is_resting || self.queue.len() >= FULL_BYTES {
+            self.task.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+impl State {
+    fn add(&mut self, line: Line) -> LineId {
+        self.last_line += 1;
+        self.lines.insert(self.last_line, line);
+        self.last_line
+    }
+
+    fn line(&mut self, id: LineId) -> &mut Line {
+        self.lines.get_mut(&id).expect("a line takes its circuits and names with it")
+    }
+
+    fn close(&mut self, (line, number): (LineId, u64)) {
+        let line = self.line(line);
+        line.circuits.remove(&number);
+        line.send(Cell::Close(number));
+    }
+
+    fn remove(&mut self, id: LineId) {
+        let circuits = std::mem::take(&mut self.line(id).circuits);
+        circuits.into_values().for_each(|onward| self.close(onward));
+        self.lines.remove(&id);
+        self.named.retain(|_, line| *line != id);
+    }
+
+    /// Whether the line may write now. If not, it is woken when it may.
+    fn take_turn(&mut self, id: LineId, now: Time) -> bool {
+        let line = self.lines.get_mut(&id).expect("its task is asking");
+        let pace = if line.is_trunk { &mut self.trunk_pace } else { &mut self.local_pace };
+        if line.queue.is_empty() {
+            return false;
+        }
+        pace.review(now);
+        let due = line.written + pace.gap.max(line.their_gap);
+        if now + ALARM_SLACK < due && line.queue.len() < FULL_BYTES {
+            if !std::mem::replace(&mut line.is_resting, true) {
+                self.resting.push(Reverse((due, id)));
+                self.timekeeper.take().into_iter().for_each(Waker::wake);
+            }
+            return false;
+        }
+        if line.is_trunk && std::mem::replace(&mut line.our_gap, pace.gap) != pace.gap {
+            Cell::Pace(pace.gap.as_micros() as u64).put(&mut line.queue);
+        }
+        pace.writes += 1;
+        line.written = now;
+        true
+    }
+}
+
+impl Board {
+    fn now(&self) -> Time {
+        Time::ZERO + self.started.elapsed()
+    }
+
+    fn keep_time(&self, alarm: &mut Alarm, context: &mut Context) -> io::Result<()> {
+        let (mut state, now) = (self.state.borrow_mut(), self.now());
+        state.timekeeper = Some(context.waker().clone());
+        while let Some(&Reverse((due, id))) = state.resting.peek() {
+            if due > now + ALARM_SLACK {
+                return alarm.wake_by(due, now, context);
+            }
+            state.resting.pop();
+            if let Some(line) = state.lines.get_mut(&id) {
+                line.is_resting = false;
+                line.task.take().into_iter().for_each(Waker::wake);
+            }
+        }
+        Ok(())
+    }
+
+    async fn answer_nodes(self: Rc<Self>, listener: UnixListener) {
+        loop {
+            match listener.accept().await.and_then(|(socket, _)| between_our_own(socket)) {
+                Ok(connection) => self.adopt(connection, false),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a node's line");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    async fn answer(self: Rc<Self>, socket: tokio::net::TcpStream) -> io::Result<()> {
+        let Setting { cluster, security, .. } = &self.setting;
+        if let Caller::Node(offer) = Caller::hear(socket, security, *cluster, Hello::SWITCH).await? {
+            self.adopt(offer.accept().await?, true);
+        }
+        Ok(())
+    }
+
+    fn adopt(self: &Rc<Self>, connection: Connection, is_trunk: bool) {
+        let id = self.state.borrow_mut().add(Line { is_trunk, last_number: 1, ..Line::default() });
+        spawn_local(self.clone().tend(id, async { Ok(connection) }));
+    }
+
+    /// Cells wait in the new trunk's queue meanwhile. Two switches that dial at once keep both trunks.
+    fn dial(self: &Rc<Self>, host: &str, state: &mut State) -> LineId {
+        let mut trunk = Line { is_trunk: true, ..Line::default() };
+        trunk.send(Cell::Name(&self.setting.address.host));
+        let (id, board) = (state.add(trunk), self.clone());
+        state.named.insert(host.to_owned(), id);
+        let address = format!("{host}:{}", self.setting.address.port);
+        spawn_local(self.clone().tend(id, async move {
+            let hello = Hello::new(board.setting.cluster, Hello::SWITCH, Hello::SWITCH);
+            Connection::dial(&address, &board.setting.security, hello).await
+        }));
+        id
+    }
+
+    async fn tend(self: Rc<Self>, id: LineId, connecting: impl Future<Output = io::Result<Connection>>) {
+        let Err(error) = match connecting.await {
+            Ok(mut connection) => poll_fn(|context| self.poll_exchange(id, &mut connection, context)).await,
+            Err(error) => Err(error),
+        };
+        crate::complain(&error, format_args!("the switch lost a line"));
+        self.state.borrow_mut().remove(id);
+    }
+
+    fn poll_exchange(
+        self: &Rc<Self>,
+        id: LineId,
+        connection: &mut Connection,
+        context: &mut Context,
+    ) -> Poll<io::Result<Infallible>> {
+        let state = &mut *self.state.borrow_mut();
+        let may_write = state.take_turn(id, self.now());
+        let line = state.line(id);
+        if line.queue.len() > MAX_QUEUE_BYTES {
+            return Poll::Ready(Err(io::Error::other("the other end has stopped reading")));
+        }
+        line.task.get_or_insert_with(|| context.waker().clone());
+        let queue = if may_write { &mut line.queue } else { &mut Vec::new() };
+        let _ = connection.poll_send(context, queue)?;
+        let is_trunk = line.is_trunk;
+        loop {
+            ready!(connection.poll_receive_cells(context, |cell| {
+                self.forward(cell, id, state);
+                Ok(())
+            }))?;
+            state.trunk_pace.reads += u32::from(is_trunk);
+        }
+    }
+
+    fn forward(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State) {
+        let line = state.line(from);
+        match cell {
+            Cell::Name(name) => drop(state.named.insert(name.to_owned(), from)),
+            Cell::Pace(micros) => line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP),
+            Cell::Open(number, address) => self.open((from, number), address, state),
+            Cell::Data(number, bytes) => {
+                if let Some(&(to, number)) = line.circuits.get(&number) {
+                    state.line(to).send(Cell::Data(number, bytes));
+                }
+            }
+            Cell::Credit(number) => {
+                if let Some(&(to, number)) = line.circuits.get(&number) {
+                    state.line(to).send(Cell::Credit(number));
+                }
+            }
+            Cell::Close(number) => {
+                line.circuits.remove(&number).into_iter().for_each(|onward| state.close(onward))
+            }
+        }
+    }
+
+    fn open(self: &Rc<Self>, (from, number): (LineId, u64), address: &str, state: &mut State) {
+        let is_inbound = state.line(from).is_trunk;
+        let name = if is_inbound { address } else { host_of(address) };
+        let to = match state.named.get(name) {
+            Some(&line) => line,
+            None if is_inbound => return state.line(from).send(Cell::Close(number)),
+            None => self.dial(name, state),
+        };
+        let line = state.line(to);
+        line.last_number += 2;
+        let onward = line.last_number;
+        line.circuits.insert(onward, (from, number));
+        line.send(Cell::Open(onward, address));
+        // Only a peer that is broken opens a number twice.
+        if let Some(earlier) = state.line(from).circuits.insert(number, (to, onward)) {
+            state.close(earlier);
+        }
+    }
+}
