@@ -30,8 +30,6 @@ pub(crate) enum Command {
     BestAvailable(BestAvailable),
     /// Check at one snapshot that wallets, orders, seats and inventory agree
     Audit(Audit),
-    /// Sum up the records of a run that was spread over many machines
-    Merge(Merge),
 }
 
 #[derive(Debug, Args)]
@@ -41,35 +39,40 @@ pub(crate) struct Load {
     /// Events of 50,000 seats. A hundred last for about a million checkouts
     #[arg(long, default_value_t = 100, value_parser = value_parser!(i64).range(0..crate::stock::FIRST_STADIUM))]
     pub events: i64,
-    /// Further events, kept unsold: one for each rush or best-available that runs in parts
-    #[arg(long, default_value_t = 0)]
-    pub stadiums: u16,
     /// Drop the benchmark's four tables first
     #[arg(long)]
     pub replace: bool,
     /// Connections to each URL
     #[arg(long, default_value = "4")]
     pub connections: NonZeroUsize,
+    #[command(flatten)]
+    pub company: Company,
     #[arg(required = true)]
     pub urls: Vec<Url>,
 }
 
 #[derive(Debug, Args)]
 pub(crate) struct Sale {
-    /// Commits a second to offer, by all parts together. Without it the loop is closed, which measures only
-    /// throughput
-    #[arg(long)]
-    pub rate: Option<NonZeroU32>,
+    /// Commits a second to offer, by all parts together. A list makes a round of each. Without it the loop is
+    /// closed, which measures only throughput
+    #[arg(long, value_delimiter = ',')]
+    pub rate: Vec<NonZeroU32>,
+    /// Search from --rate for the highest rate with every p99 within 100 ms, and then hold it this long
+    #[arg(long, value_name = "SECONDS", requires = "rate", value_parser = value_parser!(u32).range(1..1 << 20))]
+    pub hold: Option<u32>,
+    /// The most tries at holding, each a tenth lower than the last
+    #[arg(long, default_value_t = 2, requires = "hold")]
+    pub holds: u8,
     /// Raise the rate in steps up to this, and report the highest with every p99 within 100 ms
-    #[arg(long, requires = "rate")]
+    #[arg(long, requires = "rate", conflicts_with = "hold")]
     pub ramp_to: Option<NonZeroU32>,
     /// Steps of the ramp, each the same multiple of the last
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(2..=1000))]
     pub steps: u32,
-    /// How long to measure, or how long each step of a ramp lasts
+    /// How long to measure, or how long each round of several lasts
     #[arg(long, default_value_t = 30, value_parser = value_parser!(u32).range(1..1 << 20))]
     pub seconds: u32,
-    /// Seconds of traffic before measuring starts
+    /// Seconds of traffic before measuring starts. Later rounds have one at most
     #[arg(long, default_value_t = 2)]
     pub warm_up: u16,
     #[command(flatten)]
@@ -100,7 +103,7 @@ pub(crate) struct BestAvailable {
     pub client: Client,
 }
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub(crate) struct Client {
     /// Connections of this part, spread evenly over the URLs. In a closed loop, each is a client
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(2..))]
@@ -108,10 +111,9 @@ pub(crate) struct Client {
     /// [default: one for every four cores]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
-    /// Be part I of N, counted from 0. Give every part the same --start-at, and merge their records
-    #[arg(long, value_name = "I/N", default_value = "0/1")]
-    pub part: Part,
-    /// Connect now, and start at this Unix time in seconds
+    #[command(flatten)]
+    pub company: Company,
+    /// Connect now, and start at this Unix time in seconds. A part then meets no others, and only divides the stock
     #[arg(long)]
     pub start_at: Option<u32>,
     /// Seconds after which a fan gives up
@@ -120,12 +122,12 @@ pub(crate) struct Client {
     /// [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Skip the closing audit. A run in parts always does: use `audit` afterwards
+    /// Skip the closing audit
     #[arg(long)]
     pub no_audit: bool,
-    /// Write the histograms to this file, for `merge`
+    /// Append the summary to this file, as one line of JSON
     #[arg(long, value_name = "FILE")]
-    pub record: Option<PathBuf>,
+    pub save: Option<PathBuf>,
     /// Print the summary, with its timeline, as one line of JSON
     #[arg(long)]
     pub json: bool,
@@ -138,27 +140,39 @@ pub(crate) struct Client {
 
 #[derive(Debug, Args)]
 pub(crate) struct Audit {
-    /// Connections in all, which share one snapshot
+    /// Connections of this part. All share one snapshot
     #[arg(long, default_value = "8")]
     pub connections: NonZeroUsize,
+    #[command(flatten)]
+    pub company: Company,
     #[arg(long)]
     pub json: bool,
     #[arg(required = true)]
     pub urls: Vec<Url>,
 }
 
-#[derive(Debug, Args)]
-pub(crate) struct Merge {
-    #[arg(long)]
-    pub json: bool,
-    #[arg(required = true)]
-    pub records: Vec<PathBuf>,
+#[derive(Clone, Copy, Debug, Args)]
+pub(crate) struct Company {
+    /// Be part I of N, counted from 0. The parts meet in the table bench_meeting, and part 0 prints the result
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    pub part: Part,
+    /// Seconds to wait for a part that is overdue, before it is reported missing
+    #[arg(long, default_value_t = 30)]
+    pub patience: u16,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Part {
     pub index: u32,
     pub count: u32,
+}
+
+impl Part {
+    pub const ONLY: Part = Part { index: 0, count: 1 };
+
+    pub fn of<T>(self, items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+        items.skip(self.index as usize).step_by(self.count as usize)
+    }
 }
 
 impl FromStr for Part {

@@ -1,30 +1,33 @@
 //! The checks of `benchmarks/onsale/audit.sql`, for more rows than one query should join.
 //!
-//! Invariant: every part is read at one snapshot, and memory does not grow with the number of orders.
+//! Invariant: every piece is read at one snapshot, and memory does not grow with the number of orders.
 //!
 //! It is double-entry bookkeeping. A paid order is booked against its wallet and its seats, and each wallet and
 //! seat is booked back, all weighted by a random hash of the id. Sums need no order, so each table is scanned once,
-//! in parts, with no join. If every id balances, every sum is zero. If one does not, its sum is zero only by a
+//! in pieces, with no join. If every id balances, every sum is zero. If one does not, its sum is zero only by a
 //! chance of less than one in a billion, drawn afresh for each audit.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
+use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::{Connection, Row, Statement, Url};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use crate::arguments::Part;
 use crate::load::OPENING_BALANCE;
+use crate::meeting::Meeting;
 use crate::session::{CONNECT_LIMIT, Session};
 use crate::stock::{Event, count_accounts, read_events};
 use crate::traffic::ORDER_ID_MAX;
 
 pub(crate) const CONNECTIONS: usize = 8;
-const ROWS_PER_PART: i64 = 50_000;
+const ROWS_PER_PIECE: i64 = 50_000;
 /// Wallets are balanced in groups, which is as closely as a fault is located.
 const WALLETS_PER_GROUP: i64 = 1000;
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -74,14 +77,14 @@ impl fmt::Display for Findings {
     }
 }
 
-enum Part<'a> {
+enum Piece<'a> {
     Wallets(RangeInclusive<i64>),
     Orders(RangeInclusive<i64>),
     Seats(&'a Event),
 }
 
 /// Weighted sums by group. A group that balances sums to zero.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Balances(BTreeMap<i64, i64>);
 
 impl Balances {
@@ -99,7 +102,7 @@ impl Balances {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Books {
     money: Balances,
     seats: Balances,
@@ -107,19 +110,19 @@ struct Books {
 }
 
 impl Books {
-    async fn read(connection: &mut Connection, part: &Part<'_>, hash: &RandomState) -> client::Result<Books> {
+    async fn read(connection: &mut Connection, piece: &Piece<'_>, seed: u64) -> client::Result<Books> {
         let mut books = Books::default();
-        let weight = |id: i64| hash.hash_one(id) as i64;
+        let weight = |id: i64| BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, id)) as i64;
         let group = |account: i64| account - account % WALLETS_PER_GROUP;
-        match part {
-            Part::Wallets(ids) => {
+        match piece {
+            Piece::Wallets(ids) => {
                 let each = |row: Row| {
                     let [account, balance] = integers(row);
                     books.money.book(group(account), weight(account), balance.wrapping_sub(OPENING_BALANCE));
                 };
                 connection.execute(WALLETS, &[*ids.start(), *ids.end(), OPENING_BALANCE], each).await?;
             }
-            Part::Orders(ids) => {
+            Piece::Orders(ids) => {
                 let each = |row: Row| {
                     let [order, account, event, quantity, total] = integers(row);
                     if row.text(5) == Some("paid") {
@@ -129,7 +132,7 @@ impl Books {
                 };
                 books.findings.orders = connection.execute(ORDERS, &[*ids.start(), *ids.end()], each).await?;
             }
-            Part::Seats(event) => {
+            Piece::Seats(event) => {
                 let each = |row: Row| {
                     let [order, held] = integers(row);
                     books.findings.seats += held;
@@ -170,32 +173,85 @@ fn integers<const N: usize>(row: Row) -> [i64; N] {
     std::array::from_fn(|column| row.integer(column).unwrap_or(0))
 }
 
-/// May run during a sale.
-pub async fn audit(urls: &[Url], connections: usize) -> Result<Findings> {
-    let mut first = Session::new(urls, 0, &[]);
-    first
-        .persist(async |connection| audit_once(connection, urls, connections).await)
-        .await
-        .context("auditing")
+/// What all who share in one audit must agree on.
+#[derive(Default, Serialize, Deserialize)]
+struct Terms {
+    snapshot: String,
+    seed: u64,
 }
 
-async fn audit_once(first: &mut Connection, urls: &[Url], connections: usize) -> client::Result<Findings> {
-    first.run(BEGIN).await?;
-    let mut snapshot = String::new();
-    if connections > 1 {
-        first.query("SELECT pg_export_snapshot()", |row| snapshot = row.text(0).unwrap_or("").into()).await?;
+impl Terms {
+    /// They hold for as long as `connection` stays in the transaction that this begins.
+    async fn set(connection: &mut Connection, is_shared: bool) -> client::Result<Terms> {
+        connection.run(BEGIN).await?;
+        let mut snapshot = String::new();
+        if is_shared {
+            let keep = |row: Row| snapshot = row.text(0).unwrap_or("").into();
+            connection.query("SELECT pg_export_snapshot()", keep).await?;
+        }
+        Ok(Terms { snapshot, seed: rand::random() })
     }
+
+    async fn adopt(&self, connection: &mut Connection) -> client::Result<()> {
+        connection.run(BEGIN).await?;
+        connection.run(&format!("SET TRANSACTION SNAPSHOT '{}'", self.snapshot)).await.map(drop)
+    }
+}
+
+/// May run during a sale.
+pub async fn audit(urls: &[Url], connections: usize) -> Result<Findings> {
+    let once = async |first: &mut Connection| {
+        let terms = Terms::set(first, connections > 1).await?;
+        read_share(first, urls, connections, &terms, Part::ONLY).await
+    };
+    Ok(Session::new(urls, 0, &[]).persist(once).await.context("auditing")?.close())
+}
+
+/// Each part that is present reads a share. Only the chair's findings mean anything.
+pub(crate) async fn audit_together(
+    urls: &[Url],
+    connections: usize,
+    meeting: &mut Meeting<'_>,
+) -> Result<Findings> {
+    if meeting.is_chair() && meeting.share().count == 1 {
+        return audit(urls, connections).await;
+    }
+    let (began, mut keeper, mut terms) = (Instant::now(), Session::new(urls, 0, &[]), Terms::default());
+    if meeting.is_chair() {
+        terms = keeper.persist(async |connection| Terms::set(connection, true).await).await?;
+    }
+    let (terms, share) = (meeting.announce(terms).await?, meeting.share());
+    let once = async |first: &mut Connection| {
+        terms.adopt(first).await?;
+        read_share(first, urls, connections, &terms, share).await
+    };
+    let own = Session::new(urls, 0, &[]).persist(once).await.context("auditing")?;
+    let shares = meeting.report(own, 3 * began.elapsed()).await?;
+    ensure!(!meeting.is_chair() || shares.len() == share.count as usize, "the audit is incomplete");
+    let mut books = Books::default();
+    shares.into_iter().for_each(|share| books.absorb(share));
+    Ok(books.close())
+}
+
+/// `first` is at the snapshot of `terms` already.
+async fn read_share(
+    first: &mut Connection,
+    urls: &[Url],
+    connections: usize,
+    terms: &Terms,
+    share: Part,
+) -> client::Result<Books> {
     let (events, accounts) = (read_events(first).await?, count_accounts(first).await?);
     let orders = events.iter().map(|event| (event.capacity - event.remaining).max(0) / 2).sum::<i64>();
-    let parts = (cover(accounts, accounts).map(Part::Wallets))
-        .chain(cover(ORDER_ID_MAX, orders).map(Part::Orders))
-        .chain(events.iter().map(Part::Seats));
+    let pieces = (cover(accounts, accounts).map(Piece::Wallets))
+        .chain(cover(ORDER_ID_MAX, orders).map(Piece::Orders))
+        .chain(events.iter().map(Piece::Seats));
 
-    let (parts, books, hash) = (RefCell::new(parts), RefCell::new(Books::default()), RandomState::new());
-    let next = || parts.borrow_mut().next();
+    let (pieces, books) = (RefCell::new(share.of(pieces)), RefCell::new(Books::default()));
+    let next = || pieces.borrow_mut().next();
     let work = async |connection: &mut Connection| {
-        while let Some(part) = next() {
-            let read = Books::read(connection, &part, &hash).await?;
+        while let Some(piece) = next() {
+            let read = Books::read(connection, &piece, terms.seed).await?;
             books.borrow_mut().absorb(read);
         }
         client::Result::Ok(())
@@ -204,8 +260,7 @@ async fn audit_once(first: &mut Connection, urls: &[Url], connections: usize) ->
         // The others do the share of a gateway that is away.
         let opening = client::within(CONNECT_LIMIT, Connection::open(&urls[number % urls.len()]));
         let Ok(mut connection) = opening.await else { return Ok(()) };
-        connection.run(BEGIN).await?;
-        connection.run(&format!("SET TRANSACTION SNAPSHOT '{snapshot}'")).await?;
+        terms.adopt(&mut connection).await?;
         work(&mut connection).await
     });
     // Not `try_join`, which could abandon the first connection in the middle of a reply.
@@ -213,14 +268,14 @@ async fn audit_once(first: &mut Connection, urls: &[Url], connections: usize) ->
     own?;
     helped?;
     first.roll_back().await?;
-    Ok(books.into_inner().close())
+    Ok(books.into_inner())
 }
 
 /// Ranges that cover every id, sized for about `rows` that lie evenly between 0 and `end`.
 fn cover(end: i64, rows: i64) -> impl Iterator<Item = RangeInclusive<i64>> {
-    let parts = rows / ROWS_PER_PART + 1;
-    (0..parts).map(move |part| {
-        let first = if part == 0 { i64::MIN } else { end / parts * part };
-        first..=if part == parts - 1 { i64::MAX } else { end / parts * (part + 1) - 1 }
+    let pieces = rows / ROWS_PER_PIECE + 1;
+    (0..pieces).map(move |piece| {
+        let first = if piece == 0 { i64::MIN } else { end / pieces * piece };
+        first..=if piece == pieces - 1 { i64::MAX } else { end / pieces * (piece + 1) - 1 }
     })
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 const TICK_MICROSECONDS: u64 = 10;
 
 #[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
 pub struct Histogram(hdrhistogram::Histogram<u64>);
 
 impl Histogram {
@@ -39,16 +39,24 @@ impl Default for Histogram {
     }
 }
 
-impl From<Vec<(u64, u64)>> for Histogram {
-    fn from(buckets: Vec<(u64, u64)>) -> Histogram {
-        let mut histogram = Histogram::default();
-        buckets.into_iter().for_each(|(ticks, count)| histogram.add(ticks, count));
+/// For each bucket, its distance from the last and its count: small numbers, since records travel as text.
+impl From<Vec<u64>> for Histogram {
+    fn from(numbers: Vec<u64>) -> Histogram {
+        let (mut histogram, mut ticks) = (Histogram::default(), 0);
+        for [distance, count] in numbers.as_chunks().0 {
+            ticks += distance;
+            histogram.add(ticks, *count);
+        }
         histogram
     }
 }
 
-impl From<Histogram> for Vec<(u64, u64)> {
+impl From<Histogram> for Vec<u64> {
     fn from(histogram: Histogram) -> Self {
-        histogram.buckets().collect()
+        let mut last = 0;
+        histogram
+            .buckets()
+            .flat_map(|(ticks, count)| [ticks - std::mem::replace(&mut last, ticks), count])
+            .collect()
     }
 }

@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 
 use crate::arguments::Load;
+use crate::meeting::Meeting;
 use crate::session::Session;
-use crate::stock::{FIRST_STADIUM, SEATS_PER_EVENT};
+use crate::stock::SEATS_PER_EVENT;
 
 const SCHEMA: &str = include_str!("../../../benchmarks/onsale/schema.sql");
 const WALLETS_PER_BATCH: i64 = 50_000;
@@ -35,21 +36,19 @@ fn wallets(first: i64, accounts: i64) -> Batch {
     Batch { statements: vec![format!("INSERT INTO wallets SELECT n, {OPENING_BALANCE} FROM {series}")], rows }
 }
 
-pub async fn load(load: &Load) -> Result<()> {
+pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
     let began = Instant::now();
+    meeting.ensure_nobody_is_absent()?;
     let mut first = Session::open(&load.urls, 0, &[]).await?;
-    for table in ["orders", "seats", "inventory", "wallets"].iter().filter(|_| load.replace) {
-        apply(&mut first, &format!("DROP TABLE IF EXISTS {table}")).await?;
+    if meeting.is_chair() {
+        create_tables(&mut first, load.replace).await?;
     }
-    for statement in SCHEMA.split(';').map(str::trim).filter(|statement| !statement.is_empty()) {
-        apply(&mut first, statement).await.context("creating the tables (--replace drops old ones)")?;
-    }
+    meeting.announce(()).await?;
 
-    let ids = (0..load.events).chain(FIRST_STADIUM..FIRST_STADIUM + i64::from(load.stadiums));
     let firsts = (0..load.accounts).step_by(WALLETS_PER_BATCH as usize);
-    let batches =
-        firsts.map(|first| wallets(first, load.accounts)).chain(ids.map(|id| event(id, SEATS_PER_EVENT)));
-    let total: i64 = batches.clone().map(|batch| batch.rows).sum();
+    let batches = (firsts.map(|first| wallets(first, load.accounts)))
+        .chain((0..load.events).map(|id| event(id, SEATS_PER_EVENT)));
+    let (total, batches) = (load.accounts + load.events * SEATS_PER_EVENT, load.company.part.of(batches));
     let (batches, done, shown) = (RefCell::new(batches), Cell::new(0), Cell::new(began));
     let next = || batches.borrow_mut().next();
     let work = async |number| {
@@ -57,7 +56,7 @@ pub async fn load(load: &Load) -> Result<()> {
         while let Some(batch) = next() {
             insert(&mut session, &batch).await?;
             done.set(done.get() + batch.rows);
-            if shown.get().elapsed() > Duration::from_secs(2) {
+            if load.company.part.count == 1 && shown.get().elapsed() > Duration::from_secs(2) {
                 shown.set(Instant::now());
                 eprintln!("{:>4} s  {} of {total} rows", began.elapsed().as_secs(), done.get());
             }
@@ -65,10 +64,25 @@ pub async fn load(load: &Load) -> Result<()> {
         anyhow::Ok(())
     };
     try_join_all((0..load.connections.get() * load.urls.len()).map(work)).await?;
+    meeting.report((), 3 * began.elapsed()).await?;
+    meeting.ensure_nobody_is_absent().context("the load is incomplete")?;
+    if !meeting.is_chair() {
+        return Ok(());
+    }
     apply(&mut first, "ANALYZE").await?;
 
     let seconds = began.elapsed().as_secs_f64();
     println!("Loaded {total} rows in {seconds:.1} s ({:.0} a second).", total as f64 / seconds);
+    Ok(())
+}
+
+async fn create_tables(session: &mut Session<'_>, replace: bool) -> Result<()> {
+    for table in ["orders", "seats", "inventory", "wallets"].iter().filter(|_| replace) {
+        apply(session, &format!("DROP TABLE IF EXISTS {table}")).await?;
+    }
+    for statement in SCHEMA.split(';').map(str::trim).filter(|statement| !statement.is_empty()) {
+        apply(session, statement).await.context("creating the tables (--replace drops old ones)")?;
+    }
     Ok(())
 }
 

@@ -1,11 +1,10 @@
-//! What a run offers, and when. All its parts have the same plan.
+//! What a round offers, and when. All its parts have the same plan.
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::arguments::{BestAvailable, Rush, Sale};
+use crate::arguments::{BestAvailable, Rush};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -71,34 +70,30 @@ pub struct Plan {
     /// Back to back from second 0, warm-up included.
     pub steps: Vec<Step>,
     pub warm_up_seconds: u32,
-    pub is_ramp: bool,
+    /// One of several rounds that look for the highest rate, and so may end as soon as it is bound to fail.
+    pub is_trial: bool,
     /// The size of the stadium, in a scenario that sells one.
     pub seats: Option<i64>,
     pub parts: u32,
 }
 
 impl Plan {
-    pub fn steady(scenario: Scenario, sale: &Sale) -> Result<Plan> {
-        let first = sale.rate.map(|rate| f64::from(rate.get()));
-        let mut plan = Plan::empty(scenario, None, sale.client.part.count);
-        plan.warm_up_seconds = sale.warm_up.into();
-        plan.push(plan.warm_up_seconds, first);
-        if let Some((first, last)) = first.zip(sale.ramp_to) {
-            let growth = f64::from(last.get()) / first;
-            ensure!(growth > 1.0, "--ramp-to must be above --rate");
-            plan.is_ramp = true;
-            for step in 0..sale.steps {
-                let rate = first * growth.powf(f64::from(step) / f64::from(sale.steps - 1));
-                plan.push(sale.seconds, Some(rate.round()));
-            }
-        } else {
-            plan.push(sale.seconds, first);
-        }
-        Ok(plan)
+    pub fn steady(
+        scenario: Scenario,
+        rate: Option<f64>,
+        warm_up_seconds: u32,
+        seconds: u32,
+        is_trial: bool,
+        parts: u32,
+    ) -> Plan {
+        let mut plan = Plan { warm_up_seconds, is_trial, ..Plan::empty(scenario, None, parts) };
+        plan.push(warm_up_seconds, rate);
+        plan.push(seconds, rate);
+        plan
     }
 
     pub fn rush(rush: &Rush) -> Plan {
-        let mut plan = Plan::empty(Scenario::Rush, Some(rush.seats), rush.client.part.count);
+        let mut plan = Plan::empty(Scenario::Rush, Some(rush.seats), rush.client.company.part.count);
         let surge = (rush.seconds / 6).max(1);
         for seconds in [surge, rush.seconds - surge] {
             plan.push(seconds, Some(f64::from(rush.fans.get()) / 2.0 / f64::from(seconds)));
@@ -107,13 +102,17 @@ impl Plan {
     }
 
     pub fn best_available(best: &BestAvailable) -> Plan {
-        let mut plan = Plan::empty(Scenario::BestAvailable, Some(best.seats), best.client.part.count);
+        let mut plan = Plan::empty(Scenario::BestAvailable, Some(best.seats), best.client.company.part.count);
         plan.push(best.seconds, None);
         plan
     }
 
     pub fn seconds(&self) -> u32 {
         self.steps.last().map_or(0, |step| step.seconds.end)
+    }
+
+    pub fn rate(&self) -> Option<f64> {
+        self.steps.last()?.rate()
     }
 
     pub fn is_open_loop(&self) -> bool {
@@ -125,7 +124,7 @@ impl Plan {
     }
 
     fn empty(scenario: Scenario, seats: Option<i64>, parts: u32) -> Plan {
-        Plan { scenario, steps: Vec::new(), warm_up_seconds: 0, is_ramp: false, seats, parts }
+        Plan { scenario, steps: Vec::new(), warm_up_seconds: 0, is_trial: false, seats, parts }
     }
 
     fn push(&mut self, seconds: u32, rate: Option<f64>) {

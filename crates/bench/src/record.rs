@@ -1,6 +1,6 @@
-//! Everything that a run saw, second by second.
+//! Everything that a round saw, second by second.
 //!
-//! Invariant: records add up. Each thread keeps one, a part is the sum of its threads, and a run is the sum of
+//! Invariant: records add up. Each thread keeps one, a part is the sum of its threads, and a round is the sum of
 //! its parts, so every figure is worked out once, in `summary`, from the whole.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -103,6 +103,8 @@ pub struct Gateway {
 pub struct Record {
     pub plan: Plan,
     pub parts: BTreeSet<u32>,
+    /// Of the first gateway of the first part.
+    pub host: String,
     pub seed: u64,
     pub started_at_ms: u64,
     pub timeline: Vec<Second>,
@@ -126,6 +128,7 @@ impl Record {
         Record {
             plan,
             parts: BTreeSet::from([part]),
+            host: String::new(),
             seed,
             started_at_ms: 0,
             timeline: Vec::new(),
@@ -183,7 +186,14 @@ impl Record {
         self.parts.len() == self.plan.parts as usize
     }
 
-    pub fn absorb(&mut self, other: Record) {
+    pub fn merged(records: impl IntoIterator<Item = Record>) -> Record {
+        let mut records = records.into_iter();
+        let mut whole = records.next().expect("there is a record");
+        records.for_each(|record| whole.absorb(record));
+        whole
+    }
+
+    fn absorb(&mut self, other: Record) {
         self.parts.extend(other.parts);
         for (index, second) in other.timeline.iter().enumerate() {
             grown(&mut self.timeline, index).absorb(second);
@@ -202,8 +212,6 @@ impl Record {
         self.last_commit_at_ms = self.last_commit_at_ms.max(other.last_commit_at_ms);
         self.confirmed += other.confirmed;
         self.lost += other.lost;
-        // Sales only grow, so the part that looked last saw them all.
-        self.seats_sold = self.seats_sold.max(other.seats_sold);
         self.problems.extend(other.problems);
     }
 }

@@ -70,7 +70,7 @@ impl Catalogue {
         ensure!(accounts > 0, "there are no wallets: run `bench load`");
         let places = events.iter().filter(|event| (1..FIRST_STADIUM).contains(&event.id));
         let places =
-            places.map(|event| (event.capacity - event.remaining) / 2 + i64::from(client.part.index));
+            places.map(|event| (event.capacity - event.remaining) / 2 + i64::from(client.company.part.index));
         let mut catalogue = Catalogue {
             accounts,
             event_on_sale: 0,
@@ -79,9 +79,7 @@ impl Catalogue {
             parts: plan.parts.into(),
         };
         match plan.seats {
-            Some(seats) => {
-                catalogue.event_on_sale = unsold_stadium(&mut session, &events, seats, plan).await?
-            }
+            Some(seats) => catalogue.event_on_sale = unsold_stadium(&mut session, &events, seats).await?,
             None => catalogue.check_stock(plan)?,
         }
         Ok(catalogue)
@@ -107,7 +105,7 @@ impl Catalogue {
         event.map(|event| event.capacity - event.remaining).context("the stadium has vanished")
     }
 
-    /// Refuses a run that is bound to sell out the most popular event. A ramp may well stop before it does.
+    /// Refuses a run that is bound to sell out the most popular event. A trial may well stop before it does.
     fn check_stock(&self, plan: &Plan) -> Result<()> {
         let first =
             self.next_places.first().context("the sale takes at least two events: run `bench load`")?;
@@ -115,7 +113,7 @@ impl Catalogue {
         let share_of_first = (1.0 - (-SKEW / self.other_events() as f64).exp()) / (1.0 - (-SKEW).exp());
         let (wanted, left) = (checkouts * share_of_first, PAIRS_PER_EVENT - first.load(Ordering::Relaxed));
         ensure!(
-            plan.is_ramp || wanted <= left.max(0) as f64,
+            plan.is_trial || wanted <= left.max(0) as f64,
             "this run would exhaust its stock: load afresh, with at least {:.0} events",
             2.0 + 1.05 * checkouts * SKEW / (1.0 - (-SKEW).exp()) / PAIRS_PER_EVENT as f64,
         );
@@ -123,12 +121,11 @@ impl Catalogue {
     }
 }
 
-async fn unsold_stadium(session: &mut Session<'_>, events: &[Event], seats: i64, plan: &Plan) -> Result<i64> {
+async fn unsold_stadium(session: &mut Session<'_>, events: &[Event], seats: i64) -> Result<i64> {
     let mut stadiums = events.iter().filter(|event| event.id >= FIRST_STADIUM);
     if let Some(unsold) = stadiums.find(|event| event.capacity == seats && event.remaining == seats) {
         return Ok(unsold.id);
     }
-    ensure!(plan.parts == 1, "no stadium of {seats} seats is unsold: run `bench load --stadiums`");
     let id = events.last().map_or(0, |event| event.id + 1).max(FIRST_STADIUM);
     load::insert(session, &load::event(id, seats)).await?;
     Ok(id)

@@ -1,4 +1,4 @@
-//! The figures of a run, worked out from its record, for people and as JSON.
+//! The figures of a run, worked out from the records of its rounds, for people and as JSON.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,11 +7,13 @@ use std::ops::Range;
 use serde::Serialize;
 
 use crate::audit::Findings;
+use crate::course::Verdict;
 use crate::histogram::Histogram;
 use crate::plan::Scenario;
 use crate::record::{Gateway, Pulse, Record, Second};
 
 const P99_MS_MAX: f64 = 100.0;
+const SLOWEST_SHOWN: usize = 3;
 /// With this many fans for each seat, the odds that nobody asks for some pair are below one in a million.
 const FANS_PER_SEAT_TO_SELL_OUT: u64 = 7;
 
@@ -35,7 +37,9 @@ impl Latency {
 /// The figures of a stretch of time.
 #[derive(Clone, Serialize)]
 pub struct Figures {
+    /// Counted from the start of its round.
     from_second: u32,
+    from_unix_ms: u64,
     seconds: f64,
     /// Commits, or fans in a rush. Absent in a closed loop.
     offered_per_s: Option<f64>,
@@ -67,6 +71,7 @@ impl Figures {
         decisions.absorb(&sum.refusal_latency);
         Figures {
             from_second: window.start,
+            from_unix_ms: record.started_at_ms + u64::from(window.start) * 1000,
             seconds,
             offered_per_s,
             commits_per_s: per_second(sum.commits()),
@@ -85,8 +90,78 @@ impl Figures {
         }
     }
 
+    fn measured(record: &Record) -> Figures {
+        match record.plan.scenario {
+            Scenario::BestAvailable => {
+                let seconds = record.last_commit_at_ms.max(1) as f64 / 1e3;
+                Figures::of(record, 0..record.timeline.len() as u32, seconds)
+            }
+            _ => Figures::over(record, record.plan.warm_up_seconds..record.plan.seconds()),
+        }
+    }
+
+    /// Of commits, refusals and reads.
+    fn p99s(&self) -> [f64; 3] {
+        [self.commit_ms, self.refusal_ms, self.read_ms].map(|latency| latency.map_or(0.0, |ms| ms.p99))
+    }
+
     fn over(record: &Record, window: Range<u32>) -> Figures {
         Figures::of(record, window.clone(), window.len().max(1) as f64)
+    }
+}
+
+/// One stretch of traffic, by all parts.
+pub struct Round {
+    pub record: Record,
+    /// After the warm-up.
+    figures: Figures,
+    /// The hosts of the parts with the highest p99 of any kind, and that p99.
+    slowest: Vec<(String, f64)>,
+}
+
+impl Round {
+    pub const HEADING: &str =
+        "offered/s commits/s   reads/s | commit p50     p99 | p99 refusal    read | errors failed";
+
+    pub fn of(parts: Vec<Record>) -> Round {
+        let p99 = |part| Figures::measured(part).p99s().into_iter().fold(0.0, f64::max);
+        let mut slowest: Vec<_> = parts.iter().map(|part| (part.host.clone(), p99(part))).collect();
+        slowest.sort_by(|one, other| other.1.total_cmp(&one.1));
+        slowest.truncate(if parts.len() > 1 { SLOWEST_SHOWN } else { 0 });
+        let record = Record::merged(parts);
+        Round { figures: Figures::measured(&record), record, slowest }
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        Verdict {
+            rate: self.record.plan.rate().unwrap_or(0.0),
+            is_hold: !self.record.plan.is_trial,
+            passed: self.figures.p99_within_100_ms,
+            overwhelmed: self.record.stopped_at_ms.is_some(),
+        }
+    }
+}
+
+impl fmt::Display for Round {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Figures { offered_per_s, commits_per_s, reads_per_s, commit_ms, failed, .. } = self.figures;
+        let (offered, p50) = (offered_per_s.unwrap_or(0.0), commit_ms.map_or(0.0, |ms| ms.p50));
+        let ([commit, refusal, read], errors) =
+            (self.figures.p99s(), self.record.errors.values().sum::<u64>());
+        write!(
+            formatter,
+            "{offered:>9.0}{commits_per_s:>10.0}{reads_per_s:>10.0} |{p50:>11.1}{commit:>8.1} |"
+        )?;
+        write!(formatter, "{refusal:>12.1}{read:>8.1} |{errors:>7}{failed:>7}")?;
+        match self.verdict() {
+            Verdict { overwhelmed: true, .. } => write!(formatter, "  cut short")?,
+            Verdict { passed: false, .. } if offered_per_s.is_some() => write!(formatter, "  too slow")?,
+            _ => {}
+        }
+        if !self.record.is_whole() {
+            write!(formatter, "  ONLY {} OF {} PARTS", self.record.parts.len(), self.record.plan.parts)?;
+        }
+        self.slowest.iter().try_for_each(|(host, p99)| write!(formatter, "  {host}:{p99:.0}"))
     }
 }
 
@@ -126,10 +201,13 @@ pub struct Summary {
     parts: usize,
     seed: u64,
     started_at_ms: u64,
-    /// The whole run after its warm-up. Of a ramp, the highest step that passed, or else the first.
+    /// The last round that was no trial. Failing that, the fastest that passed, or else the first.
     #[serde(flatten)]
     figures: Figures,
+    /// Every round, if there were several.
     ramp: Vec<Figures>,
+    slowest_hosts_p99_ms: Vec<(String, f64)>,
+    /// Of all rounds, as is the timeline.
     errors: BTreeMap<String, u64>,
     longest_gap: Gaps,
     longest_gap_by_gateway: BTreeMap<String, Gaps>,
@@ -143,22 +221,22 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn of(record: &Record) -> Summary {
-        let plan = &record.plan;
+    /// `closing` has what was found out after the `rounds`.
+    pub fn of(rounds: &[Round], closing: Record) -> Summary {
+        let passed = rounds.iter().filter(|round| round.verdict().passed);
+        let Round { record, figures, slowest } = (rounds.iter().rfind(|round| round.verdict().is_hold))
+            .or(passed.max_by_key(|round| round.verdict().rate as u64))
+            .unwrap_or(&rounds[0]);
+        let (plan, records) = (&record.plan, || rounds.iter().map(|round| &round.record));
         let end_ms = record.stopped_at_ms.unwrap_or(u64::MAX).min(u64::from(plan.seconds()) * 1000);
         let window_ms = u64::from(plan.warm_up_seconds) * 1000..end_ms;
-        let steps = plan.steps.iter().map(|step| step.seconds.clone()).filter(|_| plan.is_ramp);
-        let steps = steps.filter(|step| (window_ms.start..=end_ms).contains(&(u64::from(step.start) * 1000)));
-        let ramp: Vec<_> = steps.map(|step| Figures::over(record, step)).collect();
-        let figures = match ramp.iter().rfind(|step| step.p99_within_100_ms).or(ramp.first()) {
-            Some(step) => step.clone(),
-            None if plan.scenario == Scenario::BestAvailable => Figures::of(
-                record,
-                0..record.timeline.len() as u32,
-                record.last_commit_at_ms.max(1) as f64 / 1e3,
-            ),
-            None => Figures::over(record, plan.warm_up_seconds..plan.seconds()),
-        };
+        let mut errors = BTreeMap::new();
+        for (code, count) in records().flat_map(|record| &record.errors) {
+            *errors.entry(code.clone()).or_default() += count;
+        }
+        let timeline = records()
+            .flat_map(|record| (0..record.timeline.len() as u32).map(|at| Figures::over(record, at..at + 1)));
+        let complaints = records().chain([&closing]).flat_map(|record| record.problems.clone());
         let mut everywhere = Gateway::default();
         for gateway in &record.gateways {
             everywhere.commits.absorb(&gateway.commits);
@@ -170,30 +248,31 @@ impl Summary {
             parts: record.parts.len(),
             seed: record.seed,
             started_at_ms: record.started_at_ms,
-            figures,
-            ramp,
-            errors: record.errors.clone(),
+            figures: figures.clone(),
+            ramp: rounds.iter().filter(|_| rounds.len() > 1).map(|round| round.figures.clone()).collect(),
+            slowest_hosts_p99_ms: slowest.clone(),
+            errors,
             longest_gap: gaps(&everywhere),
             longest_gap_by_gateway: record.gateways.iter().map(|one| (one.name.clone(), gaps(one))).collect(),
             seats: plan.seats,
-            seats_sold: plan.seats.map(|_| record.seats_sold),
-            acknowledged_and_found: record.confirmed,
-            acknowledged_and_lost: record.lost,
-            audit: record.audit.clone(),
-            problems: problems(record),
-            timeline: (0..record.timeline.len() as u32).map(|at| Figures::over(record, at..at + 1)).collect(),
+            seats_sold: plan.seats.map(|_| closing.seats_sold),
+            acknowledged_and_found: closing.confirmed,
+            acknowledged_and_lost: closing.lost,
+            audit: closing.audit.clone(),
+            problems: complaints.chain(discrepancies(record, &closing)).collect(),
+            timeline: timeline.collect(),
         }
     }
 }
 
-fn problems(record: &Record) -> Vec<String> {
-    let mut problems: Vec<_> = record.problems.iter().cloned().collect();
-    if record.audit.as_ref().is_some_and(|findings| !findings.is_clean()) {
+fn discrepancies(record: &Record, closing: &Record) -> Vec<String> {
+    let mut problems = Vec::new();
+    if closing.audit.as_ref().is_some_and(|findings| !findings.is_clean()) {
         problems.push("the audit failed".into());
     }
     if let Some(seats) = record.plan.seats.filter(|_| record.is_whole()) {
         let Second { checkouts, failed_writes, .. } = record.sum(0..u32::MAX);
-        let sold = record.seats_sold;
+        let sold = closing.seats_sold;
         if sold > seats || !(2 * checkouts..=2 * (checkouts + failed_writes)).contains(&(sold as u64)) {
             problems.push(format!("{sold} of {seats} seats are sold, after {checkouts} checkouts of two"));
         }
@@ -206,7 +285,6 @@ fn problems(record: &Record) -> Vec<String> {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.write_ramp(formatter)?;
         self.write_figures(formatter)?;
         let mut line = |label: &str, text: String| write!(formatter, "\n  {label:<14}{text}");
         let Figures { retries_per_commit, failed, .. } = self.figures;
@@ -229,22 +307,6 @@ impl fmt::Display for Summary {
 }
 
 impl Summary {
-    fn write_ramp(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        if !self.ramp.is_empty() {
-            writeln!(formatter, "\n  offered/s  commits/s    reads/s   p99 ms: commit  refusal     read")?;
-        }
-        for step in &self.ramp {
-            let [commit, refusal, read] = [step.commit_ms, step.refusal_ms, step.read_ms]
-                .map(|latency| latency.map_or(0.0, |ms| ms.p99));
-            let Figures { commits_per_s, reads_per_s, .. } = step;
-            let offered = step.offered_per_s.unwrap_or(0.0);
-            let verdict = if step.p99_within_100_ms { "" } else { "  too slow" };
-            write!(formatter, "{offered:>11.0}{commits_per_s:>11.0}{reads_per_s:>11.0}")?;
-            writeln!(formatter, "{commit:>17.1}{refusal:>9.1}{read:>9.1}{verdict}")?;
-        }
-        Ok(())
-    }
-
     fn write_figures(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let figures = &self.figures;
         let verdict = match (figures.offered_per_s, figures.p99_within_100_ms) {

@@ -55,7 +55,7 @@ async fn sell(url: &str) -> Result<()> {
     let seats = (node::cores() * 100).clamp(400, 2000);
     let fans = seats * 8;
     println!("\nOpening {fans} wallets…");
-    bench(format!("load --accounts {fans} --events 0 --stadiums 0 {url}")).await?;
+    bench(format!("load --accounts {fans} --events 0 {url}")).await?;
     println!("\n{seats} seats go on sale, and {fans} fans want them…");
     bench(format!("rush --fans {fans} --seats {seats} --seconds 15 {url}")).await
 }

@@ -4,17 +4,20 @@
 //! when. Reads and writes queue in separate lanes, so that a stall of one is not blamed on the other.
 
 use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use client::Statement;
+use client::{Statement, Url};
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::mpsc;
 
-use super::Run;
+use super::{Run, Task};
 use crate::arrivals::Arrivals;
 use crate::plan::Scenario;
 use crate::record::Outcome;
@@ -22,8 +25,8 @@ use crate::session::Session;
 use crate::shop::{self, Answer, Failure, Request};
 use crate::traffic::Traffic;
 
-/// A ramp ends once fans wait this long for a connection: no higher step could pass.
-const RAMP_BACKLOG_MAX: Duration = Duration::from_secs(3);
+/// A trial ends once fans wait this long for a connection.
+const TRIAL_BACKLOG_MAX: Duration = Duration::from_secs(3);
 const BACKOFF_MS_MAX: u64 = 64;
 /// A database that is wrong in many ways is reported for the first few.
 const PROBLEMS_MAX: usize = 8;
@@ -35,42 +38,45 @@ struct Lane {
 }
 
 struct Worker<'a> {
-    run: &'a Run<'a>,
+    run: &'a Run,
     thread: usize,
     start: Instant,
     timeout: Duration,
     traffic: RefCell<Traffic<'a>>,
     /// For each commit: the order, and whether this was its refund.
-    acknowledged: RefCell<Vec<(i64, bool)>>,
+    acknowledged: &'a RefCell<Vec<(i64, bool)>>,
 }
 
-pub(super) fn work(run: &Run, thread: usize) -> Result<()> {
-    let mix = run.plan.scenario.mix();
+/// Opens the connections with these `numbers`, and says when it is ready for each task.
+pub(super) async fn work(
+    thread: usize,
+    urls: &[Url],
+    numbers: Range<usize>,
+    scenario: Scenario,
+    mut tasks: mpsc::Receiver<Arc<Run>>,
+    ready: &mpsc::Sender<Result<()>>,
+) -> Result<()> {
+    let mix = scenario.mix();
     let mut statements: Vec<Statement> = shop::BUYING.into_iter().chain(shop::BROWSING).collect();
     statements.extend(shop::REFUNDING.iter().filter(|_| mix.refunds > 0.0));
-    let (threads, connections) = (run.records.len(), run.client.connections as usize);
-    let numbers = connections * thread / threads..connections * (thread + 1) / threads;
-    crate::block_on(async {
-        let opening = numbers.map(|number| Session::open(&run.client.urls, number, &statements));
-        let sessions = try_join_all(opening).await.inspect_err(|_| run.stop());
-        run.gate.wait();
-        run.gate.wait();
-        let (mut sessions, Some(&start)) = (sessions?, run.start.get()) else { return Ok(()) };
-
-        let share = (run.client.part.index as usize * 4096 + thread) as u64;
+    let mut sessions = try_join_all(numbers.map(|number| Session::open(urls, number, &statements))).await?;
+    let acknowledged = &RefCell::default();
+    while ready.send(Ok(())).await.is_ok()
+        && let Some(run) = &tasks.recv().await
+    {
+        let share = (run.client.company.part.index as usize * 4096 + thread) as u64;
         let mut random = SmallRng::seed_from_u64(run.seed ^ share.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let traffic = RefCell::new(Traffic::new(run.catalogue, mix, SmallRng::from_rng(&mut random)));
+        let traffic = RefCell::new(Traffic::new(&run.catalogue, mix, SmallRng::from_rng(&mut random)));
         let timeout = Duration::from_secs(run.client.timeout.into());
-        let worker = Worker { run, thread, start, timeout, traffic, acknowledged: RefCell::default() };
-        tokio::time::sleep_until(start.into()).await;
-        if run.plan.is_open_loop() {
-            worker.open_loop(&mut sessions, &mut random).await;
-        } else {
-            all(sessions.iter_mut().map(|session| worker.closed_loop(session))).await;
+        let worker = Worker { run, thread, start: run.start, timeout, traffic, acknowledged };
+        tokio::time::sleep_until(run.start.into()).await;
+        match run.task {
+            Task::Sell if run.plan.is_open_loop() => worker.open_loop(&mut sessions, &mut random).await,
+            Task::Sell => all(sessions.iter_mut().map(|session| worker.closed_loop(session))).await,
+            Task::Confirm => all(sessions.iter_mut().map(|session| worker.confirm(session))).await,
         }
-        all(sessions.iter_mut().map(|session| worker.confirm(session))).await;
-        Ok(())
-    })
+    }
+    Ok(())
 }
 
 async fn all(tasks: impl Iterator<Item = impl Future<Output = ()>>) {
@@ -81,13 +87,13 @@ async fn all(tasks: impl Iterator<Item = impl Future<Output = ()>>) {
 impl Worker<'_> {
     async fn open_loop(&self, sessions: &mut [Session<'_>], random: &mut SmallRng) {
         let (mix, threads) = (self.run.plan.scenario.mix(), self.run.records.len());
-        let part = self.run.client.part;
+        let part = self.run.client.company.part;
         let share = (
             u64::from(part.index) * threads as u64 + self.thread as u64,
             u64::from(part.count) * threads as u64,
         );
         let lanes = [(false, mix.checkouts + mix.refunds), (true, mix.reads)].map(|(reads, weight)| {
-            let arrivals = Arrivals::new(self.run.plan, weight, share, SmallRng::from_rng(random));
+            let arrivals = Arrivals::new(&self.run.plan, weight, share, SmallRng::from_rng(random));
             Lane { reads, arrivals: arrivals.into() }
         });
         let writers = if mix.reads > 0.0 { sessions.len() / 2 } else { sessions.len() };
@@ -119,7 +125,7 @@ impl Worker<'_> {
     async fn next_arrival(&self, lane: &Lane) -> Option<Duration> {
         for arrival in &mut *lane.arrivals.lock().await {
             let waited = self.start.elapsed().checked_sub(arrival);
-            if self.run.is_stopped() || (self.run.plan.is_ramp && waited > Some(RAMP_BACKLOG_MAX)) {
+            if self.run.is_stopped() || (self.run.plan.is_trial && waited > Some(TRIAL_BACKLOG_MAX)) {
                 self.stop(arrival);
                 return None;
             }

@@ -21,6 +21,33 @@ fn every_scenario_runs_and_no_seat_is_sold_twice() {
 }
 
 #[test]
+fn parts_meet_in_the_database_and_one_that_never_comes_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = Cluster::up(directory.path(), SMALL);
+    let part = |line: &str, part: &str| {
+        let mut command = ledgerline(&format!("{line} --part {part}"));
+        command.args(&cluster.urls);
+        command
+    };
+    let together = |line: &str| {
+        std::thread::scope(|scope| {
+            let others = ["1/3", "2/3"].map(|other| scope.spawn(move || part(line, other).succeeds()));
+            let result = part(line, "0/3").succeeds();
+            assert!(others.into_iter().all(|other| other.join().unwrap().is_empty()));
+            result
+        })
+    };
+    together(LOAD);
+    let sale = "bench cold --seconds 1 --warm-up 0 --timeout 120 --connections 4";
+    let result = together(&format!("{sale} --rate 30,60"));
+    assert!(
+        result.contains("90 commits found") && result.contains("clean: 90 orders, 180 of 150000"),
+        "{result}"
+    );
+    part(&format!("{sale} --rate 30 --patience 1"), "0/2").fails_with("part 1 is MISSING");
+}
+
+#[test]
 fn the_audit_finds_each_kind_of_damage() {
     let directory = tempfile::tempdir().unwrap();
     let cluster = Cluster::up(directory.path(), SMALL);
