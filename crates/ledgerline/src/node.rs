@@ -36,7 +36,8 @@ pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result
 fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let seed = directory.topology()?;
     let site = directory.running()?.site;
-    let security = site.switch().into_iter().fold(site.security()?, runtime::Security::through);
+    let switch = site.switch();
+    let security = switch.iter().cloned().fold(site.security()?, runtime::Security::through);
     let spec = seed.nodes.get(&me).context("it is not in the topology")?.clone();
     let listener = ports::listen(&security.locate(&spec.address))?;
     let data = directory.node(spec.role, me);
@@ -52,7 +53,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             client_listener: std::io::stdin().as_fd().try_clone_to_owned()?.into(),
             workers: share.gateway_workers,
             security,
-            transactions: Default::default(),
+            transactions: transaction::Config { machine: switch.map(|it| it.host), ..Default::default() },
         }),
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),
         Role::Journal => {

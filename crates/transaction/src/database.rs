@@ -27,6 +27,8 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The machine that we are on, where messages to others cross a network.
+    pub machine: Option<String>,
     pub subscriber: subscriber::Config,
     pub admission: admission::Config,
     /// A read fails after this long, the wait for its snapshot included.
@@ -50,6 +52,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
+            machine: None,
             subscriber: subscriber::Config::default(),
             admission: admission::Config::default(),
             read_patience: Duration::from_millis(1950),

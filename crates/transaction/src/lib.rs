@@ -10,6 +10,7 @@ mod buffer;
 mod checkers;
 mod commit;
 mod database;
+mod homes;
 mod journals;
 mod lock;
 mod nearby;

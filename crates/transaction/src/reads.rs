@@ -3,6 +3,7 @@
 //! A lookup at an epoch has one right answer, whoever gives it. So identical lookups share a
 //! request, and asking a second replica is always safe.
 
+use crate::homes::homes;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use crate::suspects::Suspects;
@@ -30,6 +31,7 @@ pub struct Reads {
     reviews: VecDeque<(Time, u64)>,
     nodes: HashMap<NodeId, Load>,
     suspects: Suspects,
+    homes: HashMap<RangeId, NodeId>,
     /// Oldest first. Beyond the most, the oldest is forgotten.
     topologies: VecDeque<Arc<Topology>>,
     last_id: u64,
@@ -142,7 +144,7 @@ impl Reads {
     }
 
     pub fn tick(&mut self, topology: &Arc<Topology>, config: &Config, context: &mut Context) -> Time {
-        self.remember(topology);
+        self.remember(topology, config);
         self.turn += 1;
         let mut to_send = std::mem::take(&mut self.to_send);
         to_send.drain(..).for_each(|id| self.send(id, topology, config, context));
@@ -248,30 +250,33 @@ impl Reads {
         replicas
     }
 
-    fn remember(&mut self, topology: &Arc<Topology>) {
+    fn remember(&mut self, topology: &Arc<Topology>, config: &Config) {
         if self.topologies.back().is_none_or(|last| last.version < topology.version) {
             self.topologies.drain(..self.topologies.len().saturating_sub(MOST_TOPOLOGIES - 1));
             self.topologies.push_back(topology.clone());
+            self.homes = config.machine.as_ref().map(|machine| homes(topology, machine)).unwrap_or_default();
         }
     }
 
-    /// Prefers a replica that is not a suspect, then one that is not slower than most, then the least
-    /// loaded, then one that this turn is writing to anyway.
-    fn cost(&self, range: RangeId, node: NodeId, now: Time) -> (bool, bool, u32, bool) {
+    /// Prefers a replica that is not a suspect, then one that is not slower than most, then our home,
+    /// then the least loaded, then one that this turn is writing to anyway.
+    fn cost(&self, range: RangeId, node: NodeId, now: Time) -> (bool, bool, bool, u32, bool) {
         const WORTH_ANOTHER_MESSAGE: u32 = 64;
         const SLOWNESS_REMEMBERED: Duration = Duration::from_millis(200);
         let is_suspect = self.suspects.contains((range, node));
-        let Some(load) = self.nodes.get(&node) else { return (is_suspect, false, 0, true) };
+        let is_away = self.homes.get(&range) != Some(&node);
+        let Some(load) = self.nodes.get(&node) else { return (is_suspect, false, is_away, 0, true) };
         let is_slow = load.latency > self.usual * 5 / 4 + Duration::from_micros(200)
             && now - load.answered < SLOWNESS_REMEMBERED;
         match load.before_turn {
             (turn, before) if turn == self.turn => (
                 is_suspect,
                 is_slow,
+                is_away,
                 before.max(load.outstanding.saturating_sub(WORTH_ANOTHER_MESSAGE)),
                 false,
             ),
-            _ => (is_suspect, is_slow, load.outstanding, true),
+            _ => (is_suspect, is_slow, is_away, load.outstanding, true),
         }
     }
 
