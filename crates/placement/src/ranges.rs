@@ -20,9 +20,18 @@ use std::ops::RangeInclusive;
 #[derive(Default)]
 pub struct History {
     hot_rounds: HashMap<NodeId, u32>,
+    /// The nodes that have lately been relieved, each with the rounds for which it is still spared.
+    spared_rounds: HashMap<NodeId, u32>,
     /// Where the middle half of each busy range's reads fell in the last round.
     hot_spots: HashMap<RangeId, RangeInclusive<Key>>,
     cool_rounds: HashMap<RangeId, u32>,
+}
+
+impl History {
+    /// Reads come in bursts. If a lull made a node fit to be filled, each burst would empty it again.
+    fn spares(&self, node: NodeId) -> bool {
+        self.spared_rounds.contains_key(&node)
+    }
 }
 
 pub fn plan(
@@ -38,7 +47,7 @@ pub fn plan(
     bulk::split_large(&mut draft);
     let is_repairing = repair::is_under_way(&draft);
     if !is_repairing {
-        bulk::even_out(&mut draft);
+        bulk::even_out(&mut draft, history);
     }
     heat::spread(&mut draft, history);
     if !is_repairing {

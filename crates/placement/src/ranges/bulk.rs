@@ -3,7 +3,7 @@
 //! Every move narrows the gap between two nodes by a margin, so balancing comes to an end.
 
 use super::draft::{Draft, buckets};
-use super::heat;
+use super::{History, heat};
 use protocol::{Join, Key, NodeId};
 
 /// A node may differ from the mean by this share before anything is moved. Then both ends of a move
@@ -39,18 +39,18 @@ fn bucket_start(bucket: usize) -> Key {
     Key::from(&[bucket as u8][..])
 }
 
-pub fn even_out(draft: &mut Draft) {
+pub fn even_out(draft: &mut Draft, history: &History) {
     let (mean, margin) = (draft.mean_bulk, draft.mean_bulk * TOLERANCE);
     let is_uneven = |node: &NodeId| (draft.keepers[node].bulk - mean).abs() > margin;
     let mut uneven: Vec<_> = draft.fit_by(|keeper| keeper.bulk).into_iter().filter(is_uneven).collect();
     // They take turns, so that each gets something before any has all.
     while !uneven.is_empty() {
-        uneven.retain(|node| trade(draft, *node));
+        uneven.retain(|node| trade(draft, *node, history));
     }
 }
 
 /// Makes one move that brings `node` nearer to the mean. Returns false if there is none.
-fn trade(draft: &mut Draft, node: NodeId) -> bool {
+fn trade(draft: &mut Draft, node: NodeId, history: &History) -> bool {
     let surplus = draft.keepers[&node].bulk - draft.mean_bulk;
     if surplus.abs() < draft.mean_bulk * TOLERANCE / 2.0 || (surplus < 0.0 && !draft.has_room(node, 0.0)) {
         return false;
@@ -60,7 +60,7 @@ fn trade(draft: &mut Draft, node: NodeId) -> bool {
         let (from, to) = if surplus > 0.0 { (node, partner) } else { (partner, node) };
         if draft.keepers[&from].bulk - draft.keepers[&to].bulk < draft.mean_bulk * TOLERANCE {
             return false;
-        } else if give(draft, from, to) {
+        } else if !history.spares(to) && give(draft, from, to) {
             return true;
         }
     }

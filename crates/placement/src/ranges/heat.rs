@@ -36,7 +36,16 @@ pub fn spread(draft: &mut Draft, history: &mut History) {
     let streak =
         |node: &NodeId| (*node, history.hot_rounds.get(node).map_or(1, |rounds| rounds.saturating_add(1)));
     history.hot_rounds = hot.iter().map(streak).collect();
-    for node in hot.into_iter().filter(|node| history.hot_rounds[node] >= draft.config.rounds_until_hot) {
+    history.spared_rounds.retain(|_, rounds| {
+        *rounds = rounds.saturating_sub(1);
+        *rounds > 0
+    });
+    for node in hot
+        .into_iter()
+        .filter(|node| history.hot_rounds[node] >= draft.config.rounds_until_hot)
+        .collect::<Vec<_>>()
+    {
+        history.spared_rounds.insert(node, draft.config.rounds_until_cool);
         relieve(draft, node, history);
     }
     let busy = draft.pieces.iter().filter(|piece| piece.reads_each() > sliver_reads(draft));

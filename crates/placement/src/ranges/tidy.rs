@@ -28,7 +28,7 @@ pub fn tidy(draft: &mut Draft, history: &mut History) {
         let is_sliver = draft.bulk(index) <= draft.mean_bulk * SLIVER_BULK;
         match anchor {
             _ if has_cooled && piece.spec.replicas.len() > REPLICAS => narrow(draft, index),
-            Some(anchor) if has_cooled && is_sliver => move_in_with(draft, index, anchor),
+            Some(anchor) if has_cooled && is_sliver => move_in_with(draft, index, anchor, history),
             _ => anchor = (!is_sliver).then_some(index),
         }
         lower = Some(index);
@@ -80,7 +80,7 @@ fn may_merge(draft: &Draft, lower: usize, upper: usize) -> bool {
 }
 
 /// Moves one replica of a sliver to a node that keeps its neighbour.
-fn move_in_with(draft: &mut Draft, index: usize, neighbour: usize) {
+fn move_in_with(draft: &mut Draft, index: usize, neighbour: usize, history: &History) {
     let (piece, bulk) = (&draft.pieces[index], draft.bulk(index));
     let hosts: Vec<_> = draft.pieces[neighbour].future().collect();
     if !piece.is_steady() || hosts.len() != REPLICAS || !fit_together(draft, neighbour, index) {
@@ -89,7 +89,7 @@ fn move_in_with(draft: &mut Draft, index: usize, neighbour: usize) {
     let margin = draft.mean_bulk * bulk::TOLERANCE / 2.0;
     let can_host = |node: &&NodeId| {
         let keeper = &draft.keepers[node];
-        (keeper.is_fit && draft.has_room(**node, piece.size_bytes))
+        (keeper.is_fit && !history.spares(**node) && draft.has_room(**node, piece.size_bytes))
             && (keeper.bulk + bulk <= draft.mean_bulk + margin || bulk < margin / 64.0)
             && keeper.reads + piece.reads_each() <= heat::warm_reads(draft)
     };

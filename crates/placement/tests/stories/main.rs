@@ -223,6 +223,26 @@ fn a_hot_event_is_spread_within_ten_seconds_and_gathered_again() {
     }
 }
 
+/// With three machines a hot row cannot have a fourth replica, so its nodes shed all else.
+#[test]
+fn what_is_moved_away_in_a_burst_is_not_moved_back_in_the_lull() {
+    let mut fleet = Fleet::new(3, 1, 0);
+    fleet.edit(|topology| (3..90).for_each(|node| _ = topology.add_node(spec(Role::Storage, node % 3, 0))));
+    (fleet.data_bytes, fleet.reads_per_second) = (GB, 450_000.0);
+    let mut copied_in_bursts = |count| {
+        let before = fleet.copied_bytes;
+        for hot_share in [0.8, 0.0].repeat(count) {
+            fleet.hot_share = hot_share;
+            fleet.run(10);
+        }
+        println!("{:?}", fleet.steps());
+        fleet.copied_bytes - before
+    };
+    copied_in_bursts(10);
+    let copied = copied_in_bursts(10);
+    assert!(copied < 0.1 * GB, "{copied} bytes are copied for nothing");
+}
+
 #[test]
 fn nodes_that_are_too_hot_to_answer_in_time_are_relieved_too() {
     let mut fleet = selling(48, 3, GB);
