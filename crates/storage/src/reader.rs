@@ -26,7 +26,7 @@ fn first_key(lookup: &Lookup) -> &Key {
 }
 
 /// Who asked, and about when.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Asker {
     pub node: NodeId,
     pub id: u64,
@@ -173,6 +173,10 @@ impl Reader {
         store: &Store<E>,
         context: &mut Context,
     ) -> Result<()> {
+        // A scan that is slow gets asked for again. Doing it twice would make the next one slower still.
+        if self.long_scans.iter().any(|(other, _)| *other == asker) {
+            return Ok(());
+        }
         let is_held =
             store.at(asker.snapshot).is_some_and(|version| cursor.next_keys(&version.held).is_some());
         if !is_held && cursor.rest().is_some() {

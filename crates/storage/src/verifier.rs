@@ -90,7 +90,8 @@ struct Interview {
     questions: VecDeque<(usize, Question)>,
     /// Of the first range, so far.
     answer: (u64, Contents),
-    id: u64,
+    /// A question keeps its id when it is repeated, so that a slow answer still counts.
+    id: Option<u64>,
     ask_at: Time,
 }
 
@@ -115,7 +116,7 @@ impl Round {
 
     /// Returns whether the reply told anything.
     fn receive(&mut self, from: NodeId, reply: ProbeReply, now: Time) -> bool {
-        let Some(interview) = self.interviews.get_mut(&from).filter(|it| it.id == reply.id) else {
+        let Some(interview) = self.interviews.get_mut(&from).filter(|it| it.id == Some(reply.id)) else {
             return false;
         };
         let (Some(finding), Some((place, question))) = (reply.finding, interview.questions.front_mut())
@@ -139,8 +140,7 @@ impl Round {
                 }
             }
         }
-        // Any other id would do: a repeat of this reply must not count again.
-        (interview.id, interview.ask_at) = (!interview.id, now);
+        (interview.id, interview.ask_at) = (None, now);
         true
     }
 
@@ -149,9 +149,10 @@ impl Round {
         self.interviews.retain(|_, interview| !interview.questions.is_empty());
         let now = context.now;
         for (node, interview) in self.interviews.iter_mut().filter(|(_, it)| now >= it.ask_at) {
-            (interview.id, interview.ask_at) = (context.random.random(), now + ASK_AGAIN_AFTER_SILENCE);
+            let id = *interview.id.get_or_insert_with(|| context.random.random());
+            interview.ask_at = now + ASK_AGAIN_AFTER_SILENCE;
             let question = interview.questions[0].1.clone();
-            context.send(*node, Probe { id: interview.id, snapshot: self.verdict.epoch, question });
+            context.send(*node, Probe { id, snapshot: self.verdict.epoch, question });
         }
         self.interviews.values().map(|interview| interview.ask_at).min()
     }

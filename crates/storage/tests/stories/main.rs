@@ -93,6 +93,24 @@ fn a_point_read_overtakes_a_long_scan() {
 }
 
 #[test]
+fn a_long_scan_that_is_asked_for_again_is_done_once() {
+    let (mut world, _) = stocked();
+    let read = Read { id: 1, snapshot: world.epoch, lookup: Lookup::Scan(scan(0, 100)) };
+    (0..3).for_each(|_| world.send(0, read.clone()));
+    world.reply();
+    assert_eq!(world.metric(0, "storage_long_scans_total"), 1);
+}
+
+#[test]
+fn replicas_that_take_longer_to_answer_than_verify_to_ask_again_are_verified() {
+    let mut world = World::new(&[(0, &[0, 1, 2], &[])]);
+    (world.config.long_scan_rows_per_turn, world.config.page_rows) = (1, 1000);
+    (0..3).for_each(|number| world.start(number, Disk::default().open()));
+    world.commit((0..300).map(|number| (number, Put(1))));
+    assert!(world.verify().agrees());
+}
+
+#[test]
 fn a_filter_leaves_rows_out() {
     let (mut world, _) = stocked();
     let epoch = world.commit([(50, Put(5))]);
