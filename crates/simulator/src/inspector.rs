@@ -14,6 +14,8 @@ pub struct Inspector {
     dice: Dice,
     /// What is still to be read of each replica. `None` for one that asks at random, for ever.
     unread: Option<Vec<(NodeId, KeyRange)>>,
+    /// A question about `unread` that has no answer yet. It is repeated as it is, so a slow answer counts.
+    open: Option<(NodeId, Read)>,
     asked: u64,
     ask_at: Time,
 }
@@ -21,7 +23,7 @@ pub struct Inspector {
 impl Inspector {
     /// Asks any storage node about any keys at any epoch, kept or not, cut or not.
     pub fn idle(oracle: Rc<RefCell<Oracle>>, dice: Dice) -> Inspector {
-        Inspector { oracle, dice, unread: None, asked: 0, ask_at: Time::ZERO }
+        Inspector { oracle, dice, unread: None, open: None, asked: 0, ask_at: Time::ZERO }
     }
 
     /// Reads all of every replica, and is then ready.
@@ -48,21 +50,28 @@ impl Inspector {
 
 impl Node for Inspector {
     fn receive(&mut self, _: NodeId, message: Message, _: &mut Context) {
-        if let Message::ReadReply(ReadReply { id, answer: Answer::Page(page) }) = message
-            && id == self.asked
+        if let Message::ReadReply(ReadReply { id, answer }) = message
+            && self.open.take_if(|(_, read)| read.id == id).is_some()
+            && let Answer::Page(page) = answer
             && let Some(unread) = &mut self.unread
             && let Some((node, _)) = unread.pop()
         {
             unread.extend(page.rest.map(|rest| (node, rest)));
-            (self.asked, self.ask_at) = (id + 1, Time::ZERO);
+            self.ask_at = Time::ZERO;
         }
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         if context.now >= self.ask_at {
-            let Some((node, snapshot, scan)) = self.question() else { return Ok(Time::NEVER) };
-            (self.asked, self.ask_at) = (self.asked + 1, context.now + Duration::from_millis(50));
-            context.send(node, Read { id: self.asked, snapshot, lookup: Lookup::Scan(scan) });
+            let question = self.open.take().or_else(|| {
+                let (node, snapshot, scan) = self.question()?;
+                self.asked += 1;
+                Some((node, Read { id: self.asked, snapshot, lookup: Lookup::Scan(scan) }))
+            });
+            let Some((node, read)) = question else { return Ok(Time::NEVER) };
+            self.open = self.unread.is_some().then(|| (node, read.clone()));
+            self.ask_at = context.now + Duration::from_millis(50);
+            context.send(node, read);
         }
         Ok(self.ask_at)
     }
