@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use serde::Deserialize;
 
 use super::network;
@@ -96,7 +96,10 @@ impl Cluster {
             .try_for_each(|&machine| kill_process_group(self.supervisor(machine), Signal::KILL))?;
         for &machine in machines {
             self.supervisors[machine].wait()?;
-            while !network::processes(machine)?.is_empty() {
+            // A dying process leaves its network before its last thread has closed its files.
+            while test_kill_process_group(self.supervisor(machine)).is_ok()
+                || !network::processes(machine)?.is_empty()
+            {
                 std::thread::sleep(Duration::from_millis(10));
             }
         }
