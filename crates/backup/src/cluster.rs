@@ -7,7 +7,7 @@ use protocol::Topology;
 use runtime::{Endpoint, Security};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use transaction::{Database, Error};
 
 use crate::archive::{Archive, Store};
@@ -73,12 +73,17 @@ impl Cluster {
 
 /// Repeats `step`, which must be safe to repeat, while it fails for a reason that may pass.
 /// "Snapshot too old" is one: a new checker says it to every transaction that began before it.
-pub(crate) async fn persist<T>(mut step: impl AsyncFnMut() -> transaction::Result<T>) -> Result<T> {
-    let started = Instant::now();
+pub(crate) async fn persist<T>(
+    database: &Database,
+    mut step: impl AsyncFnMut() -> transaction::Result<T>,
+) -> Result<T> {
+    // The first turn sets the clock.
+    database.sleep(Duration::ZERO).await;
+    let give_up = database.now() + PATIENCE;
     loop {
         match step().await {
             Err(error @ Error::TooLarge(_)) => return Err(error.into()),
-            Err(_) if started.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(100)).await,
+            Err(_) if database.now() < give_up => database.sleep(Duration::from_millis(100)).await,
             outcome => return Ok(outcome?),
         }
     }

@@ -1,7 +1,7 @@
 //! Invariant: nothing is written before the whole backup has been checked, nor to a cluster that
 //! holds any row.
 
-use crate::archive::{Archive, Manifest};
+use crate::archive::{Archive, Manifest, Rows};
 use crate::cluster::{Cluster, persist};
 use crate::take::scan_of;
 use anyhow::{Result, ensure};
@@ -34,20 +34,23 @@ pub fn restore(cluster: &Cluster, archive: &Archive, manifest: &Manifest) -> Res
     );
     let progress = crate::progress("restoring", manifest.parts.len());
     cluster.for_each(archive, progress, &manifest.parts, async |database, store, part| {
-        let rows = store.rows(part).await?;
-        persist(async || {
-            let transaction = database.begin(Isolation::Snapshot);
-            transaction.snapshot().await?;
-            rows.iter().try_for_each(|(key, row)| transaction.put(key.clone(), row.clone()))?;
-            transaction.commit().await
-        })
-        .await
+        put_all(database, &store.rows(part).await?).await
     })?;
     cluster.visit(announce_schema)
 }
 
+async fn put_all(database: &Database, rows: &Rows) -> Result<()> {
+    let put = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.snapshot().await?;
+        rows.iter().try_for_each(|(key, row)| transaction.put(key.clone(), row.clone()))?;
+        transaction.commit().await
+    };
+    persist(database, put).await.map(drop)
+}
+
 async fn is_empty(database: &Database) -> Result<bool> {
-    persist(async || {
+    persist(database, async || {
         let transaction = database.begin(Isolation::Snapshot);
         let mut scans: Vec<_> = (0..=u8::MAX).map(|bucket| scan_of(bucket, 1)).collect();
         while !scans.is_empty() {
@@ -71,5 +74,28 @@ async fn announce_schema(database: &Database) -> Result<()> {
         transaction.change_schema(TableId::FIRST_FOR_SQL);
         transaction.commit().await
     };
-    persist(announce).await.map(drop)
+    persist(database, announce).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::future::select;
+    use protocol::{Key, Role};
+    use std::pin::pin;
+    use std::time::Duration;
+
+    /// The new checker's history begins after the snapshot of the transaction that was under way.
+    #[test]
+    fn a_part_is_restored_although_its_checker_is_replaced_meanwhile() {
+        let mut cluster = simulator::Cluster::start();
+        let database = cluster.add_gateway();
+        let rows = vec![(Key::new(0, TableId::FIRST_FOR_SQL, b"a"), "row".into())];
+        let mut put = pin!(put_all(&database, &rows));
+        cluster.pause(Role::Checker);
+        cluster.block_on(select(put.as_mut(), pin!(database.sleep(Duration::from_secs(2)))));
+        cluster.restart(Role::Checker);
+        cluster.block_on(put).unwrap();
+        assert!(!cluster.block_on(is_empty(&database)).unwrap());
+    }
 }

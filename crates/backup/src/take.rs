@@ -21,7 +21,7 @@ const HOLD_INTERVAL: Duration = Duration::from_secs(10);
 pub fn take(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
     let epoch = cluster.visit(async |database| {
         archive.create()?.ensure_unused().await?;
-        persist(async || database.begin(Isolation::Snapshot).snapshot().await).await
+        persist(database, async || database.begin(Isolation::Snapshot).snapshot().await).await
     })?;
     let buckets: Vec<u8> = (0..=u8::MAX).collect();
     let progress = crate::progress("backing up", buckets.len());
@@ -64,7 +64,7 @@ pub(crate) fn scan_of(bucket: u8, limit: u32) -> Scan {
 async fn copy_bucket(database: &Database, store: &Store<'_>, epoch: Epoch, bucket: u8) -> Result<Vec<Part>> {
     let (mut parts, mut rows, mut bytes) = (Vec::new(), Rows::new(), 0);
     let mut next = Some(scan_of(bucket, PAGE_ROWS));
-    let transaction = persist(async || {
+    let transaction = persist(database, async || {
         let transaction = database.begin(Isolation::Snapshot);
         transaction.stop_tracking();
         transaction.import_snapshot(epoch).await.map(|()| transaction)
@@ -79,7 +79,7 @@ async fn copy_bucket(database: &Database, store: &Store<'_>, epoch: Epoch, bucke
                 outcome => outcome.map(Ok),
             }
         };
-        let page = persist(read).await??.remove(0);
+        let page = persist(database, read).await??.remove(0);
         bytes += page.rows.iter().map(|(key, row)| key.len() + row.len()).sum::<usize>();
         rows.extend(page.rows);
         next = page.rest.map(|range| Scan { range, ..scan });

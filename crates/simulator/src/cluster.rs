@@ -69,6 +69,14 @@ impl Cluster {
         self.plan.topology.nodes_in(role).for_each(|node| self.world.pause(node, true));
     }
 
+    /// Kills every node in `role`, and starts it again.
+    pub fn restart(&mut self, role: Role) {
+        for node in self.topology().nodes_in(role) {
+            self.crash(node, true);
+            self.start_node(node);
+        }
+    }
+
     /// Simulated time, which passes only inside [`Self::block_on`].
     pub fn clock(&self) -> Clock {
         self.world.clock.clone()
