@@ -38,6 +38,8 @@ pub struct Fleet {
     pub copied_bytes: f64,
     /// Nodes that answer, but not that they are ready.
     pub unready: Vec<NodeId>,
+    /// The others all say that they lead.
+    pub followers: Vec<NodeId>,
     /// A node that serves more reads than this answers only after the plan has been made.
     pub overload: Option<f64>,
     /// What each storage node served in the last second.
@@ -162,7 +164,7 @@ impl Fleet {
             Message::Admin(Admin::Inspect) => {
                 let report = Report {
                     ready: !self.unready.contains(&node),
-                    leader: true,
+                    leader: !self.followers.contains(&node),
                     epoch: Some(self.epoch()),
                     metrics: Vec::new(),
                 };

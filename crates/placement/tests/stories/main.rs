@@ -3,7 +3,7 @@
 mod fleet;
 
 use fleet::{Fleet, spec};
-use protocol::{Join, NodeId, Role, Topology};
+use protocol::{Join, JournalId, NodeId, Role, Topology};
 use std::collections::BTreeSet;
 
 const GB: f64 = 1e9;
@@ -188,6 +188,21 @@ fn a_newcomer_that_dies_before_it_has_joined_its_group_is_replaced_in_turn() {
     assert!(fleet.topology().nodes.contains_key(&sequencer[2]), "it is still a voter");
 }
 
+/// Its leader may be a former member. The list could then move on until it named no voter at all.
+#[test]
+fn a_group_that_no_listed_member_leads_keeps_its_list() {
+    let mut fleet = Fleet::new(9, 2, 0);
+    let listed = |fleet: &Fleet| fleet.topology().journals[&JournalId(1)].replicas.clone();
+    let before = listed(&fleet);
+    (fleet.unready, fleet.followers) = (before.clone(), before.clone());
+    fleet.silent.insert(fleet.topology().nodes[&before[2]].machine.clone());
+    fleet.run(60);
+    assert_eq!(listed(&fleet), before);
+    fleet.followers.remove(0);
+    fleet.run(5);
+    assert!(!listed(&fleet).contains(&before[2]));
+}
+
 #[test]
 fn a_drained_machine_gives_up_every_role() {
     let mut fleet = selling(6, 0, GB);
@@ -235,7 +250,6 @@ fn what_is_moved_away_in_a_burst_is_not_moved_back_in_the_lull() {
             fleet.hot_share = hot_share;
             fleet.run(10);
         }
-        println!("{:?}", fleet.steps());
         fleet.copied_bytes - before
     };
     copied_in_bursts(10);
