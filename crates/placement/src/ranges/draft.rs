@@ -162,6 +162,12 @@ impl<'a> Draft<'a> {
         self.crowding(index, Join { node, replaces: Some(node) }).unwrap_or(usize::MAX)
     }
 
+    /// The nodes with which `node` shares its largest piece.
+    pub fn mirrors(&self, node: NodeId) -> Vec<NodeId> {
+        let largest = self.keepers[&node].pieces.iter().max_by_key(|index| self.bulk(**index) as u64);
+        largest.into_iter().flat_map(|index| self.pieces[*index].future()).filter(|it| *it != node).collect()
+    }
+
     /// What a node has yet to copy, in halves of the largest range.
     pub fn backlog(&self, node: NodeId) -> u64 {
         2 * self.keepers[&node].copying_bytes as u64 / self.config.most_range_bytes

@@ -104,8 +104,19 @@ fn coolest_for(draft: &Draft, index: usize, from: NodeId, reads: f64) -> Option<
 }
 
 fn move_to_coolest(draft: &mut Draft, index: usize, from: NodeId) {
-    if let Some(node) = coolest_for(draft, index, from, draft.pieces[index].reads_each()) {
-        draft.start_copy(index, Join { node, replaces: Some(from) }, "moves_for_load");
+    let reads = draft.pieces[index].reads_each();
+    let Some(coolest) = coolest_for(draft, index, from, reads) else { return };
+    let mirrors = draft.mirrors(coolest);
+    draft.start_copy(index, Join { node: coolest, replaces: Some(from) }, "moves_for_load");
+    // The other replicas are about as hot. If they go along, the machines still mirror each other.
+    for node in mirrors {
+        let (piece, keeper) = (&draft.pieces[index], &draft.keepers[&node]);
+        let gains = |from: &NodeId| keeper.reads < draft.keepers[from].reads - 1.5 * reads;
+        let leaver = piece.future().filter(gains).find(|from| draft.may_move(index, *from, node));
+        let is_able = keeper.is_fit && draft.has_room(node, piece.size_bytes);
+        if leaver.is_some() && is_able && keeper.reads + reads <= warm_reads(draft) {
+            draft.start_copy(index, Join { node, replaces: leaver }, "moves_for_load");
+        }
     }
 }
 

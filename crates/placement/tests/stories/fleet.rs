@@ -73,6 +73,22 @@ impl Fleet {
         fleet
     }
 
+    /// Each machine has several storage nodes, laid out as a cluster file would have them.
+    pub fn mirrored(machines: usize, nodes_each: usize, zones: usize) -> Fleet {
+        let mut fleet = Fleet::new(machines, machines / 3, zones);
+        let mut topology = Topology::clone(fleet.topology());
+        topology.nodes.retain(|_, node| node.role != Role::Storage);
+        let range = |id: usize| {
+            let machines = (0..3).map(|member| id / nodes_each * 3 + member);
+            let replicas = machines.map(|it| topology.add_node(spec(Role::Storage, it, zones))).collect();
+            RangeSpec { id: RangeId(id as u64), since: Epoch(0), replicas, joining: Vec::new() }
+        };
+        topology.ranges = RangeMap::even((0..machines / 3 * nodes_each).map(range).collect());
+        fleet.topology = Some(Arc::new(topology));
+        fleet.fail_over();
+        fleet
+    }
+
     pub fn topology(&self) -> &Arc<Topology> {
         self.topology.as_ref().unwrap()
     }
@@ -123,6 +139,23 @@ impl Fleet {
 
     pub fn busiest(&self) -> f64 {
         spread(&self.served).1
+    }
+
+    /// The most reads that one machine served in the last second.
+    pub fn busiest_machine(&self) -> f64 {
+        let mut machines = BTreeMap::new();
+        for (node, reads) in &self.served {
+            *machines.entry(&self.topology().nodes[node].machine).or_insert(0.0) += reads;
+        }
+        machines.into_values().fold(0.0, f64::max)
+    }
+
+    /// How many different sets of three machines keep a range between them.
+    pub fn copysets(&self) -> usize {
+        let machine = |node| &self.topology().nodes[node].machine;
+        let ranges = self.topology().ranges.values().filter(|range| range.replicas.len() == 3);
+        let sets = ranges.map(|range| range.replicas.iter().map(machine).collect::<BTreeSet<_>>());
+        sets.collect::<BTreeSet<_>>().len()
     }
 
     fn answers(&self, node: NodeId) -> bool {

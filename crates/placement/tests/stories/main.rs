@@ -258,6 +258,26 @@ fn what_is_moved_away_in_a_burst_is_not_moved_back_in_the_lull() {
 }
 
 #[test]
+fn a_hot_event_is_spread_over_machines_that_go_on_mirroring_each_other() {
+    for (machines, nodes_each, reads) in [(60, 5, 0.75e6), (75, 4, 1.5e6)] {
+        let mut fleet = Fleet::mirrored(machines, nodes_each, 3);
+        (fleet.data_bytes, fleet.reads_per_second) = (10.0 * GB, reads);
+        fleet.run(5);
+        assert_eq!(fleet.topology().version, 0, "{:?}", fleet.steps());
+        let calm = fleet.busiest_machine();
+
+        fleet.hot_share = 187e3 / reads;
+        let busiest: Vec<_> = (0..10).map(|_| (fleet.run(1), fleet.busiest_machine()).1).collect();
+        let spread_by = fleet.topology().version;
+        println!("{machines} machines, {spread_by} changes: {calm} reads/s, then {busiest:?}");
+        assert!(busiest[0] > 3.0 * calm && busiest[6..].iter().all(|busiest| *busiest < 1.2 * calm));
+        fleet.run(80);
+        assert!(fleet.topology().version <= spread_by + 2, "a steady rush is churned: {:?}", fleet.steps());
+        assert_eq!(fleet.copysets(), machines / 3);
+    }
+}
+
+#[test]
 fn nodes_that_are_too_hot_to_answer_in_time_are_relieved_too() {
     let mut fleet = selling(48, 3, GB);
     fleet.run(5);
