@@ -136,7 +136,7 @@ impl Checker {
                 }
                 // Every intent that could still commit is kept across the gap.
                 Event::Snapshot { epoch, .. } if self.subscription.is_none() => self.restart_history(epoch),
-                Event::Snapshot { .. } | Event::Boundary { .. } => {}
+                Event::Snapshot { .. } => {}
             }
         }
     }

@@ -287,7 +287,6 @@ impl World {
             after: std::mem::replace(&mut self.position, through),
             through,
             epochs: vec![(through, entries.iter().flat_map(Changes::iter).collect())],
-            topologies: Vec::new(),
             topology_version: 1,
             throttled: false,
             exhausted: false,

@@ -4,16 +4,14 @@
 
 use protocol::message::cut::Cut;
 use protocol::message::stream::Batch;
-use protocol::{Change, Changes, ChangesBuilder, Epoch, KeyRange, Topology};
+use protocol::{Change, Changes, ChangesBuilder, Epoch, KeyRange};
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 pub struct Merged {
     epoch: Epoch,
     changes: Changes,
     /// Where each change starts.
     offsets: Vec<usize>,
-    topology: Option<Arc<Topology>>,
     throttled: bool,
 }
 
@@ -27,8 +25,7 @@ impl Merged {
             offsets.push(builder.offset());
             builder.push(change);
         }
-        let (epoch, topology, throttled) = (cut.epoch, cut.topology.clone(), cut.throttled);
-        Merged { epoch, changes: builder.finish(), offsets, topology, throttled }
+        Merged { epoch: cut.epoch, changes: builder.finish(), offsets, throttled: cut.throttled }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -122,7 +119,6 @@ impl Run {
             batch.throttled = merged.throttled;
             if is_all {
                 batch.through = merged.epoch;
-                batch.topologies.extend(merged.topology.clone());
             }
             if room == 0 {
                 break;

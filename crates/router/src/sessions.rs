@@ -132,9 +132,7 @@ impl Sessions {
                     through: cursor.place.epoch,
                     skipped_bytes: cursor.place.bytes,
                     epochs: Vec::new(),
-                    topologies: Vec::new(),
                     topology_version: topology.version,
-
                     throttled: false,
                     exhausted: false,
                 };

@@ -198,7 +198,7 @@ impl<E: Engine> Storage<E> {
                 self.erase()?;
                 self.subscribe();
             }
-            Event::Boundary { .. } | Event::Snapshot { .. } => {}
+            Event::Snapshot { .. } => {}
         }
         Ok(())
     }

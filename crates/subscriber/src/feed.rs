@@ -10,9 +10,8 @@
 use crate::routers::{Patience, Routers};
 use crate::session::Session;
 use protocol::message::stream::{Batch, Place};
-use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time, Topology};
+use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time};
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 pub struct Feed {
     /// In order, never empty, and all in one shard.
@@ -24,7 +23,6 @@ pub struct Feed {
     /// The beginning of the epoch after `through`. It takes no credit, or it could never be finished.
     unfinished: Vec<Changes>,
     unfinished_bytes: u64,
-    pub topologies: VecDeque<Arc<Topology>>,
     home: Option<Session>,
     backup: Option<Session>,
     /// The router that last moved us on.
@@ -46,7 +44,6 @@ impl Feed {
             buffered_bytes: 0,
             unfinished: Vec::new(),
             unfinished_bytes: 0,
-            topologies: VecDeque::new(),
             home: None,
             backup: None,
             serving: None,
@@ -111,7 +108,6 @@ impl Feed {
                 self.epochs.push_back((epoch, changes));
             }
         }
-        self.topologies.extend(batch.topologies.into_iter().filter(|topology| topology.since > self.through));
         self.through = batch.through;
         self.patience.observe(now - self.advanced_at, &routers.config);
         self.advanced_at = now;

@@ -63,9 +63,6 @@ pub enum Event {
     /// Starts where the last one ended, and lists only the epochs that have changes. It comes
     /// after an [`Event::Topology`] at least as new as the one in force at `through`.
     Batch { subscription: SubscriptionId, after: Epoch, through: Epoch, epochs: Vec<(Epoch, Changes)> },
-    /// A topology in its place in the stream: everything before its `since` has been yielded, and
-    /// nothing else. None is skipped, even in replay.
-    Boundary { subscription: SubscriptionId, topology: Arc<Topology> },
     /// The history is gone, and the subscription has ended: copy a checkpoint, or start over.
     Trimmed { subscription: SubscriptionId },
     /// Answers every ticket up to this one.

@@ -18,14 +18,12 @@ pub struct Subscription {
     state: State,
     /// In key order.
     feeds: Vec<Feed>,
-    /// Every topology up to the one that came in at this epoch has had its boundary.
-    boundary: Epoch,
 }
 
 impl Subscription {
     pub fn awaiting(ranges: Vec<KeyRange>, ticket: u64) -> Subscription {
         let state = State::AwaitingSnapshot { ticket };
-        Subscription { ranges: normalize(ranges), state, feeds: Vec::new(), boundary: Epoch(0) }
+        Subscription { ranges: normalize(ranges), state, feeds: Vec::new() }
     }
 
     pub fn after(ranges: Vec<KeyRange>, after: Epoch, topology: &Topology) -> Subscription {
@@ -92,19 +90,7 @@ impl Subscription {
             State::Trimmed => return Some(Event::Trimmed { subscription }),
             State::Streaming { yielded } => yielded,
         };
-        let mut through =
-            self.feeds.iter().map(|feed| feed.through).min().filter(|through| *through > after)?;
-        for feed in &mut self.feeds {
-            feed.topologies.retain(|topology| topology.since > self.boundary);
-        }
-        if let Some(topology) = self.feeds[0].topologies.front().filter(|topology| topology.since <= through)
-        {
-            through = Epoch(topology.since.0 - 1);
-            if through == after {
-                self.boundary = topology.since;
-                return Some(Event::Boundary { subscription, topology: topology.clone() });
-            }
-        }
+        let through = self.feeds.iter().map(|feed| feed.through).min().filter(|through| *through > after)?;
         let mut epochs = Vec::new();
         self.feeds.iter_mut().for_each(|feed| feed.take(through, &mut epochs));
         if self.feeds.len() > 1 {

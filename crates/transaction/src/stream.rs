@@ -137,7 +137,7 @@ impl Stream {
                     attempts.give_up_all(context);
                     self.subscribe();
                 }
-                Event::Topology(_) | Event::Boundary { .. } => {}
+                Event::Topology(_) => {}
             }
         }
         if let Some(position) = self.position.filter(|_| news) {

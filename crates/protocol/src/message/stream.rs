@@ -45,8 +45,6 @@ pub struct Batch {
     pub skipped_bytes: u64,
     /// Oldest first, and only those with changes. If the last is after `through`, more of it follows.
     pub epochs: Vec<(Epoch, Changes)>,
-    /// Those that came into force in these epochs, oldest first.
-    pub topologies: Vec<Arc<Topology>>,
     /// At least the version that was in force at `through`.
     pub topology_version: u64,
     /// Storage is falling behind, so new commits should be refused.

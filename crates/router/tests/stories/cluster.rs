@@ -28,7 +28,6 @@ pub struct Listener {
     pub subscriber: Subscriber,
     pub through: Epoch,
     pub keys: Vec<(Epoch, Key)>,
-    pub boundaries: Vec<u64>,
     pub snapshot: Option<(u64, Epoch)>,
     pub trimmed: bool,
     pub polls: bool,
@@ -44,10 +43,6 @@ impl Listener {
                     for (epoch, changes) in epochs {
                         self.keys.extend(changes.iter().map(|change| (epoch, Key::from(change.key))));
                     }
-                }
-                Event::Boundary { topology, .. } => {
-                    assert_eq!(self.through.0 + 1, topology.since.0);
-                    self.boundaries.push(topology.version);
                 }
                 Event::Snapshot { ticket, epoch } => self.snapshot = Some((ticket, epoch)),
                 Event::Trimmed { .. } => self.trimmed = true,
@@ -138,17 +133,9 @@ impl Cluster {
         if role == Some(Role::Checker) {
             subscriber.offer_checker(self.now.micros);
         }
-        let (keys, boundaries, is_storage) = (Vec::new(), Vec::new(), role == Some(Role::Storage));
-        let listener = Listener {
-            subscriber,
-            through,
-            keys,
-            boundaries,
-            snapshot: None,
-            trimmed: false,
-            polls: true,
-            is_storage,
-        };
+        let (keys, is_storage) = (Vec::new(), role == Some(Role::Storage));
+        let listener =
+            Listener { subscriber, through, keys, snapshot: None, trimmed: false, polls: true, is_storage };
         self.listeners.insert(me, listener);
     }
 

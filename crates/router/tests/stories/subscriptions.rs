@@ -130,8 +130,8 @@ fn shards_are_redrawn_in_mid_stream_and_a_stale_seed_still_finds_them() {
     cluster.boot(STORAGE[2]);
     cluster.sell_for(100);
     wait_until_storage_agrees(&mut cluster, 200);
-    let versions: Vec<_> = (1..=cluster.topology().version).collect();
-    assert_eq!(cluster.listener(STORAGE[2]).boundaries, versions);
+    let version = cluster.topology().version;
+    assert_eq!(cluster.listener(STORAGE[2]).subscriber.topology().version, version);
 }
 
 #[test]

@@ -259,14 +259,12 @@ impl World {
                 .filter(|it| !it.1.is_empty())
                 .collect();
             send(FromRouter::Topology(self.topology.clone()));
-            let topologies = Vec::new();
             send(FromRouter::Batch(Batch {
                 skipped_bytes: 0,
                 session,
                 after,
                 through,
                 epochs,
-                topologies,
                 topology_version,
                 throttled: false,
                 exhausted: false,
