@@ -261,8 +261,8 @@ fn main() {
         let (started, mut bytes) = (Instant::now(), 0);
         for number in FIRST_NEWCOMER..FIRST_NEWCOMER + arguments.copy_parts {
             bytes += copy(&mut subject, start(number));
+            println!("copied {:.1} GB in {:.1?}", bytes as f64 / 1e9, started.elapsed());
             std::fs::remove_dir_all(directory.path().join(number.to_string())).unwrap();
         }
-        println!("copied {:.1} GB in {:.1?}", bytes as f64 / 1e9, started.elapsed());
     }
 }
