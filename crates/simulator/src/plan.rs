@@ -263,6 +263,8 @@ impl Shrinker {
             flush_interval,
             idle_flush_interval,
             cache_block_bytes,
+            // With none, a range that comes back meets what is left of its last stay.
+            swept_blocks_per_turn: self.dice.between(0..=1) as usize,
             ..Default::default()
         };
         shrink! { self, brisk;

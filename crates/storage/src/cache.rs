@@ -1,7 +1,7 @@
 //! The newest rows of as much of the key space as fits in memory, in front of the engine.
 //!
-//! Invariant: a block knows about every key between its bounds, and is told of every write to them.
-//! So it answers scans and absent keys as well as point reads, and is never stale.
+//! Invariant: a block knows about every key between its bounds, and is told of every write to those
+//! that are held. So it answers scans and absent keys as well as point reads, and is never stale.
 //!
 //! It keeps one version of each row, with the epoch that wrote it. A reader whose snapshot is older
 //! gets that one row from the engine, where so recent a version is still in memory too.
@@ -131,9 +131,14 @@ impl Cache {
 
     /// Drops every block that has any of `keys`.
     pub fn forget(&mut self, keys: &KeyRange) {
+        self.forget_some(keys, usize::MAX);
+    }
+
+    /// Drops up to `most` of those blocks. Returns whether more may be left.
+    pub fn forget_some(&mut self, keys: &KeyRange, most: usize) -> bool {
         let first = self.block(&keys.start).map_or(&keys.start, |(start, _)| start).clone();
-        let doomed = self.blocks.extract_if(first..keys.end.clone(), |_, _| true);
-        self.used_bytes -= doomed.map(|(_, block)| block.memory_bytes()).sum::<usize>();
+        let doomed = self.blocks.extract_if(first..keys.end.clone(), |_, _| true).take(most);
+        doomed.map(|(_, block)| self.used_bytes -= block.memory_bytes()).count() == most
     }
 
     pub fn take_wish(&mut self) -> Option<Key> {

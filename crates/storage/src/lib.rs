@@ -45,6 +45,8 @@ pub struct Config {
     /// For the newest rows, besides what the engine uses.
     pub cache_bytes: usize,
     pub cache_block_bytes: usize,
+    /// Of a range that has moved away. Freeing all at once would keep readers waiting for tens of milliseconds.
+    pub swept_blocks_per_turn: usize,
 
     /// How long changes may stay in memory only: what a restart replays, and journals must keep.
     pub flush_interval: Duration,
@@ -83,6 +85,7 @@ impl Default for Config {
             apply_bytes_per_turn: 64 << 10,
             cache_bytes: 64 << 20,
             cache_block_bytes: 1024,
+            swept_blocks_per_turn: 128,
             flush_interval: Duration::from_secs(20),
             idle_flush_interval: Duration::from_secs(60),
             most_lag: Duration::from_millis(500),

@@ -94,6 +94,7 @@ impl<E: Engine> Storage<E> {
         let writes = if self.congestion.0 { self.congestion.1 } else { self.write(context)? };
         let reads = self.reader.tick(&self.store, context)?;
         self.store.learn_from_reads()?;
+        self.store.sweep(self.config.swept_blocks_per_turn);
         self.take_stock(context.now);
         Ok(writes.min(reads))
     }

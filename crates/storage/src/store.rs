@@ -109,6 +109,8 @@ pub struct Store<E: Engine> {
     owner: Owner,
     applied: Epoch,
     held: Arc<KeySet>,
+    /// Keys that have moved away, and may still take room in the cache.
+    unswept: KeySet,
     /// In key order.
     replicas: Vec<Replica>,
     topology_version: Option<u64>,
@@ -121,7 +123,7 @@ pub struct Store<E: Engine> {
 
 impl<E: Engine> Store<E> {
     pub fn new(engine: E, config: &Config, owner: Owner) -> Store<E> {
-        let (held, replicas, versions, pinned) = Default::default();
+        let (held, unswept, replicas, versions, pinned) = Default::default();
         Store {
             engine,
             cache: Cache::new(config.cache_bytes, config.cache_block_bytes),
@@ -129,6 +131,7 @@ impl<E: Engine> Store<E> {
             owner,
             applied: Epoch(0),
             held,
+            unswept,
             replicas,
             topology_version: None,
             versions,
@@ -257,6 +260,15 @@ impl<E: Engine> Store<E> {
         Ok(())
     }
 
+    /// Frees a little of what the cache has of dropped ranges.
+    pub fn sweep(&mut self, most_blocks: usize) {
+        if let Some(keys) = self.unswept.ranges().first()
+            && !self.cache.forget_some(keys, most_blocks)
+        {
+            self.unswept = self.unswept.without(&KeySet::from_iter([keys.clone()]));
+        }
+    }
+
     pub fn pin(&mut self, epoch: Epoch, until: Epoch) {
         let has_room = self.pinned.len() < MOST_PINNED || self.pinned.contains_key(&epoch);
         if let Some(version) = self.at(epoch).filter(|_| has_room) {
@@ -274,7 +286,8 @@ impl<E: Engine> Store<E> {
         self.stage_assignment(topology);
         let dropped = self.held.without(&self.assigned());
         dropped.ranges().iter().for_each(|keys| self.engine.delete_range(keys));
-        dropped.ranges().iter().for_each(|keys| self.cache.forget(keys));
+        let unswept: KeySet = dropped.ranges().iter().chain(self.unswept.ranges()).cloned().collect();
+        self.unswept = unswept.without(&self.assigned());
         if !dropped.ranges().is_empty() {
             self.barren.forget_all();
         }
@@ -362,6 +375,8 @@ impl<E: Engine> Store<E> {
         }
         let rows = rows.range::<Key, _>(&keys.start..&keys.end);
         rows.clone().for_each(|(key, row)| self.engine.put(key, row));
+        // Blocks may be left from an earlier stay.
+        self.cache.forget(&keys);
         self.cache.cover(keys.clone(), rows, self.applied);
         self.set_held(self.held.with(keys));
         self.publish_between_epochs()

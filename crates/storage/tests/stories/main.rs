@@ -194,6 +194,20 @@ fn a_range_moves_while_it_is_written_and_the_copy_survives_a_crash() {
 }
 
 #[test]
+fn a_range_that_comes_back_is_not_read_from_what_the_cache_kept_of_it() {
+    let (mut world, disks) = stocked();
+    world.config.swept_blocks_per_turn = 0;
+    world.start(3, disks[3].open());
+    for balance in [7, 8] {
+        world.rearrange(&[(0, &[0, 1, 2], &[])]);
+        world.commit((0..100).map(|number| (number, Put(balance))));
+        world.rearrange(&[(0, &[0, 1, 2], &[3])]);
+        world.run_millis(500);
+        assert!((0..100).all(|key| world.get(3, world.epoch, key) == balance.to_string()));
+    }
+}
+
+#[test]
 fn a_copy_is_not_called_safe_before_it_is_flushed() {
     let (mut world, disks) = stocked();
     disks[3].hold_flushes(true);
