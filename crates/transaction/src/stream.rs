@@ -28,6 +28,8 @@ pub struct Stream {
     schema_versions: VecDeque<Epoch>,
     /// Oldest first. There is at most one for each transaction.
     waiters: VecDeque<Waiter>,
+    /// No waiter runs out of patience before this. The oldest need not be the first to.
+    next_limit: Time,
     pub stopwatch: Stopwatch,
 }
 
@@ -56,6 +58,7 @@ impl Stream {
             advanced: Time::ZERO,
             schema_versions: VecDeque::new(),
             waiters: VecDeque::new(),
+            next_limit: Time::NEVER,
             stopwatch: Stopwatch::default(),
         };
         stream.subscribe();
@@ -175,15 +178,23 @@ impl Stream {
     }
 
     pub fn tick(&mut self, config: &Config, context: &mut Context) -> Time {
-        for waiter in self.waiters.iter_mut().rev().take_while(|waiter| waiter.since.is_none()) {
-            waiter.since = Some(context.now);
-        }
+        let now = context.now;
         let limit = |waiter: &Waiter| {
-            waiter.since.unwrap_or(context.now) + config.read_patience.saturating_sub(waiter.waited)
+            waiter.since.unwrap_or(now) + config.read_patience.saturating_sub(waiter.waited)
         };
-        while let Some(waiter) = self.waiters.pop_front_if(|waiter| limit(waiter) <= context.now) {
-            waiter.sender.send(Err(Error::Unavailable("a snapshot")));
+        for waiter in self.waiters.iter_mut().rev().take_while(|waiter| waiter.since.is_none()) {
+            waiter.since = Some(now);
+            self.next_limit = self.next_limit.min(limit(waiter));
         }
-        self.waiters.front().map_or(Time::NEVER, limit).min(self.subscriber.tick(context))
+        if self.next_limit <= now {
+            for waiter in std::mem::take(&mut self.waiters) {
+                match limit(&waiter) <= now {
+                    true => waiter.sender.send(Err(Error::Unavailable("a snapshot"))),
+                    false => self.waiters.push_back(waiter),
+                }
+            }
+            self.next_limit = self.waiters.iter().map(limit).min().unwrap_or(Time::NEVER);
+        }
+        self.next_limit.min(self.subscriber.tick(context))
     }
 }

@@ -1,11 +1,12 @@
 //! A gateway between a router that has nothing to tell and a checker that follows a script.
 
+use futures_util::FutureExt;
 use protocol::message::check::{FromChecker, Refusal, Reply, ToChecker};
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
 use protocol::*;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::Waker;
 use std::time::Duration;
 use transaction::{Config, Database, Error, Isolation};
 
@@ -32,8 +33,7 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
     });
     let (mut epoch, mut subscription, mut attempts, mut turn_comes) = (Epoch(1), None, 0, Time::ZERO);
     while context.now < Time::ZERO + Duration::from_secs(600) {
-        if let Poll::Ready(result) = commit.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop()))
-        {
+        if let Some(result) = commit.as_mut().now_or_never() {
             return (result.unwrap_err(), attempts);
         }
         context.now = context.now + TURN;
@@ -90,4 +90,20 @@ fn a_commit_waits_as_long_as_it_takes_for_its_first_turn_at_each_row() {
     ];
     let outcome = commit(Duration::from_secs(60), |attempt| refusals[attempt - 1].clone());
     assert_eq!(outcome, (Error::SnapshotTooOld, refusals.len()));
+}
+
+#[test]
+fn a_read_that_has_waited_before_runs_out_of_patience_ahead_of_those_in_front_of_it() {
+    let mut context = Context::new(NodeId::visitor(1), 1, Waker::noop().clone());
+    let mut database = Database::new(context.me, Arc::new(Topology::empty(1)), Config::default());
+    let [first, second] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    second.count_wait(Duration::from_secs(1));
+    let mut snapshots = [pin!(first.snapshot()), pin!(second.snapshot())];
+    let mut poll = || snapshots.each_mut().map(|it| it.as_mut().now_or_never());
+    poll();
+    for seconds in [0, 1] {
+        context.now = Time::ZERO + Duration::from_secs(seconds);
+        database.tick(&mut context).unwrap();
+    }
+    assert_eq!(poll(), [None, Some(Err(Error::Unavailable("a snapshot")))]);
 }
