@@ -14,6 +14,7 @@ The leading host is the first that has a gateway. It prints the results, and the
   FLEET_OUT          where results go, which are small (default: out)
   FLEET_HOST         this host's name in the plan (default: its host name)
   FLEET_CREDENTIALS  what `ledgerline certificates` made. Without it anyone can connect
+  FLEET_TCP          if set, the benchmark calls its gateway by TCP and not by its Unix socket
   LEDGERLINE         the binary (default: target/release/ledgerline)
 """
 
@@ -52,7 +53,7 @@ def is_leading():
 
 def url(host):
     port = re.search(r"clients = (\d+)", PLAN.read_text())[1]
-    return f"postgres://ledgerline@{host}:{port}/ledgerline"
+    return f"postgres://ledgerline@{host}:{port}/ledgerline" + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
 
 
 def run(*arguments):

@@ -1,4 +1,4 @@
-//! From a URL to a session: TCP, TLS and authentication.
+//! From a URL to a session: the socket, TLS and authentication.
 
 use std::sync::Arc;
 
@@ -25,10 +25,18 @@ pub(crate) async fn open(url: &Url) -> Result<Wire> {
     }
 }
 
-async fn start(url: &Url, encrypted: bool) -> Result<Wire> {
+/// Like libpq, it never encrypts a Unix socket.
+async fn connect(url: &Url, encrypted: bool) -> Result<Box<dyn Stream>> {
+    if let Some(path) = url.socket_path() {
+        return Ok(Box::new(local::Stream::connect(path).await?));
+    }
     let socket = TcpStream::connect((url.host.as_str(), url.port)).await?;
     socket.set_nodelay(true)?;
-    let mut wire = Wire::new(if encrypted { encrypt(socket, url).await? } else { Box::new(socket) });
+    Ok(if encrypted { encrypt(socket, url).await? } else { Box::new(socket) })
+}
+
+async fn start(url: &Url, encrypted: bool) -> Result<Wire> {
+    let mut wire = Wire::new(connect(url, encrypted).await?);
     let parameters = [("user", url.user.as_str()), ("database", &url.database), ("client_encoding", "UTF8")];
     frontend::startup_message(parameters, &mut wire.outgoing)?;
     wire.flush().await?;

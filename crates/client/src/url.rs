@@ -4,7 +4,8 @@ use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-/// `postgresql://user:password@host:port/database?sslmode=verify-full&sslrootcert=FILE`.
+/// `postgresql://user:password@host:port/database?sslmode=verify-full&sslrootcert=FILE`, or for a Unix
+/// socket `postgresql://user@:port/database?host=/DIRECTORY`.
 ///
 /// It prints as `host:port`, so that no password reaches a report. `PGPASSWORD` supplies one that the URL lacks.
 #[derive(Clone, PartialEq, Eq)]
@@ -46,7 +47,7 @@ impl FromStr for Url {
             None => (address, 5432),
         };
         let mut url = Url {
-            host: host.trim_matches(['[', ']']).to_owned(),
+            host: decode(host.trim_matches(['[', ']'])),
             port,
             user: decode(user),
             password,
@@ -60,6 +61,11 @@ impl FromStr for Url {
 }
 
 impl Url {
+    /// Where the server's Unix socket is, if the host is a directory.
+    pub(crate) fn socket_path(&self) -> Option<String> {
+        self.host.starts_with('/').then(|| format!("{}/.s.PGSQL.{}", self.host, self.port))
+    }
+
     fn set(&mut self, option: &str) -> Result<(), String> {
         match option.split_once('=').unwrap_or((option, "")) {
             ("sslmode", "disable") => self.tls = Tls::Never,
@@ -67,6 +73,7 @@ impl Url {
             ("sslmode", "require") => self.tls = Tls::Required,
             ("sslmode", "verify-ca" | "verify-full") => self.tls = Tls::Verified,
             ("sslrootcert", path) => self.root_certificate = Some(decode(path).into()),
+            ("host", host) => self.host = decode(host),
             ("password", password) => self.password = Some(decode(password)),
             (name, _) => return Err(format!("the option {name:?} is unknown, or its value is")),
         }
@@ -99,6 +106,13 @@ mod tests {
         let url: Url = "postgres://fan:p%40ss@[::1]:6000/shop?sslmode=require".parse().unwrap();
         assert_eq!((url.user.as_str(), url.password.as_deref()), ("fan", Some("p@ss")));
         assert_eq!(format!("{url:?}"), "::1:6000");
+    }
+
+    #[test]
+    fn a_directory_names_a_unix_socket() {
+        for text in ["postgres://fan@:6000/shop?host=/run/shop", "postgres://fan@%2Frun%2Fshop:6000/shop"] {
+            assert_eq!(text.parse::<Url>().unwrap().socket_path().unwrap(), "/run/shop/.s.PGSQL.6000");
+        }
     }
 
     #[test]

@@ -14,15 +14,15 @@ use sql::{Formats, Session, Status};
 use crate::backend::Signal;
 use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
 use crate::metrics::Shape;
-use crate::socket::{CONNECTION_FAILURE, Socket};
+use crate::socket::{CONNECTION_FAILURE, Caller, Socket};
 use crate::startup::{self, STARTUP_TIME};
 use crate::worker::{Seat, Worker};
 
 /// A session's prepared statements beyond this many are not timed.
 const MAX_TIMED: usize = 4096;
 
-pub async fn serve(socket: std::net::TcpStream, _seat: Seat, worker: Rc<Worker>) {
-    let Ok(socket) = Socket::new(socket) else { return };
+pub async fn serve(caller: Caller, _seat: Seat, worker: Rc<Worker>) {
+    let Ok(socket) = Socket::new(caller) else { return };
     let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
     let Ok(Some((socket, session, key))) = greeting.await else { return };
     worker.list(key, session.canceller(), socket.stream.clone());

@@ -14,6 +14,8 @@ mod startup;
 mod worker;
 
 use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::net::UnixListener;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +24,7 @@ use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
 use runtime::{Endpoint, Security};
 pub use tokio_rustls::TlsAcceptor;
 
+use crate::socket::Caller;
 use crate::worker::{Command, Crew};
 
 pub struct Config {
@@ -29,6 +32,8 @@ pub struct Config {
     /// The process's own place in the topology.
     pub endpoint: Endpoint,
     pub client_listener: std::net::TcpListener,
+    /// For clients on this machine, which need no TLS.
+    pub local_listener: Option<UnixListener>,
     pub workers: usize,
     pub security: Security,
     pub transactions: transaction::Config,
@@ -58,20 +63,32 @@ pub fn run(config: Config) -> Fatal {
         };
         tokio::select! {
             fatal = runtime::drive(Spokesman(crew.clone()), config.endpoint) => fatal,
-            Err(error) = accept(config.client_listener, &crew) => error.into(),
+            Err(error) = accept_remote(config.client_listener, &crew) => error.into(),
+            Err(error) = accept_local(config.local_listener, &crew) => error.into(),
             Some(fatal) = failures.recv() => fatal,
         }
     })
 }
 
-/// While the chosen worker's queue is full, or the gateway restarts, clients wait in the kernel's backlog.
-async fn accept(listener: std::net::TcpListener, crew: &Arc<Crew>) -> std::io::Result<()> {
+async fn accept_remote(listener: std::net::TcpListener, crew: &Arc<Crew>) -> io::Result<()> {
     let listener = runtime::register(listener)?;
+    accept(async || listener.accept().await?.0.into_std().map(Caller::Remote), crew).await
+}
+
+async fn accept_local(listener: Option<UnixListener>, crew: &Arc<Crew>) -> io::Result<()> {
+    let Some(listener) = listener else { return Ok(()) };
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::UnixListener::from_std(listener)?;
+    accept(async || listener.accept().await?.0.into_std().map(Caller::Local), crew).await
+}
+
+/// While the chosen worker's queue is full, or the gateway restarts, clients wait in the kernel's backlog.
+async fn accept(next: impl AsyncFn() -> io::Result<Caller>, crew: &Arc<Crew>) -> io::Result<()> {
     while !crew.is_stopping() {
-        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-            Ok(socket) => {
+        match next().await {
+            Ok(caller) => {
                 let seat = crew.seat();
-                crew.tell(seat.worker, Command::Serve(socket, seat)).await;
+                crew.tell(seat.worker, Command::Serve(caller, seat)).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use datum::{Error, Result, code};
 use futures_util::FutureExt;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, Ready};
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 
@@ -27,19 +27,32 @@ const FULL_BYTES: usize = 64 << 10;
 /// A client whose machine has vanished is noticed after about four of these.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 
+/// A connection that no thread has taken up yet.
+pub enum Caller {
+    Remote(std::net::TcpStream),
+    Local(std::os::unix::net::UnixStream),
+}
+
 trait Transport: AsyncRead + AsyncWrite + Unpin {
-    fn tcp(&self) -> &TcpStream;
+    /// As far as is known without a system call.
+    fn readiness(&self) -> Option<io::Result<Ready>>;
 }
 
 impl Transport for TcpStream {
-    fn tcp(&self) -> &TcpStream {
-        self
+    fn readiness(&self) -> Option<io::Result<Ready>> {
+        self.ready(Interest::READABLE).now_or_never()
+    }
+}
+
+impl Transport for local::Stream {
+    fn readiness(&self) -> Option<io::Result<Ready>> {
+        self.readable().now_or_never()
     }
 }
 
 impl Transport for TlsStream<Box<dyn Transport>> {
-    fn tcp(&self) -> &TcpStream {
-        self.get_ref().0.tcp()
+    fn readiness(&self) -> Option<io::Result<Ready>> {
+        self.get_ref().0.readiness()
     }
 }
 
@@ -49,13 +62,15 @@ pub struct Stream(Rc<RefCell<Box<dyn Transport>>>);
 
 impl Stream {
     pub fn has_hung_up(&self) -> bool {
-        let ready = self.0.borrow().tcp().ready(Interest::READABLE).now_or_never();
+        let ready = self.0.borrow().readiness();
         ready.is_some_and(|ready| ready.map_or(true, |ready| ready.is_read_closed()))
     }
 }
 
 pub struct Socket {
     pub stream: Stream,
+    /// Nobody can listen in: it is encrypted, or never leaves the machine.
+    pub is_private: bool,
     input: BytesMut,
     pub output: Vec<u8>,
     /// How much of `output` is sent already.
@@ -69,23 +84,27 @@ fn lost(error: io::Error) -> Error {
 }
 
 impl Socket {
-    pub fn new(socket: std::net::TcpStream) -> io::Result<Socket> {
+    pub fn new(caller: Caller) -> io::Result<Socket> {
+        let socket = match caller {
+            Caller::Remote(socket) => socket,
+            Caller::Local(socket) => return Ok(Socket::over(Box::new(local::Stream::new(socket)?), true)),
+        };
         let probes =
             socket2::TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY).with_retries(3);
         socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
         socket.set_nodelay(true)?;
-        Ok(Socket::over(Box::new(TcpStream::from_std(socket)?)))
+        Ok(Socket::over(Box::new(TcpStream::from_std(socket)?), false))
     }
 
-    fn over(transport: Box<dyn Transport>) -> Socket {
+    fn over(transport: Box<dyn Transport>, is_private: bool) -> Socket {
         let stream = Stream(Rc::new(RefCell::new(transport)));
-        Socket { stream, input: BytesMut::new(), output: Vec::new(), sent: 0, retired: 0 }
+        Socket { stream, is_private, input: BytesMut::new(), output: Vec::new(), sent: 0, retired: 0 }
     }
 
     /// Whatever came before the handshake is dropped, so that nobody can slip plain text in.
     pub async fn encrypt(self, acceptor: &TlsAcceptor) -> Result<Socket> {
         let plain = Rc::into_inner(self.stream.0).expect("not shared before the session starts").into_inner();
-        Ok(Socket::over(Box::new(acceptor.accept(plain).await.map_err(lost)?)))
+        Ok(Socket::over(Box::new(acceptor.accept(plain).await.map_err(lost)?), true))
     }
 
     /// The next message's type and body.

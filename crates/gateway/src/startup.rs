@@ -24,7 +24,6 @@ const VERSION: u32 = 3 << 16;
 
 /// None if there is to be no session. The client has then been told why, where that is possible.
 pub async fn greet(mut socket: Socket, worker: &Worker) -> Option<(Socket, Session, CancelKey)> {
-    let mut encrypted = false;
     let outcome = loop {
         let body = match socket.receive_untagged(MAX_STARTUP_BYTES).await {
             Ok(body) => body,
@@ -32,10 +31,10 @@ pub async fn greet(mut socket: Socket, worker: &Worker) -> Option<(Socket, Sessi
         };
         let mut body = Reader(&body);
         match (body.u32(), &worker.crew.guard) {
-            (Ok(TLS_REQUEST), Some(guard)) if !encrypted => {
+            (Ok(TLS_REQUEST), Some(guard)) if !socket.is_private => {
                 socket.output.push(b'S');
                 socket.flush().await.ok()?;
-                (socket, encrypted) = (socket.encrypt(&guard.tls).await.ok()?, true);
+                socket = socket.encrypt(&guard.tls).await.ok()?;
             }
             (Ok(TLS_REQUEST | GSS_REQUEST), _) => socket.output.push(b'N'),
             (Ok(CANCEL_REQUEST), _) => {
@@ -43,7 +42,7 @@ pub async fn greet(mut socket: Socket, worker: &Worker) -> Option<(Socket, Sessi
                 worker.crew.cancel(key).await;
                 return None;
             }
-            (Ok(_), Some(_)) if !encrypted => {
+            (Ok(_), Some(_)) if !socket.is_private => {
                 break Err(Error::new(
                     code::INVALID_AUTHORIZATION_SPECIFICATION,
                     "this cluster accepts only TLS connections",

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use transaction::Database;
 
 use crate::metrics::{Rankings, Timings};
-use crate::socket::Stream;
+use crate::socket::{Caller, Stream};
 use crate::{Config, Guard, conversation};
 
 /// When a worker's queue is full, whoever has a command for it waits.
@@ -26,7 +26,7 @@ const RANKED_ROWS: usize = 8;
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
 
 pub enum Command {
-    Serve(std::net::TcpStream, Seat),
+    Serve(Caller, Seat),
     Cancel(CancelKey),
 }
 
@@ -210,8 +210,8 @@ impl Worker {
     async fn obey(self: Rc<Worker>, mut inbox: mpsc::Receiver<Command>) {
         while let Some(command) = inbox.recv().await {
             match command {
-                Command::Serve(socket, seat) => {
-                    drop(tokio::task::spawn_local(conversation::serve(socket, seat, self.clone())))
+                Command::Serve(caller, seat) => {
+                    drop(tokio::task::spawn_local(conversation::serve(caller, seat, self.clone())))
                 }
                 Command::Cancel(key) => {
                     if let Some(listing) =

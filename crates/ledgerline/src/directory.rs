@@ -4,6 +4,7 @@
 //! lock            held by the supervisor
 //! topology        the newest that was seen, from which every process starts
 //! running.json    what the supervisor runs, for its children and for the other commands
+//! .s.PGSQL.5432   a gateway's Unix socket
 //! journal-7/ …    one directory for each node
 //! ```
 //!

@@ -7,6 +7,7 @@ use consensus::FileDisk;
 use protocol::{Fatal, Node, NodeId, Role, Topology};
 use runtime::Endpoint;
 use rustix::process::{Pid, Signal};
+use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::Path;
 
@@ -45,16 +46,22 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let share = Share::of(&seed, &site);
     let endpoint = Endpoint::member(me, listener, security.clone());
     Ok(match spec.role {
-        Role::Gateway => gateway::run(gateway::Config {
-            guard: site.credentials.map(|it| it.gateway_guard(&seed)).transpose()?,
-            seed,
-            endpoint,
+        Role::Gateway => {
             // The supervisor keeps the port open across our restarts.
-            client_listener: std::io::stdin().as_fd().try_clone_to_owned()?.into(),
-            workers: share.gateway_workers,
-            security,
-            transactions: transaction::Config { machine: switch.map(|it| it.host), ..Default::default() },
-        }),
+            let client_listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+            let local_listener =
+                ports::listen_locally(directory.path(), client_listener.local_addr()?.port());
+            gateway::run(gateway::Config {
+                guard: site.credentials.map(|it| it.gateway_guard(&seed)).transpose()?,
+                seed,
+                endpoint,
+                client_listener,
+                local_listener: local_listener.inspect_err(|error| tracing::info!("{error:#}")).ok(),
+                workers: share.gateway_workers,
+                security,
+                transactions: transaction::Config { machine: switch.map(|it| it.host), ..Default::default() },
+            })
+        }
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),
         Role::Journal => {
             let disk = Box::new(FileDisk::open(&data)?);

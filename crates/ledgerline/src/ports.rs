@@ -4,8 +4,12 @@ use crate::directory::after_handover;
 use anyhow::{Context, Result};
 use protocol::Topology;
 use runtime::{Loopback, Security};
+use std::fs::{self, Permissions};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
 
 /// Above the ports of well-known services, and below those of outgoing connections.
 const SPARE: Range<u16> = 20_000..32_000;
@@ -16,6 +20,15 @@ pub fn listen(address: &str) -> Result<TcpListener> {
     let interface = if is_loopback(host) { host } else { "0.0.0.0" };
     after_handover(|| TcpListener::bind(format!("{interface}:{port}")))
         .with_context(|| format!("cannot listen on port {port}"))
+}
+
+/// Listens on the Unix socket that PostgreSQL's clients look for when their host is `directory`.
+/// As with a port, anyone who can reach it may call, and it is for the gateway to ask who they are.
+pub fn listen_locally(directory: &Path, port: u16) -> Result<UnixListener> {
+    let path = directory.join(format!(".s.PGSQL.{port}"));
+    let _ = fs::remove_file(&path);
+    let open_to_all = |listener| fs::set_permissions(&path, Permissions::from_mode(0o777)).map(|()| listener);
+    UnixListener::bind(&path).and_then(open_to_all).with_context(|| format!("cannot listen at {path:?}"))
 }
 
 pub fn is_loopback(host: &str) -> bool {

@@ -24,6 +24,11 @@ fn a_cluster_with_credentials_refuses_whoever_lacks_them() {
     let mut clerk = psql(&url.replace("ledgerline@", "clerk@"), "SELECT * FROM wallets");
     assert!(retrying(clerk.env("PGPASSWORD", "sesame")).unwrap_err().contains("42501"));
 
+    // Clients on the same machine need no TLS, but the password all the same.
+    let local = format!("{}?host={}", cluster.urls[0], data.display());
+    retrying(psql(&local, "SELECT * FROM wallets").env("PGPASSWORD", &password)).unwrap();
+    psql(&local, "SELECT 1").env("PGPASSWORD", "wrong").fails_with("password authentication failed");
+
     // The console.
     let status = cluster.status();
     let curl = |url: &str, options: &[&str]| {

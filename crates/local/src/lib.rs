@@ -1,0 +1,107 @@
+//! A Unix socket that wakes its owner only when there is something to do.
+//!
+//! Tokio's own always listens for room to write. TCP announces that only after it was short of room,
+//! but a Unix socket does whenever the other end reads, which is a needless wake-up for each message.
+//! This one listens for room only while it has none.
+
+use rustix::net::{SendFlags, Shutdown};
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
+use tokio::net::unix::pipe::{Receiver, Sender};
+
+const PAUSE: Duration = Duration::from_millis(10);
+
+/// The ends of a pipe are how Tokio offers a descriptor that is watched in one direction.
+pub struct Stream {
+    socket: Receiver,
+    /// A second descriptor of the socket, while a write waits.
+    blocked: Option<Sender>,
+}
+
+impl Stream {
+    pub fn new(socket: UnixStream) -> io::Result<Stream> {
+        socket.set_nonblocking(true)?;
+        Ok(Stream { socket: Receiver::from_owned_fd_unchecked(socket.into())?, blocked: None })
+    }
+
+    /// Waits while the listener's backlog is full, as TCP does.
+    pub async fn connect(path: impl AsRef<Path>) -> io::Result<Stream> {
+        loop {
+            match tokio::net::UnixStream::connect(&path).await {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => tokio::time::sleep(PAUSE).await,
+                socket => return Stream::new(socket?.into_std()?),
+            }
+        }
+    }
+
+    /// Waits until there is something to read, or the other end has gone.
+    pub async fn readable(&self) -> io::Result<Ready> {
+        self.socket.ready(Interest::READABLE).await
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(mut self: Pin<&mut Self>, task: &mut Context, room: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(task, room)
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(mut self: Pin<&mut Self>, task: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        loop {
+            if let Some(blocked) = &self.blocked {
+                ready!(blocked.poll_write_ready(task))?;
+                self.blocked = None;
+            }
+            match rustix::net::send(&self.socket, bytes, SendFlags::NOSIGNAL) {
+                Err(rustix::io::Errno::AGAIN) => {
+                    let twin = self.socket.as_fd().try_clone_to_owned()?;
+                    self.blocked = Some(Sender::from_owned_fd_unchecked(twin)?);
+                }
+                sent => return Poll::Ready(Ok(sent?)),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(rustix::net::shutdown(&self.socket, Shutdown::Write)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    fn pair() -> (Stream, Stream) {
+        let (near, far) = UnixStream::pair().unwrap();
+        (Stream::new(near).unwrap(), Stream::new(far).unwrap())
+    }
+
+    #[tokio::test]
+    async fn more_than_the_socket_holds_arrives_whole() {
+        let ((mut near, mut far), mut received) = (pair(), Vec::new());
+        let sent: Vec<u8> = (0..1u32 << 20).flat_map(u32::to_le_bytes).collect();
+        let send = async { near.write_all(&sent).await.and(near.shutdown().await) };
+        tokio::try_join!(send, far.read_to_end(&mut received)).unwrap();
+        assert!(received == sent);
+    }
+
+    #[tokio::test]
+    async fn a_waiting_write_fails_when_the_other_end_goes() {
+        let ((mut near, far), bytes) = (pair(), vec![0; 4 << 20]);
+        let (written, ()) = tokio::join!(biased; near.write_all(&bytes), async { drop(far) });
+        assert!(written.is_err());
+        assert!(near.readable().await.unwrap().is_read_closed());
+    }
+}
