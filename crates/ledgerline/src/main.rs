@@ -66,6 +66,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    refuse_huge_pages();
     let command = Command::parse();
     start_logging();
     raise_file_limit();
@@ -107,6 +108,11 @@ fn start_logging() {
         Ok("json") => logs.json().init(),
         _ => logs.init(),
     }
+}
+
+/// The first touch of one stops the thread while it is cleared, which in a virtual machine can take 8 ms.
+fn refuse_huge_pages() {
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 /// The usual soft limit of 1,024 is less than one router's peers, or one gateway's clients.
