@@ -10,7 +10,7 @@ use std::io;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 pub(crate) type Stream = Box<dyn Socket>;
 
@@ -20,7 +20,7 @@ pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin {
     }
 }
 
-impl Socket for UnixStream {}
+impl Socket for local::Stream {}
 
 impl Socket for TcpStream {
     fn tcp(&self) -> Option<&TcpStream> {

@@ -67,7 +67,7 @@ fn host_of(address: &str) -> &str {
 /// A line within a machine has no TLS, so no other user may be at its far end.
 fn between_our_own(socket: UnixStream) -> io::Result<Connection> {
     match socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
-        true => Ok(Connection::new(Box::new(socket))),
+        true => Ok(Connection::new(Box::new(local::Stream::new(socket.into_std()?)?))),
         false => Err(crate::frame::invalid("the other end of the line belongs to another user")),
     }
 }
