@@ -52,7 +52,11 @@ impl Wake for Flag {
 impl Cluster {
     /// An ordinary cluster, ready for work.
     pub fn start() -> Cluster {
-        let mut cluster = Cluster::found(Plan::ordinary(), Dice::new(0), Trace::default());
+        Cluster::start_with(Plan::ordinary())
+    }
+
+    pub(crate) fn start_with(plan: Plan) -> Cluster {
+        let mut cluster = Cluster::found(plan, Dice::new(0), Trace::default());
         while cluster.unready().next().is_some() {
             assert!(cluster.world.now() < Time::ZERO + Duration::from_secs(10), "the cluster does not start");
             cluster.block_on(cluster.clock().sleep(Duration::from_millis(10)));

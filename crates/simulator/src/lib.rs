@@ -35,4 +35,5 @@ pub use clock::Clock;
 pub use cluster::Cluster;
 pub use mutants::Mutant;
 pub use run::{Scenario, Summary, simulate};
+pub use sessions::contention::Contention;
 pub use trace::Verbosity;

@@ -12,6 +12,7 @@ use protocol::{
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -52,6 +53,27 @@ impl Plan {
             Shape { machines: 3, journals: 2, shards: 2, seats: 2, checkers: 3, ranges: 2, storage: 3 };
         let settings = Settings::default();
         Plan::new(&shape, &mut Dice::new(0), (50, 100), settings)
+    }
+
+    /// Enough of everything that one frozen process is met as often as in a large cluster.
+    pub fn wide(checkers: usize, latency_micros: u64) -> Plan {
+        let shape =
+            Shape { machines: 32, journals: 6, shards: 4, seats: 1, checkers, ranges: 1, storage: 12 };
+        let mut settings = Settings::default();
+        settings.sequencer.tick = Some(Duration::from_millis(4));
+        let mut plan = Plan::new(&shape, &mut Dice::new(0), (latency_micros, 400), settings);
+        let topology = Arc::make_mut(&mut plan.topology);
+        let storage: Vec<NodeId> = topology.nodes_in(Role::Storage).collect();
+        let range = |(id, replicas): (u64, &[NodeId])| RangeSpec {
+            id: RangeId(id),
+            since: Epoch(0),
+            replicas: replicas.to_vec(),
+            joining: Vec::new(),
+        };
+        topology.ranges = RangeMap::even((0..).zip(storage.chunks(3)).map(range).collect());
+        topology.shards = RangeMap::even(topology.shards.values().cloned().collect());
+        topology.checkers = RangeMap::even(vec![None; checkers]);
+        plan
     }
 
     pub fn draw(dice: &mut Dice) -> Plan {

@@ -1,5 +1,6 @@
 //! Real SQL sessions on the simulated cluster: all of a gateway but its sockets.
 
+pub mod contention;
 mod gibberish;
 pub mod on_sale;
 mod twins;
