@@ -3,43 +3,54 @@
 //! A place has its turn when no conflicting place is ahead of it and no pending attempt could still
 //! change the row. Nothing here bears on safety: any claim may be lost at any time.
 
-use crate::history::History;
-use crate::intents::Intents;
-use protocol::message::check::{Access, Check, Claim, ClaimMode, FromChecker, Patience, Pick, Reply};
-use protocol::{Context, HashMap, Key, Time, TransactionId};
+use crate::intents::Intent;
+use crate::keys::{Keys, Slot};
+use protocol::message::check::{self, Access, ClaimMode, FromChecker, Patience, Pick, Reply};
+use protocol::{Context, Epoch, HashMap, Key, Time, TransactionId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::rc::Rc;
 use std::time::Duration;
 
 /// A deadlock of more transactions than this goes unnoticed.
 const LONGEST_CHAIN: usize = 64;
 
+type Slots = SmallVec<[Rc<Slot>; 2]>;
+
 pub struct Claims {
     lease: Duration,
     /// Past this many claimants, newcomers are let through unqueued, to meet their rivals at commit.
     capacity: usize,
-    queues: HashMap<Key, Queue>,
     claimants: HashMap<TransactionId, Claimant>,
     /// Queues in which someone's wait may be over.
-    stirred: Vec<Key>,
+    stirred: Vec<Rc<Slot>>,
     next_sweep: Time,
     pub waits: u64,
 }
 
 #[derive(Default)]
-struct Queue {
+pub struct Queue {
     places: VecDeque<(TransactionId, ClaimMode)>,
     stirred: bool,
 }
 
+/// A [`check::Claim`] whose keys have been looked up.
+pub struct Claim {
+    transaction: TransactionId,
+    snapshot: Epoch,
+    mode: ClaimMode,
+    slots: Slots,
+}
+
 #[derive(Default)]
 struct Claimant {
-    keys: SmallVec<[Key; 2]>,
+    slots: Slots,
     renewed: Time,
     /// Whom it waits for, here or at another checker.
     chain: Vec<TransactionId>,
     /// A claim whose reply is held back.
-    waiting: Option<(u64, Claim, Patience)>,
+    waiting: Option<Box<(u64, Claim, Patience)>>,
 }
 
 impl Queue {
@@ -68,172 +79,150 @@ impl Queue {
         }
         false
     }
+
+    fn leave(&mut self, transaction: TransactionId) {
+        self.places.retain(|(other, _)| *other != transaction);
+        if self.places.is_empty() {
+            self.places = VecDeque::new();
+        }
+    }
+}
+
+impl Claim {
+    pub fn look_up(claim: check::Claim, keys: &mut Keys) -> Claim {
+        let check::Claim { transaction, snapshot, mode, .. } = claim;
+        Claim { transaction, snapshot, mode, slots: claim.keys.iter().map(|key| keys.slot(key)).collect() }
+    }
+
+    fn blocker(&self, slot: &Slot) -> Option<TransactionId> {
+        slot.queue.borrow().blocker(self.transaction, self.mode)
+    }
+
+    fn must_wait_for(&self, slot: &Slot) -> bool {
+        let matters =
+            |access: Access| if self.mode == ClaimMode::Add { access.exclusive } else { access.changes() };
+        self.blocker(slot).is_some() || slot.is_held(self.transaction, matters)
+    }
+
+    fn changed(&self, slot: &Slot) -> Option<Epoch> {
+        slot.record.borrow().changed_after(self.snapshot)
+    }
+}
+
+impl Claimant {
+    fn join(&mut self, claim: &Claim, slot: &Rc<Slot>) {
+        if slot.queue.borrow_mut().join(claim.transaction, claim.mode) {
+            self.slots.push(slot.clone());
+        }
+    }
+
+    /// Joins each queue only on having its turn in the one before, as PostgreSQL locks rows. A place
+    /// taken sooner would deadlock with a holder of the first row who goes on to the second.
+    /// Returns the key for which it has to wait.
+    fn advance<'a>(&mut self, claim: &'a Claim) -> Option<&'a Rc<Slot>> {
+        claim.slots.iter().find(|slot| {
+            self.join(claim, slot);
+            claim.must_wait_for(slot)
+        })
+    }
 }
 
 impl Claims {
     pub fn new(lease: Duration, capacity: usize) -> Claims {
-        let (queues, claimants) = Default::default();
-        Claims { lease, capacity, queues, claimants, stirred: Vec::new(), next_sweep: Time::ZERO, waits: 0 }
+        let (claimants, stirred) = Default::default();
+        Claims { lease, capacity, claimants, stirred, next_sweep: Time::ZERO, waits: 0 }
     }
 
     pub fn len(&self) -> usize {
         self.claimants.len()
     }
 
-    pub fn claim(
-        &mut self,
-        id: u64,
-        claim: Claim,
-        wait: Patience,
-        history: &History,
-        intents: &Intents,
-        context: &mut Context,
-    ) {
-        let reply = self.advance(&claim, wait, history, intents, context.now);
-        let (transaction, held_back) = (claim.transaction, reply.is_none());
-        match self.claimants.get_mut(&transaction) {
-            Some(claimant) => {
-                (claimant.renewed, claimant.waiting) = (context.now, held_back.then_some((id, claim, wait)))
-            }
-            None => return context.send(transaction.gateway, FromChecker::Reply { id, reply: Reply::Turn }),
-        }
-        self.waits += u64::from(held_back);
-        reply
-            .into_iter()
-            .for_each(|reply| context.send(transaction.gateway, FromChecker::Reply { id, reply }));
-    }
-
-    pub fn pick(
-        &mut self,
-        claim: Claim,
-        eligible: u32,
-        mut want: u32,
-        history: &History,
-        intents: &Intents,
-        now: Time,
-    ) -> Vec<Pick> {
-        let mut picks = Vec::with_capacity(claim.keys.len());
-        for (index, key) in (0..).zip(&claim.keys) {
-            picks.push(
-                if self.is_busy(&claim, key, intents) || history.changed_after(key, claim.snapshot).is_some()
-                {
-                    Pick::Busy
-                } else if index < eligible && want > 0 {
-                    want -= 1;
-                    self.join(&claim, key, now);
-                    Pick::Taken
-                } else {
-                    Pick::Free
-                },
-            );
-        }
-        picks
-    }
-
     fn has_room_for(&self, transaction: TransactionId) -> bool {
         self.claimants.len() < self.capacity || self.claimants.contains_key(&transaction)
     }
 
-    fn join(&mut self, claim: &Claim, key: &Key, now: Time) {
-        if self.has_room_for(claim.transaction) {
-            let claimant = self
-                .claimants
-                .entry(claim.transaction)
-                .or_insert_with(|| Claimant { renewed: now, ..Claimant::default() });
-            if self.queues.entry(key.clone()).or_default().join(claim.transaction, claim.mode) {
-                claimant.keys.push(key.clone());
+    fn admit(&mut self, transaction: TransactionId, now: Time) -> Option<&mut Claimant> {
+        let claimant =
+            self.has_room_for(transaction).then(|| self.claimants.entry(transaction).or_default())?;
+        claimant.renewed = now;
+        Some(claimant)
+    }
+
+    pub fn claim(&mut self, id: u64, claim: Claim, wait: Patience, context: &mut Context) {
+        let gateway = claim.transaction.gateway;
+        let Some(claimant) = self.admit(claim.transaction, context.now) else {
+            return context.send(gateway, FromChecker::Reply { id, reply: Reply::Turn });
+        };
+        claimant.waiting = None;
+        let obstacle = claimant.advance(&claim);
+        let reply = match (reply_to(&claim, obstacle.is_some(), wait), obstacle) {
+            (None, Some(slot)) if wait == Patience::None => {
+                Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, slot) }
             }
-        }
-    }
-
-    fn blocker(&self, claim: &Claim, key: &Key) -> Option<TransactionId> {
-        self.queues.get(key)?.blocker(claim.transaction, claim.mode)
-    }
-
-    fn is_busy(&self, claim: &Claim, key: &Key, intents: &Intents) -> bool {
-        let matters =
-            |access: Access| if claim.mode == ClaimMode::Add { access.exclusive } else { access.changes() };
-        self.blocker(claim, key).is_some() || intents.is_held(key, claim.transaction, matters)
-    }
-
-    /// Joins each queue only on having its turn in the one before, as PostgreSQL locks rows. A place
-    /// taken sooner would deadlock with a holder of the first row who goes on to the second.
-    fn advance(
-        &mut self,
-        claim: &Claim,
-        wait: Patience,
-        history: &History,
-        intents: &Intents,
-        now: Time,
-    ) -> Option<Reply> {
-        let changed = || claim.keys.iter().filter_map(|key| history.changed_after(key, claim.snapshot)).max();
-        let must_wait = |key: &&Key| {
-            self.join(claim, key, now);
-            self.is_busy(claim, key, intents)
+            (None, _) => {
+                claimant.waiting = Some(Box::new((id, claim, wait)));
+                return self.waits += 1;
+            }
+            (Some(reply), _) => reply,
         };
-        let Some(key) = claim.keys.iter().find(must_wait) else {
-            return Some(changed().map_or(Reply::Turn, Reply::Changed));
-        };
-        match wait {
-            Patience::UntilTurn => None,
-            Patience::UntilChanged => changed().map(Reply::Changed),
-            Patience::None => Some(Reply::Blocked { key: key.clone(), chain: self.chain(claim, key) }),
-        }
+        context.send(gateway, FromChecker::Reply { id, reply });
     }
 
-    fn chain(&self, claim: &Claim, key: &Key) -> Vec<TransactionId> {
-        let Some(blocker) = self.blocker(claim, key) else { return Vec::new() };
+    pub fn pick(&mut self, claim: Claim, eligible: u32, mut want: u32, now: Time) -> Vec<Pick> {
+        let pick = |(index, slot): (u32, &Rc<Slot>)| {
+            if claim.must_wait_for(slot) || claim.changed(slot).is_some() {
+                Pick::Busy
+            } else if index < eligible && want > 0 {
+                want -= 1;
+                self.admit(claim.transaction, now).into_iter().for_each(|it| it.join(&claim, slot));
+                Pick::Taken
+            } else {
+                Pick::Free
+            }
+        };
+        (0..).zip(&claim.slots).map(pick).collect()
+    }
+
+    fn chain(&self, claim: &Claim, slot: &Slot) -> Vec<TransactionId> {
+        let Some(blocker) = claim.blocker(slot) else { return Vec::new() };
         let beyond = self.claimants.get(&blocker).map_or(&[][..], |claimant| &claimant.chain);
         [blocker].iter().chain(beyond).copied().take(LONGEST_CHAIN).collect()
     }
 
     /// A key that the attempt changes, and for which others are queued ahead of it.
-    pub fn obstacle<'a>(&self, check: &'a Check) -> Option<&'a Key> {
-        let blocked = |(key, access): &&(Key, Access)| {
+    pub fn obstacle<'a>(&self, intent: &'a Intent) -> Option<&'a Key> {
+        let blocked = |(slot, access): &&(Rc<Slot>, Access)| {
             let mode = if access.exclusive { ClaimMode::Exclusive } else { ClaimMode::Add };
-            access.changes()
-                && self.queues.get(key).is_some_and(|queue| queue.blocker(check.transaction, mode).is_some())
+            access.changes() && slot.queue.borrow().blocker(intent.transaction, mode).is_some()
         };
+        let (slot, _) = intent.footprint.keys.iter().find(blocked)?;
         // One that could not join the queue must not be sent there, or it would go round for ever.
-        check
-            .footprint
-            .keys
-            .iter()
-            .find(blocked)
-            .filter(|_| self.has_room_for(check.transaction))
-            .map(|(key, _)| key)
+        self.has_room_for(intent.transaction).then_some(&slot.key)
     }
 
     /// Notes that the key has changed, or that something no longer stands in its queue's way.
-    pub fn stir(&mut self, key: &[u8]) {
-        if self.queues.get_mut(key).is_some_and(|queue| !std::mem::replace(&mut queue.stirred, true)) {
-            self.stirred.push(key.into());
+    pub fn stir(&mut self, slot: &Rc<Slot>) {
+        let mut queue = slot.queue.borrow_mut();
+        if !queue.places.is_empty() && !std::mem::replace(&mut queue.stirred, true) {
+            self.stirred.push(slot.clone());
         }
     }
 
     pub fn release(&mut self, transaction: TransactionId, keys: Option<Vec<Key>>) {
-        let Some(mut claimant) = self.claimants.remove(&transaction) else { return };
-        let mut released = keys;
-        released.iter_mut().for_each(|keys| keys.sort_unstable());
-        claimant.keys.retain(|key| {
-            let kept = released.as_ref().is_some_and(|keys| keys.binary_search(key).is_err());
-            if !kept {
-                self.leave(transaction, key);
-            }
-            kept
-        });
-        if !claimant.keys.is_empty() {
-            self.claimants.insert(transaction, claimant);
+        let Entry::Occupied(mut claimant) = self.claimants.entry(transaction) else { return };
+        let mut released = std::mem::take(&mut claimant.get_mut().slots);
+        if let Some(mut keys) = keys {
+            keys.sort_unstable();
+            let is_kept = |slot: &Rc<Slot>| keys.binary_search(&slot.key).is_err();
+            (claimant.get_mut().slots, released) = released.into_iter().partition(is_kept);
         }
-    }
-
-    fn leave(&mut self, transaction: TransactionId, key: &Key) {
-        let queue = self.queues.get_mut(key).expect("a claimant is in the queue of each of its keys");
-        queue.places.retain(|(other, _)| *other != transaction);
-        if queue.places.is_empty() {
-            self.queues.remove(key);
+        if claimant.get().slots.is_empty() {
+            claimant.remove();
         }
-        self.stir(key);
+        for slot in released {
+            slot.queue.borrow_mut().leave(transaction);
+            self.stir(&slot);
+        }
     }
 
     pub fn renew(&mut self, leases: Vec<(TransactionId, Vec<TransactionId>)>, now: Time) {
@@ -245,7 +234,7 @@ impl Claims {
     }
 
     /// Sends the replies that are due, and returns when to look for lapsed leases.
-    pub fn tick(&mut self, history: &History, intents: &Intents, context: &mut Context) -> Time {
+    pub fn tick(&mut self, context: &mut Context) -> Time {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + self.lease / 4;
@@ -253,30 +242,30 @@ impl Claims {
             let lapsed: Vec<TransactionId> = lapsed.map(|(transaction, _)| *transaction).collect();
             lapsed.into_iter().for_each(|transaction| self.release(transaction, None));
         }
-        while let Some(key) = self.stirred.pop() {
-            let Some(queue) = self.queues.get_mut(&key) else { continue };
-            queue.stirred = false;
-            let waiters: SmallVec<[_; 8]> =
-                queue.places.iter().map(|(transaction, _)| *transaction).collect();
-            waiters
-                .into_iter()
-                .for_each(|transaction| self.reconsider(transaction, history, intents, context));
+        while let Some(slot) = self.stirred.pop() {
+            slot.queue.borrow_mut().stirred = false;
+            let waiters: SmallVec<[_; 8]> = slot.queue.borrow().places.iter().map(|place| place.0).collect();
+            waiters.into_iter().for_each(|transaction| self.reconsider(transaction, context));
         }
         if self.claimants.is_empty() { Time::NEVER } else { self.next_sweep }
     }
 
-    fn reconsider(
-        &mut self,
-        transaction: TransactionId,
-        history: &History,
-        intents: &Intents,
-        context: &mut Context,
-    ) {
-        let waiting = self.claimants.get_mut(&transaction).and_then(|claimant| claimant.waiting.take());
-        let Some((id, claim, wait)) = waiting else { return };
-        match self.advance(&claim, wait, history, intents, context.now) {
-            Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id, reply }),
-            None => self.claimants.entry(transaction).or_default().waiting = Some((id, claim, wait)),
+    fn reconsider(&mut self, transaction: TransactionId, context: &mut Context) {
+        let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
+        let Some(waiting) = claimant.waiting.take() else { return };
+        let (id, claim, wait) = &*waiting;
+        match reply_to(claim, claimant.advance(claim).is_some(), *wait) {
+            Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
+            None => claimant.waiting = Some(waiting),
         }
     }
+}
+
+/// `None` if there is no news for it yet.
+fn reply_to(claim: &Claim, is_blocked: bool, wait: Patience) -> Option<Reply> {
+    if is_blocked && wait != Patience::UntilChanged {
+        return None;
+    }
+    let changed = claim.slots.iter().filter_map(|slot| claim.changed(slot)).max();
+    changed.map(Reply::Changed).or((!is_blocked).then_some(Reply::Turn))
 }

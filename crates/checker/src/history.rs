@@ -4,30 +4,34 @@
 //! table in its bucket. A snapshot below a floor is refused, never guessed at.
 
 use crate::Config;
-use protocol::message::check::{Access, Counter, Footprint, Refusal};
+use crate::keys::{Footprint, Keys, Prefix, Slot};
+use protocol::message::check::{Access, Counter, Refusal};
 use protocol::row::Columns;
-use protocol::{Change, Epoch, Key, KeyRange, Operation};
-use std::collections::btree_map::Entry;
+use protocol::{Epoch, Operation};
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
+use std::rc::Rc;
 
 /// Past this many floors, all are merged into one.
 const MAX_FLOORS: usize = 1 << 16;
 
+/// Those of a footprint's counters.
+pub type Values = SmallVec<[i128; 2]>;
+
 pub struct History {
-    records: BTreeMap<Key, Record>,
     /// One for each key and epoch in which it changed, oldest first.
-    changes: VecDeque<(Epoch, Key)>,
+    changes: VecDeque<(Epoch, Rc<Slot>)>,
     /// The newest change forgotten, by bucket and table. A busy table thus shortens the life of no
     /// transaction but those that use it.
-    floors: BTreeMap<Key, Epoch>,
+    floors: BTreeMap<Prefix, Epoch>,
     highest_floor: Epoch,
     start: Epoch,
     position: Epoch,
 }
 
+/// All zero for a key of which no change is remembered.
 #[derive(Default)]
-struct Record {
+pub struct Record {
     changed: Epoch,
     overwritten: Epoch,
     tallies: Vec<Tally>,
@@ -61,6 +65,10 @@ impl Tally {
 }
 
 impl Record {
+    pub fn changed_after(&self, snapshot: Epoch) -> Option<Epoch> {
+        (self.changed > snapshot).then_some(self.changed)
+    }
+
     fn disturbs(&self, access: Access, snapshot: Epoch) -> bool {
         let read_and_added = |tally: &Tally| {
             access.reads.overlaps(Columns::only(tally.column))
@@ -80,20 +88,20 @@ impl Record {
     }
 }
 
-fn prefix(key: &[u8]) -> &[u8] {
-    &key[..key.len().min(Key::PREFIX_LENGTH)]
-}
-
 impl History {
     pub fn starting_after(start: Epoch) -> History {
         History {
-            records: BTreeMap::new(),
             changes: VecDeque::new(),
             floors: BTreeMap::new(),
             highest_floor: start,
             start,
             position: start,
         }
+    }
+
+    pub fn restart_after(&mut self, start: Epoch) {
+        self.changes.drain(..).for_each(|(_, slot)| drop(slot.record.take()));
+        *self = History::starting_after(start);
     }
 
     pub fn position(&self) -> Epoch {
@@ -104,15 +112,13 @@ impl History {
         self.changes.len()
     }
 
-    pub fn record(&mut self, epoch: Epoch, change: &Change<'_>) {
-        if change.operation == Operation::Mark {
-            return;
-        }
-        let record = self.records.entry(change.key.into()).or_default();
+    pub fn record(&mut self, epoch: Epoch, slot: &Rc<Slot>, operation: Operation<'_>) {
+        let mut record = slot.record.borrow_mut();
         if std::mem::replace(&mut record.changed, epoch) != epoch {
-            self.changes.push_back((epoch, change.key.into()));
+            self.changes.push_back((epoch, slot.clone()));
+            slot.table.changed.set(epoch);
         }
-        match change.operation {
+        match operation {
             Operation::Add(delta) => {
                 delta.amounts().for_each(|(column, amount)| record.tally(column).add(epoch, amount))
             }
@@ -137,75 +143,58 @@ impl History {
     }
 
     fn forget_oldest(&mut self) {
-        let Some((epoch, key)) = self.changes.pop_front() else { return };
-        self.floors.insert(prefix(&key).into(), epoch);
+        let Some((epoch, slot)) = self.changes.pop_front() else { return };
+        self.floors.insert(slot.table.prefix, epoch);
         self.highest_floor = epoch;
         if self.floors.len() > MAX_FLOORS {
             self.floors.clear();
             self.start = epoch;
         }
-        let Entry::Occupied(mut record) = self.records.entry(key) else { return };
-        if record.get().changed == epoch {
-            record.remove();
+        let mut record = slot.record.borrow_mut();
+        if record.changed == epoch {
+            *record = Record::default();
         } else {
-            record.get_mut().tallies.iter_mut().for_each(|tally| tally.forget_through(epoch));
+            record.tallies.iter_mut().for_each(|tally| tally.forget_through(epoch));
         }
-    }
-
-    /// The epoch of the key's last change, if that is after `snapshot` and remembered.
-    pub fn changed_after(&self, key: &Key, snapshot: Epoch) -> Option<Epoch> {
-        self.records.get(key).map(|record| record.changed).filter(|&changed| changed > snapshot)
     }
 
     /// Confirms that nothing in the footprint has changed since its snapshot, and that its counters
     /// are within their bounds at `epoch`. Returns their values there.
-    pub fn validate(&self, footprint: &Footprint, epoch: Epoch) -> Result<Vec<i128>, Refusal> {
+    pub fn validate(&self, footprint: &Footprint, epoch: Epoch, keys: &Keys) -> Result<Values, Refusal> {
         let snapshot = footprint.snapshot;
-        for (key, access) in &footprint.keys {
-            self.remembers(key, key, snapshot)?;
-            if self.records.get(key).is_some_and(|record| record.disturbs(*access, snapshot)) {
-                return Err(Refusal::Changed(key.clone()));
+        for (slot, access) in &footprint.keys {
+            self.remembers(slot.table.prefix, slot.table.prefix, snapshot)?;
+            if slot.record.borrow().disturbs(*access, snapshot) {
+                return Err(Refusal::Changed(slot.key.clone()));
             }
         }
-        for (range, columns) in footprint.ranges.iter().filter(|(range, _)| !range.is_empty()) {
-            self.remembers(&range.start, &range.end, snapshot)?;
-            let disturbs =
-                |(_, record): &(&Key, &Record)| record.disturbs(Access::reading(*columns), snapshot);
-            if let Some((key, _)) = within(&self.records, range).find(disturbs) {
-                return Err(Refusal::Changed(key.clone()));
+        for (range, columns) in &footprint.ranges {
+            self.remembers(Prefix::of(&range.start), Prefix::of(&range.end), snapshot)?;
+            let disturbs = |slot: &Slot| slot.record.borrow().disturbs(Access::reading(*columns), snapshot);
+            if let Some(slot) = keys.within(range, |table| table.changed.get() > snapshot, disturbs).next() {
+                return Err(Refusal::Changed(slot.key.clone()));
             }
         }
-        footprint.counters.iter().map(|(key, counter)| self.value_at(key, counter, epoch)).collect()
+        footprint.counters.iter().map(|(slot, counter)| self.value_at(slot, counter, epoch)).collect()
     }
 
-    fn value_at(&self, key: &Key, counter: &Counter, epoch: Epoch) -> Result<i128, Refusal> {
-        self.remembers(key, key, counter.as_of)?;
-        let record = self.records.get(key);
-        let tally =
-            record.and_then(|record| record.tallies.iter().find(|tally| tally.column == counter.column));
+    fn value_at(&self, slot: &Slot, counter: &Counter, epoch: Epoch) -> Result<i128, Refusal> {
+        self.remembers(slot.table.prefix, slot.table.prefix, counter.as_of)?;
+        let record = slot.record.borrow();
+        let tally = record.tallies.iter().find(|tally| tally.column == counter.column);
         let since =
             tally.map_or(0, |tally| tally.total_at(epoch).wrapping_sub(tally.total_at(counter.as_of)));
         let value = counter.base.wrapping_add(since);
-        let overwritten = record.is_some_and(|record| record.overwritten > counter.as_of);
-        if overwritten || !(counter.low..=counter.high).contains(&value) {
-            return Err(Refusal::Changed(key.clone()));
+        if record.overwritten > counter.as_of || !(counter.low..=counter.high).contains(&value) {
+            return Err(Refusal::Changed(slot.key.clone()));
         }
         Ok(value)
     }
 
-    /// Whether every change after `snapshot` is remembered, for the keys from `first` to `last`.
-    fn remembers(&self, first: &Key, last: &Key, snapshot: Epoch) -> Result<(), Refusal> {
-        let prefixes = (Bound::Included(prefix(first)), Bound::Included(prefix(last)));
-        let above = |(_, floor): (&Key, &Epoch)| *floor > snapshot;
-        let forgotten = snapshot < self.highest_floor && self.floors.range::<[u8], _>(prefixes).any(above);
+    /// Whether every change after `snapshot` is remembered, for the tables from `first` to `last`.
+    fn remembers(&self, first: Prefix, last: Prefix, snapshot: Epoch) -> Result<(), Refusal> {
+        let above = |(_, floor): (&Prefix, &Epoch)| *floor > snapshot;
+        let forgotten = snapshot < self.highest_floor && self.floors.range(first..=last).any(above);
         if forgotten || snapshot < self.start { Err(Refusal::TooOld) } else { Ok(()) }
     }
-}
-
-/// The range must not be empty.
-pub fn within<'a, T>(
-    map: &'a BTreeMap<Key, T>,
-    range: &KeyRange,
-) -> impl Iterator<Item = (&'a Key, &'a T)> + use<'a, T> {
-    map.range::<Key, _>((Bound::Included(&range.start), Bound::Excluded(&range.end)))
 }

@@ -41,7 +41,7 @@ impl Huge {
 
     pub fn grace(&mut self, intents: &Intents) -> Duration {
         let is_waiting = |attempt| self.waiting.iter().any(|(check, _)| check.attempt == attempt);
-        self.graces.retain(|(attempt, _)| is_waiting(*attempt) || intents.contains(*attempt));
+        self.graces.retain(|(attempt, _)| is_waiting(*attempt) || intents.get(*attempt).is_some());
         self.graces.iter().map(|(_, grace)| *grace).sum()
     }
 }

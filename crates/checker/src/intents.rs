@@ -3,31 +3,42 @@
 //! Invariant (escrow): every granted delta stays within its own bounds whichever of the other
 //! pending deltas commit before it.
 
-use crate::history::within;
-use protocol::message::check::{Access, Check, Counter, Footprint};
+use crate::keys::{Footprint, Keys, Slot};
+use protocol::message::check::{Access, Counter};
 use protocol::row::Columns;
-use protocol::{AttemptId, HashMap, Key, KeyRange, TransactionId};
+use protocol::{AttemptId, Epoch, HashMap, Key, KeyRange, TransactionId};
 use smallvec::SmallVec;
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 pub struct Intent {
-    pub check: Check,
+    pub attempt: AttemptId,
+    pub transaction: TransactionId,
+    pub deadline: Epoch,
+    pub footprint: Footprint,
     pub granted: bool,
 }
 
 /// A transaction and the number of its attempt. The oldest sorts first.
 type Holder = (TransactionId, u64);
 
-/// A hot key has thousands of holders but only a few kinds of access, so they are grouped by kind.
-type Holders = SmallVec<[(Access, BTreeSet<Holder>); 1]>;
+/// The intents on one key.
+#[derive(Default)]
+pub struct Pending {
+    /// A hot key has thousands of holders but only a few kinds of access, so they are grouped by kind.
+    groups: SmallVec<[Group; 1]>,
+    escrows: Vec<Escrow>,
+}
+
+struct Group {
+    access: Access,
+    oldest: Holder,
+    others: BTreeSet<Holder>,
+}
 
 #[derive(Default)]
 pub struct Intents {
-    by_attempt: HashMap<AttemptId, Intent>,
-    keys: BTreeMap<Key, Holders>,
+    by_attempt: HashMap<AttemptId, Box<Intent>>,
     ranges: Ranges,
-    escrows: HashMap<(Key, u16), Escrow>,
 }
 
 impl Intents {
@@ -35,89 +46,125 @@ impl Intents {
         self.by_attempt.len()
     }
 
-    pub fn contains(&self, attempt: AttemptId) -> bool {
-        self.by_attempt.contains_key(&attempt)
+    pub fn get(&self, attempt: AttemptId) -> Option<&Intent> {
+        self.by_attempt.get(&attempt).map(Box::as_ref)
     }
 
-    pub fn undecided(&self, attempt: AttemptId) -> Option<&Check> {
-        self.by_attempt.get(&attempt).filter(|intent| !intent.granted).map(|intent| &intent.check)
+    pub fn iter(&self) -> impl Iterator<Item = &Intent> {
+        self.by_attempt.values().map(Box::as_ref)
     }
 
-    pub fn checks(&self) -> impl Iterator<Item = &Check> {
-        self.by_attempt.values().map(|intent| &intent.check)
-    }
-
-    pub fn insert(&mut self, intent: Intent) {
-        let Check { attempt, transaction, footprint, .. } = &intent.check;
-        let holder = (*transaction, attempt.number);
-        for (key, access) in &footprint.keys {
-            let groups = self.keys.entry(key.clone()).or_default();
-            match groups.iter_mut().find(|(kind, _)| kind == access) {
-                Some((_, holders)) => drop(holders.insert(holder)),
-                None => groups.push((*access, BTreeSet::from([holder]))),
-            }
+    pub fn insert(&mut self, intent: Box<Intent>) {
+        let (holder, footprint) = ((intent.transaction, intent.attempt.number), &intent.footprint);
+        for (slot, access) in &footprint.keys {
+            slot.change_pending(|pending| pending.hold(*access, holder));
+        }
+        for (slot, counter) in &footprint.counters {
+            slot.change_pending(|pending| pending.escrow(counter.column).insert(counter));
         }
         footprint.ranges.iter().for_each(|(range, columns)| self.ranges.insert(range, *columns, holder));
-        for (key, counter) in &footprint.counters {
-            self.escrows.entry((key.clone(), counter.column)).or_default().insert(counter);
-        }
-        self.by_attempt.insert(*attempt, intent);
+        self.by_attempt.insert(intent.attempt, intent);
     }
 
-    pub fn remove(&mut self, attempt: AttemptId) -> Option<Intent> {
+    pub fn remove(&mut self, attempt: AttemptId) -> Option<Box<Intent>> {
         let intent = self.by_attempt.remove(&attempt)?;
-        let (holder, footprint) = ((intent.check.transaction, attempt.number), &intent.check.footprint);
-        for (key, _) in &footprint.keys {
-            let Entry::Occupied(mut groups) = self.keys.entry(key.clone()) else { continue };
-            groups.get_mut().retain(|(_, holders)| !(holders.remove(&holder) && holders.is_empty()));
-            if groups.get().is_empty() {
-                groups.remove();
-            }
+        let (holder, footprint) = ((intent.transaction, attempt.number), &intent.footprint);
+        for (slot, counter) in &footprint.counters {
+            slot.change_pending(|pending| pending.escrows.retain_mut(|escrow| escrow.outlasts(counter)));
+        }
+        for (slot, access) in &footprint.keys {
+            let outlasts = |group: &mut Group| group.access != *access || group.outlasts(holder);
+            slot.change_pending(|pending| pending.groups.retain(outlasts));
         }
         footprint.ranges.iter().for_each(|(range, _)| self.ranges.remove(range, holder));
-        for (key, counter) in &footprint.counters {
-            let name = (key.clone(), counter.column);
-            if self.escrows.get_mut(&name).is_some_and(|escrow| escrow.remove(counter)) {
-                self.escrows.remove(&name);
-            }
-        }
         Some(intent)
     }
 
     /// The oldest transaction whose pending attempt stands in the way, and the key where it does.
     /// `values` are the present values of the footprint's counters.
-    pub fn oldest_rival(&self, footprint: &Footprint, values: &[i128]) -> Option<(TransactionId, Key)> {
-        let on_keys = footprint.keys.iter().flat_map(|(key, access)| {
-            let readers = access.changes().then(|| self.ranges.oldest_disturbed(key, *access)).flatten();
-            [self.keys.get(key).and_then(|holders| oldest_conflicting(holders, *access)), readers]
-                .map(|rival| (rival, key))
-        });
-        let on_ranges =
-            footprint.ranges.iter().filter(|(range, _)| !range.is_empty()).flat_map(|(range, columns)| {
-                within(&self.keys, range)
-                    .map(|(key, holders)| (oldest_conflicting(holders, Access::reading(*columns)), key))
-            });
-        let on_counters = footprint.counters.iter().zip(values).map(|((key, counter), &value)| {
-            let escrow = self.escrows.get(&(key.clone(), counter.column));
-            let crowded = escrow.is_some_and(|escrow| !escrow.admits(counter, value));
-            let holders = self.keys.get(key).filter(|_| crowded);
-            (holders.and_then(|holders| oldest_conflicting(holders, Access::EXCLUSIVE)), key)
-        });
-        let rivals =
-            on_keys.chain(on_ranges).chain(on_counters).filter_map(|(rival, key)| Some((rival?, key)));
-        rivals.min_by_key(|(rival, _)| *rival).map(|(rival, key)| (rival, key.clone()))
-    }
-
-    /// Whether some other transaction's attempt holds `key` in a way that `matters`.
-    pub fn is_held(&self, key: &Key, me: TransactionId, matters: impl Fn(Access) -> bool) -> bool {
-        let mut groups = self.keys.get(key).into_iter().flatten();
-        groups.any(|(access, holders)| matters(*access) && holders.iter().any(|(holder, _)| *holder != me))
+    pub fn oldest_rival(
+        &self,
+        footprint: &Footprint,
+        values: &[i128],
+        keys: &Keys,
+    ) -> Option<(TransactionId, Key)> {
+        let mut rivals = Vec::new();
+        let mut meet = |rival: Option<_>, slot: &Slot| rivals.extend(rival.map(|it| (it, slot.key.clone())));
+        for (slot, access) in &footprint.keys {
+            meet(slot.oldest_conflicting(*access), slot);
+            if access.changes() {
+                meet(self.ranges.oldest_disturbed(&slot.key, *access), slot);
+            }
+        }
+        for (range, columns) in &footprint.ranges {
+            let rival = |slot: &Slot| slot.oldest_conflicting(Access::reading(*columns));
+            let held = keys.within(range, |table| table.pending.get() > 0, |slot| rival(slot).is_some());
+            held.for_each(|slot| meet(rival(&slot), &slot));
+        }
+        for ((slot, counter), &value) in footprint.counters.iter().zip(values) {
+            let crowded = |escrow: &Escrow| escrow.column == counter.column && !escrow.admits(counter, value);
+            if slot.pending.borrow().iter().flat_map(|pending| &pending.escrows).any(crowded) {
+                meet(slot.oldest_conflicting(Access::EXCLUSIVE), slot);
+            }
+        }
+        rivals.into_iter().min()
     }
 }
 
-fn oldest_conflicting(holders: &Holders, access: Access) -> Option<TransactionId> {
-    let conflicting = holders.iter().filter(|(kind, _)| kind.conflicts_with(access));
-    conflicting.filter_map(|(_, holders)| Some(holders.first()?.0)).min()
+impl Slot {
+    /// Whether some other transaction's attempt holds the key in a way that `matters`.
+    pub fn is_held(&self, me: TransactionId, matters: impl Fn(Access) -> bool) -> bool {
+        let by_another =
+            |group: &Group| [&group.oldest].into_iter().chain(&group.others).any(|it| it.0 != me);
+        let pending = self.pending.borrow();
+        pending.iter().flat_map(|it| &it.groups).any(|group| matters(group.access) && by_another(group))
+    }
+
+    fn oldest_conflicting(&self, access: Access) -> Option<TransactionId> {
+        let pending = self.pending.borrow();
+        let conflicting = pending.as_ref()?.groups.iter().filter(|group| group.access.conflicts_with(access));
+        conflicting.map(|group| group.oldest.0).min()
+    }
+
+    fn change_pending(&self, change: impl FnOnce(&mut Pending)) {
+        let mut pending = self.pending.borrow_mut();
+        let others = self.table.pending.get() - usize::from(pending.is_some());
+        change(pending.get_or_insert_default());
+        pending.take_if(|pending| pending.groups.is_empty() && pending.escrows.is_empty());
+        self.table.pending.set(others + usize::from(pending.is_some()));
+    }
+}
+
+impl Pending {
+    fn hold(&mut self, access: Access, holder: Holder) {
+        let Some(group) = self.groups.iter_mut().find(|group| group.access == access) else {
+            return self.groups.push(Group { access, oldest: holder, others: BTreeSet::new() });
+        };
+        if holder != group.oldest {
+            group.others.insert(holder.max(group.oldest));
+            group.oldest = holder.min(group.oldest);
+        }
+    }
+
+    fn escrow(&mut self, column: u16) -> &mut Escrow {
+        let place = self.escrows.iter().position(|escrow| escrow.column == column).unwrap_or_else(|| {
+            self.escrows.reserve_exact(1);
+            self.escrows.push(Escrow { column, ..Escrow::default() });
+            self.escrows.len() - 1
+        });
+        &mut self.escrows[place]
+    }
+}
+
+impl Group {
+    /// Removes the holder, and returns whether any is left.
+    fn outlasts(&mut self, holder: Holder) -> bool {
+        if holder != self.oldest {
+            self.others.remove(&holder);
+            return true;
+        }
+        self.others.pop_first().map(|next| self.oldest = next).is_some()
+    }
 }
 
 /// Ranges read, filed under the bytes that their two ends share. A range can hold a key only if
@@ -153,7 +200,8 @@ impl Ranges {
     }
 
     fn oldest_disturbed(&self, key: &Key, access: Access) -> Option<TransactionId> {
-        let lists = self.prefix_lengths.0.keys().filter_map(|&length| self.by_prefix.get(key.get(..length)?));
+        let lists =
+            self.prefix_lengths.distinct().filter_map(|length| self.by_prefix.get(key.get(..length)?));
         let disturbed = |(range, columns, _): &&(KeyRange, Columns, Holder)| {
             range.contains(key) && access.conflicts_with(Access::reading(*columns))
         };
@@ -164,6 +212,7 @@ impl Ranges {
 /// The pending deltas of one counter.
 #[derive(Default)]
 struct Escrow {
+    column: u16,
     taken: i128,
     given: i128,
     /// For each delta, the least that the counter may be with every subtraction applied, its own too.
@@ -183,10 +232,8 @@ fn ceiling(counter: &Counter) -> i128 {
 impl Escrow {
     fn admits(&self, counter: &Counter, value: i128) -> bool {
         let sum = |pending: i128, own: i128| value.checked_add(pending.checked_add(own)?);
-        let highest_floor =
-            self.floors.0.keys().next_back().map_or(floor(counter), |it| floor(counter).max(*it));
-        let lowest_ceiling =
-            self.ceilings.0.keys().next().map_or(ceiling(counter), |it| ceiling(counter).min(*it));
+        let highest_floor = self.floors.distinct().next_back().into_iter().fold(floor(counter), i128::max);
+        let lowest_ceiling = self.ceilings.distinct().next().into_iter().fold(ceiling(counter), i128::min);
         sum(self.taken, counter.amount.min(0)).is_some_and(|least| least >= highest_floor)
             && sum(self.given, counter.amount.max(0)).is_some_and(|most| most <= lowest_ceiling)
     }
@@ -198,30 +245,40 @@ impl Escrow {
         self.ceilings.insert(ceiling(counter));
     }
 
-    /// Returns whether that was the last.
-    fn remove(&mut self, counter: &Counter) -> bool {
+    /// Removes the delta if it is to this column, and returns whether any is left.
+    fn outlasts(&mut self, counter: &Counter) -> bool {
+        if counter.column != self.column {
+            return true;
+        }
         self.taken = self.taken.wrapping_sub(counter.amount.min(0));
         self.given = self.given.wrapping_sub(counter.amount.max(0));
         self.floors.remove(floor(counter));
         self.ceilings.remove(ceiling(counter));
-        self.floors.0.is_empty()
+        !self.floors.0.is_empty()
     }
 }
 
+/// In order, with counts. It seldom has more than one distinct item.
 #[derive(Default)]
-struct Multiset<T>(BTreeMap<T, u32>);
+struct Multiset<T>(SmallVec<[(T, u32); 1]>);
 
-impl<T: Ord> Multiset<T> {
+impl<T: Ord + Copy> Multiset<T> {
+    fn distinct(&self) -> impl DoubleEndedIterator<Item = T> {
+        self.0.iter().map(|(item, _)| *item)
+    }
+
     fn insert(&mut self, item: T) {
-        *self.0.entry(item).or_default() += 1;
+        match self.0.binary_search_by_key(&item, |(other, _)| *other) {
+            Ok(place) => self.0[place].1 += 1,
+            Err(place) => self.0.insert(place, (item, 1)),
+        }
     }
 
     fn remove(&mut self, item: T) {
-        if let Entry::Occupied(mut count) = self.0.entry(item) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
+        let Ok(place) = self.0.binary_search_by_key(&item, |(other, _)| *other) else { return };
+        self.0[place].1 -= 1;
+        if self.0[place].1 == 0 {
+            self.0.remove(place);
         }
     }
 }

@@ -8,15 +8,17 @@ mod claims;
 mod history;
 mod huge;
 mod intents;
+mod keys;
 
-use claims::Claims;
-use history::History;
+use claims::{Claim, Claims};
+use history::{History, Values};
 use huge::Huge;
 use intents::{Intent, Intents};
-use protocol::message::check::{Check, Footprint, FromChecker, Question, Refusal, Reply, ToChecker};
+use keys::{Footprint, Keys};
+use protocol::message::check::{Check, FromChecker, Question, Refusal, Reply, ToChecker};
 use protocol::{
     AttemptId, Changes, CheckerSeat, Context, Epoch, Fatal, Generation, KeyRange, Message, Node, NodeId,
-    Report, Time, Topology,
+    Operation, Report, Time, Topology,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,6 +66,8 @@ pub struct Checker {
     ranges: Vec<KeyRange>,
     /// The newest generation known. No other is granted.
     generation: Generation,
+    keys: Keys,
+    next_tidying: Time,
     history: History,
     intents: Intents,
     claims: Claims,
@@ -74,6 +78,8 @@ pub struct Checker {
     refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
     /// Something has happened that may decide those two.
     progressed: bool,
+    /// The stream has moved, which may have made some intents void.
+    streamed: bool,
     grants: u64,
     refusals: u64,
 }
@@ -90,6 +96,8 @@ impl Checker {
             subscriber,
             ranges: Vec::new(),
             generation,
+            keys: Keys::default(),
+            next_tidying: Time::ZERO,
             history: History::starting_after(Epoch(0)),
             intents: Intents::default(),
             claims: Claims::new(config.lease, config.max_pending),
@@ -97,6 +105,7 @@ impl Checker {
             huge: Huge::default(),
             refreshes: Vec::new(),
             progressed: false,
+            streamed: false,
             grants: 0,
             refusals: 0,
             config,
@@ -116,14 +125,14 @@ impl Checker {
 
     fn restart_history(&mut self, after: Epoch) {
         self.subscription.take().into_iter().for_each(|old| self.subscriber.unsubscribe(old));
-        self.history = History::starting_after(after);
+        self.history.restart_after(after);
         let after = (!self.ranges.is_empty()).then_some(after);
         self.subscription = Some(self.subscriber.subscribe(self.ranges.clone(), after));
     }
 
     fn follow_stream(&mut self, context: &mut Context) {
         while let Some(event) = self.subscriber.poll() {
-            self.progressed = true;
+            (self.progressed, self.streamed) = (true, true);
             match event {
                 Event::Topology(topology) => self.take_seats(&topology, context.me),
                 Event::Batch { through, epochs, .. } => {
@@ -143,34 +152,33 @@ impl Checker {
 
     fn apply(&mut self, epoch: Epoch, changes: &Changes) {
         for change in changes.iter() {
-            self.history.record(epoch, &change);
-            self.claims.stir(change.key);
+            if change.operation != Operation::Mark {
+                let slot = self.keys.slot(change.key);
+                self.history.record(epoch, &slot, change.operation);
+                self.claims.stir(&slot);
+            }
             if let Some(intent) = self.drop_intent(change.attempt) {
-                self.claims.release(intent.check.transaction, None);
+                self.claims.release(intent.transaction, None);
             }
         }
     }
 
-    fn drop_intent(&mut self, attempt: AttemptId) -> Option<Intent> {
+    fn drop_intent(&mut self, attempt: AttemptId) -> Option<Box<Intent>> {
         let intent = self.intents.remove(attempt)?;
-        intent.check.footprint.keys.iter().for_each(|(key, _)| self.claims.stir(key));
+        intent.footprint.keys.iter().for_each(|(slot, _)| self.claims.stir(slot));
         self.progressed = true;
         Some(intent)
     }
 
     fn drop_void_intents(&mut self) {
         let (position, generation) = (self.history.position(), self.generation);
-        let void = |check: &Check| {
-            check.deadline <= position
-                || check.footprint.generation < generation && generation.first_epoch() <= position
-        };
         // Without a seat, all that was granted is of an old generation.
-        let void: Vec<AttemptId> = self
-            .intents
-            .checks()
-            .filter(|check| self.ranges.is_empty() || void(check))
-            .map(|it| it.attempt)
-            .collect();
+        let is_void = |intent: &&Intent| {
+            intent.deadline <= position
+                || intent.footprint.generation < generation && generation.first_epoch() <= position
+                || self.ranges.is_empty()
+        };
+        let void: Vec<AttemptId> = self.intents.iter().filter(is_void).map(|it| it.attempt).collect();
         void.into_iter().for_each(|attempt| drop(self.drop_intent(attempt)));
     }
 
@@ -184,29 +192,41 @@ impl Checker {
 
     /// True to grant, and false to wait. Only the older of two rivals waits, so no two attempts
     /// ever wait for each other.
-    fn judge(&self, check: &Check) -> Result<bool, Refusal> {
-        let footprint = &check.footprint;
-        if check.deadline <= self.history.position() {
+    fn judge(&self, intent: &Intent) -> Result<bool, Refusal> {
+        let (footprint, position) = (&intent.footprint, self.history.position());
+        if position >= intent.deadline {
             return Err(Refusal::NotNow);
         }
         let caught_up = self.can_judge(footprint, footprint.snapshot)?;
         let values =
-            if caught_up { self.history.validate(footprint, self.history.position())? } else { Vec::new() };
-        if let Some(key) = self.claims.obstacle(check) {
+            if caught_up { self.history.validate(footprint, position, &self.keys)? } else { Values::new() };
+        if let Some(key) = self.claims.obstacle(intent) {
             return Err(Refusal::Claimed(key.clone()));
         }
-        match self.intents.oldest_rival(footprint, &values) {
-            Some((rival, key)) if rival < check.transaction => Err(Refusal::Pending(key)),
+        match self.intents.oldest_rival(footprint, &values, &self.keys) {
+            Some((rival, key)) if rival < intent.transaction => Err(Refusal::Pending(key)),
             rival => Ok(caught_up && rival.is_none()),
         }
     }
 
+    fn consider(&mut self, check: Check, context: &mut Context) {
+        let Check { attempt, transaction, deadline, footprint } = check;
+        if self.intents.get(attempt).is_none() {
+            let footprint = self.keys.look_up(footprint);
+            self.decide(
+                Box::new(Intent { attempt, transaction, deadline, footprint, granted: false }),
+                context,
+            );
+        }
+    }
+
     /// An attempt that waits holds its intents meanwhile, or a stream of newcomers could starve it.
-    fn decide(&mut self, check: Check, context: &mut Context) {
-        let attempt = check.attempt;
-        let result = match self.judge(&check) {
+    fn decide(&mut self, mut intent: Box<Intent>, context: &mut Context) {
+        let attempt = intent.attempt;
+        let result = match self.judge(&intent) {
             Ok(granted) => {
-                self.intents.insert(Intent { check, granted });
+                intent.granted = granted;
+                self.intents.insert(intent);
                 if !granted {
                     return self.undecided.push(attempt);
                 }
@@ -227,24 +247,20 @@ impl Checker {
             context.send(attempt.gateway, FromChecker::Checked { attempt, result: Err(Refusal::NotNow) });
         } else if check.footprint.keys.len() > self.config.huge_keys {
             self.huge.hold_back(check);
-        } else if !self.intents.contains(attempt) {
-            self.decide(check, context);
+        } else {
+            self.consider(check, context);
         }
     }
 
     fn attend_to_huge(&mut self, context: &mut Context) -> Time {
-        for check in self.huge.take_due() {
-            if !self.intents.contains(check.attempt) {
-                self.decide(check, context);
-            }
-        }
+        self.huge.take_due().into_iter().for_each(|check| self.consider(check, context));
         self.subscriber.ask_for_grace(self.huge.grace(&self.intents));
         if self.huge.waiting() > 0 { context.now } else { Time::NEVER }
     }
 
     fn refresh(&mut self, from: NodeId, id: u64, footprint: Footprint, to: Epoch, context: &mut Context) {
         let result = match self.can_judge(&footprint, to) {
-            Ok(true) => self.history.validate(&footprint, to).map(drop),
+            Ok(true) => self.history.validate(&footprint, to, &self.keys).map(drop),
             Ok(false) if self.refreshes.len() < self.config.max_pending => {
                 return self.refreshes.push((from, id, footprint, to));
             }
@@ -254,15 +270,14 @@ impl Checker {
     }
 
     fn reconsider(&mut self, context: &mut Context) {
-        self.drop_void_intents();
         for attempt in std::mem::take(&mut self.undecided) {
-            let Some(Check { footprint, .. }) = self.intents.undecided(attempt) else { continue };
+            let Some(Intent { footprint, granted: false, .. }) = self.intents.get(attempt) else { continue };
             // Going over a large one at every step of the stream would keep the stream from catching up.
             if self.can_judge(footprint, footprint.snapshot) == Ok(false) {
                 self.undecided.push(attempt);
             } else {
                 let intent = self.drop_intent(attempt).expect("it is undecided");
-                self.decide(intent.check, context);
+                self.decide(intent, context);
             }
         }
         for (from, id, footprint, to) in std::mem::take(&mut self.refreshes) {
@@ -289,14 +304,15 @@ impl Node for Checker {
                 self.drop_intent(attempt);
             }
             ToChecker::Ask { id, question: Question::Refresh { footprint, to } } => {
+                let footprint = self.keys.look_up(footprint);
                 self.refresh(from, id, footprint, to, context);
             }
             ToChecker::Ask { id, question: Question::Claim { claim, wait } } => {
-                self.claims.claim(id, claim, wait, &self.history, &self.intents, context);
+                self.claims.claim(id, Claim::look_up(claim, &mut self.keys), wait, context);
             }
             ToChecker::Ask { id, question: Question::Pick { claim, eligible, want } } => {
                 let picks =
-                    self.claims.pick(claim, eligible, want, &self.history, &self.intents, context.now);
+                    self.claims.pick(Claim::look_up(claim, &mut self.keys), eligible, want, context.now);
                 context.send(from, FromChecker::Reply { id, reply: Reply::Picked(picks) });
             }
             ToChecker::Release { transaction, keys } => self.claims.release(transaction, keys),
@@ -306,12 +322,19 @@ impl Node for Checker {
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         self.follow_stream(context);
+        if std::mem::take(&mut self.streamed) {
+            self.drop_void_intents();
+        }
+        if context.now >= self.next_tidying {
+            self.keys.tidy();
+            self.next_tidying = context.now + self.config.history_time;
+        }
         if self.progressed {
             self.reconsider(context);
             self.progressed = false;
         }
         let next_huge = self.attend_to_huge(context);
-        let next_lapse = self.claims.tick(&self.history, &self.intents, context);
+        let next_lapse = self.claims.tick(context);
         Ok(next_lapse.min(next_huge).min(self.subscriber.tick(context)))
     }
 

@@ -1,0 +1,144 @@
+//! One slot for each key of which anything is known, found by hashing.
+//!
+//! A message's keys are looked up once, as it arrives. From then on history, intents and claims hold
+//! the slots themselves, and a slot lasts for as long as one of them does. Only a range that was read
+//! needs keys in order, so a table is sorted when a range first asks, and stays so while ranges do.
+
+use crate::claims::Queue;
+use crate::history::Record;
+use crate::intents::Pending;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use protocol::message::check::{self, Access, Counter};
+use protocol::row::Columns;
+use protocol::{Epoch, Generation, Key, KeyRange};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::rc::{Rc, Weak};
+
+pub struct Slot {
+    pub key: Key,
+    hash: u64,
+    pub table: Rc<Table>,
+    pub record: RefCell<Record>,
+    pub pending: RefCell<Option<Box<Pending>>>,
+    pub queue: RefCell<Queue>,
+}
+
+/// The slots of one table in one bucket. Being many and small, tables grow without long pauses.
+pub struct Table {
+    pub prefix: Prefix,
+    /// These two spare a range the sorting of a table in which it can meet nothing.
+    pub changed: Cell<Epoch>,
+    pub pending: Cell<usize>,
+    slots: RefCell<HashTable<(u64, Weak<Slot>)>>,
+    sorted: RefCell<Option<BTreeMap<Key, Weak<Slot>>>>,
+    order_was_used: Cell<bool>,
+}
+
+/// A key's bucket and table. Of two keys, the smaller never has the greater prefix.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Prefix(u64);
+
+impl Prefix {
+    pub fn of(key: &[u8]) -> Prefix {
+        let byte = |place| u64::from(key.get(place).copied().unwrap_or(0));
+        Prefix((0..Key::PREFIX_LENGTH).fold(0, |prefix, place| prefix << 8 | byte(place)))
+    }
+}
+
+/// A [`check::Footprint`] whose keys have been looked up.
+pub struct Footprint {
+    pub generation: Generation,
+    pub snapshot: Epoch,
+    pub keys: Vec<(Rc<Slot>, Access)>,
+    /// None is empty.
+    pub ranges: Vec<(KeyRange, Columns)>,
+    pub counters: Vec<(Rc<Slot>, Counter)>,
+}
+
+#[derive(Default)]
+pub struct Keys {
+    tables: BTreeMap<Prefix, Rc<Table>>,
+}
+
+impl Keys {
+    pub fn slot(&mut self, key: &[u8]) -> Rc<Slot> {
+        let (prefix, hash) = (Prefix::of(key), FixedState::default().hash_one(key));
+        let table = self.tables.entry(prefix).or_insert_with(|| Rc::new(Table::new(prefix)));
+        let mut slots = table.slots.borrow_mut();
+        let alike = slots.iter_hash(hash).filter(|(other, _)| *other == hash);
+        if let Some(slot) = alike.filter_map(|(_, slot)| slot.upgrade()).find(|slot| *slot.key == *key) {
+            return slot;
+        }
+        let (record, pending, queue) = Default::default();
+        let slot = Rc::new(Slot { key: key.into(), hash, table: table.clone(), record, pending, queue });
+        slots.insert_unique(hash, (hash, Rc::downgrade(&slot)), |(hash, _)| *hash);
+        if let Some(sorted) = &mut *table.sorted.borrow_mut() {
+            sorted.insert(key.into(), Rc::downgrade(&slot));
+        }
+        slot
+    }
+
+    pub fn look_up(&mut self, footprint: check::Footprint) -> Footprint {
+        let check::Footprint { generation, snapshot, keys, mut ranges, counters } = footprint;
+        ranges.retain(|(range, _)| !range.is_empty());
+        let keys = keys.iter().map(|(key, access)| (self.slot(key), *access)).collect();
+        let counters = counters.iter().map(|(key, counter)| (self.slot(key), *counter)).collect();
+        Footprint { generation, snapshot, keys, ranges, counters }
+    }
+
+    /// The slots in `range` that pass `test`, from the tables that are `worth` looking in.
+    pub fn within<'a>(
+        &'a self,
+        range: &'a KeyRange,
+        worth: impl Fn(&Table) -> bool + 'a,
+        test: impl Fn(&Slot) -> bool + 'a,
+    ) -> impl Iterator<Item = Rc<Slot>> + 'a {
+        let tables = self.tables.range(Prefix::of(&range.start)..=Prefix::of(&range.end));
+        tables.filter(move |(_, table)| worth(table)).flat_map(move |(_, table)| table.within(range, &test))
+    }
+
+    /// Gives back the memory, and stops keeping the order, that nothing has needed since the last call.
+    pub fn tidy(&mut self) {
+        self.tables.retain(|_, table| {
+            let mut slots = table.slots.borrow_mut();
+            let ample = 4 * slots.len();
+            slots.shrink_to(ample, |(hash, _)| *hash);
+            if !table.order_was_used.take() {
+                table.sorted.take();
+            }
+            !slots.is_empty()
+        });
+    }
+}
+
+impl Table {
+    fn new(prefix: Prefix) -> Table {
+        let (changed, pending, slots, sorted, order_was_used) = Default::default();
+        Table { prefix, changed, pending, slots, sorted, order_was_used }
+    }
+
+    fn within(&self, range: &KeyRange, test: impl Fn(&Slot) -> bool) -> Vec<Rc<Slot>> {
+        self.order_was_used.set(true);
+        let mut sorted = self.sorted.borrow_mut();
+        let sorted = sorted.get_or_insert_with(|| {
+            let slots = self.slots.borrow();
+            slots.iter().filter_map(|(_, slot)| Some((slot.upgrade()?.key.clone(), slot.clone()))).collect()
+        });
+        let slots = sorted.range::<Key, _>(&range.start..&range.end).filter_map(|(_, slot)| slot.upgrade());
+        slots.filter(|slot| test(slot)).collect()
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let mut slots = self.table.slots.borrow_mut();
+        let listing = slots.find_entry(self.hash, |(_, slot)| std::ptr::eq(slot.as_ptr(), self));
+        listing.unwrap_or_else(|_| panic!("{:?} is not in its table", self.key)).remove();
+        if let Some(sorted) = &mut *self.table.sorted.borrow_mut() {
+            sorted.remove(&self.key);
+        }
+    }
+}
