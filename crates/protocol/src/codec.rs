@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Peers and files of another version are refused.
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u16 = 2;
 
 /// The most that one transaction may write, as encoded.
 pub const MAX_WRITE_SET_BYTES: usize = 256 << 20;

@@ -3,6 +3,9 @@
 //! A key is `bucket · table · columns`, and everything below SQL orders keys as plain bytes. The
 //! bucket is a hash of the first key column, so every table is spread over the whole key space and
 //! stays ordered within each bucket. Reading a table in order is a merge of 256 scans.
+//!
+//! The table is not hashed. So the rows that one customer or one event has in several tables lie
+//! together, and a transaction that changes them all asks one checker.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
@@ -42,11 +45,11 @@ impl Key {
         Key(bytes)
     }
 
-    /// The bucket of the rows of `table` whose first key column is encoded as `first_column`.
+    /// The bucket of the rows, of any table, whose first key column is encoded as `first_column`.
     /// Stored data depends on this function: FNV-1a, then a multiplication to mix it.
-    pub fn bucket_for(table: TableId, first_column: &[u8]) -> u8 {
+    pub fn bucket_for(first_column: &[u8]) -> u8 {
         let step = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
-        let hash = table.0.to_be_bytes().iter().chain(first_column).fold(0xcbf2_9ce4_8422_2325, step);
+        let hash = first_column.iter().fold(0xcbf2_9ce4_8422_2325, step);
         ((hash ^ (hash >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
     }
 
@@ -219,7 +222,7 @@ mod tests {
     fn rising_ids_fill_the_buckets_evenly() {
         let mut counts = [0u32; 256];
         for id in 0..256_000u64 {
-            counts[usize::from(Key::bucket_for(TableId(20), &id.to_be_bytes()))] += 1;
+            counts[usize::from(Key::bucket_for(&id.to_be_bytes()))] += 1;
         }
         assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
     }

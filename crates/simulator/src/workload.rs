@@ -28,7 +28,7 @@ const SCRATCH: TableId = TableId(1004);
 const CATALOG: TableId = TableId(1005);
 
 fn key(table: TableId, id: u8) -> Key {
-    Key::new(Key::bucket_for(table, &[id]), table, &[id])
+    Key::new(Key::bucket_for(&[id]), table, &[id])
 }
 
 /// All seats are in one bucket, as those of one event are.

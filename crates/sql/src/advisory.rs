@@ -67,7 +67,7 @@ enum Holder {
 fn lock_key(arguments: &[Value]) -> Key {
     let mut name = vec![arguments.len() as u8];
     arguments.iter().for_each(|argument| datum::key::encode(argument, false, &mut name));
-    Key::new(Key::bucket_for(ADVISORY_LOCKS, &name), ADVISORY_LOCKS, &name)
+    Key::new(Key::bucket_for(&name), ADVISORY_LOCKS, &name)
 }
 
 /// Apart from the lock's row, so that renewing it disturbs no commit.

@@ -29,7 +29,7 @@ pub enum Outcome {
 
 pub(crate) fn key_of(id: u64) -> Key {
     let columns = id.to_be_bytes();
-    Key::new(Key::bucket_for(TableId::OUTCOMES, &columns), TableId::OUTCOMES, &columns)
+    Key::new(Key::bucket_for(&columns), TableId::OUTCOMES, &columns)
 }
 
 fn record(committed: bool) -> Bytes {

@@ -53,7 +53,7 @@ impl Stream {
         let name = me.0.to_be_bytes();
         let mut stream = Stream {
             subscriber: Subscriber::new(seed, config),
-            receipt_key: Key::new(Key::bucket_for(TableId::RECEIPTS, &name), TableId::RECEIPTS, &name),
+            receipt_key: Key::new(Key::bucket_for(&name), TableId::RECEIPTS, &name),
             position: None,
             advanced: Time::ZERO,
             schema_versions: VecDeque::new(),

@@ -174,8 +174,7 @@ impl Client {
             if self.percent(35) { (count, 0..=stock - count) } else { (-count, count + kept_back..=stock) };
         if transaction.add(&key(STOCK, 0), FIRST, amount, allowed).await? {
             let id = self.tag().to_be_bytes();
-            transaction
-                .set(&Key::new(Key::bucket_for(ORDERS, &id), ORDERS, &id), self.row(-amount as i64, 0))?;
+            transaction.set(&Key::new(Key::bucket_for(&id), ORDERS, &id), self.row(-amount as i64, 0))?;
         }
         Ok(())
     }

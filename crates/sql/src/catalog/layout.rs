@@ -55,7 +55,7 @@ impl IndexLayout {
         let mut bucket = None;
         for value in values {
             datum::key::encode(value, false, scratch);
-            bucket.get_or_insert_with(|| Key::bucket_for(self.storage, scratch));
+            bucket.get_or_insert_with(|| Key::bucket_for(scratch));
         }
         Key::new(bucket.expect("a key has a column"), self.storage, scratch)
     }

@@ -37,11 +37,7 @@ impl Prefixes<'_> {
             self.scratch.clear();
             datum::key::encode(value, false, self.scratch);
             if self.columns == 0 {
-                self.keys.push(Key::new(
-                    Key::bucket_for(self.storage, self.scratch),
-                    self.storage,
-                    self.scratch,
-                ));
+                self.keys.push(Key::new(Key::bucket_for(self.scratch), self.storage, self.scratch));
             }
             self.keys.extend(leading.iter().map(|key| extended(key, self.scratch)));
         }

@@ -207,7 +207,7 @@ async fn set(
 
 fn key(sequence: &Sequence) -> Key {
     let columns = sequence.incarnation.to_be_bytes();
-    Key::new(Key::bucket_for(SEQUENCES, &columns), SEQUENCES, &columns)
+    Key::new(Key::bucket_for(&columns), SEQUENCES, &columns)
 }
 
 async fn read(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {

@@ -63,7 +63,7 @@ impl Recipe {
         match self {
             Recipe::Always(key) => Some(key.clone()),
             Recipe::FromParameters(table, places) => {
-                let mut key = Key::new(Key::bucket_for(*table, known.get(*places.first()?)?), *table, &[]);
+                let mut key = Key::new(Key::bucket_for(known.get(*places.first()?)?), *table, &[]);
                 for &place in places {
                     key.extend(known.get(place)?);
                 }
@@ -183,7 +183,7 @@ mod tests {
 
     fn key(columns: &[i64]) -> Key {
         let columns = known(columns);
-        Key::new(Key::bucket_for(ORDERS, &columns.bytes[columns.places[0].clone()]), ORDERS, &columns.bytes)
+        Key::new(Key::bucket_for(&columns.bytes[columns.places[0].clone()]), ORDERS, &columns.bytes)
     }
 
     fn foreseen(habits: &Habits, known: &Parameters) -> Vec<Key> {
