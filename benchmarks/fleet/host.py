@@ -1,96 +1,47 @@
 #!/usr/bin/env python3
 """One host's share of a trial on many machines. Run each command on all hosts at once, with the same arguments.
 
-  start [PLAN_ARGUMENT...]  Run this host's processes, and wait until the cluster is healthy. With the arguments
-                            of `ledgerline plan`, init first. Without, come back after a crash
+  start [PLAN_ARGUMENT...]  Run this host's processes and its sampler, and wait until the cluster is healthy. With
+                            the arguments of `ledgerline plan`, init first. Without, also come back after a crash
   init PLAN_ARGUMENT...     Prepare the disk. Do this apart from start if hosts may begin seconds apart
   bench BENCH_ARGUMENT...   Beside each gateway, run one part of `ledgerline bench`
+  disturb KIND [OPTION...]  In the background, pause the journals, freeze a subscriber, or kill the sequencer's leader
+  calm                      End every disturbance
+  record [OPTION...]        Run `ledgerline faults record` through a few gateways, and check its history in place
   ledgerline ARGUMENT...    On the leading host, run status, verify or the like
-  stop                      End what this script started, and delete the data
+  logs                      Add the end of this host's log to its results
+  stop                      Do that, end what this script started, and delete the data
 
 The leading host is the first that has a gateway. It prints the results, and the others only their errors.
 
   FLEET_DIR          where to make the directory for this host's data (default: .)
-  FLEET_OUT          where results go, which are small (default: out)
+  FLEET_OUT          where results go, for report.py (default: out)
   FLEET_HOST         this host's name in the plan (default: its host name)
   FLEET_CREDENTIALS  what `ledgerline certificates` made. Without it anyone can connect
   FLEET_TCP          if set, the benchmark calls its gateway by TCP and not by its Unix socket
   LEDGERLINE         the binary (default: target/release/ledgerline)
 """
 
-import contextlib
-import gzip
 import hashlib
+import json
 import os
-import re
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-NAME = os.environ.get("FLEET_HOST") or socket.gethostname()
-HOME = Path(os.environ.get("FLEET_DIR", "."), f"fleet-{NAME}").absolute()
-OUT = Path(os.environ.get("FLEET_OUT", "out")).absolute()
-CREDENTIALS = os.environ.get("FLEET_CREDENTIALS")
-BINARY = os.environ.get("LEDGERLINE") or Path(__file__).resolve().parents[2] / "target/release/ledgerline"
-PLAN, DATA = HOME / "cluster.toml", HOME / "data"
-SITE = ["--file", PLAN, "--host", NAME, "--dir", DATA] + (["--credentials", CREDENTIALS] if CREDENTIALS else ["--insecure"])
+import disturb as disturbances
+from here import BINARY, CREDENTIALS, DATA, HOME, NAME, OUT, PLAN
+from here import birth, hosts, is_leading, keep, launch, nodes, run, started, url
+
+SITE = ["--file", PLAN, "--host", NAME, "--dir", DATA, *(["--credentials", CREDENTIALS] if CREDENTIALS else ["--insecure"])]
 # `ledgerline init` refuses to join a cluster that has begun, so the quicker hosts wait for the slower.
 INIT_GRACE_S = 5
-LOG_TAIL_BYTES = 16 << 10
-
-
-def hosts(role=""):
-    return re.findall(rf'host = "([^"]+)".*run = .*{role}', PLAN.read_text())
-
-
-def is_leading():
-    return hosts("gateway")[0] == NAME
-
-
-def url(host):
-    port = re.search(r"clients = (\d+)", PLAN.read_text())[1]
-    return f"postgres://ledgerline@{host}:{port}/ledgerline" + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
-
-
-def run(*arguments):
-    """Runs the binary. What it prints is kept in the results too."""
-    password = {"PGPASSWORD": Path(CREDENTIALS, "password").read_text().strip()} if CREDENTIALS else {}
-    pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    with subprocess.Popen([BINARY, *arguments], env=os.environ | password, **pipes) as process:
-        with open(OUT / f"{NAME}.txt", "a", buffering=1) as transcript:
-            print(f"$ {time.time():.0f}", *sys.argv[1:], file=transcript)
-            for line in process.stdout:
-                transcript.write(line)
-                print(line, end="", flush=True)
-    return process.returncode
-
-
-def keep(kind, text):
-    with gzip.open(OUT / f"{NAME}.{kind}.gz", "at") as results:
-        results.write(text)
-
-
-def launch(name, *command):
-    """In the background, until `stop`."""
-    with open(HOME / "log", "a") as log:
-        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
-    (HOME / f"{name}.pid").write_text(f"{process.pid} {birth(process.pid)}")
-
-
-def birth(pid):
-    """Tells a process from a later one with the same id. None once it has ended."""
-    with contextlib.suppress(OSError):
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        return None if fields[0] == "Z" else fields[19]
-
-
-def launched(pattern):
-    records = [path.read_text().split() for path in HOME.glob(f"{pattern}.pid")]
-    return [int(record[0]) for record in records if record and birth(record[0]) == record[-1]]
+LOG_TAIL_BYTES = 64 << 10
+# The recorder runs several probes for each gateway, all on one thread.
+RECORDED_GATEWAYS = 6
 
 
 def init(*arguments):
@@ -113,12 +64,14 @@ def start(*arguments):
             return 1
         time.sleep(INIT_GRACE_S)
     is_new = not (DATA / "running.json").exists()
-    if not launched("supervisor"):
+    if not started("supervisor"):
         launch("supervisor", BINARY, "run", *SITE)
-    if is_new and is_leading():
-        return ledgerline("status", "--wait=120")
+    if not started("sampler"):
+        launch("sampler", sys.executable, Path(__file__).with_name("sample.py"))
     time.sleep(1)
-    return 0 if launched("supervisor") else (HOME / "log").read_text()[-1000:]
+    if not started("supervisor"):
+        return log_tail()[-1000:]
+    return ledgerline("status", "--wait=120") if is_new else 0
 
 
 def bench(command, *arguments):
@@ -126,10 +79,31 @@ def bench(command, *arguments):
     if NAME not in gateways:
         return 0
     saving = [] if command in ("load", "audit") else ["--save", summary]
-    status = run("bench", command, *arguments, *saving, f"--part={gateways.index(NAME)}/{len(gateways)}", url(NAME))
+    gateway = url(NAME) + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
+    status = run("bench", command, *arguments, *saving, f"--part={gateways.index(NAME)}/{len(gateways)}", gateway)
     if summary.exists():
-        keep("bench", summary.read_text())
+        keep("bench", json.dumps({"command": " ".join((command, *arguments))} | json.loads(summary.read_text())) + "\n")
         summary.unlink()
+    return status
+
+
+def disturb(*arguments):
+    disturbances.parse(arguments)
+    launch("disturbance", sys.executable, disturbances.__file__, *arguments)
+
+
+def calm():
+    end(lambda: started("disturbance"), signal.SIGTERM)
+
+
+def record(*options):
+    """On one host, since the check of freshness needs one clock."""
+    gateways, history = hosts("gateway"), HOME / "history.jsonl"
+    if NAME != gateways[-1]:
+        return 0
+    status = run("faults", "record", *options, "--history", history, *map(url, gateways[-RECORDED_GATEWAYS:]))
+    if status and history.exists():
+        keep("history", history.read_text())
     return status
 
 
@@ -137,19 +111,32 @@ def ledgerline(*arguments):
     return run(*arguments, "--dir", DATA) if is_leading() else 0
 
 
+def log_tail():
+    return (HOME / "log").read_text(errors="replace")[-LOG_TAIL_BYTES:] if (HOME / "log").exists() else ""
+
+
+def logs():
+    if log_tail():
+        keep("log", log_tail())
+        (HOME / "log").write_text("")
+
+
 def stop():
-    for pid in launched("*"):
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(pid, signal.SIGKILL)
-    while launched("*"):
-        time.sleep(0.05)
-    if (HOME / "log").exists():
-        keep("log", (HOME / "log").read_text(errors="replace")[-LOG_TAIL_BYTES:])
+    calm()
+    logs()
+    births = {pid: birth(pid) for pid in [*started(), *nodes()]}
+    end(lambda: [pid for pid in births if births[pid] and birth(pid) == births[pid]], signal.SIGKILL)
     shutil.rmtree(HOME, ignore_errors=True)
 
 
+def end(survivors, number):
+    disturbances.signal_all(survivors(), number)
+    while survivors():
+        time.sleep(0.05)
+
+
 def main(command="", *arguments):
-    commands = {it.__name__: it for it in (init, start, bench, ledgerline, stop)}
+    commands = {it.__name__: it for it in (start, init, bench, disturb, calm, record, ledgerline, logs, stop)}
     if command not in commands:
         return __doc__
     OUT.mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,216 @@
+#!/usr/bin/env python3
+"""Sums up what host.py left on the hosts, for one round of one run. With --out it also draws, with matplotlib."""
+
+import argparse
+import csv
+import json
+import zlib
+from collections import defaultdict
+from pathlib import Path
+from statistics import mean, median
+
+P99_MS_MAX = 100
+# A fault is over once so many seconds in a row are within that.
+CALM_SECONDS = 3
+SHOWN = 4
+LATENCIES = ("commit", "refusal", "read")
+
+
+def read(directories, pattern):
+    """The JSON lines of each host. A file may have been cut off anywhere."""
+    lines = defaultdict(list)
+    for path in sorted(path for directory in directories for path in directory.rglob(f"*.{pattern}")):
+        data, host = path.read_bytes(), path.name.removesuffix(f".{pattern}")
+        if pattern.endswith(".gz"):
+            packed, data = data, b""
+            while packed:
+                member = zlib.decompressobj(zlib.MAX_WBITS | 16)
+                data, packed = data + member.decompress(packed), member.unused_data
+        lines[host] += map(json.loads, data.split(b"\n")[:-1])
+    return lines
+
+
+def read_samples(directories):
+    samples = defaultdict(dict)
+    for life, lines in read(directories, "samples.gz").items():
+        samples[life.rpartition(".")[0]] |= {line["at"]: line for line in lines}
+    return samples
+
+
+def start_of(figures):
+    return figures["from_unix_ms"] / 1000
+
+
+def p99(figures, kind):
+    return (figures[f"{kind}_ms"] or {}).get("p99")
+
+
+def recovery_s(timeline, at):
+    """From a fault to the end of the last slow second, before a calm. None if the run ended first."""
+    end, calm = at, 0
+    for second in timeline:
+        if start_of(second) + 1 > at and second["offered_per_s"]:
+            end, calm = (end, calm + 1) if second["p99_within_100_ms"] else (start_of(second) + 1, 0)
+            # A fault may take a moment to tell, and its time may be a little off.
+            if calm >= CALM_SECONDS + (2 if end == at else 0):
+                return round(end - at, 1)
+    return None
+
+
+def usage(samples, window, commits_per_s):
+    """Means over the seconds of `window`: by role, by host, and by the stage at which gateways waited."""
+    roles, hosts, stages = defaultdict(lambda: defaultdict(float)), {}, defaultdict(lambda: defaultdict(lambda: [0, 0]))
+    for host, lines in samples.items():
+        lines = [lines[at] for at in window if at in lines]
+        if not lines:
+            continue
+        cores = lines[0]["cores"]
+        hosts[host] = {name: mean(line[name] for line in lines) / cores for name in ("busy", "steal")}
+        hosts[host] |= {"packets": mean(line["packets"] for line in lines), "cores": cores}
+        hosts[host]["roles"] = [role for role in lines[0]["messages"]]
+        for role in {role for line in lines for role in line["processes"]}:
+            seconds = [line["processes"].get(role, [[0, 0]]) for line in lines]
+            messages = [line["messages"].get(role, [0]) for line in lines]
+            row = roles[role]
+            row["processes"] += max(map(len, seconds))
+            row["cores"] += mean(sum(cpu for cpu, _ in second) for second in seconds) / 100
+            row["messages"] += mean(map(sum, messages))
+            row["most_messages"] = max(row["most_messages"], mean(map(max, messages)))
+            row["most_mib"] = max(row["most_mib"], *(mib for second in seconds for _, mib in second))
+            most = mean(max(cpu for cpu, _ in second) for second in seconds) / 100
+            if most >= row["most_cores"]:
+                row["most_cores"], row["busiest"] = most, host
+        for stage, counts in (item for line in lines for item in line["waits"].items()):
+            stages[stage][host] = [total + count / len(lines) for total, count in zip(stages[stage][host], counts)]
+    for row in roles.values():
+        row["us_per_commit"] = row["cores"] * 1e6 / max(1, commits_per_s)
+    waits = {}
+    for stage, by_host in stages.items():
+        count, microseconds = map(sum, zip(*by_host.values()))
+        if count:
+            worst = max((total / count / 1000, host) for host, (count, total) in by_host.items() if count)
+            waits[stage] = {"per_s": count, "mean_ms": microseconds / count / 1000, "worst_ms": worst[0], "host": worst[1]}
+    return {"roles": dict(sorted(roles.items(), key=lambda item: -item[1]["cores"])), "hosts": hosts, "waits": waits}
+
+
+def describe(run, figures, used, faults, pauses):
+    hosts, commits = used["hosts"], figures["commits_per_s"]
+    latencies = ", ".join(f"{kind} {p99(figures, kind):.1f}" for kind in LATENCIES if p99(figures, kind))
+    yield f"{run['command']}: {commits:.0f} commits/s, {figures['reads_per_s']:.0f} reads/s, p99 ms: {latencies}"
+    yield from (f"PROBLEM: {problem}" for problem in run["problems"])
+    if hosts:
+        cores, busy = (sum(host["cores"] * weight(host) for host in hosts.values()) for weight in (lambda _: 1, lambda it: it["busy"]))
+        yield f"{figures['seconds']:.0f} s on {len(hosts)} hosts: {busy / 100:.1f} of {cores} cores busy, {commits / cores:.0f} commits/s for each core"
+        yield "role       count   cores us/commit messages/s | most: MiB messages/s cores"
+        for role, it in used["roles"].items():
+            total = f"{role:10}{it['processes']:6.0f}{it['cores']:8.1f}{it['us_per_commit']:10.0f}{it['messages']:11.0f}"
+            yield f"{total} |{it['most_mib']:10.0f}{it['most_messages']:11.0f}{it['most_cores']:6.2f} {it['busiest']}"
+        for name, label in (("busy", "busy %"), ("steal", "steal %"), ("packets", "packets/s")):
+            worst = sorted(hosts, key=lambda host: -hosts[host][name])[:SHOWN]
+            worst = ", ".join(f"{host} {hosts[host][name]:.0f} ({'+'.join(hosts[host]['roles'])})" for host in worst)
+            yield f"{label}: median {median(host[name] for host in hosts.values()):.0f}; {worst}"
+    for stage, it in used["waits"].items():
+        yield f"wait for {stage:10}{it['per_s']:9.0f}/s {it['mean_ms']:6.2f} ms; at worst {it['worst_ms']:.2f} ms on {it['host']}"
+    if pauses and "journal" in used["roles"]:
+        share = sum(pauses) / 1000 / figures["seconds"] / used["roles"]["journal"]["processes"]
+        yield f"journal replicas were paused {len(pauses)} times, for {share:.2%} of their time"
+    for fault in faults:
+        back = "NOT back before the end" if fault["recovery_s"] is None else f"back after {fault['recovery_s']} s"
+        yield f"second {fault['at'] - run['began']:.1f}: {fault['event']}; p99 {back}"
+
+
+def tabulate(run, samples):
+    """A row for each second of the run."""
+    roles = sorted({role for lines in samples.values() for line in lines.values() for role in line["processes"]})
+    for second in run["timeline"]:
+        if second["offered_per_s"] is None and run["offered_per_s"]:
+            continue
+        lines = [lines[at] for lines in samples.values() if (at := round(start_of(second))) in lines]
+        processes = {role: [it for line in lines for it in line["processes"].get(role, [])] for role in roles}
+        row = {"second": round(start_of(second) - run["began"], 1)}
+        row |= {name: second[name] for name in ("offered_per_s", "commits_per_s", "reads_per_s", "failed")}
+        row |= {f"{kind}_p99_ms": p99(second, kind) for kind in LATENCIES}
+        row["router_most_mib"] = max((mib for _, mib in processes.get("router", [])), default=None)
+        yield row | {f"{role}_cores": sum(cpu for cpu, _ in processes[role]) / 100 for role in roles}
+
+
+def draw(rows, faults, title, path):
+    import matplotlib.pyplot as plt
+
+    def column(name):
+        return [float("nan") if row[name] is None else row[name] for row in rows]
+
+    plt.rcParams.update({"svg.fonttype": "none", "axes.spines.top": False, "axes.spines.right": False})
+    figure, (commits, latency, memory, cpu) = plt.subplots(4, sharex=True, figsize=(9, 9), layout="constrained")
+    seconds = column("second")
+    commits.step(seconds, column("offered_per_s"), where="post", label="offered", color="0.7")
+    commits.step(seconds, column("commits_per_s"), where="post", label="committed")
+    for kind in LATENCIES:
+        latency.step(seconds, column(f"{kind}_p99_ms"), where="post", label=kind)
+    latency.axhline(P99_MS_MAX, color="0.7")
+    memory.plot(seconds, column("router_most_mib"), label="largest router")
+    roles = sorted((name for name in rows[0] if name.endswith("_cores")), key=lambda name: -sum(column(name)))
+    cpu.stackplot(seconds, *map(column, roles), labels=[name.removesuffix("_cores") for name in roles])
+    commits.set(ylabel="commits/s", ylim=(0, None), title=title)
+    latency.set(ylabel="p99, ms", yscale="log")
+    memory.set(ylabel="resident MiB", ylim=(0, 1.2 * max(row["router_most_mib"] or 1 for row in rows)))
+    cpu.set(ylabel="cores", xlabel="seconds")
+    for panel in figure.axes:
+        panel.legend(frameon=False, loc="upper left", bbox_to_anchor=(1, 1), fontsize=8)
+        for second, _ in faults:
+            panel.axvline(second, color="#c4542c", linestyle=":")
+    for second, label in faults:
+        commits.text(second, 0, f" {label}", rotation=90, ha="right", va="bottom", fontsize=8, color="#c4542c")
+    figure.savefig(path)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directories", nargs="+", type=Path, help="searched to any depth")
+    parser.add_argument("--list", action="store_true", help="show every run and round, with its number")
+    parser.add_argument("--run", type=int, default=-1, help="default: the last")
+    parser.add_argument("--round", type=int, help="default: the one that the run reported")
+    parser.add_argument("--fault", nargs=2, action="append", default=[], metavar=("UNIX_TIME", "WHAT"), help="made from outside")
+    parser.add_argument("--commit", help="what was measured, for the record")
+    parser.add_argument("--out", metavar="STEM", help="write STEM.json, STEM.csv and STEM.svg")
+    options = parser.parse_args()
+
+    runs = {start_of(run): run for runs in read(options.directories, "bench.gz").values() for run in runs}
+    runs = [runs[start] for start in sorted(runs)]
+    if options.list:
+        for number, run in enumerate(runs):
+            print(f"run {number}: {run['command']}")
+            for number, it in enumerate(run["ramp"] or [run]):
+                print(f"  round {number}: {it['commits_per_s']:.0f} commits/s for {it['seconds']:.0f} s, p99 {p99(it, 'commit')} ms")
+        return
+    run, samples = runs[options.run], read_samples(options.directories)
+    run["began"], ended = start_of(run["timeline"][0]), start_of(run["timeline"][-1])
+    figures = run if options.round is None else (run["ramp"] or [run])[options.round]
+    first, last = start_of(figures), start_of(figures) + figures["seconds"]
+    used = usage(samples, range(int(first) + 1, int(last)), figures["commits_per_s"])
+
+    events = [event for events in read(options.directories, "events").values() for event in events]
+    events += [{"at": float(at), "event": what} for at, what in options.fault]
+    pauses = [event["ms"] for event in events if "ms" in event and first <= event["at"] < last]
+    events = sorted((event for event in events if "ms" not in event), key=lambda event: event["at"])
+    faults = [it | {"recovery_s": recovery_s(run["timeline"], it["at"])} for it in events if run["began"] <= it["at"] < ended]
+    subscriber = [it["event"] for it in events if it["at"] < first and it["event"].startswith("subscriber")]
+    lines = list(describe(run, figures, used, faults, pauses))
+    lines += ["a subscriber was frozen when the round began"] * (subscriber[-1:] == ["subscriber frozen"])
+    print(*lines, sep="\n")
+
+    if options.out:
+        rows = list(tabulate(run, samples))
+        with open(f"{options.out}.csv", "w") as file:
+            table = csv.DictWriter(file, rows[0], lineterminator="\n")
+            table.writeheader()
+            table.writerows(rows)
+        summary = {name: value for name, value in run.items() if name not in ("timeline", "longest_gap_by_gateway")}
+        summary = {"commit": options.commit, "report": lines, **summary, "faults": faults, "roles": used["roles"]}
+        Path(f"{options.out}.json").write_text(json.dumps(summary, indent=1) + "\n")
+        marks = [(fault["at"] - run["began"], fault["event"]) for fault in faults]
+        draw(rows, marks, run["command"], f"{options.out}.svg")
+
+
+if __name__ == "__main__":
+    main()
