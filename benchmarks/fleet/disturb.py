@@ -24,12 +24,12 @@ def note(event, **details):
 def journals(options):
     """Pauses every replica of every journal for 1% of the time, each at times of its own."""
 
-    def pause(pid):
+    def pause(place):
         note("journal paused", ms=options.pause_ms)
-        return [pid]
+        return list(nodes("journal"))[place : place + 1]
 
-    if nodes("journal"):
-        pause_one_percent(list(nodes("journal")), pause, options.pause_ms / 1000, options.seconds)
+    if count := len(nodes("journal")):
+        pause_one_percent(range(count), pause, options.pause_ms / 1000, options.seconds)
 
 
 def subscriber(options):

@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import http.client
+import json
 import os
 import re
 import socket
@@ -53,7 +54,9 @@ def run(*arguments):
             print(f"$ {time.time():.0f}", *sys.argv[1:], file=transcript)
             for line in process.stdout:
                 transcript.write(line)
-                print(line, end="", flush=True)
+                # A reader that has stopped listening, such as `head`, must not cost the results.
+                with contextlib.suppress(BrokenPipeError):
+                    os.write(sys.stdout.fileno(), line.encode())
     return process.returncode
 
 
@@ -88,14 +91,14 @@ def birth(pid):
 
 
 def nodes(role=None):
-    """The role of each of the supervisor's children, by id."""
-    roles = {}
-    for supervisor in started("supervisor"):
-        with contextlib.suppress(OSError):
-            for pid in Path(f"/proc/{supervisor}/task/{supervisor}/children").read_text().split():
-                with contextlib.suppress(OSError, TypeError):
-                    roles[int(pid)] = re.search(r"\0node\0(\w+)", Path(f"/proc/{pid}/cmdline").read_text())[1]
-    return {pid: roles[pid] for pid in sorted(roles) if role in (None, roles[pid])}
+    """The role of each of the supervisor's children, by process id, in the order of the plan."""
+    roles, supervisors = {}, started("supervisor")
+    with contextlib.suppress(OSError):
+        for pid in json.loads((DATA / "running.json").read_text())["pids"].values():
+            with contextlib.suppress(OSError, IndexError):
+                if int(stat(pid)[1]) in supervisors:
+                    roles[pid] = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2]
+    return {pid: roles[pid] for pid in roles if role in (None, roles[pid])}
 
 
 class Metrics:

@@ -7,7 +7,7 @@ import json
 import zlib
 from collections import defaultdict
 from pathlib import Path
-from statistics import mean, median
+from statistics import fmean as mean, median
 
 P99_MS_MAX = 100
 # A fault is over once so many seconds in a row are within that.
@@ -67,10 +67,10 @@ def usage(samples, window, commits_per_s):
         cores = lines[0]["cores"]
         hosts[host] = {name: mean(line[name] for line in lines) / cores for name in ("busy", "steal")}
         hosts[host] |= {"packets": mean(line["packets"] for line in lines), "cores": cores}
-        hosts[host]["roles"] = [role for role in lines[0]["messages"]]
+        hosts[host]["roles"] = sorted({role for line in lines for role in line["messages"]})
         for role in {role for line in lines for role in line["processes"]}:
             seconds = [line["processes"].get(role, [[0, 0]]) for line in lines]
-            messages = [line["messages"].get(role, [0]) for line in lines]
+            messages = [line["messages"][role] for line in lines if role in line["messages"]] or [[0]]
             row = roles[role]
             row["processes"] += max(map(len, seconds))
             row["cores"] += mean(sum(cpu for cpu, _ in second) for second in seconds) / 100
@@ -99,7 +99,8 @@ def describe(run, figures, used, faults, pauses):
     yield f"{run['command']}: {commits:.0f} commits/s, {figures['reads_per_s']:.0f} reads/s, p99 ms: {latencies}"
     yield from (f"PROBLEM: {problem}" for problem in run["problems"])
     if hosts:
-        cores, busy = (sum(host["cores"] * weight(host) for host in hosts.values()) for weight in (lambda _: 1, lambda it: it["busy"]))
+        cores = sum(host["cores"] for host in hosts.values())
+        busy = sum(host["cores"] * host["busy"] for host in hosts.values())
         yield f"{figures['seconds']:.0f} s on {len(hosts)} hosts: {busy / 100:.1f} of {cores} cores busy, {commits / cores:.0f} commits/s for each core"
         yield "role       count   cores us/commit messages/s | most: MiB messages/s cores"
         for role, it in used["roles"].items():
@@ -114,6 +115,9 @@ def describe(run, figures, used, faults, pauses):
     if pauses and "journal" in used["roles"]:
         share = sum(pauses) / 1000 / figures["seconds"] / used["roles"]["journal"]["processes"]
         yield f"journal replicas were paused {len(pauses)} times, for {share:.2%} of their time"
+    offered = [it for it in run["timeline"] if it["offered_per_s"] and start_of(it) >= start_of(figures)]
+    slow = [round(start_of(it) - run["began"]) for it in offered[: int(figures["seconds"])] if not it["p99_within_100_ms"]]
+    yield f"{len(slow)} seconds had a p99 above {P99_MS_MAX} ms: {' '.join(map(str, slow[:30]))}".removesuffix(": ")
     for fault in faults:
         back = "NOT back before the end" if fault["recovery_s"] is None else f"back after {fault['recovery_s']} s"
         yield f"second {fault['at'] - run['began']:.1f}: {fault['event']}; p99 {back}"
@@ -152,7 +156,8 @@ def draw(rows, faults, title, path):
     roles = sorted((name for name in rows[0] if name.endswith("_cores")), key=lambda name: -sum(column(name)))
     cpu.stackplot(seconds, *map(column, roles), labels=[name.removesuffix("_cores") for name in roles])
     commits.set(ylabel="commits/s", ylim=(0, None), title=title)
-    latency.set(ylabel="p99, ms", yscale="log")
+    latency.set(ylabel="p99, ms", yscale="log", ylim=(1, None))
+    latency.yaxis.set_major_formatter("{x:g}")
     memory.set(ylabel="resident MiB", ylim=(0, 1.2 * max(row["router_most_mib"] or 1 for row in rows)))
     cpu.set(ylabel="cores", xlabel="seconds")
     for panel in figure.axes:

@@ -13,6 +13,8 @@ from here import NAME, OUT, Metrics, nodes, started, stat
 
 PAGE_BYTES = os.sysconf("SC_PAGESIZE")
 PERCENT_PER_TICK = 100 / os.sysconf("SC_CLK_TCK")
+# A page of metrics costs a TLS handshake, so only the gateway's is read each second.
+PAGE_INTERVAL_S = 4
 
 
 def machine():
@@ -46,7 +48,7 @@ def sample(metrics, rates):
             cpu = rates.of(pid, (int(fields[11]) + int(fields[12])) * PERCENT_PER_TICK)
             line["processes"].setdefault(role, []).append([cpu, int(fields[21]) * PAGE_BYTES >> 20])
     for port, role in metrics.roles.items():
-        page = metrics.read(port)
+        page = metrics.read(port) if role == "gateway" or line["at"] % PAGE_INTERVAL_S == 0 else {}
         for name, stage in page:
             if name == "messages_sent_total":
                 line["messages"].setdefault(role, []).append(rates.of(("port", port), page[name, stage]))

@@ -117,13 +117,22 @@ impl<'a> Meeting<'a> {
         Ok(decision)
     }
 
+    /// Leaves a note for the same part of a later meeting.
+    pub async fn remember(&mut self, subject: i64, note: &impl Serialize) -> Result<()> {
+        if self.part.count > 1 { self.write(&self.memo(subject), note).await } else { Ok(()) }
+    }
+
+    pub async fn recall<T: DeserializeOwned>(&mut self, subject: i64) -> Result<Option<T>> {
+        if self.part.count > 1 { self.read(&self.memo(subject)).await } else { Ok(None) }
+    }
+
     pub fn ensure_nobody_is_absent(&self) -> Result<()> {
         ensure!(self.absences.is_empty(), "{}", self.absences.join("; "));
         Ok(())
     }
 
     async fn call_roll(&mut self) -> Result<()> {
-        for statement in [TABLE, "DELETE FROM bench_meeting"] {
+        for statement in [TABLE, "DELETE FROM bench_meeting WHERE place NOT LIKE 'memo/%'"] {
             self.session.persist(async |connection| connection.run(statement).await).await?;
         }
         self.write(CALL, &self.id.clone()).await?;
@@ -168,6 +177,10 @@ impl<'a> Meeting<'a> {
 
     fn place(&self, part: u32) -> String {
         format!("{}/{}/{part}", self.id, self.turn)
+    }
+
+    fn memo(&self, subject: i64) -> String {
+        format!("memo/{subject}/{}/{}", self.part.index, self.part.count)
     }
 
     fn farewell(&self, part: u32) -> String {

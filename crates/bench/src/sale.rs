@@ -30,7 +30,7 @@ pub fn sell(client: &Client, course: impl Fn(&[Verdict]) -> Option<Plan>) -> Res
         if !meeting.is_chair() {
             meeting.announce(()).await?;
         }
-        let catalogue = Catalogue::discover(client, &first).await?;
+        let catalogue = Catalogue::discover(client, &first, meeting).await?;
         if meeting.is_chair() {
             meeting.announce(()).await?;
         }
@@ -69,7 +69,13 @@ async fn run_rounds(
         ensure!(start >= now, "--start-at had passed by the time every connection was made");
         let verdicts: Vec<_> = rounds.iter().map(Round::verdict).collect();
         let is_sound = rounds.iter().all(|round| round.record.problems.is_empty());
-        let proposal = course(&verdicts).filter(|_| is_sound).map(|plan| (plan, start));
+        let mut proposal = course(&verdicts).filter(|_| is_sound).map(|plan| (plan, start));
+        if let (Some((plan, _)), Some(last)) = (&proposal, rounds.last_mut())
+            && let Err(shortage) = driver.catalogue().check_stock(plan)
+        {
+            last.record.problems.insert(shortage.to_string());
+            proposal = None;
+        }
         let Some((plan, start)) = meeting.announce(proposal).await? else { return Ok(rounds) };
 
         let end =
@@ -100,6 +106,7 @@ async fn close(
     let confirmations = driver.confirm(plan.clone()).await?;
     let mut closing = Record::merged(meeting.report(confirmations, 2 * began.elapsed()).await?);
     let inspection = async {
+        driver.catalogue().leave_off(&client.urls, meeting).await?;
         if plan.seats.is_some() {
             closing.seats_sold = driver.catalogue().seats_sold(&client.urls).await?;
         }

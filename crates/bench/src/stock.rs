@@ -1,8 +1,9 @@
 //! What there is to sell, and which pair of seats goes next.
 //!
 //! Invariant: no two uncontested checkouts of a run ask for the same seats. Each event's pairs are sold in one
-//! fixed, scattered order, and part I of N takes every Nth of them. A run starts after as many pairs as the event
-//! has sold. Where an earlier run left holes, a few checkouts are therefore refused, and count as refusals.
+//! fixed, scattered order, and part I of N takes every Nth of them. Each part goes on where it left off, if nothing
+//! has been sold since. Otherwise it starts after as many pairs as the event has sold, and since the parts of the
+//! last run did not all get equally far, some checkouts are refused, and count as refusals.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 
@@ -10,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use client::{Connection, Url};
 
 use crate::arguments::Client;
+use crate::meeting::Meeting;
 use crate::plan::Plan;
 use crate::session::Session;
 use crate::{load, shop};
@@ -63,26 +65,33 @@ pub struct Catalogue {
 }
 
 impl Catalogue {
-    pub async fn discover(client: &Client, plan: &Plan) -> Result<Catalogue> {
+    pub async fn discover(client: &Client, plan: &Plan, meeting: &mut Meeting<'_>) -> Result<Catalogue> {
         let mut session = Session::open(&client.urls, 0, &[]).await?;
         let events = session.persist(read_events).await.context("has `bench load` been run?")?;
         let accounts = session.persist(count_accounts).await?;
         ensure!(accounts > 0, "there are no wallets: run `bench load`");
-        let places = events.iter().filter(|event| (1..FIRST_STADIUM).contains(&event.id));
-        let places =
-            places.map(|event| (event.capacity - event.remaining) / 2 + i64::from(client.company.part.index));
+        let part = i64::from(client.company.part.index);
+        let guess: Vec<_> = pairs_sold(&events).map(|sold| sold + part).collect();
+        let known: Option<Vec<i64>> = meeting.recall(pairs_sold(&events).sum()).await?;
+        let places = known.filter(|places| places.len() == guess.len()).unwrap_or(guess);
         let mut catalogue = Catalogue {
             accounts,
             event_on_sale: 0,
             seats_on_sale: plan.seats.unwrap_or(SEATS_PER_EVENT),
-            next_places: places.map(AtomicI64::new).collect(),
+            next_places: places.into_iter().map(AtomicI64::new).collect(),
             parts: plan.parts.into(),
         };
-        match plan.seats {
-            Some(seats) => catalogue.event_on_sale = unsold_stadium(&mut session, &events, seats).await?,
-            None => catalogue.check_stock(plan)?,
+        if let Some(seats) = plan.seats {
+            catalogue.event_on_sale = unsold_stadium(&mut session, &events, seats).await?;
         }
+        catalogue.check_stock(plan)?;
         Ok(catalogue)
+    }
+
+    /// Once every part has stopped selling.
+    pub async fn leave_off(&self, urls: &[Url], meeting: &mut Meeting<'_>) -> Result<()> {
+        let events = Session::new(urls, 0, &[]).persist(read_events).await?;
+        meeting.remember(pairs_sold(&events).sum(), &self.next_places).await
     }
 
     /// Those besides the one on sale. Their ids start at 1.
@@ -105,20 +114,33 @@ impl Catalogue {
         event.map(|event| event.capacity - event.remaining).context("the stadium has vanished")
     }
 
-    /// Refuses a run that is bound to sell out the most popular event. A trial may well stop before it does.
-    fn check_stock(&self, plan: &Plan) -> Result<()> {
+    /// Refuses a round that is likely to sell out the most popular event. A trial may well stop before it does.
+    pub fn check_stock(&self, plan: &Plan) -> Result<()> {
+        if plan.seats.is_some() {
+            return Ok(());
+        }
         let first =
             self.next_places.first().context("the sale takes at least two events: run `bench load`")?;
         let checkouts = plan.offered() as f64 * (1.0 - plan.scenario.mix().hot_share);
         let share_of_first = (1.0 - (-SKEW / self.other_events() as f64).exp()) / (1.0 - (-SKEW).exp());
         let (wanted, left) = (checkouts * share_of_first, PAIRS_PER_EVENT - first.load(Ordering::Relaxed));
+        // The part that happens to sell most runs out first.
+        let margin = 3.0 * (wanted * (self.parts - 1) as f64).sqrt();
         ensure!(
-            plan.is_trial || wanted <= left.max(0) as f64,
+            plan.is_trial || wanted + margin <= left.max(0) as f64,
             "this run would exhaust its stock: load afresh, with at least {:.0} events",
-            2.0 + 1.05 * checkouts * SKEW / (1.0 - (-SKEW).exp()) / PAIRS_PER_EVENT as f64,
+            2.0 + (1.05 + 3.0 * ((self.parts - 1) as f64 / PAIRS_PER_EVENT as f64).sqrt()) * checkouts * SKEW
+                / (1.0 - (-SKEW).exp())
+                / PAIRS_PER_EVENT as f64,
         );
         Ok(())
     }
+}
+
+/// For events 1 and up, without the stadiums.
+fn pairs_sold(events: &[Event]) -> impl Iterator<Item = i64> {
+    let others = events.iter().filter(|event| (1..FIRST_STADIUM).contains(&event.id));
+    others.map(|event| (event.capacity - event.remaining) / 2)
 }
 
 async fn unsold_stadium(session: &mut Session<'_>, events: &[Event], seats: i64) -> Result<i64> {

@@ -44,6 +44,8 @@ fn parts_meet_in_the_database_and_one_that_never_comes_is_named() {
         result.contains("90 commits found") && result.contains("clean: 90 orders, 180 of 150000"),
         "{result}"
     );
+    // A second run goes on where each part left off, so it finds no seat taken.
+    assert!(together(&format!("{sale} --rate 90")).contains("clean: 180 orders"));
     part(&format!("{sale} --rate 30 --patience 1"), "0/2").fails_with("part 1 is MISSING");
 }
 
