@@ -78,9 +78,9 @@ def bench(command, *arguments):
     gateways, summary = hosts("gateway"), HOME / "summary"
     if NAME not in gateways:
         return 0
-    saving = [] if command in ("load", "audit") else ["--save", summary]
+    selling = [] if command in ("load", "audit") else ["--save", summary, "--name", NAME]
     gateway = url(NAME) + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
-    status = run("bench", command, *arguments, *saving, f"--part={gateways.index(NAME)}/{len(gateways)}", gateway)
+    status = run("bench", command, *arguments, *selling, f"--part={gateways.index(NAME)}/{len(gateways)}", gateway)
     if summary.exists():
         keep("bench", json.dumps({"command": " ".join((command, *arguments))} | json.loads(summary.read_text())) + "\n")
         summary.unlink()

@@ -113,6 +113,9 @@ pub(crate) struct Client {
     pub threads: Option<NonZeroUsize>,
     #[command(flatten)]
     pub company: Company,
+    /// What the list of the slowest hosts calls this part [default: the host of its first URL]
+    #[arg(long)]
+    pub name: Option<String>,
     /// Connect now, and start at this Unix time in seconds. A part then meets no others, and only divides the stock
     #[arg(long)]
     pub start_at: Option<u32>,

@@ -110,7 +110,7 @@ impl Driver {
         });
         let mut blank = Record::new(plan.clone(), part, self.seed, names);
         blank.started_at_ms = start.duration_since(UNIX_EPOCH)?.as_millis() as u64;
-        blank.host = self.client.urls[0].host.clone();
+        blank.host = self.client.name.as_ref().unwrap_or(&self.client.urls[0].host).clone();
         let shows_progress =
             matches!(task, Task::Sell) && !self.client.quiet && !plan.is_trial && plan.parts == 1;
         let run = Arc::new(Run {

@@ -103,7 +103,7 @@ pub struct Gateway {
 pub struct Record {
     pub plan: Plan,
     pub parts: BTreeSet<u32>,
-    /// Of the first gateway of the first part.
+    /// Of the first part.
     pub host: String,
     pub seed: u64,
     pub started_at_ms: u64,
