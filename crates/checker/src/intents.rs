@@ -16,10 +16,12 @@ pub struct Intent {
     pub deadline: Epoch,
     pub footprint: Footprint,
     pub granted: bool,
+    /// An attempt that has to be gone before this one can be granted.
+    pub behind: Option<AttemptId>,
 }
 
 /// A transaction and the number of its attempt. The oldest sorts first.
-type Holder = (TransactionId, u64);
+pub type Holder = (TransactionId, u64);
 
 /// The intents on one key.
 #[derive(Default)]
@@ -80,14 +82,9 @@ impl Intents {
         Some(intent)
     }
 
-    /// The oldest transaction whose pending attempt stands in the way, and the key where it does.
+    /// The oldest pending attempt that stands in the way, and the key where it does.
     /// `values` are the present values of the footprint's counters.
-    pub fn oldest_rival(
-        &self,
-        footprint: &Footprint,
-        values: &[i128],
-        keys: &Keys,
-    ) -> Option<(TransactionId, Key)> {
+    pub fn oldest_rival(&self, footprint: &Footprint, values: &[i128], keys: &Keys) -> Option<(Holder, Key)> {
         let mut rivals = Vec::new();
         let mut meet = |rival: Option<_>, slot: &Slot| rivals.extend(rival.map(|it| (it, slot.key.clone())));
         for (slot, access) in &footprint.keys {
@@ -120,10 +117,10 @@ impl Slot {
         pending.iter().flat_map(|it| &it.groups).any(|group| matters(group.access) && by_another(group))
     }
 
-    fn oldest_conflicting(&self, access: Access) -> Option<TransactionId> {
+    fn oldest_conflicting(&self, access: Access) -> Option<Holder> {
         let pending = self.pending.borrow();
         let conflicting = pending.as_ref()?.groups.iter().filter(|group| group.access.conflicts_with(access));
-        conflicting.map(|group| group.oldest.0).min()
+        conflicting.map(|group| group.oldest).min()
     }
 
     fn change_pending(&self, change: impl FnOnce(&mut Pending)) {
@@ -199,13 +196,13 @@ impl Ranges {
         }
     }
 
-    fn oldest_disturbed(&self, key: &Key, access: Access) -> Option<TransactionId> {
+    fn oldest_disturbed(&self, key: &Key, access: Access) -> Option<Holder> {
         let lists =
             self.prefix_lengths.distinct().filter_map(|length| self.by_prefix.get(key.get(..length)?));
         let disturbed = |(range, columns, _): &&(KeyRange, Columns, Holder)| {
             range.contains(key) && access.conflicts_with(Access::reading(*columns))
         };
-        lists.flatten().filter(disturbed).map(|(_, _, holder)| holder.0).min()
+        lists.flatten().filter(disturbed).map(|(_, _, holder)| *holder).min()
     }
 }
 

@@ -192,7 +192,7 @@ impl Checker {
 
     /// True to grant, and false to wait. Only the older of two rivals waits, so no two attempts
     /// ever wait for each other.
-    fn judge(&self, intent: &Intent) -> Result<bool, Refusal> {
+    fn judge(&self, intent: &mut Intent) -> Result<bool, Refusal> {
         let (footprint, position) = (&intent.footprint, self.history.position());
         if position >= intent.deadline {
             return Err(Refusal::NotNow);
@@ -204,8 +204,14 @@ impl Checker {
             return Err(Refusal::Claimed(key.clone()));
         }
         match self.intents.oldest_rival(footprint, &values, &self.keys) {
-            Some((rival, key)) if rival < intent.transaction => Err(Refusal::Pending(key)),
-            rival => Ok(caught_up && rival.is_none()),
+            None => Ok(caught_up),
+            Some(((rival, _), key)) if rival < intent.transaction => Err(Refusal::Pending(key)),
+            Some(((rival, number), _)) => {
+                // Room in a counter can be made by any of its holders.
+                let attempt = AttemptId { gateway: rival.gateway, number };
+                intent.behind = footprint.counters.is_empty().then_some(attempt);
+                Ok(false)
+            }
         }
     }
 
@@ -214,7 +220,7 @@ impl Checker {
         if self.intents.get(attempt).is_none() {
             let footprint = self.keys.look_up(footprint);
             self.decide(
-                Box::new(Intent { attempt, transaction, deadline, footprint, granted: false }),
+                Box::new(Intent { attempt, transaction, deadline, footprint, granted: false, behind: None }),
                 context,
             );
         }
@@ -223,7 +229,7 @@ impl Checker {
     /// An attempt that waits holds its intents meanwhile, or a stream of newcomers could starve it.
     fn decide(&mut self, mut intent: Box<Intent>, context: &mut Context) {
         let attempt = intent.attempt;
-        let result = match self.judge(&intent) {
+        let result = match self.judge(&mut intent) {
             Ok(granted) => {
                 intent.granted = granted;
                 self.intents.insert(intent);
@@ -271,9 +277,12 @@ impl Checker {
 
     fn reconsider(&mut self, context: &mut Context) {
         for attempt in std::mem::take(&mut self.undecided) {
-            let Some(Intent { footprint, granted: false, .. }) = self.intents.get(attempt) else { continue };
+            let Some(Intent { footprint, granted: false, behind, .. }) = self.intents.get(attempt) else {
+                continue;
+            };
             // Going over a large one at every step of the stream would keep the stream from catching up.
-            if self.can_judge(footprint, footprint.snapshot) == Ok(false) {
+            let is_behind = behind.is_some_and(|rival| self.intents.get(rival).is_some());
+            if self.can_judge(footprint, footprint.snapshot).is_ok_and(|can| !can || is_behind) {
                 self.undecided.push(attempt);
             } else {
                 let intent = self.drop_intent(attempt).expect("it is undecided");

@@ -25,6 +25,8 @@ impl TableId {
     pub const SCHEMA: TableId = TableId(2);
     /// Whether a transaction committed, for those whose id a client asked for.
     pub const OUTCOMES: TableId = TableId(3);
+    /// Large commits claim these to take turns. Nothing is ever written.
+    pub const LANES: TableId = TableId(4);
     /// SQL may use the ids from here up to, but not including, `u32::MAX`.
     pub const FIRST_FOR_SQL: TableId = TableId(16);
 }

@@ -342,6 +342,7 @@ impl Shrinker {
             ask_again_after: millis 20..=60,
             least_deadline: millis 1..=16,
             commit_patience: millis 200..=1_000,
+            large_commit_bytes: count 40..=400,
             idle_claims_lapse_after: millis 20..=500,
         }
     }

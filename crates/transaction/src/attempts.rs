@@ -226,7 +226,9 @@ impl Attempts {
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
         let doublings = voids.max(self.doublings).min(8);
         let usual = self.latency.allowance().max(config.least_deadline);
-        let allowed = (usual * (1 << doublings)).min(LONGEST_DEADLINE) + for_size * (1 + voids);
+        // A large attempt queues behind other large ones, and costs much more to repeat than to wait for.
+        let allowed =
+            (usual * (1 << doublings) + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
         let (due, deadline) = (present.after(for_size), present.after(allowed));
         let checkers = footprints.keys().map(|&checker| (checker, false)).collect();
         for (checker, footprint) in footprints {

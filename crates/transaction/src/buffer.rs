@@ -78,7 +78,7 @@ pub struct Writes {
 }
 
 impl Writes {
-    pub fn iter(&self) -> impl Iterator<Item = (&Key, &Write)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&Key, &Write)> {
         self.rows.iter()
     }
 

@@ -9,9 +9,13 @@ use crate::{Error, Isolation, Result, Transaction, Wait, outcome};
 use protocol::message::check::{Access, ClaimMode, Footprint, Refusal};
 use protocol::row::{Columns, Delta};
 use protocol::{
-    AttemptId, Change, Changes, ChangesBuilder, Epoch, Key, NodeId, Operation, TableId, Topology,
+    AttemptId, Change, Changes, ChangesBuilder, Epoch, Key, Node, NodeId, Operation, TableId, Topology,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+
+/// How many large commits each checker's seat lets be under way at once.
+const LANES_OF_A_SEAT: u64 = 4;
 
 impl Error {
     pub(crate) fn changed(key: Key) -> Error {
@@ -37,8 +41,13 @@ impl Transaction {
         let mut validated = serializable || can_validate && self.state().writes.has_deltas();
         let (mut voids, mut pause, mut give_up) = (0, config.retry_after, None);
         let mut queued_for = BTreeSet::new();
+        let lane = self.lane();
         loop {
             let mut obstacle = Error::Unavailable("a journal");
+            if let Some(lane) = &lane {
+                // The commit is right without it, and will find out for itself if a checker is gone.
+                _ = self.claim(vec![lane.clone()], ClaimMode::Exclusive, Wait::Forever).await;
+            }
             let fate = self.attempt(validated, voids).await?;
             if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) =
                 &fate
@@ -58,6 +67,8 @@ impl Transaction {
                     validated = false;
                 }
                 Fate::Refused(Refusal::Claimed(key)) => {
+                    // Whoever has the row may be waiting for this lane.
+                    lane.iter().for_each(|lane| self.leave_place(lane));
                     self.queue_for(key.clone(), validated).await?;
                     // A turn may be any time in coming. But two that keep losing theirs to each other
                     // would go round for ever, so only the first wait for a key is free.
@@ -81,6 +92,20 @@ impl Transaction {
                 return Err(obstacle);
             }
         }
+    }
+
+    /// The key that a large commit claims before it makes an attempt. Too many at once would all
+    /// miss their deadlines and be made again, whereas a claim can wait for any time at no cost.
+    fn lane(&self) -> Option<Key> {
+        let state = self.state();
+        if state.writes.bytes() <= self.database.config().large_commit_bytes {
+            return None;
+        }
+        // The seat of a key taken at random, so that seats are queued for as much as they are used.
+        let chance = foldhash::fast::FixedState::default().hash_one(state.id);
+        let (key, _) = state.writes.iter().nth(chance as usize % state.writes.iter().len())?;
+        let bucket = self.database.topology().checkers.get(key).0.start.bucket();
+        Some(Key::new(bucket, TableId::LANES, &[((chance >> 32) % LANES_OF_A_SEAT) as u8]))
     }
 
     async fn attempt(&self, validated: bool, voids: u32) -> Result<Fate> {

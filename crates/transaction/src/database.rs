@@ -43,6 +43,8 @@ pub struct Config {
     pub least_deadline: Duration,
     /// How long a commit goes on making attempts, and how long it waits for the fate of one.
     pub commit_patience: Duration,
+    /// A commit that writes more than this waits for a lane.
+    pub large_commit_bytes: usize,
     /// Must be well under the checkers' lease.
     pub renew_claims_every: Duration,
     /// A transaction that does nothing for this long loses its claims.
@@ -61,6 +63,7 @@ impl Default for Config {
             retry_after: Duration::from_millis(1),
             least_deadline: Duration::from_millis(40),
             commit_patience: Duration::from_secs(5),
+            large_commit_bytes: 256 << 10,
             renew_claims_every: Duration::from_millis(100),
             idle_claims_lapse_after: Duration::from_secs(5),
         }

@@ -370,6 +370,11 @@ impl Transaction {
         self.leave(state.id, left);
     }
 
+    pub(crate) fn leave_place(&self, key: &Key) {
+        let mut state = self.state();
+        self.leave(state.id, state.places.remove_if(|other, _| other == key));
+    }
+
     fn leave(&self, id: TransactionId, places: BTreeMap<NodeId, Vec<Key>>) {
         for (checker, keys) in places {
             self.database.checkers(|checkers| checkers.release(id, checker, keys));
