@@ -7,6 +7,7 @@ use crate::Config;
 use crate::routers::{Patience, Routers};
 use protocol::message::stream::ToRouter;
 use protocol::{Context, NodeId, Time};
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::VecDeque;
 
@@ -88,12 +89,14 @@ impl Snapshots {
     pub fn tick(&mut self, preferred: Option<NodeId>, routers: &Routers, context: &mut Context) -> Time {
         let now = context.now;
         if now >= self.hedge_at {
-            let last = self.in_flight.back().map(|request| request.router);
-            let others = routers.all().filter(|router| Some(*router) != last);
+            // Each is tried before any is tried again, for a whole machine of them may be out of reach.
+            let last_tried = |router: NodeId| self.in_flight.iter().rposition(|it| it.router == router);
+            let next =
+                routers.all().min_by_key(|router| (last_tried(*router), context.random.random::<u32>()));
             self.hedges += 1;
             self.misses += 1;
             self.hedge_at = self.next_hedge(now);
-            self.send(others.choose(&mut context.random).or(last), context);
+            self.send(next, context);
         }
         let last = self.in_flight.back();
         if last.map_or(self.answered, |request| request.ticket) == self.issued
