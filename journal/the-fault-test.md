@@ -90,7 +90,8 @@ on the host ran at a higher priority, losing one storage process gave gaps of up
 
 Cutting one link between two live machines was worse than any death, because everyone else still hears both ends.
 It stopped a gateway's snapshots for the whole cut, and commits at two gateways for 2.7 s. Both were fixed, and neither
-came back in the last runs. A gateway that is cut from a checker still waits out the cut, 7.4 s at the longest.
+came back in the last runs. A gateway that was cut from a checker waited out the cut, 7.4 s at the longest. One mechanism has
+since [replaced those fixes, and cured that too](cut-links.md).
 
 ## On separate machines
 

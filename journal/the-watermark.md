@@ -91,6 +91,6 @@ publish cuts, and then the leader's word would no longer be enough for the commo
   simulator found it as a run that never ends. A tail now names an epoch that has passed, and the journal leaves out what is void already.
 - A router that had missed cuts asked for one page of them each time that a new cut arrived. With small pages it never caught up.
 - With one link cut, between a router and the sequencer's leader, a gateway that could reach only that router got no snapshot for as long as the
-  cut lasted. The fault test on real processes found it. Such a router now polls the followers.
+  cut lasted. The fault test on real processes found it. Such a router was made to poll the followers.
 - That cured the reads and not the commits. One cut link can part one twin from a journal's leader and the other twin from the sequencer's, so that
-  nobody can report what the journal holds. Followers now pass reports on.
+  nobody can report what the journal holds. Followers then passed reports on. Both cures have given way to [detours](cut-links.md).

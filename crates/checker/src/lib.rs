@@ -17,8 +17,8 @@ use intents::{Intent, Intents};
 use keys::{Footprint, Keys};
 use protocol::message::check::{Check, FromChecker, Question, Refusal, Reply, ToChecker};
 use protocol::{
-    AttemptId, Changes, CheckerSeat, Context, Epoch, Fatal, Generation, KeyRange, Message, Node, NodeId,
-    Operation, Report, Time, Topology,
+    AttemptId, Changes, CheckerSeat, Context, Detours, Epoch, Fatal, Generation, KeyRange, Message, Node,
+    NodeId, Operation, Report, Time, Topology,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,6 +74,7 @@ pub struct Checker {
     /// Attempts that hold intents but are not yet granted, in order of arrival.
     undecided: Vec<AttemptId>,
     huge: Huge,
+    detours: Detours,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
     refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
     /// Something has happened that may decide those two.
@@ -103,6 +104,7 @@ impl Checker {
             claims: Claims::new(config.lease, config.max_pending),
             undecided: Vec::new(),
             huge: Huge::default(),
+            detours: Detours::default(),
             refreshes: Vec::new(),
             progressed: false,
             streamed: false,
@@ -297,6 +299,7 @@ impl Checker {
 
 impl Node for Checker {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         let message = match message {
             Message::ToChecker(message) => message,
             Message::FromRouter(message) => {
@@ -344,6 +347,7 @@ impl Node for Checker {
         }
         let next_huge = self.attend_to_huge(context);
         let next_lapse = self.claims.tick(context);
+        self.detours.reroute(context);
         Ok(next_lapse.min(next_huge).min(self.subscriber.tick(context)))
     }
 

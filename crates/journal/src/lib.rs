@@ -17,7 +17,7 @@ use intake::Intake;
 use outlet::Outlet;
 use protocol::message::admin::Admin;
 use protocol::message::tail::{FromJournal, ToJournal, Trim};
-use protocol::{Context, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology};
+use protocol::{Context, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +82,7 @@ pub struct Journal {
     leading: Option<u64>,
     intake: Intake,
     outlet: Outlet,
+    detours: Detours,
     trim: Trim,
 }
 
@@ -105,6 +106,7 @@ impl Journal {
             leading: None,
             intake: Intake::new(&config),
             outlet: Outlet::new(&config),
+            detours: Detours::default(),
             trim: Trim::default(),
             config,
         };
@@ -185,6 +187,7 @@ impl Journal {
 
 impl Node for Journal {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         match message {
             Message::Append(append) => {
                 let term = self.leading.filter(|_| !self.is_over_budget());
@@ -212,6 +215,7 @@ impl Node for Journal {
         if let Some(id) = self.id {
             self.outlet.serve(id, self.intake.finished(&self.group), &self.group, context)?;
         }
+        self.detours.reroute(context);
         Ok(next)
     }
 

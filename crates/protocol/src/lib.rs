@@ -5,6 +5,7 @@
 
 mod change;
 pub mod codec;
+mod detours;
 mod id;
 mod key;
 pub mod message;
@@ -14,6 +15,7 @@ pub mod row;
 mod topology;
 
 pub use change::{Change, Changes, ChangesBuilder, Operation};
+pub use detours::{Detours, Scout};
 pub use id::{AttemptId, Epoch, Generation, JournalId, NodeId, Position, RangeId, TransactionId};
 pub use key::{Key, KeyRange, TableId};
 pub use message::Message;

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod append;
 pub mod check;
 pub mod cut;
+pub mod detour;
 pub mod load;
 pub mod probe;
 pub mod read;
@@ -56,6 +57,8 @@ messages! {
 
     ToRouter(stream::ToRouter),
     FromRouter(stream::FromRouter),
+
+    Detour(detour::Detour),
 }
 
 impl Message {
@@ -69,6 +72,9 @@ impl Message {
                 | FromJournal(_)
                 | FromSequencer(_)
                 | FromRouter(_)
+                | FromChecker(_)
+                | AppendReply(_)
+                | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)
                 | ProbeReply(_)
         );

@@ -29,7 +29,7 @@ use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
 use protocol::{
-    Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Role, Time, Topology,
+    Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Role, Scout, Time, Topology,
 };
 use replay::{Replay, Sources};
 use sessions::Sessions;
@@ -44,6 +44,7 @@ pub struct Router {
     /// At least as new as the one in force at any cut that we have.
     topology: Arc<Topology>,
     uplink: Uplink,
+    scout: Scout,
     snapshots: Snapshots,
     tails: Tails,
     /// `None` until the sequencer has told us where to start, and while we have no shard.
@@ -62,6 +63,7 @@ impl Router {
             config,
             topology: seed,
             uplink: Uplink::default(),
+            scout: Scout::default(),
             snapshots: Snapshots::default(),
             tails: Tails::default(),
             live: None,
@@ -251,9 +253,7 @@ impl Router {
             sessions.serve(std::iter::once(&live.ring).chain(replay.chunks()), topology, context);
             *stirred = false;
         }
-        let detour = uplink.detour(topology, config, context);
-        let polling = detour.map_or(Time::NEVER, |follower| live.ask_for_cuts(follower, config, context));
-        Ok(tailing.min(repairing).min(replaying).min(polling))
+        Ok(tailing.min(repairing).min(replaying))
     }
 }
 
@@ -266,6 +266,7 @@ fn followers_first(replicas: &[NodeId], leader: Option<NodeId>) -> Vec<NodeId> {
 
 impl Node for Router {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        let Some((from, message)) = self.scout.receive(from, message, context.now) else { return };
         match message {
             Message::FromSequencer(message) => self.hear_sequencer(from, message, context),
             Message::FromJournal(message) => self.hear_journal(from, message, context),
@@ -284,7 +285,8 @@ impl Node for Router {
             Time::NEVER
         });
         let merger = self.live.as_ref().map(|live| &live.merger);
-        Ok(snapshots.min(streaming).min(self.uplink.tick(merger, &self.topology, &self.config, context)))
+        let reporting = self.uplink.tick(merger, &self.topology, &self.config, context);
+        Ok(snapshots.min(streaming).min(reporting).min(self.scout.tick(&self.topology, context)))
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
@@ -312,6 +314,7 @@ impl Node for Router {
             ("router_replay_chunks_total", self.replay.chunks_built),
             ("router_replay_bytes_total", self.replay.replayed_bytes),
             ("router_snapshot_requests_total", self.snapshots.requests),
+            ("router_detours_total", self.scout.detours_taken),
             ("router_restarts_total", self.restarts),
         ];
         Report {

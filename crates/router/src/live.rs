@@ -62,19 +62,11 @@ impl Live {
 
     /// Each answer leads straight to the next question, or cuts could be made as fast as we get them.
     pub fn ask_for_missed_cuts(&mut self, sequencer: NodeId, config: &Config, context: &mut Context) {
-        if self.announced > self.merger.newest().epoch {
-            self.ask_for_cuts(sequencer, config, context);
-        }
-    }
-
-    /// Returns when the question may be repeated.
-    pub fn ask_for_cuts(&mut self, sequencer: NodeId, config: &Config, context: &mut Context) -> Time {
         let after = self.merger.newest().epoch;
-        if after != self.asked.0 || context.now >= self.asked.1 {
+        if self.announced > after && (after != self.asked.0 || context.now >= self.asked.1) {
             context.send(sequencer, ToSequencer::GetCuts { request: MISSED_CUTS, after });
             self.asked = (after, context.now + config.fetch_patience);
         }
-        self.asked.1
     }
 
     /// Returns whether the ring grew.

@@ -37,19 +37,6 @@ impl Uplink {
         self.heard_at = now;
     }
 
-    /// The leader may be well, and only our link to it broken. A follower can then stand between us.
-    pub fn detour(&self, topology: &Topology, config: &Config, context: &mut Context) -> Option<NodeId> {
-        if !self.is_silent(config, context.now) {
-            return None;
-        }
-        topology
-            .sequencer
-            .iter()
-            .copied()
-            .filter(|replica| Some(*replica) != self.leader)
-            .choose(&mut context.random)
-    }
-
     fn is_silent(&self, config: &Config, now: Time) -> bool {
         now - self.heard_at > config.tail_patience
     }
@@ -84,8 +71,8 @@ impl Uplink {
                 progress: std::mem::take(&mut self.progress).into_iter().collect(),
             })
         });
-        for sequencer in self.leader.into_iter().chain(self.detour(topology, config, context)) {
-            context.send(sequencer, message.clone());
+        if let Some(leader) = self.leader {
+            context.send(leader, message);
         }
         if self.leader.is_none() || self.is_silent(config, context.now) {
             self.search(topology, config, context);

@@ -23,7 +23,9 @@ use leader::Leader;
 use protocol::message::admin::Admin;
 use protocol::message::cut::{Cut, FromSequencer, Testimony, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
-use protocol::{Context, Epoch, Fatal, Message, Node, NodeId, Position, Report, Time, Topology, codec};
+use protocol::{
+    Context, Detours, Epoch, Fatal, Message, Node, NodeId, Position, Report, Time, Topology, codec,
+};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -56,6 +58,7 @@ pub struct Sequencer {
     questions: VecDeque<(NodeId, u64, Epoch)>,
     /// Requests for snapshots, all answered at the end of the turn.
     askers: Vec<(NodeId, u64)>,
+    detours: Detours,
     trim_at: Time,
     cuts: u64,
     generations: u64,
@@ -81,6 +84,7 @@ impl Sequencer {
             leader: None,
             questions,
             askers: Vec::new(),
+            detours: Detours::default(),
             trim_at: Time::ZERO,
             cuts: 0,
             generations: 0,
@@ -120,9 +124,6 @@ impl Sequencer {
         let (Some(leader), Some(history)) = (&mut self.leader, &self.history) else {
             if let Some(leader) = self.group.leader().filter(|leader| *leader != context.me) {
                 context.send(from, FromSequencer::Leader { leader, term: self.group.term() });
-                if let ToSequencer::Holdings(holdings) = message {
-                    context.send(leader, ToSequencer::Relayed { router: from, holdings });
-                }
             }
             return;
         };
@@ -130,7 +131,6 @@ impl Sequencer {
         match message {
             ToSequencer::Join => leader.join(from, &history.newest, context),
             ToSequencer::Holdings(holdings) => leader.hear(from, holdings),
-            ToSequencer::Relayed { router, holdings } => leader.hear(router, holdings),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
             ToSequencer::GetSnapshot { .. } | ToSequencer::GetCuts { .. } => {}
         }
@@ -170,6 +170,7 @@ impl Sequencer {
 
 impl Node for Sequencer {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         match message {
             Message::Admin(Admin::Stop) => self.group.hand_over(),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
@@ -207,6 +208,7 @@ impl Node for Sequencer {
             history.trim(&mut self.group)?;
             self.trim_at = context.now + self.config.trim_interval * 4;
         }
+        self.detours.reroute(context);
         Ok(wake.min(self.group.flush(context)))
     }
 

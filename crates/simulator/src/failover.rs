@@ -1,4 +1,4 @@
-//! How long clients go unserved when one machine or one process is lost, with the settings as shipped.
+//! How long clients go unserved when one machine, process or link is lost, with the settings as shipped.
 //!
 //! Simulated time is exact, so unlike a timed test this can hold a limit and never be flaky. It
 //! sees what timeouts and elections cost, and nothing of what processors do.
@@ -17,20 +17,34 @@ const BUCKETS: [(u64, &str); 4] = [
 
 impl Run {
     pub fn fail_over(&mut self) {
-        self.open();
-        self.recover();
-        let settling = self.dice.millis(300..=600);
-        self.pass(settling);
-        self.stage.rush_until.set(Time::NEVER);
-        self.pass(Duration::from_millis(100));
-
+        self.get_busy();
         let machine = self.dice.pick(&self.cluster.plan.machines);
         let mut victims = self.on_machine(&machine);
         if self.dice.percent(40) {
             victims = Vec::from_iter(self.dice.pick_any(&victims));
         }
         self.take_away(&victims);
-        let gap = self.longest_gap(&victims);
+        self.time_recovery(&victims);
+    }
+
+    /// Nobody is lost, so even the gateways at both ends of the link must go on.
+    pub fn go_around(&mut self) {
+        self.get_busy();
+        self.cut_a_link();
+        self.time_recovery(&[]);
+    }
+
+    fn get_busy(&mut self) {
+        self.open();
+        self.recover();
+        let settling = self.dice.millis(300..=600);
+        self.pass(settling);
+        self.stage.rush_until.set(Time::NEVER);
+        self.pass(Duration::from_millis(100));
+    }
+
+    fn time_recovery(&mut self, victims: &[NodeId]) {
+        let gap = self.longest_gap(victims);
         self.note(format_args!("the longest gap is {gap:?}"));
         let bucket = BUCKETS.iter().find(|(millis, _)| gap < Duration::from_millis(*millis));
         self.stage.count(

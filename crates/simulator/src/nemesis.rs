@@ -405,6 +405,15 @@ impl Run {
         }
     }
 
+    /// Parts two machines, one way or both, until the next [`Self::mend_everything`].
+    pub fn cut_a_link(&mut self) {
+        let mut machines = self.cluster.plan.machines.clone();
+        self.dice.shuffle(&mut machines);
+        self.stage.count("links_cut_total");
+        self.note(format_args!("FAULT the link between {} and {} is cut for good", machines[0], machines[1]));
+        self.sever(self.on_machine(&machines[0]), self.on_machine(&machines[1]), Effect::Cut, Time::NEVER);
+    }
+
     pub fn mend_everything(&mut self) {
         let now = self.now();
         self.cluster.world.network.mend();

@@ -19,6 +19,7 @@ use conduct::Conduct;
 use history::{History, check_page, covered};
 use order::{Order, Ordered};
 use protocol::message::check::{Check, ToChecker};
+use protocol::message::detour::Detour;
 use protocol::message::read::{Answer, Lookup, Read};
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
 use protocol::{
@@ -96,6 +97,9 @@ impl Oracle {
                 self.sessions.entry((from, subscribe.session)).or_insert_with(|| subscribe.ranges.clone());
             }
             Message::FromRouter(FromRouter::Batch(batch)) => self.check_batch(from, to, batch),
+            Message::Detour(Detour::Pass { to, letter }) => {
+                self.hear(from, *to, &Detour::open(from, letter).expect("a letter is a message"));
+            }
             Message::Read(read) => _ = self.reads.insert((from, read.id), read.clone()),
             Message::ReadReply(reply) => self.check_answer(from, &self.reads[&(to, reply.id)], &reply.answer),
             _ => {}

@@ -2,8 +2,8 @@
 //!
 //! 1. Clients work while the [`crate::nemesis`] strikes.
 //! 2. The faults stop, and every node must become ready again.
-//! 3. Perhaps one machine is then lost, as the promises allow. Every client must finish all the
-//!    same, and every gateway must commit all over the key space.
+//! 3. Perhaps one machine or one link is then lost, as the promises allow. Every client must finish
+//!    all the same, and every gateway must commit all over the key space.
 //! 4. Every replica is read in full, `verify` must pass, and nothing may be left pending.
 
 use crate::cluster::{Cluster, metric};
@@ -44,6 +44,8 @@ pub enum Scenario {
     OnSale,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
+    /// The same limit when two live machines cannot reach each other
+    CutLink,
     /// Garbled messages, which no node may panic at
     Nonsense,
     /// Garbled SQL, which must get rows or an SQLSTATE
@@ -68,6 +70,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
             match scenario {
                 Scenario::Storm | Scenario::OnSale => run.play(),
                 Scenario::Failover => run.fail_over(),
+                Scenario::CutLink => run.go_around(),
                 Scenario::Nonsense => run.talk_nonsense(),
                 Scenario::Twins => run.question_twins(),
                 Scenario::Gibberish => run.talk_gibberish(),
@@ -111,7 +114,9 @@ impl Run {
         let mut dice = Dice::new(seed);
         let (mut plan, mut mix) = (Plan::draw(&mut dice.fork()), Mix::draw(&mut dice.fork()));
         match scenario {
-            Scenario::Failover => (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady()),
+            Scenario::Failover | Scenario::CutLink => {
+                (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady())
+            }
             // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
             Scenario::OnSale => plan.settings.journal.piece_bytes *= 40,
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
@@ -149,6 +154,11 @@ impl Run {
         self.recover();
         self.perhaps_destroy_a_machine();
         let lost = self.dice.percent(40).then(|| self.lose_a_machine());
+        if lost.is_none() && self.dice.percent(40) {
+            self.cut_a_link();
+            self.close(None);
+            self.recover();
+        }
         self.close(lost.as_deref());
         if self.dice.percent(10) {
             self.await_trimming(lost.as_deref());

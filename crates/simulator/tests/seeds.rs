@@ -56,6 +56,11 @@ fn commits_resume_within_a_second_of_any_one_loss() {
 }
 
 #[test]
+fn commits_resume_within_a_second_of_any_one_cut_link() {
+    check(Scenario::CutLink, (0..50).chain([113, 942, 1493]));
+}
+
+#[test]
 fn no_node_panics_at_nonsense() {
     check(Scenario::Nonsense, 0..60);
 }

@@ -14,7 +14,7 @@ use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{FromChecker, Question, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::{
-    AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Time, Topology,
+    AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Scout, Time, Topology,
     TransactionId,
 };
 use std::cell::{RefCell, RefMut};
@@ -87,6 +87,7 @@ struct Parts {
     checkers: Checkers,
     attempts: Attempts,
     journals: Journals,
+    scout: Scout,
     new_sleepers: Vec<(Duration, Sender<()>)>,
     sleepers: BTreeMap<(Time, u64), Sender<()>>,
     public_ids: Range<u64>,
@@ -139,6 +140,7 @@ impl Database {
             checkers: Checkers::default(),
             attempts: Attempts::default(),
             journals: Journals::default(),
+            scout: Scout::default(),
             new_sleepers: Vec::new(),
             sleepers: BTreeMap::new(),
             public_ids: 0..0,
@@ -308,6 +310,7 @@ impl Database {
 impl Node for Database {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         let parts = &mut *self.parts();
+        let Some((from, message)) = parts.scout.receive(from, message, context.now) else { return };
         match message {
             Message::FromRouter(message) => parts.stream.subscriber.receive(from, message, context),
             Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
@@ -336,6 +339,7 @@ impl Node for Database {
             parts.reads.tick(parts.stream.topology(), config, context),
             parts.wake_sleepers(),
             parts.stream.tick(config, context),
+            parts.scout.tick(parts.stream.topology(), context),
         ];
         Ok(next.into_iter().fold(Time::NEVER, Time::min))
     }
@@ -344,7 +348,9 @@ impl Node for Database {
         let parts = &mut *self.parts();
         parts.stream.subscriber.disconnected(peer, context);
         parts.reads.disconnected(peer, context.now);
-        parts.journals.disconnected(peer, parts.stream.topology());
+        if !parts.scout.goes_around(peer) {
+            parts.journals.disconnected(peer, parts.stream.topology());
+        }
     }
 
     fn topology(&self) -> Arc<Topology> {
@@ -353,7 +359,10 @@ impl Node for Database {
 
     fn report(&self) -> Report {
         let parts = self.parts();
-        let own = [("gateway_refreshes_total", parts.counters.refreshes)];
+        let own = [
+            ("gateway_refreshes_total", parts.counters.refreshes),
+            ("gateway_detours_total", parts.scout.detours_taken),
+        ];
         let metrics = own
             .into_iter()
             .chain(parts.reads.metrics())

@@ -58,11 +58,6 @@ pub enum ToSequencer {
     /// Asks where to start.
     Join,
     Holdings(Holdings),
-    /// From a follower, for a router that cannot reach the leader.
-    Relayed {
-        router: NodeId,
-        holdings: Holdings,
-    },
     /// Sent to every replica, and answered by each with its [`Testimony`].
     GetSnapshot {
         request: u64,
