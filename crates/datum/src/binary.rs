@@ -81,7 +81,7 @@ fn read_numeric(input: &mut &[u8]) -> Result<Numeric> {
         mantissa = mantissa * 10_000 + Some(word()?).filter(|&group| group < 10_000).ok_or_else(malformed)?;
     }
     let magnitude =
-        Numeric::new(mantissa, 4 * (i32::from(count) - 1 - i32::from(weight)))?.truncate(scale.into())?;
+        Numeric::truncating(mantissa, 4 * (i32::from(count) - 1 - i32::from(weight)), scale.into())?;
     match sign {
         0 => Ok(magnitude),
         NEGATIVE => Ok(magnitude.negate()),

@@ -65,6 +65,7 @@ impl Cast {
             ty == Type::TIMESTAMPTZ
                 || ty.is_object_name()
                 || through_text && matches!(ty.category(), Category::DateTime | Category::Enumeration)
+                || ty == Type::INTERVAL && self.to.category() == Category::String
         };
         if self.convert.is_some() && (consults_environment(self.from) || consults_environment(self.to)) {
             Volatility::Stable

@@ -24,6 +24,11 @@ pub trait Environment {
         TimeZone::UTC
     }
 
+    /// Whether `IntervalStyle` is `iso_8601`.
+    fn has_iso_intervals(&self) -> bool {
+        false
+    }
+
     fn random(&self) -> u64;
 
     fn enumeration(&self, _type: Type) -> Option<Rc<Enumeration>> {

@@ -67,7 +67,7 @@ impl Function {
         resolve(name, arguments, false).map_err(|failure| {
             let types: Vec<_> = arguments.iter().map(Type::to_string).collect();
             let call = format!("function {name}({})", types.join(", "));
-            if Self::kind_of(name).is_none() && functions::is_missing(name) {
+            if functions::is_missing(name) {
                 return Error::unsupported(call);
             }
             failure.error(format!("{call} does not exist"), format!("{call} is not unique"))
@@ -80,6 +80,9 @@ impl Function {
             let mut words: Vec<_> = arguments.iter().map(Type::to_string).collect();
             words.insert(arguments.len() / 2, name.into());
             let call = words.join(" ");
+            if functions::is_missing(name) || arguments.contains(&Type::INET) {
+                return Error::unsupported(format_args!("the operator {call}"));
+            }
             failure
                 .error(format!("operator does not exist: {call}"), format!("operator is not unique: {call}"))
         })

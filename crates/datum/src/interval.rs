@@ -95,6 +95,22 @@ impl Interval {
         Interval::new(months as i128, whole_days as i128, micros as i128)
     }
 
+    /// As ISO 8601 writes it: `P1Y2DT3.5S`.
+    pub(crate) fn to_iso(self) -> String {
+        let terms = |terms: &[(i64, char)]| -> String {
+            terms.iter().filter(|term| term.0 != 0).map(|(count, unit)| format!("{count}{unit}")).collect()
+        };
+        let (months, micros) = (i64::from(self.months), self.micros % MINUTE);
+        let date = terms(&[(months / 12, 'Y'), (months % 12, 'M'), (self.days.into(), 'D')]);
+        let mut time = terms(&[(self.micros / HOUR, 'H'), (self.micros % HOUR / MINUTE, 'M')]);
+        if micros != 0 || date.is_empty() && time.is_empty() {
+            time += &format!("{}{}", if micros < 0 { "-" } else { "" }, micros.abs() / SECOND);
+            calendar::push_fraction(&mut time, (micros % SECOND).unsigned_abs());
+            time.push('S');
+        }
+        format!("P{date}{}{time}", if time.is_empty() { "" } else { "T" })
+    }
+
     /// A decimal number of a unit, or None if it is not a number.
     fn of(amount: &str, unit: Unit) -> Option<Result<Interval>> {
         let (whole, fraction) = amount.split_once('.').unwrap_or((amount, ""));

@@ -31,7 +31,8 @@ pub fn parse_text(ty: Type, input: &str, environment: &dyn Environment) -> Resul
         Type::NAME => truncate_name(input).into(),
         Type::CHAR => input
             .get(..input.len().min(1))
-            .ok_or_else(|| Error::unsupported("a \"char\" beyond ASCII"))?
+            .filter(|&first| first != "\\" || input.len() != 4)
+            .ok_or_else(|| Error::unsupported("a \"char\" in octal or beyond ASCII"))?
             .into(),
         Type::BOOL => parse_bool(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::NUMERIC => Value::Numeric(input.parse()?),
@@ -169,6 +170,7 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
         Value::Float(number) => display(out, float_text(*number, ty)),
         Value::Numeric(number) => display(out, number),
+        Value::Interval(interval) if environment.has_iso_intervals() => display(out, &interval.to_iso()),
         Value::Interval(interval) => display(out, interval),
         Value::Json(json) => display(out, json),
         Value::Bytes(_) if ty == Type::INET => display(out, Inet::of(value)),

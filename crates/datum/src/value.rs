@@ -84,6 +84,12 @@ impl Value {
         (!self.is_null()).then_some(self)
     }
 
+    /// Values that are equal may yet be written differently, as 1.0 and 1.00 are.
+    pub fn is_identical(&self, other: &Value) -> bool {
+        let has_one_form = matches!(self, Value::Int(_) | Value::Text(_) | Value::Bytes(_));
+        self == other && (has_one_form || format!("{self:?}") == format!("{other:?}"))
+    }
+
     /// Roughly how much memory this value keeps alive, for memory limits.
     pub fn size_bytes(&self) -> usize {
         size_of::<Value>()

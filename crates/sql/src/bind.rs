@@ -53,6 +53,8 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<Cte>,
     cte_names: Vec<CteName>,
+    /// The work tables of the recursive queries whose steps are being bound.
+    recursing: Vec<usize>,
     subqueries: usize,
     operators: usize,
     writes: bool,
@@ -63,9 +65,12 @@ pub struct Binder<'a> {
     view_sources: Option<Vec<ViewSource>>,
     /// The relations that the statement names, each with the slot of each of its places.
     sources: Vec<(ViewSource, Vec<(usize, Slot)>)>,
-    /// If wanted: the literals whose meaning depends on the time or its zone, each with a form that does not.
-    moments: Option<&'a RefCell<Vec<(String, String)>>>,
+    /// Collected only if wanted.
+    moments: Option<&'a RefCell<Vec<Moment>>>,
 }
+
+/// A literal whose meaning depends on the time or its zone, and a form of it that does not.
+type Moment = (String, String);
 
 #[derive(Clone)]
 struct SlotInfo {
@@ -126,6 +131,7 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             ctes: Vec::new(),
             cte_names: Vec::new(),
+            recursing: Vec::new(),
             subqueries: 0,
             operators: 0,
             writes: false,

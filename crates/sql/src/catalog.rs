@@ -121,6 +121,11 @@ impl Catalog {
         self.get(oid).map_or("", |schema| schema.identity().2)
     }
 
+    /// Where the names in stored text are looked up, since it must mean the same in every session.
+    pub fn path_for_stored(&self, schema: Oid) -> Rc<[String]> {
+        Rc::new([self.schema_name(schema).to_owned(), "public".to_owned()])
+    }
+
     /// As [`Self::named`], in the name's own schema or else along `path`.
     pub fn find(&self, name: Name, path: &[String]) -> Option<&Object> {
         let within = |schema: &str| self.named(self.named(0, schema)?.oid(), name.name);

@@ -1,6 +1,7 @@
 //! The part of a session that a running statement can see and change.
 
 use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use datum::{Enumeration, Environment, Error, Result, TimeZone, Type, Value, code};
@@ -22,6 +23,8 @@ pub struct Context {
     /// What RESET goes back to.
     pub initial_settings: Rc<Settings>,
     pub state: RefCell<Revocable>,
+    /// Settings such as `app.tenant` that have ever been set. Once that is undone they are empty, not unknown.
+    own_settings: RefCell<BTreeSet<String>>,
     pub transaction_time: Cell<i64>,
     pub statement_time: Cell<i64>,
     /// The level as the client named it.
@@ -72,6 +75,7 @@ impl Context {
             isolation: Cell::new(settings.isolation),
             initial_settings: settings,
             state: RefCell::new(state),
+            own_settings: RefCell::default(),
             transaction_time: Cell::new(0),
             statement_time: Cell::new(0),
             has_snapshot: Cell::new(false),
@@ -101,6 +105,10 @@ impl Context {
         Ok(match name.to_ascii_lowercase().as_str() {
             "transaction_isolation" => self.isolation.get().into(),
             "transaction_read_only" => settings::on_or_off(self.state.borrow().read_only),
+            "transaction_deferrable" => "off".into(),
+            own if self.own_settings.borrow().contains(own) => {
+                self.settings().get(name).unwrap_or_default().into()
+            }
             _ => self.settings().get(name)?.into(),
         })
     }
@@ -131,6 +139,9 @@ impl Context {
             _ => {
                 let value = value.or(self.initial_settings.get(name).ok()).unwrap_or_default();
                 Rc::make_mut(&mut state.settings).set(name, value)?;
+                if name.contains('.') && self.own_settings.borrow().len() < settings::MOST_SETTINGS {
+                    self.own_settings.borrow_mut().insert(name.to_ascii_lowercase());
+                }
                 if !local {
                     Rc::make_mut(&mut state.lasting_settings).set(name, value)?;
                 }
@@ -181,6 +192,10 @@ impl Environment for Context {
 
     fn time_zone(&self) -> TimeZone {
         self.settings().time_zone.clone()
+    }
+
+    fn has_iso_intervals(&self) -> bool {
+        self.settings().has_iso_intervals
     }
 
     fn random(&self) -> u64 {

@@ -14,6 +14,7 @@ mod rename;
 mod sequence;
 mod table;
 mod task;
+mod text;
 
 use std::rc::Rc;
 
@@ -109,15 +110,7 @@ impl<'a> Editor<'a> {
             return Ok(());
         }
         self.authorize()?;
-        let changed: Vec<_> = self
-            .catalog
-            .objects()
-            .filter(|object| before.get(object.oid()) != Some(object))
-            .cloned()
-            .collect();
-        for object in changed {
-            self.catalog.put(self.binder().check_stored(&object)?);
-        }
+        self.settle_texts(&before)?;
         self.catalog.save(&before, self.transaction)?;
         self.context.state.borrow_mut().catalog = Rc::new(self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {

@@ -203,10 +203,7 @@ impl Expr {
     /// Equality that overlooks a cast which changes nothing.
     pub fn is_same(&self, other: &Expr) -> bool {
         match (&self.op, &other.op) {
-            // Values that are equal may yet be written differently, as 1.0 and 1.00 are.
-            (Op::Constant(own), Op::Constant(other)) => {
-                own == other && format!("{own:?}") == format!("{other:?}")
-            }
+            (Op::Constant(own), Op::Constant(other)) => own.is_identical(other),
             (own, theirs) => own == theirs && self.arguments == other.arguments,
         }
     }

@@ -174,9 +174,13 @@ pub struct Name<'a> {
 }
 
 impl<'a> Name<'a> {
+    pub fn bare(name: &'a str) -> Name<'a> {
+        Name { schema: None, name }
+    }
+
     pub fn from_parts(parts: &[&'a str]) -> Result<Name<'a>> {
         match *parts {
-            [name] => Ok(Name { schema: None, name }),
+            [name] => Ok(Name::bare(name)),
             [schema, name] | [_, schema, name] => Ok(Name { schema: Some(schema), name }),
             _ => Err(syntax_error(format!("improper qualified name: {}", parts.join(".")))),
         }

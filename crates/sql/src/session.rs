@@ -77,6 +77,8 @@ struct Portal {
     held: bool,
     /// The transaction that made it has committed.
     committed: bool,
+    /// How many savepoints are older. Going back to one of those closes it.
+    savepoints: usize,
 }
 
 /// A statement with what it needs in order to run.
@@ -351,6 +353,7 @@ impl Session {
             rest: None,
             held: false,
             committed: false,
+            savepoints: self.savepoints(),
         })
     }
 

@@ -16,6 +16,8 @@ enum Kind {
     ReadOnly,
     /// The default, also spelled in any of these ways.
     Only(&'static [&'static str]),
+    /// The default or any of these, which are shown as they are set.
+    OneOf(&'static [&'static str]),
     Boolean,
     Text,
 }
@@ -34,21 +36,36 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("default_transaction_isolation", "read committed", Kind::Text),
     ("default_transaction_read_only", "off", Kind::Boolean),
     ("default_with_oids", "off", Kind::Only(&["false"])),
+    ("enable_bitmapscan", "on", Kind::Boolean),
+    ("enable_hashjoin", "on", Kind::Boolean),
+    ("enable_indexscan", "on", Kind::Boolean),
+    ("enable_mergejoin", "on", Kind::Boolean),
+    ("enable_nestloop", "on", Kind::Boolean),
+    ("enable_seqscan", "on", Kind::Boolean),
+    ("enable_sort", "on", Kind::Boolean),
     ("escape_string_warning", "on", Kind::Boolean),
-    ("extra_float_digits", "1", Kind::Only(&["2", "3"])),
+    ("extra_float_digits", "1", Kind::OneOf(&["2", "3"])),
     ("idle_in_transaction_session_timeout", "0", Kind::Text),
+    ("idle_session_timeout", "0", Kind::Only(&[])),
     ("in_hot_standby", "off", Kind::ReadOnly),
     ("integer_datetimes", "on", Kind::ReadOnly),
-    ("IntervalStyle", "postgres", Kind::Only(&[])),
+    ("IntervalStyle", "postgres", Kind::OneOf(&["iso_8601"])),
     ("is_superuser", "on", Kind::ReadOnly),
     ("jit", "off", Kind::Boolean),
     ("lc_collate", "C", Kind::ReadOnly),
     ("lc_ctype", "C", Kind::ReadOnly),
+    ("lc_messages", "C", Kind::Only(&[])),
+    ("lc_monetary", "C", Kind::Only(&[])),
+    ("lc_numeric", "C", Kind::Only(&[])),
+    ("lc_time", "C", Kind::Only(&[])),
     ("lock_timeout", "0", Kind::Text),
     ("maintenance_work_mem", "64MB", Kind::Text),
     ("max_identifier_length", "63", Kind::ReadOnly),
     ("max_index_keys", "32", Kind::ReadOnly),
+    ("max_parallel_workers_per_gather", "0", Kind::Text),
     ("max_prepared_transactions", "0", Kind::ReadOnly),
+    ("plan_cache_mode", "auto", Kind::OneOf(&["force_custom_plan", "force_generic_plan"])),
+    ("random_page_cost", "4", Kind::Text),
     ("role", "none", Kind::Only(&[])),
     ("row_security", "on", Kind::Boolean),
     ("search_path", "\"$user\", public", Kind::Text),
@@ -56,11 +73,16 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("server_version", concat!("15.0 (Ledgerline ", env!("CARGO_PKG_VERSION"), ")"), Kind::ReadOnly),
     ("server_version_num", "150000", Kind::ReadOnly),
     ("session_authorization", "", Kind::ReadOnly),
+    ("session_replication_role", "origin", Kind::Only(&[])),
     ("standard_conforming_strings", "on", Kind::Only(&["true"])),
     ("statement_memory_limit", "1GB", Kind::Text),
     ("statement_timeout", "0", Kind::Text),
     ("synchronize_seqscans", "on", Kind::Boolean),
-    ("synchronous_commit", "on", Kind::Only(&["true", "off", "local", "remote_write", "remote_apply"])),
+    (
+        "synchronous_commit",
+        "on",
+        Kind::OneOf(&["true", "false", "off", "local", "remote_write", "remote_apply"]),
+    ),
     ("TimeZone", "UTC", Kind::Text),
     ("transaction_timeout", "0", Kind::Only(&[])),
     ("work_mem", "4MB", Kind::Text),
@@ -88,7 +110,7 @@ const MILLISECONDS: &[(&str, u64)] =
     &[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 const KILOBYTES: &[(&str, u64)] = &[("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
 /// The most settings of its own, such as `app.tenant`, that a session may make.
-const MOST_SETTINGS: usize = 1024;
+pub const MOST_SETTINGS: usize = 1024;
 
 #[derive(Clone)]
 pub struct Settings {
@@ -96,6 +118,7 @@ pub struct Settings {
     values: BTreeMap<String, String>,
     search_path: Rc<[String]>,
     pub time_zone: TimeZone,
+    pub has_iso_intervals: bool,
     /// Equal for settings under which a statement has the same plan.
     pub for_plans: Rc<str>,
     pub statement_timeout: Option<Duration>,
@@ -113,6 +136,7 @@ impl Settings {
             values: BTreeMap::from([("session_authorization".into(), user.into())]),
             search_path: Rc::new([]),
             time_zone: TimeZone::UTC,
+            has_iso_intervals: false,
             for_plans: "".into(),
             statement_timeout: None,
             lock_timeout: None,
@@ -170,7 +194,12 @@ impl Settings {
                 (*default).to_owned()
             }
             Some(("role", ..)) if value == self.get("session_authorization")? => value.to_owned(),
-            Some((.., Kind::Only(_))) => return Err(Error::unsupported(format_args!("{name} = {value}"))),
+            Some((_, default, Kind::OneOf(others))) if is(default) || others.iter().any(is) => {
+                value.to_ascii_lowercase()
+            }
+            Some((.., Kind::Only(_) | Kind::OneOf(_))) => {
+                return Err(Error::unsupported(format_args!("{name} = {value}")));
+            }
             Some((.., Kind::Boolean)) => on_or_off(boolean(&name, value)?),
             Some((.., Kind::Text)) => value.to_owned(),
         };
@@ -185,7 +214,15 @@ impl Settings {
             "statement_memory_limit" => {
                 self.statement_memory_bytes = (quantity(&name, &mut value, KILOBYTES)? << 10) as usize
             }
-            "timezone" => self.time_zone = calendar::time_zone(&value)?,
+            "work_mem" | "maintenance_work_mem" => _ = quantity(&name, &mut value, KILOBYTES)?,
+            "timezone" => {
+                self.time_zone = calendar::time_zone(&value)?;
+                value = match value.parse() {
+                    Ok(hours) => calendar::fixed_zone_name(hours),
+                    Err(_) => self.time_zone.iana_name().map_or(value, Into::into),
+                };
+            }
+            "intervalstyle" => self.has_iso_intervals = value == "iso_8601",
             "client_min_messages" => self.shows_notices = !["warning", "error"].iter().any(is),
             "default_transaction_read_only" => self.read_only = value == "on",
             "default_transaction_isolation" => {
@@ -202,9 +239,10 @@ impl Settings {
         }
         self.values.insert(name, value);
         self.for_plans = format!(
-            "{}\0{}\0{}",
+            "{}\0{}\0{}\0{}",
             self.get("session_authorization")?,
             self.get("timezone")?,
+            self.has_iso_intervals,
             self.search_path.join("\0")
         )
         .into();

@@ -15,6 +15,7 @@ use std::sync::LazyLock;
 
 use datum::{Fixed, Result, Type, Value};
 
+pub use self::definitions::{keep_meaning, mentions};
 pub use self::names::relation_oid;
 use crate::catalog::{Catalog, Oid};
 use crate::context::Context;

@@ -9,7 +9,7 @@ use std::fmt::Write;
 
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
-pub(crate) use self::parse::parse;
+pub(crate) use self::parse::{parse, parse_displacement};
 use crate::{Error, Interval, Result, code};
 
 pub const SECOND: i64 = 1_000_000;
@@ -157,12 +157,27 @@ pub fn time_zone(name: &str) -> Result<TimeZone> {
         Ok(hours) if hours.is_finite() => fixed(hours * 3600.0),
         _ if name.eq_ignore_ascii_case("utc") => Some(TimeZone::UTC),
         _ => TimeZone::get(name).ok().or_else(|| abbreviated_zone(name)).or_else(|| {
-            let unnamed = name.starts_with(['+', '-']);
-            TimeZone::posix(&if unnamed { format!("UTC{name}") } else { name.to_owned() }).ok()
+            let offset =
+                name.rsplit('>').next().filter(|rest| rest.starts_with(|it: char| !it.is_alphabetic()));
+            TimeZone::posix(name).ok().or_else(|| TimeZone::posix(&format!("UTC{}", offset?)).ok())
         }),
     };
     let known = zone.filter(|zone| !zone.is_unknown());
-    known.ok_or_else(|| Error::invalid_parameter(format!("time zone \"{name}\" not recognized")))
+    known.ok_or_else(|| match name.len() {
+        3..=5 if name.chars().all(char::is_alphabetic) => {
+            Error::unsupported(format_args!("the time zone abbreviation {name}"))
+        }
+        _ => Error::invalid_parameter(format!("time zone \"{name}\" not recognized")),
+    })
+}
+
+/// The POSIX rule for so many hours east: `<+05:30>-05:30`.
+pub fn fixed_zone_name(hours: f64) -> String {
+    let (offset, mut name) = ((hours * 3600.0) as i64 * SECOND, String::from("<"));
+    push_offset(&mut name, offset, false);
+    name.push('>');
+    push_offset(&mut name, -offset, false);
+    name.replace("<+00>+00", "<+00>-00")
 }
 
 /// In a value, as opposed to a setting, an abbreviation is a fixed offset even if a zone has the same name.
@@ -171,7 +186,7 @@ pub(crate) fn abbreviated_zone(name: &str) -> Option<TimeZone> {
         "Z" | "ZULU" | "UT" | "UTC" | "GMT" | "WET" => 0,
         "BST" | "CET" | "MET" => 1,
         "CEST" | "EET" | "SAST" => 2,
-        "EEST" | "MSK" => 3,
+        "EEST" => 3,
         "HKT" | "AWST" => 8,
         "JST" | "KST" => 9,
         "AEST" => 10,

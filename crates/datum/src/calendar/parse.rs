@@ -115,6 +115,13 @@ fn displacement(text: &str) -> Result<TimeZone, Fault> {
     Offset::from_seconds(seconds).map(TimeZone::fixed).map_err(|_| Fault::Displacement)
 }
 
+/// `+2` or `-03:30`, which count eastwards.
+pub(crate) fn parse_displacement(text: &str) -> Result<TimeZone> {
+    let signed = Some(text).filter(|text| text.is_ascii() && text.starts_with(['+', '-']));
+    let zone = signed.and_then(|text| displacement(text).ok());
+    zone.ok_or_else(|| Error::invalid_parameter(format!("invalid numeric time zone \"{text}\"")))
+}
+
 fn position_by_prefix(names: &[&str], word: &str) -> Option<usize> {
     let abbreviates =
         |name: &&str| name.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));

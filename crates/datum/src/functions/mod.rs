@@ -9,6 +9,7 @@ mod json;
 mod networks;
 mod numbers;
 mod patterns;
+mod regex;
 mod strings;
 mod templates;
 mod time;

@@ -7,13 +7,21 @@ use crate::{Error, Numeric, Result, TimeZone, Type, Value, code};
 
 pub(super) fn define(table: &mut Table) {
     table.scalar("to_char(T, text) text stable | timestamp timestamptz interval", format_moment);
-    table.scalar("to_char(T, text) text stable | int4 int8 numeric float8", |all, _| {
+    table.scalar("to_char(T, text) text stable | int4 int8 numeric float4 float8", |all, call| {
         let round = |decimals: usize| match &all[0] {
             Value::Int(number) => Numeric::from(*number).round(decimals as i32),
-            Value::Float(number) => format!("{number:.*}", decimals.min(1000)).parse(),
+            Value::Float(number) => {
+                let precision = if call.argument(0) == Type::FLOAT4 { f32::DIGITS } else { f64::DIGITS };
+                if decimals > 0 && format!("{:.0}", number.abs()).len() + decimals > precision as usize {
+                    return Err(Error::unsupported("to_char with more digits than a float has"));
+                }
+                format!("{number:.decimals$}").parse()
+            }
             number => number.numeric().round(decimals as i32),
         };
-        format_number(round, all[1].text()).map(Value::from)
+        // A float keeps its sign when it is rounded to zero.
+        let has_sign = matches!(all[0], Value::Float(number) if number.is_sign_negative());
+        format_number(round, has_sign, all[1].text()).map(Value::from)
     });
     table.scalar("to_date(text, text) date stable", |all, _| Ok(Reading::of(all)?.date()?.into()));
     table.scalar("to_timestamp(text, text) timestamptz stable", |all, call| {
@@ -292,7 +300,7 @@ impl Reading {
 }
 
 /// Takes `FM`, `9`, `0`, separators of thousands and a decimal point, between signs such as `$` or `%`.
-fn format_number(round: impl Fn(usize) -> Result<Numeric>, template: &str) -> Result<String> {
+fn format_number(round: impl Fn(usize) -> Result<Numeric>, has_sign: bool, template: &str) -> Result<String> {
     let upper = template.to_ascii_uppercase().replace('G', ",").replace('D', ".");
     let (padded, plain) = (!upper.contains("FM"), upper.replace("FM", ""));
     let is_sign = |c: char| !c.is_alphanumeric() && !".,\"\\".contains(c);
@@ -312,7 +320,7 @@ fn format_number(round: impl Fn(usize) -> Result<Numeric>, template: &str) -> Re
     let text = rounded.abs().to_string();
     let (digits, fraction) = text.split_once('.').unwrap_or((&text, ""));
     let mut digits = if digits == "0" && !decimals.is_empty() { "" } else { digits }.chars().rev();
-    let sign = if rounded.is_negative() {
+    let sign = if has_sign || rounded.is_negative() {
         "-"
     } else if padded {
         " "

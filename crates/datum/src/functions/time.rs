@@ -421,7 +421,13 @@ fn micros(seconds: f64) -> Result<i64> {
 }
 
 fn make_timestamp(fields: &[Value], call: &Call) -> Result<Value> {
-    let zone = fields.get(6).map_or_else(|| Ok(call.zone()), zone_argument)?;
+    let is_numeric =
+        |name: &str| name.starts_with(|first: char| first.is_ascii_digit() || "+-".contains(first));
+    let zone = match fields.get(6) {
+        None => call.zone(),
+        Some(zone) if is_numeric(zone.text()) => calendar::parse_displacement(zone.text())?,
+        Some(zone) => zone_argument(zone)?,
+    };
     calendar::from_local(calendar::timestamp(make_date(fields)?, make_time(&fields[3..])?)?, &zone)
         .map(Value::Int)
 }

@@ -97,6 +97,12 @@ impl Numeric {
         }))
     }
 
+    /// A number that comes with `decimals`, which may be more than any can have, at `scale`.
+    pub(crate) fn truncating(mantissa: BigInt, decimals: i32, scale: i32) -> Result<Numeric> {
+        let excess = (decimals - scale).max(0);
+        Numeric::new(mantissa / power_of_ten(excess), decimals - excess)?.round(scale)
+    }
+
     pub(crate) fn mantissa(&self) -> BigInt {
         match &self.0 {
             Form::Small { mantissa, .. } => (*mantissa).into(),

@@ -177,8 +177,8 @@ impl Numeric {
             |scale| shift(self.logarithm_at(scale + extra) * exponent.mantissa(), -extra - exponent.scale());
         let estimate = Numeric::new(product(8), 8)?.approximate();
         let magnitude = raise_e(estimate, &[self, exponent], product)?;
-        let magnitude =
-            if fractional || times.abs() > i32::MAX.into() { magnitude } else { magnitude.round(scale)? };
+        let is_int4 = !fractional && (i32::MIN.into()..=i32::MAX.into()).contains(&times);
+        let magnitude = if is_int4 { magnitude.round(scale)? } else { magnitude };
         let odd = self.is_negative() && exponent.mantissa_at(0).bit(0);
         Ok(if odd { magnitude.negate() } else { magnitude })
     }

@@ -78,10 +78,6 @@ const KNOWN: &[&str] = &[
     // PostgreSQL 15 overflows here.
     "width_bucket(",
     "right(",
-    // A float is formatted as a numeric, which has no negative zero and overflows with all its places.
-    "to_char('-0'",
-    "::double precision, 'FM$",
-    "::double precision, '999",
     // An access list is text here.
     "acldefault(",
     // An empty "char" is not padded there.

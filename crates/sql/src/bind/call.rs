@@ -140,6 +140,10 @@ impl Binder<'_> {
             let message = format!("aggregate functions are not allowed in {}", level.clause);
             return Err(Error::new(code::GROUPING_ERROR, message));
         }
+        if level.is_recursive {
+            let message = "aggregate functions are not allowed in a recursive query's recursive term";
+            return Err(Error::new(super::cte::INVALID_RECURSION, message));
+        }
         let ty = aggregate.function.result;
         for known in &self.level().aggregates {
             aggregate.slot = known.slot;

@@ -8,7 +8,7 @@ use crate::expression::{Expr, Slot};
 use crate::parse::{Name, Syntax, ast, refuse, required, unpack};
 use crate::plan::{Cte, Node, Plan};
 
-const INVALID_RECURSION: &str = "42P19";
+pub const INVALID_RECURSION: &str = "42P19";
 
 pub struct CteName {
     name: Text,
@@ -103,7 +103,9 @@ impl Binder<'_> {
         let mut columns = anchor.outputs.clone();
         rename_columns(&mut columns, &definition.ctename, &definition.aliascolnames)?;
         let (work, generation) = self.name_cte(definition, Cte::default(), Some(columns));
+        self.recursing.push(work);
         let step = self.select(required(&select.rarg)?)?;
+        self.recursing.pop();
         self.cte_names.pop();
         match self.ctes[work].references {
             0 => {
@@ -139,6 +141,21 @@ impl Binder<'_> {
         Ok(Query { plan: Plan::new(node, vec![anchor.plan, step.plan]), outputs })
     }
 
+    /// Binds a `part`, if it is one, in which a recursive step may not read its last round.
+    pub(super) fn without_recursion<T>(
+        &mut self,
+        part: Option<&str>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let reads = |binder: &Self| binder.recursing.iter().map(|&work| binder.ctes[work].references).sum();
+        let before: usize = reads(self);
+        let bound = bind(self)?;
+        let misplaced = |part| {
+            Error::new(INVALID_RECURSION, format!("recursive reference must not appear within {part}"))
+        };
+        part.filter(|_| reads(self) > before).map_or(Ok(bound), |part| Err(misplaced(part)))
+    }
+
     pub(super) fn cte_reference(&mut self, name: Name) -> Result<Option<Query>> {
         let found = self.cte_names.iter().rfind(|known| name.schema.is_none() && known.name == name.name);
         let Some(&CteName { cte, generation, ref columns, .. }) = found else { return Ok(None) };
@@ -152,6 +169,7 @@ impl Binder<'_> {
             slots.push(slot);
         }
         self.ctes[cte].references += 1;
+        self.level().is_recursive |= self.recursing.contains(&cte);
         Ok(Some(Query { plan: Plan::leaf(Node::CteScan { cte, generation, slots }), outputs }))
     }
 }

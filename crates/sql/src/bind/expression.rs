@@ -290,10 +290,15 @@ impl Binder<'_> {
         let steps = steps.iter().map(|step| unpack!(step, AIndices)).collect::<Result<Vec<_>>>()?;
         let is_slice = steps.iter().any(|step| step.is_slice);
         if array.ty == Type::JSONB && !is_slice {
-            return steps.iter().try_fold(array, |document, step| {
+            let key = |step: &ast::AIndices| {
                 let key = self.operand(&step.uidx)?;
-                self.operator("->", vec![document, key])
-            });
+                match key.ty {
+                    Type::INT2 | Type::INT4 => self.cast(key, Type::TEXT, NO_MODIFIER),
+                    _ => self.coerce(key, Type::TEXT),
+                }
+            };
+            let path = steps.into_iter().map(|step| &**step).map(key).collect::<Result<_>>()?;
+            return self.operator("#>", vec![array, Expr::new(Op::Array, path, array_of(Type::TEXT)?)]);
         }
         if let (Type::NAME, [step], false) = (array.ty, &steps[..], is_slice) {
             // A name is an array of "char" that counts from 0.
@@ -321,7 +326,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn subselect(&mut self, link: &ast::SubLink) -> Result<Query> {
-        let mut query = self.select(unpack!(required(&link.subselect)?, SelectStmt)?)?;
+        let select = unpack!(required(&link.subselect)?, SelectStmt)?;
+        let mut query = self.without_recursion(Some("a subquery"), |binder| binder.select(select))?;
         self.settle_outputs(&mut query)?;
         Ok(query)
     }

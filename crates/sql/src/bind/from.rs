@@ -111,10 +111,12 @@ impl Binder<'_> {
         let places = (0..columns.len()).filter(|&place| columns[place].state == ColumnState::Visible);
         match frozen {
             Some(source) if !columns.is_empty() => {
-                let renamed = |(place, column): (usize, Output)| {
-                    Some(Output { name: source.columns.get(place)?.as_str().into(), ..column })
-                };
-                relation.columns = places.zip(relation.columns).filter_map(renamed).collect();
+                for (place, column) in places.zip(std::mem::take(&mut relation.columns)) {
+                    match source.columns.get(place) {
+                        Some(name) => relation.columns.push(Output { name: name.as_str().into(), ..column }),
+                        None => relation.later_columns.push(column),
+                    }
+                }
             }
             Some(_) => {}
             None => {
@@ -159,7 +161,7 @@ impl Binder<'_> {
 
     pub(super) fn view(&mut self, view: &View) -> Result<Query> {
         let Some(Syntax::SelectStmt(select)) = parse(&view.query)?.pop() else { return Err(malformed()) };
-        let path = self.path_for_stored(view.schema);
+        let path = self.catalog.path_for_stored(view.schema);
         let path = std::mem::replace(&mut self.search_path, path);
         let sources = self.view_sources.replace(view.sources.clone());
         let ctes = std::mem::take(&mut self.cte_names);
@@ -245,15 +247,20 @@ impl Binder<'_> {
     fn join(&mut self, join: &ast::JoinExpr) -> Result<Plan> {
         refuse([(join.join_using_alias.is_some(), "an alias for USING")])?;
         let start = self.level().relations.len();
-        let mut left = self.source(required(&join.larg)?)?;
-        let middle = self.level().relations.len();
-        let mut right = self.source(required(&join.rarg)?)?;
-        let mut condition = self.hiding(start, |binder| binder.condition("JOIN/ON", &join.quals))?;
         let kind = join.jointype();
-        if matches!(kind, ast::JoinType::JoinRight | ast::JoinType::JoinFull) {
+        let is_outer = |kept| kind == kept || kind == ast::JoinType::JoinFull;
+        let side = |binder: &mut Self, item: &Option<Box<ast::Node>>, is_outer: bool| {
+            let part = is_outer.then_some("an outer join");
+            binder.without_recursion(part, |binder| binder.source(required(item)?))
+        };
+        let mut left = side(self, &join.larg, is_outer(ast::JoinType::JoinRight))?;
+        let middle = self.level().relations.len();
+        let mut right = side(self, &join.rarg, is_outer(ast::JoinType::JoinLeft))?;
+        let mut condition = self.hiding(start, |binder| binder.condition("JOIN/ON", &join.quals))?;
+        if is_outer(ast::JoinType::JoinRight) {
             left = self.mark_presence(left, start..middle);
         }
-        if matches!(kind, ast::JoinType::JoinLeft | ast::JoinType::JoinFull) {
+        if is_outer(ast::JoinType::JoinLeft) {
             let end = self.level().relations.len();
             right = self.mark_presence(right, middle..end);
         }

@@ -34,7 +34,12 @@ impl Binder<'_> {
         self.with(&select.with_clause, |binder| {
             binder.within_level(|binder| match (&select.larg, &select.rarg) {
                 (Some(left), Some(right)) => {
-                    let (left, right) = (binder.select(left)?, binder.select(right)?);
+                    let counts = select.all && select.op() != ast::SetOperation::SetopUnion;
+                    let subtracts = select.op() == ast::SetOperation::SetopExcept;
+                    let part = |is_barred: bool| is_barred.then_some("INTERSECT ALL or EXCEPT");
+                    let left = binder.without_recursion(part(counts), |binder| binder.select(left))?;
+                    let right =
+                        binder.without_recursion(part(counts || subtracts), |binder| binder.select(right))?;
                     let combined = binder.set_operation(select, left, right)?;
                     binder.order_and_limit(select, combined)
                 }
@@ -193,7 +198,12 @@ impl Binder<'_> {
             }
             _ => None,
         };
-        let Some(place) = place else { return self.expression(node) };
+        let Some(place) = place else {
+            let key = self.expression(node)?;
+            // An output that is written the same way shares the key's value.
+            self.needs_literals |= key.is_volatile();
+            return Ok(key);
+        };
         self.settle(&mut outputs[place].value)?;
         Ok(outputs[place].value.clone())
     }
@@ -296,6 +306,14 @@ impl Binder<'_> {
         }
         if !select.distinct_clause.is_empty() {
             plan = plan.then(Node::Distinct(distinct));
+        }
+        // The rows that OFFSET skips have their effects all the same.
+        if select.limit_offset.is_some() && outputs.iter().any(|output| output.value.is_volatile()) {
+            refuse([(
+                !select.locking_clause.is_empty(),
+                "a volatile function with both OFFSET and FOR UPDATE",
+            )])?;
+            Query { plan, outputs } = self.materialize_outputs(Query { plan, outputs })?;
         }
         let limit = self.limit(select)?;
         refuse([(select.locking_clause.len() > 1, "more than one locking clause")])?;

@@ -24,6 +24,8 @@ pub struct Level {
     pub sets: Vec<SetCall>,
     /// The relations whose whole rows are used outside aggregates, after any grouping.
     pub whole_rows: Vec<Relation>,
+    /// Its FROM names the last round of a recursive query.
+    pub is_recursive: bool,
     /// Slots from this one on belong to this level or to those within it.
     pub first_slot: Slot,
 }
@@ -42,6 +44,8 @@ pub struct Relation {
     /// Empty for the columns of a join without an alias.
     pub name: Text,
     pub columns: Vec<Output>,
+    /// Within a view: those that were added after it was made, which only a whole row shows.
+    pub later_columns: Vec<Output>,
     /// Its columns are shown through a join, and here only by their qualified names.
     pub qualified_only: bool,
     /// If it is a table: the table, and the slot of its first column.
@@ -57,17 +61,15 @@ pub struct Relation {
 
 impl Relation {
     pub fn as_record(&self) -> Expr {
+        let columns = || self.columns.iter().chain(&self.later_columns);
         // An alias does not rename the fields of a table's row.
         let names = match &self.table {
-            Some((layout, _)) => layout
-                .table
-                .visible()
-                .take(self.columns.len())
-                .map(|(_, column)| column.name.as_str().into())
-                .collect(),
-            _ => self.columns.iter().map(|column| column.name.clone()).collect(),
+            Some((layout, _)) => {
+                layout.table.visible().map(|(_, column)| column.name.as_str().into()).collect()
+            }
+            _ => columns().map(|column| column.name.clone()).collect(),
         };
-        let values = self.columns.iter().map(|column| column.value.clone()).collect();
+        let values = columns().map(|column| column.value.clone()).collect();
         let record = Expr::new(Op::Record(names), values, Type::RECORD);
         let Some(presence) = &self.presence else { return record };
         let is_absent = Expr::test(Op::IsNull, vec![presence.clone()]);
@@ -152,7 +154,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn column(&mut self, names: &[&str]) -> Result<Expr> {
-        let missing = |name| Error::new(code::UNDEFINED_COLUMN, format!("column {name} does not exist"));
+        let missing = |name| match names {
+            [.., own @ ("ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid")] => {
+                Error::unsupported(format_args!("the system column {own}"))
+            }
+            _ => Error::new(code::UNDEFINED_COLUMN, format!("column {name} does not exist")),
+        };
         match *names {
             [.., relation, name] => only_match(self.relation(relation)?.columns.iter(), name)?
                 .map(|column| column.value.clone())

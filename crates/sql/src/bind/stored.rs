@@ -1,6 +1,7 @@
 //! The expressions and queries that the catalog keeps as text.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use datum::{Error, Result, Type, Volatility, code, quote_literal};
@@ -8,9 +9,9 @@ use protocol::TableId;
 
 use super::scope::Relation;
 use super::types::check_comparable;
-use super::{Binder, Output};
+use super::{Binder, Moment, Output};
 use crate::catalog::{
-    Column, ColumnState, Generated, IndexKind, IndexLayout, KeySource, Layout, Object, Oid, Table, ViewSource,
+    Column, ColumnState, Generated, IndexKind, IndexLayout, KeySource, Layout, Object, Table, ViewSource,
 };
 use crate::expression::{Effect, Expr, Op};
 use crate::parse::{Syntax, ast, parse_expression, refuse};
@@ -18,36 +19,44 @@ use crate::parse::{Syntax, ast, parse_expression, refuse};
 const INVALID_OBJECT_DEFINITION: &str = "42P17";
 
 impl Binder<'_> {
-    /// Stored text must mean the same in every session.
-    pub(super) fn path_for_stored(&self, schema: Oid) -> Rc<[String]> {
-        Rc::new([self.catalog.schema_name(schema).to_owned(), "public".to_owned()])
-    }
-
     fn for_stored(&self, table: &Table) -> Self {
-        let search_path = self.path_for_stored(table.schema);
+        let search_path = self.catalog.path_for_stored(table.schema);
         Binder { search_path, moments: self.moments, ..Binder::new(self.context, self.catalog) }
     }
 
-    /// Binds all the text of a table or a view, and returns a copy in which `'today'` and times
-    /// without a zone have been replaced by what they mean here and now.
-    pub fn check_stored(self, object: &Object) -> Result<Object> {
-        let (moments, mut object) = (RefCell::default(), object.clone());
-        let mut binder = Binder { moments: Some(&moments), ..self.unrestricted() };
-        let texts = match &mut object {
+    /// Binds all the text of a table or a view, and returns its literals that depend on the time or its zone.
+    pub fn check_stored(&self, object: &Object) -> Result<Vec<Moment>> {
+        let moments = RefCell::default();
+        let mut binder =
+            Binder { moments: Some(&moments), ..Binder::new(self.context, self.catalog).unrestricted() };
+        match object {
             Object::Table(table) => {
                 binder.over_table(table).lay_out(table)?;
                 table.columns.iter().try_for_each(|column| binder.default_value(table, column).map(drop))?;
-                Rc::make_mut(table).expressions_mut()
             }
-            Object::View(view) => {
-                binder.view(view)?;
-                vec![&mut Rc::make_mut(view).query]
-            }
-            _ => Vec::new(),
-        };
-        for text in texts {
-            for (written, fixed) in &*moments.borrow() {
-                *text = text.replace(&quote_literal(written), &quote_literal(fixed));
+            Object::View(view) => _ = binder.view(view)?,
+            _ => {}
+        }
+        Ok(moments.take())
+    }
+
+    /// Replaces `'today'`, and times without a zone, with what they mean here and now. A literal that
+    /// is spelled the same may be text, so the binder is asked about each.
+    pub fn fix_moments(&self, mut object: Object) -> Result<Object> {
+        let mut moments = self.check_stored(&object)?;
+        for moment in BTreeSet::from_iter(moments.clone()).into_iter().filter(|moment| moment.0 != moment.1) {
+            let count = |moments: &[Moment]| moments.iter().filter(|other| **other == moment).count();
+            let (written, fixed) = (quote_literal(&moment.0), quote_literal(&moment.1));
+            for (which, text) in object.clone().texts_mut().into_iter().enumerate() {
+                for (start, _) in text.rmatch_indices(&written) {
+                    let mut edited = object.clone();
+                    edited.texts_mut()[which].replace_range(start..start + written.len(), &fixed);
+                    if let Some(left) =
+                        self.check_stored(&edited).ok().filter(|left| count(left) < count(&moments))
+                    {
+                        (object, moments) = (edited, left);
+                    }
+                }
             }
         }
         Ok(object)

@@ -166,6 +166,7 @@ impl Binder<'_> {
 }
 
 pub fn array_of(element: Type) -> Result<Type> {
+    refuse([(matches!(element, Type::INT2VECTOR | Type::OIDVECTOR), "an array of vectors")])?;
     let missing = || format!("could not find array type for data type {element}");
     element.array().ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, missing()))
 }

@@ -219,6 +219,15 @@ impl Object {
         }
     }
 
+    /// All the SQL that it holds.
+    pub fn texts_mut(&mut self) -> Vec<&mut String> {
+        match self {
+            Object::Table(table) => Rc::make_mut(table).expressions_mut(),
+            Object::View(view) => vec![&mut Rc::make_mut(view).query],
+            _ => Vec::new(),
+        }
+    }
+
     pub fn kind(&self) -> &'static str {
         match self {
             Object::Schema(_) => "schema",

@@ -11,7 +11,10 @@ use super::{Editor, check_storage_options};
 use crate::catalog::{Generated, IndexKind, Table};
 use crate::expression::Expr;
 use crate::failure::Outcome;
-use crate::parse::{Name, ast, expression_text, refuse, required, syntax_error, unpack, unsupported};
+use crate::parse::{
+    Name, Syntax, ast, expression_text, parse_expression, refuse, required, syntax_error, unpack, unsupported,
+};
+use crate::system::{Sight, mentions};
 
 /// For a command that has the rows rewritten: the columns that change, computed from the old row.
 type Rewrite = Option<Vec<(usize, Expr)>>;
@@ -27,10 +30,16 @@ impl Editor<'_> {
             return Ok("ALTER TABLE");
         }
         self.context.check_writable("ALTER TABLE")?;
-        for command in &alter.cmds {
+        let mut commands = alter
+            .cmds
+            .iter()
+            .map(|command| Ok(&**unpack!(command, AlterTableCmd)?))
+            .collect::<Result<Vec<_>>>()?;
+        commands.sort_by_key(|command| turn(command));
+        check_retypings_are_apart(&commands)?;
+        for command in commands {
             // Each command sees the rows as the last left them.
             self.publish().await?;
-            let command = unpack!(command, AlterTableCmd)?;
             if let Some(owner) = &command.newowner {
                 self.change_relation_owner(Name::of(relation), owner)?;
                 continue;
@@ -104,10 +113,7 @@ impl Editor<'_> {
             AtValidateConstraint => {
                 let constraint = constraint_oid(table, &command.name)?;
                 if table.indexes.iter().any(|index| index.oid == constraint) {
-                    return Err(super::wrong_kind(
-                        Name { schema: None, name: &command.name },
-                        "check or foreign key",
-                    ));
+                    return Err(super::wrong_kind(Name::bare(&command.name), "check or foreign key"));
                 }
                 if !self.online {
                     super::task::mark_done(table, constraint);
@@ -174,7 +180,13 @@ impl Editor<'_> {
                     command.name
                 )));
             }
-            AtColumnDefault => column.default = command.def.as_deref().map(expression_text).transpose()?,
+            AtColumnDefault => {
+                column.default = command
+                    .def
+                    .as_deref()
+                    .map(|value| self.store_expression(value, table.schema))
+                    .transpose()?
+            }
             AtSetNotNull if column.not_null => {}
             AtSetNotNull => {
                 column.not_null = true;
@@ -234,9 +246,20 @@ impl Editor<'_> {
         let mut binder = self.binder().over_table(table);
         let old = table.columns[place].clone();
         let value = match &definition.raw_default {
-            Some(using) => binder.row_expression("transform expression", using)?,
+            Some(using) => {
+                let using = parse_expression(&self.store_expression(using, table.schema)?)?;
+                binder.row_expression("transform expression", &using)?
+            }
             None => Expr::slot(place, old.ty),
         };
+        // A default that is a bare string was read as the old type, and is cast from that.
+        if let Some(text) = table.columns[place].default.as_mut().filter(|_| ty != old.ty)
+            && let Some(Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. })) =
+                parse_expression(text)?.node
+        {
+            let old_type = Sight::of(self.context).name_for_cast(old.ty);
+            *text = self.store(&format!("{text}::{old_type}"), table.schema)?;
+        }
         (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
         let value = binder.assign(value, &table.columns[place])?;
         let is_wider_text = value.arguments.first().and_then(Expr::as_slot) == Some(place)
@@ -262,6 +285,31 @@ impl Editor<'_> {
         }
         Ok((!is_unchanged).then(|| vec![(place, value)]))
     }
+}
+
+/// PostgreSQL runs a statement's commands in this order, whichever they are written in.
+fn turn(command: &ast::AlterTableCmd) -> u8 {
+    use ast::AlterTableType::*;
+    match command.subtype() {
+        AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity => 0,
+        AtColumnDefault if command.def.is_none() => 0,
+        AtAlterColumnType => 1,
+        AtAddColumn => 2,
+        _ => 3,
+    }
+}
+
+/// PostgreSQL computes all of them from the old row, and we one after another.
+fn check_retypings_are_apart(commands: &[&ast::AlterTableCmd]) -> Result<()> {
+    let mut retyped = Vec::new();
+    for command in commands.iter().filter(|it| it.subtype() == ast::AlterTableType::AtAlterColumnType) {
+        let using = unpack!(required(&command.def)?, ColumnDef)?.raw_default.as_deref().map(expression_text);
+        let read = mentions(&using.transpose()?.unwrap_or_default()).columns;
+        let overlaps = read.iter().chain([&command.name]).any(|column| retyped.contains(&column));
+        refuse([(overlaps, "reading a column whose type the same statement alters")])?;
+        retyped.push(&command.name);
+    }
+    Ok(())
 }
 
 pub fn constraint_oid(table: &Table, name: &str) -> Result<u32> {

@@ -6,7 +6,7 @@ use super::task::Task;
 use super::{Editor, check_storage_options};
 use crate::bind::{check_collation, check_distinct, column_name, nulls_first};
 use crate::catalog::{Check, ForeignKey, Index, IndexKey, IndexKind, KeySource, ReferentialAction, Table};
-use crate::parse::{Name, Syntax, ast, expression_text, refuse, required, strings, unpack, unsupported};
+use crate::parse::{Name, Syntax, ast, parse_expression, refuse, required, strings, unpack, unsupported};
 use crate::plan::Slots;
 
 const INVALID_FOREIGN_KEY: &str = "42830";
@@ -30,7 +30,7 @@ impl Editor<'_> {
         let (mut keys, mut labels) = (Vec::new(), Vec::new());
         for element in &create.index_params {
             let element = unpack!(element, IndexElem)?;
-            keys.push(index_key(&table, element)?);
+            keys.push(index_key(self, &table, element)?);
             labels.push(
                 element
                     .expr
@@ -51,7 +51,11 @@ impl Editor<'_> {
             create.idxname.clone()
         };
         if self.is_free(table.schema, &name, create.if_not_exists)? {
-            let predicate = create.where_clause.as_deref().map(expression_text).transpose()?;
+            let predicate = create
+                .where_clause
+                .as_deref()
+                .map(|test| self.store_expression(test, table.schema))
+                .transpose()?;
             let index =
                 self.new_index(name, if create.unique { IndexKind::Unique } else { IndexKind::Plain }, keys);
             self.add_index(
@@ -97,16 +101,15 @@ impl Editor<'_> {
             ConstrPrimary | ConstrUnique => return self.add_key(table, constraint),
             ConstrCheck => {
                 let (test, mut read) = (required(&constraint.raw_expr)?, Slots::new());
+                let expression = self.store_expression(test, table.schema)?;
                 self.binder()
                     .over_table(table)
-                    .row_expression("check constraint", test)?
+                    .row_expression("check constraint", &parse_expression(&expression)?)?
                     .add_slots_to(&mut read);
                 let name = name(self, &names(table, read.iter().filter(|_| read.len() == 1)), "check");
                 // PostgreSQL tests them, and so reports the first that fails, in the order of their names.
                 let place = table.checks.partition_point(|check| check.name < name);
-                table
-                    .checks
-                    .insert(place, Check { oid, name, expression: expression_text(test)?, validated });
+                table.checks.insert(place, Check { oid, name, expression, validated });
             }
             ConstrForeign => {
                 let key = self.foreign_key(table, constraint)?;
@@ -287,7 +290,7 @@ fn promotable(table: &Table, name: &str) -> Result<usize> {
     Ok(place)
 }
 
-fn index_key(table: &Table, element: &ast::IndexElem) -> Result<IndexKey> {
+fn index_key(editor: &Editor, table: &Table, element: &ast::IndexElem) -> Result<IndexKey> {
     if !element.collation.is_empty() {
         check_collation(&element.collation)?;
     }
@@ -301,7 +304,7 @@ fn index_key(table: &Table, element: &ast::IndexElem) -> Result<IndexKey> {
         Some(expr @ ast::Node { node: Some(Syntax::ColumnRef(_)) }) => {
             KeySource::Column(table.place_of(column_name(expr).0)?)
         }
-        Some(expr) => KeySource::Expression(expression_text(expr)?),
+        Some(expr) => KeySource::Expression(editor.store_expression(expr, table.schema)?),
     };
     let descending = element.ordering() == ast::SortByDir::SortbyDesc;
     Ok(IndexKey {

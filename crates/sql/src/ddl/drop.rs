@@ -167,7 +167,7 @@ impl Editor<'_> {
     }
 
     /// The table and place of each column whose default draws on a sequence.
-    pub(super) fn users_of(&self, sequence: &Sequence) -> Vec<(Oid, usize)> {
+    fn users_of(&self, sequence: &Sequence) -> Vec<(Oid, usize)> {
         let names_it = &mut |expr: &Expr| {
             expr.ty == Type::REGCLASS && expr.as_constant() == Some(&Value::from(sequence.oid))
         };

@@ -34,11 +34,9 @@ impl Editor<'_> {
         let schema = self.schema_for(Name::of(relation))?;
         let oid = match self.catalog.named(schema, &relation.relname) {
             Some(Object::View(old)) if create.replace => {
-                let kept = old
-                    .columns
-                    .iter()
-                    .zip(&columns)
-                    .filter(|(old, new)| old.name == new.name && old.ty == new.ty);
+                let kept = old.columns.iter().zip(&columns).filter(|(old, new)| {
+                    old.name == new.name && (old.ty, old.modifier) == (new.ty, new.modifier)
+                });
                 if kept.count() < old.columns.len() {
                     return Err(Error::new(
                         code::INVALID_TABLE_DEFINITION,
@@ -52,7 +50,7 @@ impl Editor<'_> {
             }
             _ => self.place_for(relation, false).map(|_| self.catalog.allocate_oid())?,
         };
-        let (name, query) = (relation.relname.clone(), statement_text(query)?);
+        let (name, query) = (relation.relname.clone(), self.store(&statement_text(query)?, schema)?);
         self.catalog.put(View { oid, schema, name, query, columns, sources, comment: None });
         Ok("CREATE VIEW")
     }

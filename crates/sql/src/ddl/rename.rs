@@ -1,4 +1,4 @@
-//! RENAME and SET SCHEMA. Stored expressions are text, so they are renamed too, or the change is refused.
+//! RENAME and SET SCHEMA. Stored text follows a column here, and all else in [`super::text`].
 
 use std::rc::Rc;
 
@@ -38,7 +38,7 @@ impl Editor<'_> {
         let name = match (&rename.relation, &rename.object) {
             (Some(relation), _) => Name::of(relation),
             (_, Some(object)) => Name::from_parts(&object_name(object)?)?,
-            _ => Name { schema: None, name: &rename.subname },
+            _ => Name::bare(&rename.subname),
         };
         match kind {
             _ if self.is_absent(name, rename.missing_ok) => {}
@@ -84,9 +84,7 @@ impl Editor<'_> {
     fn relocate(&mut self, oid: Oid, schema: Oid, name: &str) -> Result<()> {
         self.is_free(schema, name, false)?;
         let mut object = self.catalog.get(oid).expect("the caller found it").clone();
-        let sequences =
-            self.catalog.sequences().filter(|sequence| sequence.oid == oid || sequence.schema == oid);
-        let drawn: Vec<_> = sequences.map(|sequence| (sequence.oid, self.users_of(sequence))).collect();
+        let is_renamed_table = matches!(&object, Object::Table(table) if table.name != name);
         match &mut object {
             Object::Role(_) => return Err(Error::unsupported("renaming a role")),
             Object::Schema(own) => Rc::make_mut(own).name = check_schema_name(name).map(|()| name.into())?,
@@ -104,27 +102,14 @@ impl Editor<'_> {
             }
             Object::Enum(own) => (Rc::make_mut(own).schema, Rc::make_mut(own).name) = (schema, name.into()),
         }
-        self.catalog.put(object);
-        for (sequence, users) in drawn {
-            let Some(Object::Sequence(sequence)) = self.catalog.get(sequence).cloned() else { continue };
-            for (table, place) in users {
-                let mut table = Table::clone(self.catalog.table(table));
-                let is_plain = |text: &&mut String| {
-                    text.matches('(').count() == 1
-                        && text.ends_with(')')
-                        && text.trim_start_matches("pg_catalog.").starts_with("nextval(")
-                };
-                table.columns[place]
-                    .default
-                    .iter_mut()
-                    .filter(is_plain)
-                    .for_each(|text| *text = self.next_value_text(&sequence));
-                self.catalog.put(table);
-            }
+        self.catalog.put(object.clone());
+        let self_named =
+            |why: Error| Error::unsupported("renaming a table that names itself").with_detail(&why.message);
+        if is_renamed_table {
+            self.binder().check_stored(&object).map(drop).map_err(self_named)
+        } else {
+            Ok(())
         }
-        self.catalog.objects().try_for_each(|object| self.binder().check_stored(object).map(drop)).map_err(
-            |why| Error::unsupported("renaming what a stored expression names").with_detail(&why.message),
-        )
     }
 
     fn rename_part(&mut self, oid: Oid, mut table: Table, new: &str) -> Result<()> {

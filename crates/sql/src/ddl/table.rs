@@ -9,9 +9,7 @@ use crate::bind::check_collation;
 use crate::catalog::{Column, ColumnState, Generated, Index, IndexKey, IndexKind, Table};
 use crate::context::Context;
 use crate::failure::Outcome;
-use crate::parse::{
-    Name, Syntax, ast, expression_text, node, refuse, required, strings, syntax_error, unpack, unsupported,
-};
+use crate::parse::{Name, Syntax, ast, node, refuse, required, strings, syntax_error, unpack, unsupported};
 use crate::plan::Program;
 
 const MOST_COLUMNS: usize = 1600;
@@ -123,12 +121,15 @@ impl Editor<'_> {
                 (ConstrNull | ConstrAttrNotDeferrable | ConstrAttrImmediate, _) => {}
                 (ConstrNotnull, _) => column.not_null = true,
                 (ConstrDefault, _) => {
-                    column.default = Some(expression_text(required(&constraint.raw_expr)?)?)
+                    column.default =
+                        Some(self.store_expression(required(&constraint.raw_expr)?, table.schema)?)
                 }
                 (ConstrGenerated, _) => {
                     refuse([(constraint.generated_kind != "s", "a virtual generated column")])?;
-                    (column.default, column.generated) =
-                        (Some(expression_text(required(&constraint.raw_expr)?)?), Generated::Stored);
+                    (column.default, column.generated) = (
+                        Some(self.store_expression(required(&constraint.raw_expr)?, table.schema)?),
+                        Generated::Stored,
+                    );
                 }
                 (ConstrIdentity, _) => {
                     self.number_from_sequence(table, place, identity_kind(constraint), &constraint.options)?
@@ -197,6 +198,7 @@ pub async fn create_table_as(
     let into = required(&create.into)?;
     refuse([
         (create.objtype() != ast::ObjectType::ObjectTable, "a materialized view"),
+        (into.on_commit() > ast::OnCommitAction::OncommitNoop, "ON COMMIT"),
         (query.writes, "CREATE TABLE AS a query that writes or locks"),
     ])?;
     check_storage_options(&into.options)?;

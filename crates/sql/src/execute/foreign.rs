@@ -49,7 +49,10 @@ fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<V
         Change::Row { old, new } => Some([old, new].map(|row| row.as_ref().map(|row| key_of(columns, row)))),
         Change::Add { .. } => None,
     });
-    keys.filter(|[old, new]| old != new)
+    keys.filter(|keys| match keys {
+        [Some(old), Some(new)] => !old.iter().zip(new).all(|(old, new)| old.is_identical(new)),
+        _ => true,
+    })
 }
 
 /// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
@@ -212,10 +215,9 @@ async fn act(
                 let mut values = Vec::new();
                 for ((value, from), &place) in new_key.iter().zip(parent_types).zip(&key.columns) {
                     let column = &child.columns[place];
-                    values.push(datum::Cast::explicit(from, column.ty)?.apply(value.clone(), context)?);
-                    let fit = datum::Cast::find(column.ty, column.ty, datum::Coercion::Assignment);
-                    fit.map(|fit| fit.with_modifier(column.modifier).apply(value.clone(), context))
-                        .transpose()?;
+                    let cast = datum::Cast::find(from, column.ty, datum::Coercion::Assignment);
+                    let cast = cast.ok_or_else(|| Error::unsupported("a cascade between these types"))?;
+                    values.push(cast.with_modifier(column.modifier).apply(value.clone(), context)?);
                 }
                 values
             }

@@ -52,6 +52,10 @@ impl Session {
         })
     }
 
+    pub(super) fn savepoints(&self) -> usize {
+        self.open.as_ref().map_or(0, |open| open.savepoints.len())
+    }
+
     /// Whether the next statement is the first of its transaction.
     pub(super) fn is_between_transactions(&self) -> bool {
         self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh)
@@ -84,10 +88,7 @@ impl Session {
             if !self.context.deferred.borrow().is_empty() {
                 Box::pin(execute::check_deferred(&self.context, &open.transaction, |_| false)).await?;
             }
-            if !self.context.locks.are_none()
-                && self.context.has_snapshot.get()
-                && !self.context.state.borrow().read_only
-            {
+            if !self.context.locks.are_none() && self.context.has_snapshot.get() {
                 Box::pin(self.context.locks.fence(&open.transaction)).await?;
             }
             Ok(open.transaction.commit().await?)
@@ -229,13 +230,17 @@ impl Session {
         let place =
             place.ok_or_else(|| Error::new("3B001", format!("savepoint \"{name}\" does not exist")))?;
         if kind == ast::TransactionStmtKind::TransStmtRelease {
+            let read_only = savepoints[place].2.read_only;
             savepoints.truncate(place);
+            self.context.state.borrow_mut().read_only = read_only;
+            self.portals.iter_mut().for_each(|portal| portal.savepoints = portal.savepoints.min(place));
             return Ok("RELEASE");
         }
         savepoints.truncate(place + 1);
         transaction.rollback_to(savepoints[place].1);
         let state = savepoints[place].2.clone();
         *self.context.state.borrow_mut() = state;
+        self.portals.retain(|portal| portal.committed || portal.savepoints <= place);
         self.status = Status::InTransaction;
         Ok("ROLLBACK")
     }

@@ -149,6 +149,16 @@ impl Session {
     async fn set(&mut self, set: &ast::VariableSetStmt) -> Outcome<&'static str> {
         use ast::VariableSetKind::*;
         match (set.kind(), set.name.as_str()) {
+            (VarSetValue, "timezone")
+                if let [ast::Node { node: Some(Syntax::TypeCast(cast)) }] = &set.args[..] =>
+            {
+                // Only INTERVAL '2' HOUR takes a bare number for hours.
+                let text = literal_text(required(&cast.arg)?)?;
+                let has_fields = !required(&cast.type_name)?.typmods.is_empty();
+                refuse([(has_fields && !text.contains(':'), "restricting the fields of an interval")])?;
+                let hours = text.parse::<datum::Interval>()?.span() as f64 / datum::calendar::HOUR as f64;
+                self.context.set("timezone", Some(&hours.to_string()), set.is_local)?;
+            }
             (VarSetValue, name) => {
                 let quoted = |value: String| {
                     if name == "search_path" { datum::quote_identifier(&value) } else { value }
@@ -283,6 +293,7 @@ impl Session {
             rest,
             held,
             committed: false,
+            savepoints: self.savepoints(),
         })?;
         Ok("DECLARE CURSOR")
     }

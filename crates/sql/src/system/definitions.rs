@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use datum::{Category, NO_MODIFIER, Type, quote_identifier, quote_literal};
+use datum::{Category, Error, NO_MODIFIER, Result, Type, quote_identifier, quote_literal};
 use pg_query::protobuf::Token;
 use serde_json::Value as Tree;
 
@@ -76,6 +76,43 @@ impl Mentions {
     }
 }
 
+/// Where names are looked up.
+pub type Namespace<'a> = (&'a Catalog, &'a [String]);
+
+/// Qualifies the types and sequences in `text` that would not mean in `to` what they do in `from`.
+pub fn keep_meaning(text: &str, from: Namespace, to: Namespace) -> Result<String> {
+    let Mentions { types, classes, .. } = mentions(text);
+    let find_type = |(catalog, path): Namespace, parts: &[String]| {
+        let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()).ok()?;
+        catalog.find(name, path).filter(|found| matches!(found, Object::Enum(_))).map(Object::oid)
+    };
+    let types = types.iter().map(|(start, parts)| (*start, [from, to].map(|it| find_type(it, parts)), false));
+    let classes = classes.iter().map(|(start, name, _)| {
+        (*start, [from, to].map(|(catalog, path)| relation_oid(catalog, path, name).ok()), true)
+    });
+    let mut edits = Vec::new();
+    for (start, [meant, found], is_string) in types.chain(classes) {
+        let Some(oid) = meant.filter(|_| meant != found) else { continue };
+        let gone = || Error::unsupported("dropping what a default, constraint, index or view names");
+        let (_, schema, name) = to.0.get(oid).ok_or_else(gone)?.identity();
+        let name = match to.0.find(Name::bare(name), to.1) {
+            Some(found) if found.oid() == oid => quote_identifier(name),
+            _ => format!("{}.{}", quote_identifier(to.0.schema_name(schema)), quote_identifier(name)),
+        };
+        edits.push((start, if is_string { quote_literal(&name) } else { name }));
+    }
+    Ok(replace_names(text, edits))
+}
+
+fn replace_names(text: &str, mut edits: Vec<(usize, String)>) -> String {
+    let mut text = text.to_owned();
+    edits.sort_unstable();
+    for (start, new) in edits.into_iter().rev() {
+        text.replace_range(span_at(&text, start), &new);
+    }
+    text
+}
+
 /// The literal or dotted name that starts here.
 fn span_at(text: &str, start: usize) -> Range<usize> {
     let tokens = pg_query::scan_tokens(&text[start..]).unwrap_or_default();
@@ -92,13 +129,9 @@ fn clause(text: &mut String, applies: bool, clause: &str) {
 }
 
 impl Sight<'_> {
-    pub(super) fn path_for_stored(&self, schema: Oid) -> [String; 2] {
-        [self.schema_name(schema).into(), "public".into()]
-    }
-
     pub(super) fn respell(&self, text: &str, schema: Oid, sources: &[ViewSource]) -> String {
         let (Mentions { relations, types, classes, .. }, path) =
-            (mentions(text), self.path_for_stored(schema));
+            (mentions(text), self.catalog.path_for_stored(schema));
         let relations = relations.iter().filter_map(|(start, written, aliased)| {
             let source = sources.iter().find(|source| source.written == *written)?;
             Some((*start, self.view_source(source, *aliased)?))
@@ -112,13 +145,7 @@ impl Sight<'_> {
             let name = self.object_name(Type::REGCLASS, relation_oid(&self.catalog, &path, name).ok()?)?;
             Some((*start, quote_literal(&name) + if *is_cast { "" } else { "::regclass" }))
         });
-        let (mut edits, mut text) =
-            (relations.chain(types).chain(classes).collect::<Vec<_>>(), text.to_owned());
-        edits.sort_unstable();
-        for (start, new) in edits.into_iter().rev() {
-            text.replace_range(span_at(&text, start), &new);
-        }
-        text
+        replace_names(text, relations.chain(types).chain(classes).collect())
     }
 
     /// What stands for a view's source now. If that has changed, a subquery makes it look as it did.
@@ -179,11 +206,10 @@ impl Sight<'_> {
         let is_lone_string = text.ends_with('\'') && span_at(text, 0).end == text.len();
         Some(match column.ty {
             _ if !is_lone_string => self.respell(text, table.schema, &[]),
-            Type::BPCHAR => format!("{text}::bpchar"),
             ty if ty.category() == Category::Number && !text.contains(char::is_alphabetic) => {
                 text.replace('\'', "")
             }
-            ty => format!("{text}::{}", self.format_type(ty, NO_MODIFIER)),
+            ty => format!("{text}::{}", self.name_for_cast(ty)),
         })
     }
 

@@ -29,7 +29,7 @@ pub fn relation_oid(catalog: &Catalog, path: &[String], text: &str) -> Result<Oi
 
 impl Sight<'_> {
     pub(super) fn is_visible(&self, schema: Oid, name: &str) -> bool {
-        let found = self.catalog.find(Name { schema: None, name }, &self.path);
+        let found = self.catalog.find(Name::bare(name), &self.path);
         schema == PG_CATALOG || found.is_some_and(|object| object.identity().1 == schema)
     }
 
@@ -46,6 +46,14 @@ impl Sight<'_> {
             (Some(enumeration), _) => self.short_name(enumeration.schema, &enumeration.name),
             (_, Some(element)) => self.format_type(element, modifier) + "[]",
             _ => ty.format(modifier),
+        }
+    }
+
+    /// `character` alone would be read back as `character(1)`.
+    pub fn name_for_cast(&self, ty: Type) -> String {
+        match ty.element().unwrap_or(ty) {
+            Type::BPCHAR => self.format_type(ty, NO_MODIFIER).replace("character", "bpchar"),
+            _ => self.format_type(ty, NO_MODIFIER),
         }
     }
 

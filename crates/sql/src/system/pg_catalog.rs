@@ -182,7 +182,8 @@ impl Sight<'_> {
             depend(PG_ATTRDEF, oid, table.oid, table.attribute_number(place), "a");
             for (_, name, _) in mentions(table.columns[place].default.as_deref().unwrap_or_default()).classes
             {
-                let sequence = relation_oid(&self.catalog, &self.path_for_stored(table.schema), &name);
+                let sequence =
+                    relation_oid(&self.catalog, &self.catalog.path_for_stored(table.schema), &name);
                 sequence.into_iter().for_each(|sequence| depend(PG_ATTRDEF, oid, sequence, 0, "n"));
             }
         }

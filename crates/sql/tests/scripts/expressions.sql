@@ -132,3 +132,44 @@ SELECT n + 1, sum(n * 1.0), sum(n * 1.00) FROM generate_series(1, 2) n GROUP BY 
 SELECT sum(n * 1.0), sum(n * 1.00) FROM generate_series(1, 2) n;
 --> sum:numeric | sum:numeric
 --> 3.0 | 3.00
+CREATE TABLE tiny AS SELECT 1e-16383 AS n;
+--> SELECT 1
+SELECT scale(n), n > 0 FROM tiny;
+--> scale:int4 | ?column?:bool
+--> 16383 | t
+SELECT ('{"1": 2}'::jsonb)[1] AS a, ('[1, 2]'::jsonb)['-1'] AS b, ('3'::jsonb)[0] AS c;
+--> a:jsonb | b:jsonb | c:jsonb
+--> 2 | 2 | NULL
+SELECT make_timestamptz(2020, 1, 1, 0, 0, 0, '+2'), to_char(-0.001::float8, '9.99');
+--> make_timestamptz:timestamptz | to_char:text
+--> 2019-12-31 22:00:00+00 |  -.00
+SELECT 'É' ~* 'é' AS a, '-' ~ '[+--]' AS b, 'A' ~ '\x041' AS c, E'a\nb' ~ '(?m)a.b' AS d, 'a b' ~ '(?x)a[ ] b' AS e, 'B' ~* '[^a-c]' AS f;
+--> a:bool | b:bool | c:bool | d:bool | e:bool | f:bool
+--> f | t | t | f | t | f
+SELECT regexp_replace(E'a\nb', '[^x]', '-', 'gn'), regexp_match('key=a=b', '^(\w+|-)=(.*)$');
+--> regexp_replace:text | regexp_match:text[]
+--> -\n- | {key,a=b}
+SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE;
+--> SET
+SELECT current_setting('timezone'), timestamptz '2020-01-01 00:00Z';
+--> current_setting:text | timestamptz:timestamptz
+--> <+05:30>-05:30 | 2020-01-01 05:30:00+05:30
+SET timezone = 'europe/oslo';
+--> SET
+SHOW timezone;
+--> TimeZone:text
+--> Europe/Oslo
+SET intervalstyle = iso_8601;
+--> SET
+SELECT interval '0' AS a, interval '1 year 2 mons -3 days 4:05:06.5' AS b, interval '-0.5 s'::text AS c, to_json(interval '1 day');
+--> a:interval | b:interval | c:text | to_json:json
+--> PT0S | P1Y2M-3DT4H5M6.5S | PT-0.5S | "P1D"
+BEGIN;
+--> BEGIN
+SET LOCAL app.tenant = 7;
+--> SET
+COMMIT;
+--> COMMIT
+SELECT current_setting('app.tenant', true);
+--> current_setting:text
+-->

@@ -108,3 +108,19 @@ DROP TABLE events CASCADE;
 --> DROP TABLE
 INSERT INTO plain VALUES (44);
 --> INSERT 0 1
+-- A cascade carries the key as it is written, fitted to the child's column.
+CREATE TABLE amounts (n numeric PRIMARY KEY, f float8 UNIQUE);
+--> CREATE TABLE
+CREATE TABLE followers (n numeric REFERENCES amounts ON UPDATE CASCADE, short numeric(5, 1) REFERENCES amounts ON UPDATE CASCADE, f float8 REFERENCES amounts (f) ON UPDATE CASCADE);
+--> CREATE TABLE
+INSERT INTO amounts VALUES (1.0, 0);
+--> INSERT 0 1
+INSERT INTO followers VALUES (1.0, 1.0, 0);
+--> INSERT 0 1
+UPDATE amounts SET n = 1.00, f = '-0';
+--> UPDATE 1
+TABLE followers;
+--> n:numeric | short:numeric | f:float8
+--> 1.00 | 1.0 | -0
+UPDATE amounts SET n = 1.25;
+--> ERROR 23503

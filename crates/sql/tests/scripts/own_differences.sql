@@ -41,3 +41,17 @@ SET DateStyle = German;
 --> ERROR 0A000
 PREPARE TRANSACTION 'x';
 --> ERROR 0A000
+SELECT xmax = 0 FROM t;
+--> ERROR 0A000
+SELECT regexp_match('foobar', '(foo|foob)(ar|bar)');
+--> ERROR 0A000
+CREATE TABLE pair (a int, b int);
+--> CREATE TABLE
+ALTER TABLE pair ALTER a TYPE int USING b, ALTER b TYPE int USING a;
+--> ERROR 0A000
+CREATE SEQUENCE named;
+--> CREATE SEQUENCE
+CREATE VIEW namer AS SELECT nextval('named');
+--> CREATE VIEW
+DROP SEQUENCE named;
+--> ERROR 0A000

@@ -447,3 +447,45 @@ SELECT to_json(p) FROM performances p GROUP BY id;
 --> {"id":12,"venue_id":2,"title":"Aida"}
 --> {"id":13,"venue_id":null,"title":"Norma"}
 --> {"id":14,"venue_id":9,"title":"Faust"}
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM (SELECT 1 a) one LEFT JOIN r ON n = a WHERE n < 3) TABLE r;
+--> ERROR 42P19
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LEFT JOIN (SELECT 1 a) one ON n = a WHERE n < 3) TABLE r;
+--> n:int4
+--> 1
+--> 2
+--> 3
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT 2 WHERE EXISTS (SELECT FROM r WHERE n = 1)) TABLE r;
+--> ERROR 42P19
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT max(n) + 1 FROM r HAVING max(n) < 3) TABLE r;
+--> ERROR 42P19
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL (SELECT 5 EXCEPT SELECT n + 4 FROM r)) TABLE r;
+--> ERROR 42P19
+CREATE SEQUENCE drawn;
+--> CREATE SEQUENCE
+SELECT nextval('drawn') FROM generate_series(1, 3) OFFSET 2;
+--> nextval:int8
+--> 3
+SELECT nextval('drawn') FROM generate_series(1, 3) ORDER BY nextval('drawn') LIMIT 1;
+--> nextval:int8
+--> 4
+BEGIN;
+--> BEGIN
+SAVEPOINT before;
+--> SAVEPOINT
+SET TRANSACTION READ ONLY;
+--> SET
+RELEASE before;
+--> RELEASE
+SHOW transaction_read_only;
+--> transaction_read_only:text
+--> off
+SAVEPOINT before;
+--> SAVEPOINT
+DECLARE lost CURSOR FOR SELECT 1;
+--> DECLARE CURSOR
+ROLLBACK TO before;
+--> ROLLBACK
+FETCH lost;
+--> ERROR 34000
+ROLLBACK;
+--> ROLLBACK

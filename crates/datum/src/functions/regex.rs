@@ -1,0 +1,325 @@
+//! PostgreSQL's regular expressions, translated for an engine that runs in linear time.
+//!
+//! Invariant: no part of a pattern reaches the engine unless both give it one meaning. Letters, classes
+//! and newlines are spelled out here, and what the engine lacks, such as backreferences, is refused.
+
+use std::cell::RefCell;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use regex_automata::meta::Regex;
+use regex_automata::util::captures::Captures;
+use regex_automata::{Anchored, Input, MatchKind};
+use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
+
+use crate::{Error, Result, code};
+
+pub struct Compiled {
+    pattern: String,
+    flags: String,
+    /// Finds where the first match starts.
+    first: Regex,
+    /// Finds where matches from there end.
+    every: Regex,
+    /// POSIX wants the longest of them, unless the first quantifier asks for the shortest.
+    is_greedy: bool,
+    /// As `every`, but it tries the alternatives that hold no group in the opposite order.
+    mirror: Option<Regex>,
+    /// A group is repeated in a way that POSIX and the engine read differently.
+    has_doubtful_groups: bool,
+}
+
+thread_local! {
+    /// The latest patterns, newest last. When it is full, the oldest goes.
+    static COMPILED: RefCell<Vec<Rc<Compiled>>> = const { RefCell::new(Vec::new()) };
+}
+const COMPILED_KEPT: usize = 32;
+
+pub fn compile(pattern: &str, flags: &str) -> Result<Rc<Compiled>> {
+    COMPILED.with_borrow_mut(|kept| {
+        if let Some(known) = kept.iter().rfind(|known| known.pattern == pattern && known.flags == flags) {
+            return Ok(known.clone());
+        }
+        let compiled = Rc::new(Compiled::new(pattern, flags)?);
+        kept.drain(..(kept.len() + 1).saturating_sub(COMPILED_KEPT));
+        kept.push(compiled.clone());
+        Ok(compiled)
+    })
+}
+
+fn invalid() -> Error {
+    Error::new(code::INVALID_REGULAR_EXPRESSION, "invalid regular expression")
+}
+
+fn refused(what: &str) -> Error {
+    Error::unsupported(format_args!("{what} in a regular expression"))
+}
+
+impl Compiled {
+    fn new(pattern: &str, flags: &str) -> Result<Compiled> {
+        let translated = Translator::new(pattern, flags)?.translate()?;
+        let tree = ast::parse::Parser::new().parse(&translated).map_err(|_| invalid())?;
+        let build = |kind, tree: &Ast| {
+            let config = Regex::config().match_kind(kind);
+            Regex::builder().configure(config).build(&tree.to_string()).map_err(|_| invalid())
+        };
+        let mut mirror = tree.clone();
+        reverse_alternatives(&mut mirror);
+        let needs_mirror = has_group(&tree) && mirror != tree;
+        Ok(Compiled {
+            pattern: pattern.into(),
+            flags: flags.into(),
+            first: build(MatchKind::LeftmostFirst, &tree)?,
+            every: build(MatchKind::All, &tree)?,
+            is_greedy: is_greedy(&tree).unwrap_or(true),
+            mirror: needs_mirror.then(|| build(MatchKind::All, &mirror)).transpose()?,
+            has_doubtful_groups: any(&tree, &repeats_doubtfully),
+        })
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        self.first.is_match(text)
+    }
+
+    pub fn find(&self, text: &str, from: usize) -> Option<Captures> {
+        let mut captures = self.first.create_captures();
+        self.first.search_captures(&Input::new(text).range(from..), &mut captures);
+        let found = captures.get_match()?;
+        let from_start = |end| Input::new(text).range(found.start()..end).anchored(Anchored::Yes);
+        let end = self.every.search_half(&from_start(text.len()).earliest(!self.is_greedy))?.offset();
+        if end != found.end() {
+            self.every.search_captures(&from_start(end), &mut captures);
+        }
+        Some(captures)
+    }
+
+    /// Where a match can be divided among its groups in several ways, POSIX prefers the longest
+    /// alternative and the engine the first. So the order of alternatives must have made no difference.
+    pub fn check_groups(&self, text: &str, captures: &Captures) -> Result<()> {
+        let disagrees = |(mirror, found): (&Regex, regex_automata::Match)| {
+            let mut other = mirror.create_captures();
+            mirror
+                .search_captures(&Input::new(text).range(found.range()).anchored(Anchored::Yes), &mut other);
+            other.iter().ne(captures.iter())
+        };
+        let is_doubtful = self.mirror.as_ref().zip(captures.get_match()).is_some_and(disagrees);
+        if is_doubtful || self.has_doubtful_groups { Err(refused("an ambiguous group")) } else { Ok(()) }
+    }
+}
+
+fn any(tree: &Ast, test: &impl Fn(&Ast) -> bool) -> bool {
+    test(tree)
+        || match tree {
+            Ast::Repetition(repeat) => any(&repeat.ast, test),
+            Ast::Group(group) => any(&group.ast, test),
+            Ast::Concat(parts) => parts.asts.iter().any(|part| any(part, test)),
+            Ast::Alternation(choices) => choices.asts.iter().any(|choice| any(choice, test)),
+            _ => false,
+        }
+}
+
+fn has_group(tree: &Ast) -> bool {
+    any(tree, &|part| matches!(part, Ast::Group(group) if group.is_capturing()))
+}
+
+/// POSIX reports the last turn alone, where the engine keeps what earlier turns captured. And it
+/// has its own ideas about empty turns, and about lazy quantifiers around or inside a group.
+fn repeats_doubtfully(tree: &Ast) -> bool {
+    let Ast::Repetition(repeat) = tree else { return false };
+    let is_optional_group =
+        |part: &Ast| matches!(part, Ast::Repetition(_) | Ast::Alternation(_)) && has_group(part);
+    let is_lazy = |part: &Ast| matches!(part, Ast::Repetition(repeat) if !repeat.greedy);
+    let may_be_empty = || Regex::new(&repeat.ast.to_string()).is_ok_and(|turn| turn.is_match(""));
+    let loops = repeat.op.kind != RepetitionKind::ZeroOrOne && any(&repeat.ast, &is_optional_group);
+    has_group(tree) && (loops || any(tree, &is_lazy) || may_be_empty())
+}
+
+fn reverse_alternatives(tree: &mut Ast) {
+    let is_plain = !has_group(tree);
+    match tree {
+        Ast::Repetition(repeat) => reverse_alternatives(&mut repeat.ast),
+        Ast::Group(group) => reverse_alternatives(&mut group.ast),
+        Ast::Concat(parts) => parts.asts.iter_mut().for_each(reverse_alternatives),
+        Ast::Alternation(choices) => {
+            choices.asts.iter_mut().for_each(reverse_alternatives);
+            if is_plain {
+                choices.asts.reverse();
+            }
+        }
+        _ => {}
+    }
+}
+
+/// None if the expression has no choice of lengths.
+fn is_greedy(tree: &Ast) -> Option<bool> {
+    match tree {
+        Ast::Alternation(_) => Some(true),
+        Ast::Repetition(repeat) => match repeat.op.kind {
+            RepetitionKind::Range(RepetitionRange::Exactly(_)) => is_greedy(&repeat.ast),
+            _ => Some(repeat.greedy),
+        },
+        Ast::Group(group) => is_greedy(&group.ast),
+        Ast::Concat(parts) => parts.asts.iter().find_map(is_greedy),
+        _ => None,
+    }
+}
+
+struct Translator<'a> {
+    rest: &'a str,
+    ignores_case: bool,
+    /// A newline ends a line, and is matched by neither `.` nor `[^a]`.
+    has_lines: bool,
+    ignores_spaces: bool,
+}
+
+/// What an escape, or a member of a class, stands for.
+enum Atom {
+    Character(char),
+    /// In the engine's syntax.
+    Class(String),
+    Constraint(&'static str),
+}
+
+impl Translator<'_> {
+    fn new<'a>(pattern: &'a str, flags: &str) -> Result<Translator<'a>> {
+        let embedded = pattern.strip_prefix("(?").and_then(|rest| rest.split_once(')'));
+        let embedded = embedded.filter(|(flags, _)| flags.chars().all(char::is_alphabetic));
+        let (more, rest) = embedded.unwrap_or(("", pattern));
+        let mut this = Translator { rest, ignores_case: false, has_lines: false, ignores_spaces: false };
+        for flag in flags.chars().chain(more.chars()) {
+            match flag {
+                'g' => {}
+                'i' | 'c' => this.ignores_case = flag == 'i',
+                'n' | 'm' | 's' => this.has_lines = flag != 's',
+                'x' | 't' => this.ignores_spaces = flag == 'x',
+                'b' | 'e' | 'p' | 'q' | 'w' => return Err(refused(&format!("the flag \"{flag}\""))),
+                _ => {
+                    return Err(Error::invalid_parameter(format!(
+                        "invalid regular expression option: \"{flag}\""
+                    )));
+                }
+            }
+        }
+        if pattern.starts_with("***") { Err(refused("a prefix of three stars")) } else { Ok(this) }
+    }
+
+    fn next(&mut self) -> Option<char> {
+        let next = self.rest.chars().next()?;
+        self.rest = &self.rest[next.len_utf8()..];
+        Some(next)
+    }
+
+    fn skip(&mut self, start: &str) -> bool {
+        self.rest.strip_prefix(start).inspect(|rest| self.rest = rest).is_some()
+    }
+
+    fn translate(mut self) -> Result<String> {
+        let mut out = String::from(if self.has_lines { "(?m)" } else { "(?s)" });
+        while let Some(character) = self.next() {
+            match character {
+                ' ' | '\t'..='\r' if self.ignores_spaces => {}
+                '#' if self.ignores_spaces => {
+                    self.rest = self.rest.split_once('\n').map_or("", |line| line.1)
+                }
+                '(' if self.skip("?:") => out += "(?:",
+                '(' if self.skip("?#") => return Err(refused("a comment")),
+                '(' if self.skip("?") => return Err(refused("lookaround")),
+                '(' | ')' | '|' | '*' | '+' | '?' | '.' | '^' | '$' => out.push(character),
+                '{' if self.rest.starts_with(|next: char| next.is_ascii_digit()) => {
+                    let (bounds, rest) = self.rest.split_once('}').ok_or_else(invalid)?;
+                    (out, self.rest) = (format!("{out}{{{bounds}}}"), rest);
+                }
+                '[' if self.skip("[:<:]]") => out += r"(?-u:\b{start})",
+                '[' if self.skip("[:>:]]") => out += r"(?-u:\b{end})",
+                '[' => out += &self.class()?,
+                _ => match self.atom(character)? {
+                    Atom::Character(one) => out += &format!("[{}]", self.members(one..=one)),
+                    Atom::Class(class) => out += &format!("[{class}]"),
+                    Atom::Constraint(constraint) => out += constraint,
+                },
+            }
+        }
+        Ok(out)
+    }
+
+    /// Under the C collation, only ASCII letters have another case.
+    fn members(&self, range: RangeInclusive<char>) -> String {
+        let spell = |one: char| format!("\\x{{{:x}}}", u32::from(one));
+        let letters =
+            ('A'..='Z').chain('a'..='z').filter(|letter| self.ignores_case && range.contains(letter));
+        let others: String = letters.map(|letter| spell((letter as u8 ^ 0x20).into())).collect();
+        format!("{}-{}{others}", spell(*range.start()), spell(*range.end()))
+    }
+
+    /// Reads on from an opening bracket.
+    fn class(&mut self) -> Result<String> {
+        let (is_negated, mut members) = (self.skip("^"), String::new());
+        while members.is_empty() || !self.skip("]") {
+            let first = self.member()?;
+            let last =
+                if !self.rest.starts_with("-]") && self.skip("-") { Some(self.member()?) } else { None };
+            members += &match (first, last) {
+                (Atom::Character(one), None) => self.members(one..=one),
+                (Atom::Character(first), Some(Atom::Character(last))) => self.members(first..=last),
+                (Atom::Class(class), None) => class,
+                _ => return Err(invalid()),
+            };
+        }
+        let newline = if self.has_lines { r"\n" } else { "" };
+        Ok(if is_negated { format!("[^{members}{newline}]") } else { format!("[{members}]") })
+    }
+
+    fn member(&mut self) -> Result<Atom> {
+        const NAMES: &str =
+            "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit";
+        if self.skip("[.") || self.skip("[=") {
+            return Err(refused("a collating element"));
+        }
+        if !self.skip("[:") {
+            return self.next().map_or(Err(invalid()), |character| self.atom(character));
+        }
+        let named =
+            self.rest.split_once(":]").filter(|(name, _)| NAMES.split(' ').any(|known| known == *name));
+        let (name, rest) = named.ok_or_else(invalid)?;
+        self.rest = rest;
+        let name = if self.ignores_case && matches!(name, "lower" | "upper") { "alpha" } else { name };
+        Ok(Atom::Class(format!("[:{name}:]")))
+    }
+
+    fn atom(&mut self, character: char) -> Result<Atom> {
+        if character != '\\' {
+            return Ok(Atom::Character(character));
+        }
+        let escaped = self.next().ok_or_else(invalid)?;
+        let class =
+            |name| Atom::Class(format!("[:{}{name}:]", if escaped.is_uppercase() { "^" } else { "" }));
+        Ok(match escaped {
+            'd' | 'D' => class("digit"),
+            's' | 'S' => class("space"),
+            'w' | 'W' => class("word"),
+            'A' => Atom::Constraint(r"\A"),
+            'Z' => Atom::Constraint(r"\z"),
+            'y' => Atom::Constraint(r"(?-u:\b)"),
+            'Y' => Atom::Constraint(r"(?-u:\B)"),
+            'm' => Atom::Constraint(r"(?-u:\b{start})"),
+            'M' => Atom::Constraint(r"(?-u:\b{end})"),
+            'x' => self.code_point(1..=255)?,
+            'u' => self.code_point(4..=4)?,
+            'U' => self.code_point(8..=8)?,
+            '0'..='9' | 'c' => return Err(refused("a backreference, or an octal or control escape")),
+            _ if escaped.is_ascii_alphabetic() => {
+                let place = "abBefnrtv".find(escaped).ok_or_else(invalid)?;
+                Atom::Character(b"\x07\x08\\\x1b\x0c\n\r\t\x0b"[place].into())
+            }
+            _ => Atom::Character(escaped),
+        })
+    }
+
+    fn code_point(&mut self, digits: RangeInclusive<usize>) -> Result<Atom> {
+        let count = self.rest.bytes().take(*digits.end()).take_while(u8::is_ascii_hexdigit).count();
+        let (number, rest) = self.rest.split_at(count);
+        self.rest = rest;
+        let number = u32::from_str_radix(number, 16).ok().filter(|_| digits.contains(&count));
+        number.and_then(char::from_u32).map(Atom::Character).ok_or_else(invalid)
+    }
+}
