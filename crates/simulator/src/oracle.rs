@@ -117,7 +117,7 @@ impl Oracle {
                 panic!("committed twice: {id:?} at {first} and at {epoch}");
             }
             let verdict = match self.conduct.remove(&id) {
-                Some(conduct) => conduct.check_commit(&self.history, changes),
+                Some(conduct) => conduct.check_commit(&self.history, snapshot, changes),
                 None => self.check_stranger(snapshot, changes),
             };
             verdict.unwrap_or_else(|fault| panic!("{fault}, by {id:?} at {epoch}"));

@@ -164,6 +164,33 @@ fn a_counter_bumped_to_serialise_other_reads_does_so() {
 }
 
 #[test]
+fn a_delta_survives_a_change_to_the_rest_of_its_row() {
+    tell(
+        "
+        a BEGIN; UPDATE t SET n = n - 4 WHERE id = 1
+        b UPDATE t SET note = 'renamed', n = 5 WHERE id = 1
+        a COMMIT
+        a SELECT n, note FROM t WHERE id = 1        => 1 | renamed
+        a BEGIN; UPDATE t SET n = n - 1 WHERE id = 1
+        b UPDATE t SET n = 0 WHERE id = 1
+        a COMMIT                                    => ERROR 40001
+        a BEGIN; UPDATE t SET n = n + 1 WHERE id = 1 AND note = 'renamed'
+        b UPDATE t SET note = 'closed' WHERE id = 1
+        a COMMIT                                    => ERROR 40001",
+    );
+}
+
+#[test]
+fn a_snapshot_moves_past_a_change_to_columns_that_were_not_read() {
+    tell(
+        "
+        a BEGIN; SELECT n FROM t WHERE id = 1
+        b UPDATE t SET note = 'renamed'
+        a UPDATE t SET n = 21 WHERE id = 2; COMMIT",
+    );
+}
+
+#[test]
 fn deltas_pass_one_another_down_to_the_bound() {
     tell(
         "

@@ -142,6 +142,13 @@ impl Writes {
         self.set(key, Write::Add { counters, locked });
     }
 
+    /// Gives a row's deltas newer values to count from. An undo brings back the old ones, which is safe.
+    pub fn rebase(&mut self, key: &Key, rebased: Vec<Counter>) {
+        if let Some(Write::Add { counters, .. }) = self.rows.get_mut(key) {
+            *counters = rebased;
+        }
+    }
+
     pub fn mark(&self) -> usize {
         self.undo.len()
     }

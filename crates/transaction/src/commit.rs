@@ -39,6 +39,7 @@ impl Transaction {
             return Err(Error::TooLarge("reads too many separate rows to be serializable"));
         }
         let mut validated = serializable || can_validate && self.state().writes.has_deltas();
+        let mut must_validate = serializable;
         let (mut voids, mut pause, mut give_up) = (0, config.retry_after, None);
         let mut queued_for = BTreeSet::new();
         let lane = self.lane();
@@ -58,14 +59,23 @@ impl Transaction {
                 Fate::Committed(epoch) => return Ok(Some(epoch)),
                 Fate::Unknown => return Err(Error::OutcomeUnknown),
                 Fate::Void => voids += 1,
-                Fate::Refused(Refusal::TooOld) => return Err(Error::SnapshotTooOld),
-                Fate::Refused(Refusal::Changed(key)) => {
-                    // Snapshot isolation allows a stale read, at the price of exclusive deltas.
-                    if serializable || !validated || self.state().writes.get(&key).is_some() {
-                        return Err(Error::changed(key));
-                    }
-                    validated = false;
+                Fate::Refused(Refusal::Changed(key)) if can_validate && self.only_adds_to(&key) => {
+                    // The row was replaced. Its place in the queue keeps that from happening again.
+                    let changed = self.claim(vec![key.clone()], ClaimMode::Add, Wait::Forever).await?;
+                    let (_, epoch) = changed.ok_or(Error::Conflict(key.clone()))?;
+                    self.refresh(key.clone(), epoch).await?;
+                    (validated, must_validate, obstacle) = (true, true, Error::Conflict(key));
                 }
+                Fate::Refused(Refusal::Changed(key))
+                    if must_validate || !validated || self.state().writes.get(&key).is_some() =>
+                {
+                    return Err(Error::changed(key));
+                }
+                Fate::Refused(Refusal::TooOld) if must_validate || !validated => {
+                    return Err(Error::SnapshotTooOld);
+                }
+                // Snapshot isolation allows a stale read, at the price of exclusive deltas.
+                Fate::Refused(Refusal::Changed(_) | Refusal::TooOld) => validated = false,
                 Fate::Refused(Refusal::Claimed(key)) => {
                     // Whoever has the row may be waiting for this lane.
                     lane.iter().for_each(|lane| self.leave_place(lane));
@@ -131,6 +141,10 @@ impl Transaction {
                 .checkers(|checkers| checkers.end_lease(transaction, |checker| asked.contains(&checker)));
         }
         Ok(fate)
+    }
+
+    fn only_adds_to(&self, key: &Key) -> bool {
+        matches!(self.state().writes.get(key), Some(Write::Add { locked: false, .. }))
     }
 
     /// Waits behind those who claimed a key that this transaction writes without a claim.

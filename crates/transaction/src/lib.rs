@@ -17,6 +17,7 @@ mod nearby;
 mod oneshot;
 mod outcome;
 mod reads;
+mod refresh;
 mod stopwatch;
 mod stream;
 mod suspects;

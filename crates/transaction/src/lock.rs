@@ -1,4 +1,4 @@
-//! Claims and refreshes: waiting for a contested row, instead of doing all the work and aborting.
+//! Claims: waiting for a contested row, instead of doing all the work and aborting.
 //!
 //! Claims only save work. Losing one costs time and never a right answer, which rests on the check
 //! at commit.
@@ -8,7 +8,7 @@ use crate::oneshot::Receiver;
 use crate::transaction::State;
 use crate::{Error, Reading, Result, Transaction};
 use futures_util::future::{OptionFuture, try_join_all};
-use protocol::message::check::{Claim, ClaimMode, Patience, Pick, Question, Refusal, Reply};
+use protocol::message::check::{Claim, ClaimMode, Patience, Pick, Question, Reply};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, Node, NodeId, Topology, TransactionId};
 use std::cell::Cell;
@@ -135,6 +135,8 @@ impl Transaction {
         let topology = self.database.seated_topology().await?;
         for keys in self.still_to_claim(keys, mode.claim_mode(), &topology) {
             if let Some((key, epoch)) = self.claim(keys, mode.claim_mode(), wait).await? {
+                self.state().undo_statement();
+                self.state().places.ahead = None;
                 self.refresh(key, epoch).await?;
                 return Err(Error::Rerun);
             }
@@ -303,54 +305,6 @@ impl Transaction {
             Ok(indexes.iter().copied().zip(picks))
         });
         Ok(try_join_all(asks).await?.into_iter().flatten().collect())
-    }
-
-    /// Undoes the statement, and moves the snapshot to at least `epoch`, when `key` changed, if the
-    /// earlier statements would have gone just the same there.
-    async fn refresh(&self, key: Key, epoch: Epoch) -> Result<()> {
-        {
-            let mut state = self.state();
-            state.undo_statement();
-            state.places.ahead = None;
-            if state.pinned || !state.reads.is_complete() {
-                return Err(Error::Conflict(key));
-            }
-        }
-        let version = self.schema_version().await?;
-        let to = self.database.reach(epoch).await?;
-        if self.database.schema_version(to) != version {
-            return Err(Error::SchemaChanged);
-        }
-        let config = self.database.config();
-        let give_up = self.database.now() + config.read_patience;
-        while !self.confirm_unchanged(to).await? {
-            self.database.sleep(config.retry_after).await;
-            if self.database.now() >= give_up {
-                return Err(Error::Unavailable("a checker"));
-            }
-        }
-        self.state().move_snapshot(to);
-        self.database.count(|counters| counters.refreshes += 1);
-        Ok(())
-    }
-
-    /// False if some checker could not say yet.
-    async fn confirm_unchanged(&self, to: Epoch) -> Result<bool> {
-        let topology = self.database.seated_topology().await?;
-        let footprints = self.state().footprints(&topology, true);
-        let timeout = self.database.config().ask_again_after;
-        let ask =
-            |(checker, footprint)| self.database.ask(checker, Question::Refresh { footprint, to }, timeout);
-        let mut confirmed = true;
-        for reply in footprints.into_iter().map(ask).collect::<Vec<_>>() {
-            match reply.await {
-                Some(Reply::Refreshed(Ok(()))) => {}
-                Some(Reply::Refreshed(Err(Refusal::Changed(key)))) => return Err(Error::changed(key)),
-                Some(Reply::Refreshed(Err(Refusal::TooOld))) => return Err(Error::SnapshotTooOld),
-                _ => confirmed = false,
-            }
-        }
-        Ok(confirmed)
     }
 
     pub(crate) fn leave_unwanted_places(&self, state: &mut State) {

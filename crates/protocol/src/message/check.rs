@@ -100,7 +100,7 @@ pub struct Counter {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
-    /// The key changed after the snapshot, or a counter has left its bounds. Final.
+    /// The key changed after the snapshot, or a counter has left its bounds.
     Changed(Key),
     /// The snapshot is older than this checker's history. Final.
     TooOld,

@@ -3,7 +3,7 @@
 //! This is the definition of our isolation levels. It is kept from the client's side, so it owes
 //! nothing to what the gateway tells the checkers.
 
-use super::history::{History, NOW};
+use super::history::{History, NOW, Version};
 use bytes::Bytes;
 use protocol::row::{self, Cell, Columns};
 use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
@@ -34,7 +34,7 @@ pub struct Write {
     /// The row, or its absence, that was put there whole.
     pub replacement: Option<Option<Bytes>>,
     pub steps: Vec<Step>,
-    /// The snapshot under which it was first locked or replaced. From then on it passes no delta.
+    /// The snapshot under which it was first locked or replaced. From then on it passes no other write.
     pub exclusive_at: Option<Epoch>,
 }
 
@@ -102,22 +102,34 @@ impl Conduct {
         reads.find_map(|read| history.difference(&read.range, read.columns, read.at, epoch))
     }
 
-    /// `history` holds everything that is ordered before the entry.
-    pub fn check_commit(&self, history: &History, entry: &Changes) -> Result<(), String> {
-        let mut passes_a_delta = false;
+    /// `history` holds everything that is ordered before the entry. The commit may have refreshed the
+    /// snapshot to `last_snapshot`, and a delta passes a replacement only by way of a refresh.
+    pub fn check_commit(
+        &self,
+        history: &History,
+        last_snapshot: Epoch,
+        entry: &Changes,
+    ) -> Result<(), String> {
+        let mut passes_a_write = false;
         for (key, write) in &self.writes {
             let mut unseen = history.versions_after(key, write.at).iter();
             let may_pass = |epoch| write.exclusive_at.is_none_or(|exclusive| epoch <= exclusive);
-            if let Some(lost) = unseen.find(|version| !(version.is_delta && may_pass(version.epoch))) {
+            let is_known = |version: &Version| version.is_delta || version.epoch <= last_snapshot;
+            if let Some(lost) = unseen.find(|version| !(is_known(version) && may_pass(version.epoch))) {
                 return Err(format!(
                     "lost update: {key:?} was written at {} and unseen at {}",
                     lost.epoch, write.at
                 ));
             }
-            passes_a_delta |= !history.versions_after(key, self.snapshot).is_empty();
+            passes_a_write |= !history.versions_after(key, self.snapshot).is_empty();
         }
-        if let Some(key) = self.stale_read(history, NOW, self.serializable || passes_a_delta) {
+        if let Some(key) = self.stale_read(history, NOW, self.serializable || passes_a_write) {
             return Err(format!("stale read: {key:?} changed before the commit"));
+        }
+        if let Some(key) =
+            self.stale_read(history, last_snapshot, true).filter(|_| last_snapshot > self.snapshot)
+        {
+            return Err(format!("torn snapshot: {key:?} differs after a refresh to {last_snapshot}"));
         }
         self.check_write_set(history, entry)
     }

@@ -1,0 +1,123 @@
+//! Moving a transaction to a later snapshot.
+//!
+//! Invariant: the snapshot moves only if all that the transaction has done would have gone just the
+//! same there. Checkers vouch for the keys that have not changed. They know no values, so where they
+//! object, the row is read at both epochs: often it changed only in columns that do not matter.
+
+use crate::buffer::{Target, Write};
+use crate::transaction::State;
+use crate::{Error, Result, Transaction};
+use protocol::message::check::{Counter, Question, Refusal, Reply};
+use protocol::message::read::{Answer, Lookup};
+use protocol::row::{self, Cell, Columns};
+use protocol::{Epoch, Key};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Each costs two round trips. With more changed rows than this, the transaction fails.
+const MOST_COMPARED: usize = 16;
+
+/// The rows that have changed harmlessly, each with its counters as of the new snapshot.
+type Compared = BTreeMap<Key, Vec<Counter>>;
+
+impl Transaction {
+    /// Moves the snapshot to at least `epoch`, when `key` changed.
+    pub(crate) async fn refresh(&self, key: Key, epoch: Epoch) -> Result<()> {
+        if self.state().pinned || !self.state().reads.is_complete() {
+            return Err(Error::Conflict(key));
+        }
+        let version = self.schema_version().await?;
+        let to = self.database.reach(epoch).await?;
+        if self.database.schema_version(to) != version {
+            return Err(Error::SchemaChanged);
+        }
+        let (config, mut compared) = (self.database.config(), Compared::new());
+        let give_up = self.database.now() + config.read_patience;
+        while let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
+            match refusal {
+                Refusal::Changed(key) => {
+                    let counters =
+                        if compared.len() < MOST_COMPARED { self.compare(&key, to).await? } else { None };
+                    compared.insert(key.clone(), counters.ok_or(Error::changed(key))?);
+                }
+                Refusal::TooOld => return Err(Error::SnapshotTooOld),
+                _ if self.database.now() >= give_up => return Err(Error::Unavailable("a checker")),
+                _ => self.database.sleep(config.retry_after).await,
+            }
+        }
+        let mut state = self.state();
+        compared.into_iter().for_each(|(key, counters)| state.writes.rebase(&key, counters));
+        state.move_snapshot(to);
+        self.database.count(|counters| counters.refreshes += 1);
+        Ok(())
+    }
+
+    async fn confirm_unchanged(
+        &self,
+        to: Epoch,
+        except: &Compared,
+    ) -> Result<std::result::Result<(), Refusal>> {
+        let topology = self.database.seated_topology().await?;
+        let mut footprints = self.state().footprints(&topology, true);
+        for footprint in footprints.values_mut() {
+            footprint.keys.retain(|(key, _)| !except.contains_key(key));
+            footprint.counters.retain(|(key, _)| !except.contains_key(key));
+        }
+        let timeout = self.database.config().ask_again_after;
+        let ask =
+            |(checker, footprint)| self.database.ask(checker, Question::Refresh { footprint, to }, timeout);
+        let mut confirmed = Ok(());
+        for reply in footprints.into_iter().map(ask).collect::<Vec<_>>() {
+            match reply.await {
+                Some(Reply::Refreshed(Ok(()))) => {}
+                Some(Reply::Refreshed(last @ Err(Refusal::Changed(_) | Refusal::TooOld))) => return Ok(last),
+                _ => confirmed = Err(Refusal::NotNow),
+            }
+        }
+        Ok(confirmed)
+    }
+
+    /// The row's counters as of `to`, or `None` if its change matters.
+    async fn compare(&self, key: &Key, to: Epoch) -> Result<Option<Vec<Counter>>> {
+        let Some((columns, counters)) = self.state().dependence_on(key) else { return Ok(None) };
+        let rows = [self.snapshot().await?, to];
+        let [old, new] = rows.map(|at| self.database.read(at, Lookup::Key(key.clone()), Duration::ZERO));
+        let (Answer::Row(Some(old)), Answer::Row(Some(new))) = (old.await?, new.await?) else {
+            return Ok(None);
+        };
+        let rebased =
+            |counter: Counter| match [&old, &new].map(|row| row::cells(row).nth(counter.column.into())) {
+                [Some(Ok(Cell::Number { scale: known, .. })), Some(Ok(Cell::Number { mantissa, scale }))] => {
+                    let fits = scale == known && (counter.low..=counter.high).contains(&mantissa);
+                    fits.then_some(Counter { base: mantissa, as_of: to, ..counter })
+                }
+                _ => None,
+            };
+        let is_same = seen(&old, columns).eq(seen(&new, columns));
+        Ok(counters.into_iter().map(rebased).collect::<Option<_>>().filter(|_| is_same))
+    }
+}
+
+impl State {
+    /// The columns of a row that were read, and its deltas. `None` if any change of it matters.
+    fn dependence_on(&self, key: &Key) -> Option<(Columns, Vec<Counter>)> {
+        let counters = match self.writes.get(key) {
+            None => Vec::new(),
+            Some(Write::Add { counters, locked: false }) => counters.clone(),
+            Some(_) => return None,
+        };
+        let mut columns = Columns::NONE;
+        for read in self.reads.iter() {
+            match &read.target {
+                Target::Key(read_key) if read_key == key => columns = columns.union(read.columns),
+                Target::Range(range) if range.contains(key) => return None,
+                _ => {}
+            }
+        }
+        (columns != Columns::ALL).then_some((columns, counters))
+    }
+}
+
+fn seen(row: &[u8], columns: Columns) -> impl Iterator<Item = (u16, Cell<'_>)> {
+    (0..).zip(row::cells(row).flatten()).filter(move |(place, _)| columns.overlaps(Columns::only(*place)))
+}
