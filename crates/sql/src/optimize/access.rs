@@ -170,7 +170,8 @@ fn guess_rows(range: &KeyBounds, key_length: usize, unique: bool) -> f64 {
         0 => TABLE_ROWS,
         length if length == key_length && unique => 1.0,
         length if length == key_length => 10.0 / (length as f64).sqrt(),
-        length => 100.0 / length as f64,
+        // One more column must outweigh the detour through a secondary index.
+        length => (300.0 / 3f64.powi(length as i32)).max(2.0),
     };
     range.prefix.iter().map(spread).product::<f64>() * each
         / [1.0, 3.0, 9.0][(range.limits.len() + usize::from(range.pattern.is_some())).min(2)]

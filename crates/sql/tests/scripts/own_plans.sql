@@ -115,3 +115,11 @@ EXPLAIN SELECT * FROM seats LEFT JOIN (SELECT account, sum(total) FROM orders GR
 -->         Group Key: orders.account
 -->         ->  Index Scan using orders_account_idx on orders
 -->               Index Cond: account = seats.sold_to
+CREATE TABLE customers (region int, town int, id int, name text, since date, PRIMARY KEY (region, town, id));
+--> CREATE TABLE
+CREATE INDEX by_name ON customers (region, town, name, since);
+--> CREATE INDEX
+EXPLAIN SELECT id FROM customers WHERE region = 1 AND town = 2 AND name = 'Ada';
+--> QUERY PLAN:text
+--> Index Scan using by_name on customers
+-->   Index Cond: region = 1 AND town = 2 AND name = 'Ada'
