@@ -19,7 +19,7 @@ use protocol::{Key, Time};
 use transaction::{LockMode, Reading, Transaction, Wait};
 
 use crate::Engine;
-use crate::catalog::ADVISORY_LOCKS;
+use crate::catalog::{ADVISORY_LOCKS, Oid};
 use crate::context::Context;
 use crate::failure::{Failure, Outcome};
 
@@ -64,8 +64,8 @@ enum Holder {
     Another,
 }
 
-fn lock_key(arguments: &[Value]) -> Key {
-    let mut name = vec![arguments.len() as u8];
+fn lock_key(database: Oid, arguments: &[Value]) -> Key {
+    let mut name = [&database.to_be_bytes()[..], &[arguments.len() as u8]].concat();
     arguments.iter().for_each(|argument| datum::key::encode(argument, false, &mut name));
     Key::new(Key::bucket_for(&name), ADVISORY_LOCKS, &name)
 }
@@ -106,7 +106,7 @@ pub async fn call(
     arguments: &[Value],
     tally: &Tally,
 ) -> Outcome<Value> {
-    let (locks, key) = (&context.locks, lock_key(arguments));
+    let (locks, key) = (&context.locks, lock_key(context.database, arguments));
     locks.in_use.set(true);
     let count = |key: &Key| {
         let changes: i64 =

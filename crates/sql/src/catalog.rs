@@ -1,4 +1,5 @@
-//! The catalog: rows in ordinary keys, read whole and cached by schema version.
+//! The catalog: rows in ordinary keys, read whole and cached by schema version. The databases share
+//! those rows, and a [`Catalog`] leaves out what belongs to any but its own.
 //!
 //! Invariant: a [`Catalog`] that has been shared never changes. DDL edits a copy and writes the
 //! difference, always including the oid counter, so changes of schema commit one at a time.
@@ -9,7 +10,7 @@ mod retired;
 mod role;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use datum::{Error, Result, code};
@@ -30,17 +31,26 @@ const CATALOG: TableId = TableId::FIRST_FOR_SQL;
 pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
 pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
 
+/// Stands in for the schema of databases' names.
+pub const DATABASES: Oid = 2;
+/// It cannot be dropped, and has a second name because tools expect `postgres` to be there.
+pub const FIRST_DATABASE: Oid = 5;
+pub const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
 pub const PUBLIC_SCHEMA: Oid = 2200;
 /// As in PostgreSQL, where tools take smaller oids to be built in.
 const FIRST_OID: Oid = 16_384;
 /// The row that holds the next oid.
 const COUNTER: Oid = 0;
+const INVALID_CATALOG_NAME: &str = "3D000";
 
 #[derive(Debug)]
 pub struct Catalog {
+    pub database: Oid,
     objects: BTreeMap<Oid, Object>,
     /// By schema and name. An index's name leads to its table.
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
+    /// The objects of other databases.
+    elsewhere: Rc<BTreeSet<Oid>>,
     next_oid: Oid,
     pub(crate) layouts: RefCell<BTreeMap<Oid, Rc<Layout>>>,
 }
@@ -48,12 +58,9 @@ pub struct Catalog {
 impl Default for Catalog {
     /// That of a new cluster.
     fn default() -> Catalog {
-        let mut catalog = Catalog::empty();
-        catalog.put(Schema {
-            oid: PUBLIC_SCHEMA,
-            name: "public".into(),
-            comment: Some("standard public schema".into()),
-        });
+        let mut catalog = Catalog::empty(FIRST_DATABASE);
+        catalog.put(Database { oid: FIRST_DATABASE, name: FIRST_DATABASE_NAMES[0].into() });
+        catalog.put(Schema::public(PUBLIC_SCHEMA, FIRST_DATABASE));
         Role::founding().into_iter().for_each(|role| catalog.put(role));
         catalog
     }
@@ -61,15 +68,31 @@ impl Default for Catalog {
 
 impl Clone for Catalog {
     fn clone(&self) -> Catalog {
-        let (objects, names) = (self.objects.clone(), self.names.clone());
-        Catalog { objects, names, next_oid: self.next_oid, layouts: RefCell::default() }
+        let (objects, names, elsewhere) = (self.objects.clone(), self.names.clone(), self.elsewhere.clone());
+        Catalog { objects, names, elsewhere, layouts: RefCell::default(), ..*self }
     }
 }
 
 impl Catalog {
-    fn empty() -> Catalog {
-        let (objects, names) = Default::default();
-        Catalog { objects, names, next_oid: FIRST_OID, layouts: RefCell::default() }
+    pub(crate) fn empty(database: Oid) -> Catalog {
+        let (objects, names, elsewhere, layouts) = Default::default();
+        Catalog { database, objects, names, elsewhere, next_oid: FIRST_OID, layouts }
+    }
+
+    /// In this database or any other.
+    pub fn exists(&self, oid: Oid) -> bool {
+        self.objects.contains_key(&oid) || self.elsewhere.contains(&oid)
+    }
+
+    pub fn database_oid(&self, name: &str) -> Result<Oid> {
+        let first = FIRST_DATABASE_NAMES.contains(&name).then_some(FIRST_DATABASE);
+        let missing = || Error::new(INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
+        first.or_else(|| self.named(DATABASES, name).map(Object::oid)).ok_or_else(missing)
+    }
+
+    /// False if the name starts with that of another database.
+    pub fn is_home_of(&self, name: Name) -> bool {
+        name.database.is_none_or(|database| self.database_oid(database) == Ok(self.database))
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
@@ -130,7 +153,7 @@ impl Catalog {
     pub fn find(&self, name: Name, path: &[String]) -> Option<&Object> {
         let within = |schema: &str| self.named(self.named(0, schema)?.oid(), name.name);
         match name.schema {
-            Some(schema) => within(schema),
+            Some(schema) => within(schema).filter(|_| self.is_home_of(name)),
             None => path.iter().find_map(|schema| within(schema)),
         }
     }
@@ -176,36 +199,49 @@ impl Catalog {
         }
     }
 
-    pub(crate) async fn load(transaction: &Transaction) -> Outcome<Catalog> {
-        let mut catalog = Catalog::empty();
+    pub(crate) async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
+        let (mut catalog, mut objects) = (Catalog::empty(database), Vec::new());
         let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
         while let Some(range) = rest.take() {
             let scan = Scan { range, reverse: false, limit: 4096, filters: Vec::new() };
             for page in transaction.scan(&[scan], Reading::Untracked).await? {
-                page.rows.iter().try_for_each(|(_, stored)| catalog.decode(stored))?;
+                for (_, stored) in page.rows {
+                    match Cell::take(&mut &stored[..]) {
+                        Ok(Cell::Number { mantissa, .. }) => catalog.next_oid = mantissa as Oid,
+                        Ok(Cell::Bytes(bytes)) if let Ok(object) = postcard::from_bytes(bytes) => {
+                            objects.push(object)
+                        }
+                        _ => return Err(corrupt("the catalog cannot be read").into()),
+                    }
+                }
                 rest = page.rest;
             }
         }
-        Ok(if catalog.next_oid == FIRST_OID { Catalog::default() } else { catalog })
+        let is_own_schema = |object: &Object| matches!(object, Object::Schema(it) if it.database == database);
+        objects.extract_if(.., |it| is_own_schema(it) || it.is_shared()).for_each(|it| catalog.put(it));
+        let (own, others): (Vec<_>, _) = objects.into_iter().partition(|it| catalog.exists(it.identity().1));
+        own.into_iter().for_each(|object| catalog.put(object));
+        catalog.elsewhere = Rc::new(others.iter().map(Object::oid).collect());
+        let catalog = if catalog.next_oid == FIRST_OID { Catalog::default() } else { catalog };
+        let dropped = || Error::new(INVALID_CATALOG_NAME, "this session's database has been dropped").into();
+        catalog.exists(database).then_some(catalog).ok_or_else(dropped)
     }
 
-    fn decode(&mut self, mut stored: &[u8]) -> Result<()> {
-        match Cell::take(&mut stored) {
-            Ok(Cell::Number { mantissa, .. }) => self.next_oid = mantissa as Oid,
-            Ok(Cell::Bytes(bytes)) if let Ok(object) = postcard::from_bytes::<Object>(bytes) => {
-                self.put(object)
-            }
-            _ => return Err(Error::new(code::DATA_CORRUPTED, "the catalog cannot be read")),
-        }
-        Ok(())
+    /// The key that every change of schema writes.
+    pub(crate) fn counter_key() -> Key {
+        key(COUNTER)
     }
 
     /// Writes how this catalog differs from `before`.
     pub(crate) fn save(&mut self, before: &Catalog, transaction: &Transaction) -> Outcome<()> {
-        let key = |oid: Oid| Key::new(0, CATALOG, &oid.to_be_bytes());
-        let stored = if before.next_oid == FIRST_OID { &BTreeMap::new() } else { &before.objects };
         self.allocate_oid();
         transaction.put(key(COUNTER), row::from_cells([Cell::integer(self.next_oid.into())]))?;
+        self.save_objects(before, transaction)
+    }
+
+    /// The transaction must also [`Self::save`] some catalog.
+    pub(crate) fn save_objects(&self, before: &Catalog, transaction: &Transaction) -> Outcome<()> {
+        let stored = if before.next_oid == FIRST_OID { &BTreeMap::new() } else { &before.objects };
         transaction.change_schema(CATALOG);
         let kept: protocol::HashSet<Oid> = self.storages().collect();
         before
@@ -231,6 +267,10 @@ impl Catalog {
         }
         Ok(())
     }
+}
+
+fn key(oid: Oid) -> Key {
+    Key::new(0, CATALOG, &oid.to_be_bytes())
 }
 
 pub fn undefined_relation(name: impl std::fmt::Display) -> Error {

@@ -8,7 +8,7 @@ use datum::{Enumeration, Environment, Error, Result, TimeZone, Type, Value, code
 
 use crate::Engine;
 use crate::advisory::Locks;
-use crate::catalog::{Catalog, EVERYONE, FOUNDER, ForeignKey, Object, Oid};
+use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE, FOUNDER, ForeignKey, Object, Oid};
 use crate::execute::Obligation;
 use crate::settings::{self, Settings};
 use crate::system::Sight;
@@ -19,7 +19,9 @@ pub struct Context {
     pub user: String,
     /// The role whose password was given. None on a cluster without passwords.
     pub login: Cell<Option<Oid>>,
-    pub database: String,
+    pub database: Oid,
+    /// As the client asked for it.
+    pub database_name: String,
     /// What RESET goes back to.
     pub initial_settings: Rc<Settings>,
     pub state: RefCell<Revocable>,
@@ -70,7 +72,8 @@ impl Context {
             engine,
             process_id,
             login: Cell::new(None),
-            database: given("database").unwrap_or(user.clone()),
+            database: FIRST_DATABASE,
+            database_name: given("database").filter(|name| !name.is_empty()).unwrap_or(user.clone()),
             user,
             isolation: Cell::new(settings.isolation),
             initial_settings: settings,

@@ -8,6 +8,7 @@
 mod access;
 mod alter;
 mod constraint;
+mod database;
 mod drop;
 mod object;
 mod rename;
@@ -55,10 +56,7 @@ pub async fn run(
         Syntax::LockStmt(lock) => return Ok((editor.lock(lock)?, None)),
         Syntax::CreateStmt(create) => editor.create_table(create)?,
         Syntax::IndexStmt(index) => {
-            if index.concurrent && !is_alone {
-                let message = "CREATE INDEX CONCURRENTLY cannot run inside a transaction block";
-                return Err(Error::new(code::ACTIVE_SQL_TRANSACTION, message).into());
-            }
+            require_alone(is_alone || !index.concurrent, "CREATE INDEX CONCURRENTLY")?;
             editor.online = is_alone;
             editor.create_index(index)?
         }
@@ -74,6 +72,12 @@ pub async fn run(
         Syntax::CreateEnumStmt(create) => editor.create_enum(create)?,
         Syntax::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
         Syntax::CommentStmt(comment) => editor.comment(comment)?,
+        Syntax::CreatedbStmt(create) => editor.create_database(create, is_alone)?,
+        Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,
+        // Every PostgreSQL database has it, so dumps of a schema ask for it whether or not they use it.
+        Syntax::CreateExtensionStmt(create) if create.extname == "plpgsql" && create.if_not_exists => {
+            "CREATE EXTENSION"
+        }
         Syntax::CreateRoleStmt(create) => editor.create_role(create)?,
         Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
         Syntax::DropRoleStmt(drop) => editor.drop_roles(drop)?,
@@ -141,6 +145,7 @@ impl<'a> Editor<'a> {
     }
 
     fn schema_for(&self, name: Name) -> Result<Oid> {
+        refuse([(!self.catalog.is_home_of(name), "a reference to another database")])?;
         if let Some(schema) = name.schema {
             return self.catalog.schema_oid(schema);
         }
@@ -225,6 +230,11 @@ impl<'a> Editor<'a> {
         }
         Ok("LOCK TABLE")
     }
+}
+
+fn require_alone(is_alone: bool, what: &str) -> Result<()> {
+    let message = || format!("{what} cannot run inside a transaction block");
+    is_alone.then_some(()).ok_or_else(|| Error::new(code::ACTIVE_SQL_TRANSACTION, message()))
 }
 
 fn wrong_kind(name: Name, kind: &str) -> Error {

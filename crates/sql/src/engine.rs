@@ -12,7 +12,7 @@ use transaction::{Database, Transaction};
 
 use crate::Host;
 use crate::bind;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Oid};
 use crate::client::Signal;
 use crate::context::Context;
 use crate::execute::SequenceBlocks;
@@ -24,7 +24,9 @@ use crate::session::foresight::Habits;
 /// When the texts in the cache of statements come to this many bytes, it is emptied. Prepared
 /// statements keep their plans regardless.
 const CACHED_TEXT_BYTES: usize = 256 << 10;
-const CACHED_CATALOGS: usize = 4;
+/// For each database, and for all together. The one that was loaded first makes way.
+const CACHED_VERSIONS: usize = 4;
+const CACHED_CATALOGS: usize = 256;
 const PLANS_PER_STATEMENT: usize = 4;
 /// How often a transaction that nobody has seen is tried before its conflict is reported.
 const ATTEMPTS: u32 = 64;
@@ -95,8 +97,10 @@ impl Engine {
 
     /// The row that has `key`, in words for an operator.
     pub fn name_row(&self, key: &protocol::Key) -> Option<String> {
-        let catalog = self.catalogs.borrow().last()?.1.clone();
-        let (table, key) = crate::failure::describe(key, &catalog, &datum::Fixed::default())?;
+        let describe = |(_, catalog): &(_, Rc<Catalog>)| {
+            crate::failure::describe(key, catalog, &datum::Fixed::default())
+        };
+        let (table, key) = self.catalogs.borrow().iter().rev().find_map(describe)?;
         Some(format!("{table} {}", key.unwrap_or_default()))
     }
 
@@ -141,20 +145,29 @@ impl Engine {
     }
 
     /// The catalog at the snapshot of a transaction that has not changed it.
-    pub(crate) async fn catalog(&self, transaction: &Transaction) -> Outcome<Rc<Catalog>> {
+    pub(crate) async fn catalog(&self, transaction: &Transaction, database: Oid) -> Outcome<Rc<Catalog>> {
         let version = transaction.schema_version().await?;
-        match self.cached_catalog(version) {
+        match self.cached_catalog(version, database) {
             Some(catalog) => Ok(catalog),
-            None => Box::pin(self.load_catalog(transaction, version)).await,
+            None => Box::pin(self.load_catalog(transaction, version, database)).await,
         }
     }
 
-    fn cached_catalog(&self, version: Epoch) -> Option<Rc<Catalog>> {
-        self.catalogs.borrow().iter().rfind(|cached| cached.0 == version).map(|cached| cached.1.clone())
+    fn cached_catalog(&self, version: Epoch, database: Oid) -> Option<Rc<Catalog>> {
+        let catalogs = self.catalogs.borrow();
+        catalogs
+            .iter()
+            .rfind(|cached| cached.0 == version && cached.1.database == database)
+            .map(|cached| cached.1.clone())
     }
 
     /// The wait for another session's load, and for our own, is part of the statement's wait.
-    async fn load_catalog(&self, transaction: &Transaction, version: Epoch) -> Outcome<Rc<Catalog>> {
+    async fn load_catalog(
+        &self,
+        transaction: &Transaction,
+        version: Epoch,
+        database: Oid,
+    ) -> Outcome<Rc<Catalog>> {
         let began = self.database.now();
         let patience = pin!(self.database.sleep(transaction.count_wait(Duration::ZERO)));
         let Either::Left((_turn, _)) = select(self.loading.lock(), patience).await else {
@@ -162,14 +175,16 @@ impl Engine {
         };
         let turn_came = self.database.now();
         transaction.count_wait(turn_came - began);
-        if let Some(catalog) = self.cached_catalog(version) {
+        if let Some(catalog) = self.cached_catalog(version, database) {
             return Ok(catalog);
         }
-        let catalog = Rc::new(Catalog::load(transaction).await?);
+        let catalog = Rc::new(Catalog::load(transaction, database).await?);
         transaction.count_wait(self.database.now() - turn_came);
         let mut catalogs = self.catalogs.borrow_mut();
-        if catalogs.len() == CACHED_CATALOGS {
-            catalogs.remove(0);
+        let versions: Vec<_> =
+            (0..catalogs.len()).filter(|&place| catalogs[place].1.database == database).collect();
+        if versions.len() == CACHED_VERSIONS || catalogs.len() == CACHED_CATALOGS {
+            catalogs.remove(if versions.len() == CACHED_VERSIONS { versions[0] } else { 0 });
         }
         catalogs.push((version, catalog.clone()));
         Ok(catalog)
@@ -284,8 +299,10 @@ impl Statement {
     /// Whether it has been planned under the newest schema that this thread has heard of.
     pub fn has_current_plan(&self, parameters: &[Type], context: &Context) -> bool {
         let engine = &context.engine;
-        let catalog =
-            engine.database.newest_schema_version().and_then(|version| engine.cached_catalog(version));
+        let catalog = engine
+            .database
+            .newest_schema_version()
+            .and_then(|version| engine.cached_catalog(version, context.database));
         catalog.is_some_and(|catalog| self.cached_plan(parameters, &catalog, context).is_some())
     }
 

@@ -169,19 +169,21 @@ pub fn strings(nodes: &[ast::Node]) -> Result<Vec<&str>> {
 /// A name that may be qualified by its schema.
 #[derive(Clone, Copy, Debug)]
 pub struct Name<'a> {
+    pub database: Option<&'a str>,
     pub schema: Option<&'a str>,
     pub name: &'a str,
 }
 
 impl<'a> Name<'a> {
     pub fn bare(name: &'a str) -> Name<'a> {
-        Name { schema: None, name }
+        Name { database: None, schema: None, name }
     }
 
     pub fn from_parts(parts: &[&'a str]) -> Result<Name<'a>> {
         match *parts {
             [name] => Ok(Name::bare(name)),
-            [schema, name] | [_, schema, name] => Ok(Name { schema: Some(schema), name }),
+            [schema, name] => Ok(Name { schema: Some(schema), ..Name::bare(name) }),
+            [database, schema, name] => Ok(Name { database: Some(database), schema: Some(schema), name }),
             _ => Err(syntax_error(format!("improper qualified name: {}", parts.join(".")))),
         }
     }
@@ -192,6 +194,7 @@ impl<'a> Name<'a> {
 
     pub fn of(relation: &'a ast::RangeVar) -> Name<'a> {
         Name {
+            database: Some(relation.catalogname.as_str()).filter(|name| !name.is_empty()),
             schema: Some(relation.schemaname.as_str()).filter(|name| !name.is_empty()),
             name: &relation.relname,
         }

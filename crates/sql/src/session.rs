@@ -22,7 +22,7 @@ use self::alarm::Alarm;
 use self::control::Open;
 use self::run::Step;
 use self::sink::Sink;
-use crate::catalog::{EVERYONE, FOUNDER};
+use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, FOUNDER};
 use crate::context::Context;
 use crate::engine::{Statement, TIMEOUTS};
 use crate::failure::{Failure, Outcome};
@@ -116,9 +116,7 @@ impl Session {
         initial: &Verifier,
         challenge: impl AsyncFnOnce(&Verifier) -> Result<bool>,
     ) -> Result<()> {
-        let (context, engine) = (&self.context, &self.context.engine);
-        let catalog = engine.aside(async |transaction| engine.catalog(transaction).await).await;
-        let catalog = catalog.map_err(|failure| failure.into_error(&context.catalog(), context))?;
+        let (context, catalog) = (&self.context, self.fresh_catalog().await?);
         let role = catalog.role_named(&context.user).filter(|role| role.login);
         let verifier = role.and_then(|role| match &role.verifier {
             Some(text) => Verifier::parse(text),
@@ -128,6 +126,21 @@ impl Session {
         context.login.set(Some(role.filter(|_| is_proven).map_or(EVERYONE, |role| role.oid)));
         let message = || format!("password authentication failed for user \"{}\"", context.user);
         is_proven.then_some(()).ok_or_else(|| Error::new(code::INVALID_PASSWORD, message()))
+    }
+
+    /// Goes into the database that the client named. Until then, the session is in the first.
+    pub async fn enter_database(&mut self) -> Result<()> {
+        if !FIRST_DATABASE_NAMES.contains(&self.context.database_name.as_str()) {
+            self.context.database = self.fresh_catalog().await?.database_oid(&self.context.database_name)?;
+        }
+        Ok(())
+    }
+
+    async fn fresh_catalog(&self) -> Result<Rc<Catalog>> {
+        let (context, engine) = (&self.context, &self.context.engine);
+        let catalog =
+            engine.aside(async |transaction| engine.catalog(transaction, context.database).await).await;
+        catalog.map_err(|failure| failure.into_error(&context.catalog(), context))
     }
 
     pub fn status(&self) -> Status {

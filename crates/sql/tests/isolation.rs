@@ -280,6 +280,25 @@ fn a_parent_may_change_but_not_vanish_under_a_new_child() {
 }
 
 #[test]
+fn changes_of_schema_take_turns() {
+    tell(
+        "
+        a BEGIN; CREATE TABLE one ()
+        b BEGIN
+        b CREATE TABLE two ()                       => …
+        c BEGIN
+        c CREATE TABLE one ()                       => …
+        a COMMIT
+        b …                                         => CREATE TABLE
+        b COMMIT
+        c …                                         => ERROR 42P07
+        a BEGIN; SELECT count(*) FROM one
+        b DROP TABLE one
+        a CREATE TABLE three ()                     => ERROR 40001",
+    );
+}
+
+#[test]
 fn a_writer_cannot_miss_a_new_index_or_constraint() {
     tell(
         "

@@ -1,4 +1,4 @@
-//! Who may do what. Each line is a user, a statement and its answer.
+//! Who may do what. Each line is a user or `user@database`, a statement and its answer.
 
 mod support;
 
@@ -19,7 +19,10 @@ fn check(story: &str) {
     for line in story.lines().map(str::trim).filter(|line| !line.is_empty()) {
         let (user, rest) = line.split_once(':').unwrap();
         let (statement, expected) = rest.split_once("=>").unwrap();
-        let connection = connections.entry(user).or_insert_with(|| world.connect_as(user));
+        let connection = connections.entry(user).or_insert_with(|| {
+            let (user, database) = user.split_once('@').unwrap_or((user, "ledgerline"));
+            world.connect_to(database, user).unwrap()
+        });
         assert_eq!(
             world.ask(connection, statement),
             expected.trim().replace("denied", "ERROR 42501"),
@@ -111,4 +114,37 @@ fn a_dropped_role_does_not_inherit_from_its_namesake() {
     world.cluster.block_on(clerk.session.log_in(&initial, async |_| Ok(true))).unwrap();
     world.ask(&mut root, "DROP ROLE clerk; CREATE USER clerk SUPERUSER");
     assert_eq!(world.ask(&mut clerk, "SELECT * FROM wallets"), "ERROR 42501");
+}
+
+#[test]
+fn databases_share_nothing_but_roles() {
+    check(
+        "
+        manager: CREATE DATABASE shop                                   => denied
+        ledgerline: ALTER USER manager CREATEDB                         => ALTER ROLE
+        manager: CREATE DATABASE shop ENCODING 'UTF8'                   => CREATE DATABASE
+        manager: CREATE DATABASE shop                                   => ERROR 42P04
+        manager@shop: TABLE wallets                                     => ERROR 42P01
+        manager@shop: TABLE ledgerline.public.wallets                   => ERROR 42P01
+        manager@shop: CREATE TABLE wallets AS SELECT 7                  => SELECT 1
+        manager@shop: CREATE SCHEMA office                              => CREATE SCHEMA
+        manager@shop: TABLE shop.public.wallets                         => 7
+        manager@shop: SELECT count(*) FROM pg_tables                    => 1
+        manager@shop: SELECT pg_try_advisory_lock(1)                    => t
+        manager: SELECT pg_try_advisory_lock(1)                         => t
+        ledgerline@postgres: TABLE wallets                              => 100 | 5
+        ledgerline@shop: CREATE VIEW own AS SELECT 1; ALTER VIEW own OWNER TO staff => CREATE VIEW; ALTER TABLE
+        ledgerline: DROP ROLE staff                                     => ERROR 2BP01
+        clerk@shop: TABLE wallets                                       => denied
+        clerk: DROP DATABASE shop                                       => denied
+        manager@shop: DROP DATABASE shop                                => ERROR 55006
+        manager@shop: BEGIN; INSERT INTO wallets VALUES (8)             => BEGIN; INSERT 0 1
+        manager: DROP DATABASE shop                                     => DROP DATABASE
+        manager@shop: COMMIT                                            => ERROR 40001
+        manager: CREATE DATABASE shop                                   => CREATE DATABASE
+        manager@shop: SELECT 1                                          => ERROR 3D000
+        ledgerline: DROP ROLE staff                                     => DROP ROLE
+        ledgerline: TABLE total                                         => 5",
+    );
+    assert_eq!(World::new().connect_to("nowhere", "ledgerline").err().unwrap().code, "3D000");
 }

@@ -74,3 +74,10 @@ assert final.delete()[0] == 1501
 call_command("migrate", "shop", "0001", verbosity=0)
 call_command("migrate", "shop", "zero", verbosity=0)
 assert not any(name.startswith("shop") for name in connection.introspection.table_names())
+
+# What the test runner does first and last.
+original = connection.settings_dict["NAME"]
+connection.settings_dict["OPTIONS"] = {}
+connection.creation.create_test_db(verbosity=0, autoclobber=True)
+assert User.objects.count() == 0 and Permission.objects.exists()
+connection.creation.destroy_test_db(original, verbosity=0)

@@ -212,7 +212,7 @@ impl Binder<'_> {
 pub fn function_name(call: &ast::FuncCall) -> Result<&str> {
     refuse([(call.agg_within_group, "WITHIN GROUP"), (call.func_variadic, "VARIADIC")])?;
     match Name::from_nodes(&call.funcname)? {
-        Name { schema: None | Some("pg_catalog" | "information_schema"), name } => Ok(name),
+        Name { schema: None | Some("pg_catalog" | "information_schema"), name, .. } => Ok(name),
         name => Err(Error::new(code::UNDEFINED_FUNCTION, format!("function {name} does not exist"))),
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use datum::Type;
 use serde::{Deserialize, Serialize};
 
-use super::{ROLES, Role};
+use super::{DATABASES, ROLES, Role};
 
 /// Identifies an object. The ids of stored rows, `protocol::TableId`, come from the same counter.
 pub type Oid = u32;
@@ -18,11 +18,19 @@ pub enum Object {
     Sequence(Rc<Sequence>),
     Enum(Rc<Enum>),
     Role(Rc<Role>),
+    Database(Rc<Database>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Database {
+    pub oid: Oid,
+    pub name: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schema {
     pub oid: Oid,
+    pub database: Oid,
     pub name: String,
     pub comment: Option<String>,
 }
@@ -216,7 +224,13 @@ impl Object {
             Object::Sequence(sequence) => (sequence.oid, sequence.schema, &sequence.name),
             Object::Enum(enumeration) => (enumeration.oid, enumeration.schema, &enumeration.name),
             Object::Role(role) => (role.oid, ROLES, &role.name),
+            Object::Database(database) => (database.oid, DATABASES, &database.name),
         }
+    }
+
+    /// Whether every database has it.
+    pub fn is_shared(&self) -> bool {
+        matches!(self, Object::Role(_) | Object::Database(_))
     }
 
     /// All the SQL that it holds.
@@ -236,6 +250,7 @@ impl Object {
             Object::Sequence(_) => "sequence",
             Object::Enum(_) => "type",
             Object::Role(_) => "role",
+            Object::Database(_) => "database",
         }
     }
 }
@@ -250,7 +265,13 @@ macro_rules! into_object {
     )*};
 }
 
-into_object!(Schema, Table, View, Sequence, Enum, Role);
+into_object!(Schema, Table, View, Sequence, Enum, Role, Database);
+
+impl Schema {
+    pub fn public(oid: Oid, database: Oid) -> Schema {
+        Schema { oid, database, name: "public".into(), comment: Some("standard public schema".into()) }
+    }
+}
 
 impl Table {
     /// The columns that SQL can see, with their places.

@@ -25,6 +25,7 @@ pub struct Role {
     pub name: String,
     pub superuser: bool,
     pub login: bool,
+    pub creates_databases: bool,
     /// Of SCRAM-SHA-256, in PostgreSQL's format. The founder's starts as the cluster's password.
     pub verifier: Option<String>,
     pub member_of: BTreeSet<Oid>,
@@ -78,7 +79,7 @@ impl Privileges {
             Object::Table(_) | Object::View(_) => Self::ON_TABLES,
             Object::Sequence(_) => Self::ON_SEQUENCES,
             Object::Schema(_) => Self::ON_SCHEMAS,
-            Object::Enum(_) | Object::Role(_) => Self::NONE,
+            Object::Enum(_) | Object::Role(_) | Object::Database(_) => Self::NONE,
         }
     }
 

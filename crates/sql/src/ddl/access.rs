@@ -15,7 +15,7 @@ use crate::parse::{Name, Syntax, ast, boolean_option, literal_text, refuse, requ
 
 impl Editor<'_> {
     /// The session's role, with the rights that it had when the statement began.
-    fn actor(&self) -> (Oid, std::rc::Rc<Catalog>) {
+    pub(super) fn actor(&self) -> (Oid, std::rc::Rc<Catalog>) {
         let before = self.context.catalog();
         (self.context.role(&before), before)
     }
@@ -28,10 +28,10 @@ impl Editor<'_> {
             .ok_or_else(|| denied(format!("must be superuser to {action}")))
     }
 
-    /// Checks the edits so far, and gives each new object an owner. Edits of roles are checked as they are made.
+    /// Checks the edits so far, and gives each new object an owner. Roles and databases are checked as they are made.
     pub(super) fn authorize(&mut self) -> Result<()> {
         let (actor, before) = self.actor();
-        let is_ordinary = |object: &&Object| !matches!(object, Object::Role(_));
+        let is_ordinary = |object: &&Object| !object.is_shared();
         for old in before.objects().filter(is_ordinary).filter(|old| self.catalog.get(old.oid()) != Some(old))
         {
             match (old, self.catalog.get(old.oid())) {
@@ -49,7 +49,8 @@ impl Editor<'_> {
             let ((oid, schema, _), old) = (new.identity(), before.get(new.oid()));
             match new {
                 _ if old.is_some_and(|old| old.identity().1 == schema) => {}
-                Object::Schema(_) => self.require_superuser("create a schema")?,
+                Object::Schema(_) if before.acts_as(actor, before.owner(before.database)) => {}
+                Object::Schema(_) => return Err(denied("must be owner of the database to create a schema")),
                 _ => before.require(actor, Privileges::CREATE, schema)?,
             }
             match new {
@@ -78,7 +79,7 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn edit_role(&mut self, oid: Oid, edit: impl FnOnce(&mut Role)) {
+    pub(super) fn edit_role(&mut self, oid: Oid, edit: impl FnOnce(&mut Role)) {
         if let Some(mut role) = self.catalog.role(oid).cloned() {
             edit(&mut role);
             self.catalog.put(role);
@@ -179,6 +180,7 @@ impl Editor<'_> {
             let option = unpack!(option, DefElem)?;
             match (option.defname.as_str(), &option.arg) {
                 ("superuser", _) => role.superuser = boolean_option(option)?,
+                ("createdb", _) => role.creates_databases = boolean_option(option)?,
                 ("canlogin", _) => role.login = boolean_option(option)?,
                 ("password", None) => role.verifier = None,
                 ("password", Some(password)) => role.verifier = self.verifier(&literal_text(password)?)?,
@@ -186,8 +188,7 @@ impl Editor<'_> {
                     role.member_of.extend(self.role_oids(&unpack!(groups, List)?.items)?);
                 }
                 ("inherit", _) if boolean_option(option)? => {}
-                ("createdb" | "createrole" | "isreplication" | "bypassrls", _)
-                    if !boolean_option(option)? => {}
+                ("createrole" | "isreplication" | "bypassrls", _) if !boolean_option(option)? => {}
                 (name, _) => return Err(Error::unsupported(format_args!("the role option {name}"))),
             }
         }
@@ -219,10 +220,7 @@ impl Editor<'_> {
                 .role(oid)
                 .into_iter()
                 .flat_map(|role| role.owns.iter().chain(role.grants.keys()));
-            if oid == FOUNDER
-                || oid == self.actor().0
-                || held.any(|&object| self.catalog.get(object).is_some())
-            {
+            if oid == FOUNDER || oid == self.actor().0 || held.any(|&object| self.catalog.exists(object)) {
                 let message = format!("role \"{name}\" cannot be dropped because some objects depend on it");
                 return Err(Error::new(code::DEPENDENT_OBJECTS_STILL_EXIST, message));
             }
@@ -301,7 +299,7 @@ impl Editor<'_> {
                             kind == ObjectTable && object.identity().1 == schema
                         }
                         Object::Sequence(it) => kind == ObjectSequence && it.schema == schema,
-                        Object::Enum(_) | Object::Role(_) => false,
+                        Object::Enum(_) | Object::Role(_) | Object::Database(_) => false,
                     };
                     targets.extend(self.catalog.objects().filter(is_meant).cloned());
                 }

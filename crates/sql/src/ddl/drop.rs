@@ -117,7 +117,7 @@ impl Editor<'_> {
                 );
                 self.drop_columns(&what, is_of_type, cascade)?;
             }
-            Object::View(_) | Object::Schema(_) | Object::Role(_) => {}
+            Object::View(_) | Object::Schema(_) | Object::Role(_) | Object::Database(_) => {}
         }
         self.drop_dependants(&what, dependants, cascade, doomed)?;
         self.catalog.remove(oid);

@@ -68,7 +68,12 @@ impl Editor<'_> {
         check_schema_name(&create.schemaname)?;
         if self.is_free(0, &create.schemaname, create.if_not_exists)? {
             let oid = self.catalog.allocate_oid();
-            self.catalog.put(Schema { oid, name: create.schemaname.clone(), comment: None });
+            self.catalog.put(Schema {
+                oid,
+                database: self.catalog.database,
+                name: create.schemaname.clone(),
+                comment: None,
+            });
             if let Some(owner) = &create.authrole {
                 self.give(oid, self.new_owner(owner)?);
             }
@@ -174,7 +179,7 @@ impl Editor<'_> {
             Object::View(view) => &mut Rc::make_mut(view).comment,
             Object::Sequence(sequence) => &mut Rc::make_mut(sequence).comment,
             Object::Enum(enumeration) => &mut Rc::make_mut(enumeration).comment,
-            Object::Role(_) => return Err(Error::unsupported("a comment on a role")),
+            Object::Role(_) | Object::Database(_) => return Err(Error::unsupported("a comment on this")),
         };
         *comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
         self.catalog.put(object);

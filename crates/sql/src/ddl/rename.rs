@@ -41,6 +41,7 @@ impl Editor<'_> {
             _ => Name::bare(&rename.subname),
         };
         match kind {
+            ast::ObjectType::ObjectDatabase => return Err(Error::unsupported("renaming a database")),
             _ if self.is_absent(name, rename.missing_ok) => {}
             ast::ObjectType::ObjectColumn => {
                 self.rename_column(self.table(required(&rename.relation)?)?, &rename.subname, new)?
@@ -86,7 +87,7 @@ impl Editor<'_> {
         let mut object = self.catalog.get(oid).expect("the caller found it").clone();
         let is_renamed_table = matches!(&object, Object::Table(table) if table.name != name);
         match &mut object {
-            Object::Role(_) => return Err(Error::unsupported("renaming a role")),
+            Object::Role(_) | Object::Database(_) => return Err(Error::unsupported("renaming this")),
             Object::Schema(own) => Rc::make_mut(own).name = check_schema_name(name).map(|()| name.into())?,
             Object::Table(table) => {
                 let mut moving = table.indexes.iter().filter(|_| schema != table.schema);

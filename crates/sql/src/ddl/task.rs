@@ -92,7 +92,7 @@ impl Task {
             let start = reader.position().clone();
             let batch = context.engine.patiently(async |transaction| {
                 // A table that has been emptied or rewritten since was given all its entries then.
-                let now = context.engine.catalog(transaction).await?;
+                let now = context.engine.catalog(transaction, context.database).await?;
                 if !now.storages().any(|storage| storage == layout.indexes[0].storage.0) {
                     reader.position().clear();
                     return Ok(());
@@ -113,7 +113,8 @@ impl Task {
         };
         let succeeded = done.is_ok();
         let concluded = context.engine.patiently(async |transaction| {
-            context.state.borrow_mut().catalog = context.engine.catalog(transaction).await?;
+            context.state.borrow_mut().catalog =
+                context.engine.catalog(transaction, context.database).await?;
             let mut editor = Editor::new(context, transaction);
             let Some(Object::Table(table)) = editor.catalog.get(self.table()) else { return Ok(()) };
             let mut table = Table::clone(table);

@@ -4,10 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use datum::{Error, Result, code};
-use transaction::{Isolation, Savepoint, Transaction};
+use transaction::{Isolation, LockMode, Savepoint, Transaction, Wait};
 
 use super::foresight::Foresight;
 use super::{Session, Status};
+use crate::catalog::Catalog;
 use crate::context::Revocable;
 use crate::engine::Statement;
 use crate::execute;
@@ -71,7 +72,7 @@ impl Session {
             if context.state.borrow().read_only && open.savepoints.is_empty() {
                 open.transaction.stop_tracking();
             }
-            let catalog = context.engine.catalog(&open.transaction).await?;
+            let catalog = context.engine.catalog(&open.transaction, context.database).await?;
             context.has_snapshot.set(true);
             let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
             saved
@@ -79,6 +80,26 @@ impl Session {
                 .for_each(|state| state.catalog = catalog.clone());
         }
         Ok(open.transaction.clone())
+    }
+
+    /// As [`Self::load_catalog`], for a change of schema. Of two that overlap only one could commit, so
+    /// they take turns. One that has seen nothing yet starts afresh when its turn comes.
+    pub(super) async fn queue_for_catalog(&mut self) -> Outcome<Rc<Transaction>> {
+        let has_seen = self.context.has_snapshot.get();
+        let wait = self.context.settings().lock_timeout.map_or(Wait::Forever, Wait::For);
+        loop {
+            let transaction = self.load_catalog().await?;
+            transaction.begin_statement();
+            let turn =
+                async { Ok(transaction.lock(&[Catalog::counter_key()], LockMode::Write, wait).await?) };
+            match self.interruptible(turn).await {
+                Ok(()) => return Ok(transaction),
+                Err(failure) if failure.is_conflict() && !has_seen => {}
+                Err(failure) => return Err(failure),
+            }
+            self.begin().transaction = Rc::new(self.context.engine.database.begin(Isolation::Snapshot));
+            self.context.has_snapshot.set(false);
+        }
     }
 
     /// Ends the transaction, whether or not it commits.

@@ -111,6 +111,7 @@ impl Session {
                 return Ok(Completion { tag: "COPY", rows: Some(rows) });
             }
             Syntax::CreateTableAsStmt(create) => {
+                self.queue_for_catalog().await?;
                 let (transaction, program) = self.plan(call).await?;
                 let created =
                     ddl::create_table_as(&self.context, &transaction, create, &program, call.parameters);
@@ -122,7 +123,10 @@ impl Session {
     }
 
     async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
-        let transaction = self.load_catalog().await?;
+        let transaction = match statement {
+            Syntax::VacuumStmt(_) | Syntax::LockStmt(_) => self.load_catalog().await?,
+            _ => self.queue_for_catalog().await?,
+        };
         let (tag, unfinished) =
             self.interruptible(ddl::run(&self.context, &transaction, statement, is_alone)).await?;
         drop(transaction);

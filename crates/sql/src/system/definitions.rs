@@ -23,6 +23,8 @@ pub struct Mentions {
     /// And whether it has an alias.
     relations: Vec<(usize, String, bool)>,
     types: Vec<(usize, Vec<String>)>,
+    /// CURRENT_TIMESTAMP and the like, which tools look for in capitals.
+    keywords: Vec<usize>,
     /// Strings that name a relation, and whether they are cast to say so.
     pub classes: Vec<(usize, String, bool)>,
 }
@@ -57,9 +59,10 @@ impl Mentions {
         };
         self.columns.extend(parts(&tree["ColumnRef"]["fields"]).pop());
         if let (Some(schema), Some(name)) = (tree["schemaname"].as_str(), tree["relname"].as_str()) {
-            let name = Name { schema: Some(schema).filter(|schema| !schema.is_empty()), name };
+            let name = Name { schema: Some(schema).filter(|schema| !schema.is_empty()), ..Name::bare(name) };
             self.relations.push((start(tree), name.to_string(), !tree["alias"].is_null()));
         }
+        self.keywords.extend(tree.get("SqlvalueFunction").map(start));
         if let Some(ty) = tree.get("type_name") {
             self.types.push((start(ty), parts(&ty["names"])));
             self.classes.extend(class(&tree["arg"], true).filter(|_| ends_with(&ty["names"], &["regclass"])));
@@ -130,7 +133,7 @@ fn clause(text: &mut String, applies: bool, clause: &str) {
 
 impl Sight<'_> {
     pub(super) fn respell(&self, text: &str, schema: Oid, sources: &[ViewSource]) -> String {
-        let (Mentions { relations, types, classes, .. }, path) =
+        let (Mentions { relations, types, classes, keywords, .. }, path) =
             (mentions(text), self.catalog.path_for_stored(schema));
         let relations = relations.iter().filter_map(|(start, written, aliased)| {
             let source = sources.iter().find(|source| source.written == *written)?;
@@ -145,7 +148,8 @@ impl Sight<'_> {
             let name = self.object_name(Type::REGCLASS, relation_oid(&self.catalog, &path, name).ok()?)?;
             Some((*start, quote_literal(&name) + if *is_cast { "" } else { "::regclass" }))
         });
-        replace_names(text, relations.chain(types).chain(classes).collect())
+        let keywords = keywords.iter().map(|&start| (start, text[span_at(text, start)].to_uppercase()));
+        replace_names(text, relations.chain(types).chain(classes).chain(keywords).collect())
     }
 
     /// What stands for a view's source now. If that has changed, a subquery makes it look as it did.

@@ -15,7 +15,7 @@ impl Sight<'_> {
         match rows.table.name {
             "schemata" => self.schemas().for_each(|(oid, name)| {
                 let owner = self.role_name(self.catalog.owner(oid));
-                row!(rows; catalog_name: self.context.database.as_str(), schema_name: name, schema_owner: owner);
+                row!(rows; catalog_name: self.context.database_name.as_str(), schema_name: name, schema_owner: owner);
             }),
             name if name.contains("constraint") || name == "key_column_usage" => {
                 self.constraints().for_each(|constraint| self.describe_constraint(constraint, rows));
@@ -27,7 +27,7 @@ impl Sight<'_> {
     /// Sets the three columns, such as `table_catalog`, `table_schema` and `table_name`, that name a thing.
     fn name(&self, rows: &mut Rows, thing: &str, schema: Oid, name: &str) {
         for (part, value) in [
-            ("catalog", self.context.database.as_str()),
+            ("catalog", self.context.database_name.as_str()),
             ("schema", self.schema_name(schema)),
             ("name", name),
         ] {

@@ -14,7 +14,7 @@ impl Sight<'_> {
         let says_yes = arguments.last() == Some(&Value::Bool(true));
         Ok(match function {
             "version" => format!("PostgreSQL {}", self.context.show("server_version")?).into(),
-            "current_database" => self.context.database.as_str().into(),
+            "current_database" => self.context.database_name.as_str().into(),
             "current_user" | "session_user" => self.context.user.as_str().into(),
             "current_schema" => self.searched_schemas().next().into(),
             "current_schemas" => arguments[0]

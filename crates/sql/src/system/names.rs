@@ -85,7 +85,7 @@ impl Sight<'_> {
             ),
             Type::REGROLE => (self.role_oid(&name), code::UNDEFINED_OBJECT, "role"),
             _ => (
-                PROCEDURES.iter().find(|it| it.1 == name).map(|it| it.0),
+                PROCEDURES.iter().find(|it| name.split('(').next() == Some(it.1)).map(|it| it.0),
                 code::UNDEFINED_FUNCTION,
                 "function",
             ),

@@ -17,7 +17,6 @@ const PG_ATTRDEF: Oid = 2604;
 const PG_CONSTRAINT: Oid = 2606;
 const PG_REWRITE: Oid = 2618;
 
-const DATABASE: Oid = 5;
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
 const DEFAULT_COLLATION: Oid = 100;
@@ -49,6 +48,7 @@ impl Sight<'_> {
             "pg_attribute" => self.relations().for_each(|relation| self.pg_attribute(relation, rows)),
             "pg_class" => self.relations().for_each(|relation| self.pg_class(relation, rows)),
             "pg_constraint" => self.pg_constraint(rows),
+            "pg_database" => self.pg_database(rows),
             "pg_depend" => self.pg_depend(rows),
             "pg_enum" => self.pg_enum(rows),
             "pg_index" => self.indexes().for_each(|(table, index)| pg_index(table, index, rows)),
@@ -92,7 +92,6 @@ impl Sight<'_> {
             "pg_proc" => PROCEDURES
                 .into_iter()
                 .for_each(|(oid, name)| row!(rows; oid: oid, proname: name, prokind: "f")),
-            "pg_database" => row!(rows; oid: DATABASE, datname: self.context.database.as_str()),
             "pg_tablespace" => row!(rows; oid: 1663, spcname: "pg_default", spcowner: FOUNDER),
             _ => {}
         }
@@ -225,6 +224,14 @@ impl Sight<'_> {
             .collect()
     }
 
+    fn pg_database(&self, rows: &mut Rows) {
+        for database in self.catalog.objects().filter(|object| matches!(object, Object::Database(_))) {
+            let (oid, _, name) = database.identity();
+            let name = if oid == self.context.database { &self.context.database_name } else { name };
+            row!(rows; oid: oid, datname: name, datdba: self.catalog.owner(oid));
+        }
+    }
+
     fn pg_enum(&self, rows: &mut Rows) {
         let labels = self
             .enums()
@@ -259,10 +266,11 @@ impl Sight<'_> {
             let name = self.role_name(role.oid);
             match rows.table.name {
                 "pg_roles" => {
-                    row!(rows; oid: role.oid, rolname: name, rolsuper: role.superuser, rolcanlogin: role.login)
+                    row!(rows; oid: role.oid, rolname: name, rolsuper: role.superuser, rolcanlogin: role.login,
+                        rolcreatedb: role.creates_databases)
                 }
                 "pg_user" if role.login => {
-                    row!(rows; usesysid: role.oid, usename: name, usesuper: role.superuser)
+                    row!(rows; usesysid: role.oid, usename: name, usesuper: role.superuser, usecreatedb: role.creates_databases)
                 }
                 "pg_user" => {}
                 _ => role

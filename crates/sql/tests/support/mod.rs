@@ -145,11 +145,17 @@ impl World {
     }
 
     pub fn connect_as(&mut self, user: &str) -> Connection {
+        self.connect_to("ledgerline", user).unwrap()
+    }
+
+    pub fn connect_to(&mut self, database: &str, user: &str) -> Result<Connection> {
         self.engines += 1;
         let host = SimulatedHost { clock: self.cluster.clock(), draws: Cell::new(self.engines) };
         let engine = Engine::new(self.cluster.add_gateway(), Rc::new(host));
-        let session = Session::new(engine.clone(), 1, &[("user".into(), user.into())]).unwrap();
-        Connection { session, engine, clock: self.cluster.clock() }
+        let startup = [("user".into(), user.into()), ("database".into(), database.into())];
+        let mut session = Session::new(engine.clone(), 1, &startup)?;
+        self.cluster.block_on(session.enter_database())?;
+        Ok(Connection { session, engine, clock: self.cluster.clock() })
     }
 
     /// The lines of the answer, joined by semicolons, without the header of a query.
