@@ -43,7 +43,7 @@ impl Client {
 
     fn connect(url: &str) -> Client {
         let mut client = Client::dial(url);
-        assert_eq!(client.says(&[framed(b"", b"\0\x03\0\0user\0anyone\0\0")]), "R K Z:I");
+        assert_eq!(client.says(&[framed(b"", b"\0\x03\0\0user\0ledgerline\0\0")]), "R K Z:I");
         client
     }
 
@@ -133,7 +133,7 @@ fn malformed_messages_get_an_error_and_harm_nobody() {
         assert_eq!(Client::connect(url).says(&[b"Q\x7f\xff\xff\xff".to_vec()]), "E:08P01 closed");
         assert_eq!(Client::dial(url).says(&[b"GET / HTTP/1.1\r\n\r\n".to_vec()]), "E:08P01 closed");
         assert_eq!(Client::dial(url).says(&[framed(b"", b"\0\x02\0\0\0")]), "E:0A000 closed");
-        assert_eq!(Client::dial(url).says(&[framed(b"", b"\0\x03\0\x02user\0new\0\0")]), "v R K Z:I");
+        assert_eq!(Client::dial(url).says(&[framed(b"", b"\0\x03\0\x02user\0ledgerline\0\0")]), "v R K Z:I");
         assert_eq!(client.says(&[simple("SELECT 1")]), "T D:1 C Z:I");
     });
 }
@@ -194,7 +194,7 @@ fn garbled_conversations_harm_nobody() {
 }
 
 fn garbled_conversation(random: &mut SmallRng) -> Vec<u8> {
-    const STARTUP: &[u8] = b"\0\x03\0\0user\0anyone\0options\0-c lock_timeout=5\0TimeZone\0UTC\0\0";
+    const STARTUP: &[u8] = b"\0\x03\0\0user\0ledgerline\0options\0-c lock_timeout=5\0TimeZone\0UTC\0\0";
     const MESSAGES: &[(&[u8], &[u8])] = &[
         (b"P", b"s\0SELECT $1::int[], $2::numeric, generate_series(1, 3)\0\0\x01\0\0\x03\xef"),
         (b"P", b"s\0SELECT $1::text, $2::numeric\0\0\0"),
