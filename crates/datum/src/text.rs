@@ -170,7 +170,7 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
         Value::Float(number) => display(out, float_text(*number, ty)),
         Value::Numeric(number) => display(out, number),
-        Value::Interval(interval) if environment.has_iso_intervals() => display(out, &interval.to_iso()),
+        Value::Interval(interval) if environment.has_iso_intervals() => display(out, interval.to_iso()),
         Value::Interval(interval) => display(out, interval),
         Value::Json(json) => display(out, json),
         Value::Bytes(_) if ty == Type::INET => display(out, Inet::of(value)),
