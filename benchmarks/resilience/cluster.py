@@ -166,3 +166,13 @@ def memory_mib(process, field="VmRSS"):
 
 def disk_mib(process):
     return int(subprocess.run(["du", "-sm", process["data_dir"]], capture_output=True).stdout.split()[0])
+
+
+def processor_seconds(pids):
+    fields = [Path(f"/proc/{pid}/stat").read_text().split() for pid in pids]
+    return sum(int(it[13]) + int(it[14]) for it in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def stolen_seconds():
+    """How long this machine's processors have waited for its host, which no change of ours can explain."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")

@@ -3,13 +3,16 @@
 
 import argparse
 import contextlib
+import re
 import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
+from urllib.request import urlopen
 
-from cluster import Cluster, Sale, disk_mib, frozen, memory_mib, pause_one_percent, repeating, signal_all, slowed
+from cluster import Cluster, Sale, frozen, pause_one_percent, repeating, signal_all, slowed
+from cluster import disk_mib, memory_mib, processor_seconds, stolen_seconds
 
 FIGURES = "commits_per_s,read_p50,read_p99,read_p999,commit_p50,commit_p99,commit_p999,errors"
 ROLES = ("gateway", "checker", "journal", "sequencer", "router", "storage")
@@ -26,9 +29,9 @@ def figures(summary):
     return [round(summary["commits_per_s"]), *latencies, errors]
 
 
-def measure(cluster, name, disturb=lambda seconds: None, seconds=None):
+def measure(cluster, name, disturb=lambda seconds: None):
     """One sale, during which `disturb` is called."""
-    seconds = seconds or cluster.options.seconds
+    seconds = cluster.options.seconds
     cluster.wait_for_health()
     counters = ("gateway_attempts_void_total", "sequencer_generations_total")
     before, sale = cluster.total(*counters), cluster.sell(seconds)
@@ -76,35 +79,45 @@ def replicas_by_range(cluster):
     return list(ranges.values())
 
 
-def catch_up(cluster, name, laggards):
-    """To be called under load, as soon as the laggards are let go."""
-    nodes = {laggard["node"] for laggard in laggards}
+def lag(cluster, name, hamper=frozen, victims=(), seconds=None):
+    """One sale beside laggards, and another while they catch up. Asking hundreds of processes how they are
+    moves the p99s, so that is left to the second."""
+    cluster.wait_for_health()
+    stolen, sale = stolen_seconds(), cluster.sell(seconds or cluster.options.seconds)
+    with hamper([victim["pid"] for victim in victims]):
+        row(name, *figures(sale.summary()), round(stolen_seconds() - stolen))
+        if not victims:
+            return
+        sale = cluster.sell(4)
+    nodes = {victim["node"] for victim in victims}
 
     def are_level():
         storage = [it for it in cluster.processes("storage") if it["node"] in nodes]
         return all(it["ready"] and (it["lag_ms"] or 0) < 500 for it in storage)
 
-    row(f"# {name}: caught up in {cluster.wait_for(are_level)} s")
+    row(f"# level in {cluster.wait_for(are_level)} s", *figures(sale.summary()))
 
 
 def laggards(cluster):
-    """Ten subscribers are slowed to a tenth; one is frozen briefly, and so replayed; one is frozen for long."""
-    row("run", FIGURES, "voids", "generations")
-    options, firsts = cluster.options, [replicas[0] for replicas in replicas_by_range(cluster)]
-    measure(cluster, "undisturbed")
-    for name, hamper, victims, seconds in (
-        ("ten slowed", slowed, firsts[-10:], options.seconds),
-        ("one frozen briefly", frozen, firsts[1:2], 24),
-        ("one frozen", frozen, firsts[:1], options.freeze_seconds),
-    ):
+    """In turn with undisturbed sales, ten subscribers are slowed to a tenth, and one is frozen and replayed."""
+    row("run", FIGURES, "stolen_s")
+    for turn in range(cluster.options.turns):
+        firsts = [replicas[0] for replicas in replicas_by_range(cluster)]
+        lag(cluster, "undisturbed")
+        lag(cluster, "ten slowed", slowed, firsts[-10:])
+        lag(cluster, "undisturbed")
+        lag(cluster, "one frozen", frozen, [firsts[turn]])
+    report_recovery(cluster)
 
-        def disturb(seconds):
-            with hamper([victim["pid"] for victim in victims]):
-                time.sleep(seconds - 2)
-            catch_up(cluster, name, victims)
 
-        measure(cluster, name, disturb, seconds + 2)
-    measure(cluster, "undisturbed")
+def freeze(cluster, hamper=frozen):
+    """One subscriber is frozen for so long that it must copy a sister, between undisturbed sales."""
+    row("run", FIGURES, "stolen_s")
+    for _ in range(cluster.options.turns):
+        lag(cluster, "undisturbed")
+    lag(cluster, "one frozen", hamper, replicas_by_range(cluster)[0][:1], cluster.options.freeze_seconds)
+    for _ in range(cluster.options.turns):
+        lag(cluster, "undisturbed")
     report_recovery(cluster)
 
 
@@ -118,8 +131,7 @@ def report_recovery(cluster):
 
 
 def wide(cluster):
-    """One subscriber is frozen while wide rows are rewritten beside the sale, so that it misses gigabytes."""
-    row("run", FIGURES, "voids", "generations")
+    """The same, while wide rows are rewritten beside the sale, so that it misses gigabytes."""
     psql = ["psql", "-qXv", "ON_ERROR_STOP=1", cluster.urls[0], "-c"]
     subprocess.run([*psql, "CREATE TABLE posters (id bigint PRIMARY KEY, image text NOT NULL)"], check=True)
     subprocess.run([*psql, "INSERT INTO posters SELECT id, '' FROM generate_series(1, 1000) AS id"], check=True)
@@ -127,27 +139,24 @@ def wide(cluster):
     script.write_text("\\set id random(1, 1000)\nUPDATE posters SET image = repeat(md5(random()::text), 1000) WHERE id = :id\n")
     command = ["pgbench", f"-nf{script}", "-c8", "-T9999", "--max-tries=9", f"-R{cluster.options.posters}", cluster.urls[0]]
     writer = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-    victim, sister = replicas_by_range(cluster)[0][:2]
+    sister = replicas_by_range(cluster)[0][1]
 
     def sisters_bytes():
-        storage = cluster.processes("storage")
-        return next(it for it in storage if it["node"] == sister["node"])["metrics"]["subscriber_received_bytes_total"]
+        metrics = urlopen(f"http://{sister['address']}/metrics").read().decode()
+        return int(re.search(r"^\w*subscriber_received_bytes_total\S* (\d+)", metrics, re.MULTILINE)[1])
 
-    def disturb(seconds):
+    @contextlib.contextmanager
+    def missing(pids):
         before = sisters_bytes()
-        with frozen([victim["pid"]]):
-            time.sleep(seconds - 2)
+        with frozen(pids):
+            yield
             row(f"# it missed {(sisters_bytes() - before) / 1e9:.2f} GB")
-        catch_up(cluster, "one frozen", [victim])
 
     try:
-        measure(cluster, "undisturbed")
-        measure(cluster, "one frozen", disturb, cluster.options.freeze_seconds + 2)
-        measure(cluster, "undisturbed")
+        freeze(cluster, missing)
         assert writer.poll() is None, "the writer of wide rows failed"
     finally:
         writer.terminate()
-    report_recovery(cluster)
 
 
 def timeline(summary):
@@ -191,12 +200,21 @@ def surge(cluster):
     steady = Sale(cluster, start, options.seconds + 9, 2 * options.rate, "--part=0/2", "--timeout=1")
     crowd = ("--part=1/2", "--timeout=1", f"--connections={options.surge_connections}")
     crowd = Sale(cluster, start + 4, options.seconds - 1, 2 * 7 * options.rate, *crowd)
-    offset = crowd.start - steady.start
-    extra = {second["from_second"] + offset: second["commits_per_s"] for second in crowd.summary()["timeline"]}
-    row(f"# the surge is from second {offset} to second {offset + options.seconds}")
-    row("second", FIGURES, "goodput")
-    for second in steady.summary()["timeline"]:
-        row(second["from_second"], *figures(second), round(second["commits_per_s"] + extra.get(second["from_second"], 0)))
+    pids = {role: [it["pid"] for it in cluster.processes(role)] for role in ROLES}
+    pids["load generator"] = [steady.process.pid, crowd.process.pid]
+    time.sleep(crowd.start + 1 - time.time())
+    before = {role: processor_seconds(pids[role]) for role in pids}
+    time.sleep(options.seconds - 1)
+    cores = {role: round((processor_seconds(pids[role]) - before[role]) / (options.seconds - 1), 1) for role in pids}
+    offset, crowd, steady = crowd.start - steady.start, crowd.summary(), steady.summary()
+    row(f"# the surge is from second {offset} to second {offset + options.seconds}, and used these cores: {cores}")
+    row(f"# errors: {crowd['errors']} in the crowd, {steady['errors']} otherwise")
+    extra = {second["from_second"] + offset: second for second in crowd["timeline"]}
+    row("second", FIGURES, "all_commits_per_s", "all_reads_per_s")
+    for second in steady["timeline"]:
+        both = [second, extra.get(second["from_second"], {})]
+        goodput = (round(sum(part.get(kind, 0) for part in both)) for kind in ("commits_per_s", "reads_per_s"))
+        row(second["from_second"], *figures(second), *goodput)
 
 
 def steady(cluster):
@@ -223,7 +241,7 @@ def capacity(cluster):
 
 
 def main():
-    experiments = (capacity, journals, roles, laggards, wide, lost_range, restart, surge, steady)
+    experiments = (capacity, journals, roles, laggards, freeze, wide, lost_range, restart, surge, steady)
     experiments = {experiment.__name__: experiment for experiment in experiments}
     summaries = "\n".join(f"{name:12}{experiment.__doc__}" for name, experiment in experiments.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=summaries, formatter_class=argparse.RawTextHelpFormatter)
@@ -233,7 +251,7 @@ def main():
     parser.add_argument("--scenario", default="peak")
     parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)
     numbers = dict(port=5544, gateways=2, journals=48, subscribers=12, accounts=200_000, events=40)
-    numbers |= dict(rate=1000, seconds=20, warm_up_seconds=8)
+    numbers |= dict(rate=1000, seconds=20, turns=3, warm_up_seconds=8)
     numbers |= dict(connections=400, freeze_seconds=600, surge_connections=4000, posters=250)
     for name, default in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
