@@ -57,6 +57,11 @@ pub trait Engine {
     /// About how much disk these keys take.
     fn size_bytes(&self, keys: &KeyRange) -> u64;
 
+    /// What its own caches and write buffers hold.
+    fn memory_bytes(&self) -> u64 {
+        0
+    }
+
     /// Forgets everything. Every snapshot must have been dropped.
     fn erase(&mut self) -> Result<()>;
 }

@@ -314,6 +314,7 @@ impl<E: Engine> Node for Storage<E> {
                 store.held().ranges().iter().map(|keys| store.engine.size_bytes(keys)).sum(),
             ),
             ("storage_cache_bytes", store.cache.used_bytes() as u64),
+            ("storage_engine_bytes", store.engine.memory_bytes()),
             ("storage_cache_misses_total", store.cache.misses.get()),
             ("storage_barren_jumps_total", store.barren.jumps.get()),
             ("storage_rows_written_total", self.rows_written),

@@ -117,7 +117,9 @@ fn options(memory_bytes: usize) -> Options {
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);
 
-    let mut options = Options::default();
+    // Or the blocks of the files that compaction deletes would stay until they had filled the cache.
+    let options = Options::default().get_options_from_string("uncache_aggressiveness=300");
+    let mut options = options.expect("RocksDB has this option");
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table);
     options.set_compression_type(DBCompressionType::Lz4);
@@ -210,6 +212,11 @@ impl Engine for Rocks {
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {
         self.database().get_approximate_sizes(&[rocksdb::Range::new(&keys.start, &keys.end)])[0]
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        let parts = [properties::BLOCK_CACHE_USAGE, properties::SIZE_ALL_MEM_TABLES];
+        parts.into_iter().filter_map(|part| self.property(part).ok()).sum()
     }
 
     fn erase(&mut self) -> Result<()> {
