@@ -30,7 +30,7 @@ pub struct Config {
     pub timing: Timing,
     /// Leadership goes back to the first wanted replica once that has kept up for this long.
     pub return_leadership_after: Option<Duration>,
-    /// The log takes and frees disk space in files of about this size.
+    /// The log takes and frees disk space in files of at most about this size.
     pub segment_bytes: u64,
     /// How much of the newest log stays in memory once it is synced.
     pub cache_bytes: u64,

@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 
 /// Trimmed files that are kept for reuse. Any more are removed.
 const SPARE_FILES: usize = 4;
+const SHORTEST_SEGMENT_DIVISOR: u64 = 128;
 /// Zeros are written ahead in steps that double between these, so that an idle log stays small.
 const PADDING_BYTES: std::ops::RangeInclusive<u64> = 16 << 10..=1 << 20;
 
@@ -113,7 +114,7 @@ impl Segments {
 
     /// Adds a record to the next batch, and to `index`.
     pub fn write(&mut self, record: &Record, index: &mut Index) -> Location {
-        if !self.writable || self.chain.back().is_none_or(|last| last.end >= self.segment_bytes) {
+        if !self.writable || self.chain.back().is_none_or(|last| self.is_finished(last, index)) {
             self.begin_segment(index);
         }
         let segment = self.chain.back_mut().expect("a segment was begun");
@@ -122,6 +123,13 @@ impl Segments {
             Location { sequence: segment.header.sequence, offset: segment.end - u64::from(length), length };
         index.apply(record, location);
         location
+    }
+
+    /// A slow log ends a segment as soon as trimming reaches it. So its files hold a few times what is
+    /// retained, and it does not take hours to grow into the files of a busy one.
+    fn is_finished(&self, segment: &Segment, index: &Index) -> bool {
+        let is_being_trimmed = index.base.position.index > segment.header.last_index;
+        segment.end >= self.segment_bytes / if is_being_trimmed { SHORTEST_SEGMENT_DIVISOR } else { 1 }
     }
 
     fn begin_segment(&mut self, index: &Index) {
