@@ -68,7 +68,7 @@ class Cluster(contextlib.AbstractContextManager):
     def sell(self, seconds, *arguments, rate=None):
         """The sale is measuring by the time that this returns."""
         sale = Sale(self, int(time.time()) + 3, seconds, rate or self.options.rate, *arguments)
-        time.sleep(sale.start + 1 - time.time())
+        sale.sleep_until(1)
         return sale
 
 
@@ -87,6 +87,9 @@ class Sale:
     def second(self):
         """The present, as an index into the summary's timeline."""
         return int(time.time() - self.start)
+
+    def sleep_until(self, second):
+        time.sleep(max(0, self.start + second - time.time()))
 
     def summary(self):
         summary = json.loads(self.process.communicate()[0])

@@ -3,12 +3,14 @@
 
 import argparse
 import contextlib
+import math
 import re
 import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
+from statistics import mean, median
 from urllib.request import urlopen
 
 from cluster import Cluster, Sale, frozen, pause_one_percent, repeating, signal_all, slowed
@@ -79,46 +81,67 @@ def replicas_by_range(cluster):
     return list(ranges.values())
 
 
-def lag(cluster, name, hamper=frozen, victims=(), seconds=None):
-    """One sale beside laggards, and another while they catch up. Asking hundreds of processes how they are
-    moves the p99s, so that is left to the second."""
+def in_phases(cluster, phases):
+    """One sale, through phases of (name, seconds, disturbance). Sums up the seconds of each name, and again only
+    those in which the host took no more than usual from this machine."""
     cluster.wait_for_health()
-    stolen, sale = stolen_seconds(), cluster.sell(seconds or cluster.options.seconds)
-    with hamper([victim["pid"] for victim in victims]):
-        row(name, *figures(sale.summary()), round(stolen_seconds() - stolen))
-        if not victims:
-            return
-        sale = cluster.sell(4)
-    nodes = {victim["node"] for victim in victims}
+    sale, names, stolen = cluster.sell(sum(seconds for _, seconds, _ in phases)), ["warm-up"], {}
 
-    def are_level():
-        storage = [it for it in cluster.processes("storage") if it["node"] in nodes]
-        return all(it["ready"] and (it["lag_ms"] or 0) < 500 for it in storage)
+    def sample():
+        second, before = sale.second(), stolen_seconds()
+        sale.sleep_until(second + 1)
+        stolen[second] = round(stolen_seconds() - before, 2)
 
-    row(f"# level in {cluster.wait_for(are_level)} s", *figures(sale.summary()))
+    with repeating(sample):
+        for name, seconds, disturbance in phases:
+            names += [name] * seconds
+            with disturbance:
+                sale.sleep_until(len(names))
+    timeline = sale.summary()["timeline"]
+    seconds = [(name, stolen.get(at, 0), figures(timeline[at])) for at, name in enumerate(names) if at > 0]
+    row("second", "phase", "stolen_s", FIGURES)
+    for at, (name, taken, values) in enumerate(seconds, 1):
+        row(at, name, taken, *values)
+    row("# means of the seconds", "seconds", "stolen_s", FIGURES)
+    for label, most in (("", math.inf), (" (quiet)", median(taken for _, taken, _ in seconds))):
+        for name in dict.fromkeys(names[1:]):
+            chosen = [[taken, *values] for it, taken, values in seconds if it == name and taken <= most]
+            row(f"# {name}{label}", len(chosen), *(round(mean(column), 2) for column in zip(*chosen)))
+    report_recovery(cluster)
+
+
+def undisturbed(seconds, name="undisturbed"):
+    return name, seconds, contextlib.nullcontext()
+
+
+def frozen_and_back(cluster, victim, seconds, hamper=frozen):
+    def is_level():
+        (now,) = [it for it in cluster.processes("storage") if it["node"] == victim["node"]]
+        return now["ready"] and (now["lag_ms"] or 0) < 500
+
+    @contextlib.contextmanager
+    def watched():
+        row(f"# level {cluster.wait_for(is_level)} s after {seconds} s frozen")
+        yield
+
+    return [(f"frozen for {seconds} s", seconds, hamper([victim["pid"]])), ("catching up", 10, watched())]
 
 
 def laggards(cluster):
-    """In turn with undisturbed sales, ten subscribers are slowed to a tenth, and one is frozen and replayed."""
-    row("run", FIGURES, "stolen_s")
+    """In quick turns with calm, ten subscribers are slowed to a tenth, or one is frozen. Then one needs a replay."""
+    firsts, phases = [replicas[0] for replicas in replicas_by_range(cluster)], []
+    pids = [first["pid"] for first in firsts]
     for turn in range(cluster.options.turns):
-        firsts = [replicas[0] for replicas in replicas_by_range(cluster)]
-        lag(cluster, "undisturbed")
-        lag(cluster, "ten slowed", slowed, firsts[-10:])
-        lag(cluster, "undisturbed")
-        lag(cluster, "one frozen", frozen, [firsts[turn]])
-    report_recovery(cluster)
+        for name, hamper in (("ten slowed", slowed(pids[-10:])), ("one frozen", frozen([pids[turn % len(pids)]]))):
+            phases += [undisturbed(2), (name, 2, hamper), undisturbed(1, "just after")]
+    in_phases(cluster, phases + frozen_and_back(cluster, firsts[0], 24))
 
 
 def freeze(cluster, hamper=frozen):
-    """One subscriber is frozen for so long that it must copy a sister, between undisturbed sales."""
-    row("run", FIGURES, "stolen_s")
-    for _ in range(cluster.options.turns):
-        lag(cluster, "undisturbed")
-    lag(cluster, "one frozen", hamper, replicas_by_range(cluster)[0][:1], cluster.options.freeze_seconds)
-    for _ in range(cluster.options.turns):
-        lag(cluster, "undisturbed")
-    report_recovery(cluster)
+    """One subscriber is frozen for so long that it must copy a sister."""
+    seconds, victim = cluster.options.seconds, replicas_by_range(cluster)[0][0]
+    phases = frozen_and_back(cluster, victim, cluster.options.freeze_seconds, hamper)
+    in_phases(cluster, [undisturbed(seconds), *phases, undisturbed(seconds)])
 
 
 def report_recovery(cluster):
@@ -202,7 +225,7 @@ def surge(cluster):
     crowd = Sale(cluster, start + 4, options.seconds - 1, 2 * 7 * options.rate, *crowd)
     pids = {role: [it["pid"] for it in cluster.processes(role)] for role in ROLES}
     pids["load generator"] = [steady.process.pid, crowd.process.pid]
-    time.sleep(crowd.start + 1 - time.time())
+    crowd.sleep_until(1)
     before = {role: processor_seconds(pids[role]) for role in pids}
     time.sleep(options.seconds - 1)
     cores = {role: round((processor_seconds(pids[role]) - before[role]) / (options.seconds - 1), 1) for role in pids}
@@ -251,7 +274,7 @@ def main():
     parser.add_argument("--scenario", default="peak")
     parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)
     numbers = dict(port=5544, gateways=2, journals=48, subscribers=12, accounts=200_000, events=40)
-    numbers |= dict(rate=1000, seconds=20, turns=3, warm_up_seconds=8)
+    numbers |= dict(rate=1000, seconds=20, turns=20, warm_up_seconds=8)
     numbers |= dict(connections=400, freeze_seconds=600, surge_connections=4000, posters=250)
     for name, default in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
