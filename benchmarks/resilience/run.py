@@ -242,13 +242,14 @@ def surge(cluster):
 
 def steady(cluster):
     """Memory and journal disk, summed over each role, during a long sale."""
-    row("second", *(f"{role}_mib" for role in ROLES), "journal_disk_mib", "sequencer_disk_mib", "log_mib")
+    parts = ("journal_log", "storage_cache", "storage_engine", "storage_disk")
+    row("second", *(f"{role}_mib" for role in ROLES), "journal_disk_mib", "sequencer_disk_mib", *(f"{it}_mib" for it in parts))
     sale = cluster.sell(cluster.options.seconds)
     while sale.second() < cluster.options.seconds:
         processes = cluster.processes()
         memory = [sum(memory_mib(it) for it in processes if it["role"] == role) for role in ROLES]
         disks = [sum(disk_mib(it) for it in processes if it["role"] == role) for role in ("journal", "sequencer")]
-        row(sale.second(), *memory, *disks, cluster.total("journal_log_bytes")[0] >> 20)
+        row(sale.second(), *memory, *disks, *(size >> 20 for size in cluster.total(*(f"{it}_bytes" for it in parts))))
         time.sleep(max(1, min(30, cluster.options.seconds - sale.second())))
     row("#", FIGURES)
     row("#", *figures(sale.summary()))
