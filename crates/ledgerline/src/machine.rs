@@ -7,22 +7,20 @@ use crate::cluster_file::ClusterFile;
 use crate::credentials::Credentials;
 use crate::directory::{Directory, Place, Site};
 use crate::supervisor::Supervisor;
-use crate::{node, ports};
+use crate::{node, ports, switch};
 use anyhow::{Result, bail, ensure};
 use console::{Monitor, Scope};
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
 use protocol::{Message, Topology};
-use runtime::{Call, Endpoint, Security, Switch};
+use runtime::{Call, Endpoint, Security};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::oneshot;
 
 /// How long to wait for something before saying what it is.
 const QUIET_WAIT: Duration = Duration::from_secs(20);
-const PACKETS_PER_SECOND: u32 = 16_000;
 const DISCOVERY_TIME: Duration = Duration::from_secs(2);
 /// More than one, since a machine's first node may have been drained.
 const DISCOVERY_PORTS: usize = 3;
@@ -89,21 +87,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let is_ours = directory.topology()?.cluster == file.cluster()?;
     ensure!(is_ours, "{} belongs to another cluster than the file's", directory.path().display());
-    let switch = start_switch(&file, &site)?;
-    supervise(directory, site, file.ports.clients, console, async |_| Err(switch.await?.into()))
-}
-
-/// On a thread of the supervisor, which no node outlives. Returns where it says why it has stopped.
-fn start_switch(file: &ClusterFile, site: &Site) -> Result<oneshot::Receiver<std::io::Error>> {
-    let address = site.switch().expect("the site is a machine");
-    let listener = ports::listen(&format!("{}:{}", address.host, address.port))?;
-    let switch = Switch::new(file.cluster()?, address, listener, site.security()?, PACKETS_PER_SECOND)?;
-    let (failed, failure) = oneshot::channel();
-    std::thread::Builder::new().name("switch".into()).spawn(move || {
-        let Err(error) = runtime::block_on(switch.run());
-        let _ = failed.send(error);
-    })?;
-    Ok(failure)
+    let (home, port) = (directory.clone(), ports::listen(&format!("{host}:{}", file.ports.switch()))?);
+    let switch = crate::on_thread(move || switch::supervise(&home, &port));
+    supervise(directory, site, file.ports.clients, console, async |_| switch.await)
 }
 
 /// Runs a site's processes and its console, until it is told to stop or `meanwhile` returns.

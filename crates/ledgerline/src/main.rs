@@ -13,6 +13,7 @@ mod restart;
 mod scale;
 mod status;
 mod supervisor;
+mod switch;
 mod up;
 mod verify;
 
@@ -63,6 +64,8 @@ enum Command {
     Faults(Box<faults::Arguments>),
     #[command(hide = true)]
     Node(node::Arguments),
+    #[command(hide = true)]
+    Switch(switch::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -87,6 +90,7 @@ fn main() -> ExitCode {
         Command::Bench(arguments) => bench::run(*arguments),
         Command::Faults(arguments) => faults::run(*arguments),
         Command::Node(arguments) => node::run(arguments),
+        Command::Switch(arguments) => switch::run(arguments),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

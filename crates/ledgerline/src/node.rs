@@ -2,11 +2,10 @@
 
 use crate::directory::{Directory, Site};
 use crate::ports;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use consensus::FileDisk;
 use protocol::{Fatal, Node, NodeId, Role, Topology};
 use runtime::Endpoint;
-use rustix::process::{Pid, Signal};
 use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::Path;
@@ -23,9 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result<()> {
-    runtime::abort_on_panic();
-    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    ensure!(rustix::process::getppid() == Pid::from_raw(supervisor), "the supervisor is gone");
+    crate::supervisor::depend_on(supervisor)?;
     let me = NodeId(node);
     let _span = tracing::error_span!("node", id = %me, %role).entered();
     let fatal = serve(me, &directory).with_context(|| format!("{role} {me} cannot start"))?;

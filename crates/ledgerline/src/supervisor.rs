@@ -5,11 +5,11 @@
 
 use crate::directory::{Directory, Place, Running, Site};
 use crate::{machine, ports, restart};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use console::Monitor;
 use futures_util::future::join_all;
 use protocol::{Node, NodeId, Role, Topology};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::os::fd::OwnedFd;
@@ -171,15 +171,8 @@ impl Child {
             Some(listener) => Stdio::from(OwnedFd::from(listener.try_clone()?)),
             None => Stdio::null(),
         };
-        // The path that we were started by, so that a restart picks up a new version.
-        let program = std::env::current_exe()?.to_string_lossy().trim_end_matches(" (deleted)").to_owned();
-        let process = Command::new(program)
-            .args(["node", &self.role.to_string(), &node.0.to_string()])
-            .args(["--supervisor", &std::process::id().to_string(), "--dir"])
-            .arg(directory.path())
-            .stdin(clients)
-            .stdout(Stdio::null())
-            .spawn()?;
+        let arguments = ["node", &self.role.to_string(), &node.0.to_string()];
+        let process = command(&arguments, directory)?.stdin(clients).spawn()?;
         self.start = Instant::now();
         Ok(self.process.insert(process).id())
     }
@@ -199,4 +192,21 @@ impl Child {
         self.start = Instant::now() + self.back_off;
         self.back_off = (self.back_off * 2).clamp(REVIEW_INTERVAL, MAX_BACK_OFF);
     }
+}
+
+/// How to start a child. It dies with the thread that does so.
+pub fn command(arguments: &[&str], directory: &Directory) -> std::io::Result<Command> {
+    // The path that we were started by, so that a restart picks up a new version.
+    let mut command = Command::new(std::env::current_exe()?.to_string_lossy().trim_end_matches(" (deleted)"));
+    command.args(arguments).args(["--supervisor", &std::process::id().to_string()]);
+    command.arg("--dir").arg(directory.path()).stdout(Stdio::null());
+    Ok(command)
+}
+
+/// What a child does first.
+pub fn depend_on(supervisor: i32) -> Result<()> {
+    runtime::abort_on_panic();
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(rustix::process::getppid() == Pid::from_raw(supervisor), "the supervisor is gone");
+    Ok(())
 }

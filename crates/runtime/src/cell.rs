@@ -21,6 +21,8 @@ pub enum Cell<'a> {
     /// The reader has made room for one more instalment.
     Credit(u64),
     Close(u64),
+    /// One of a switch's metrics, for a node to report with its own.
+    Metric(u64, &'a str),
 }
 
 impl<'a> Cell<'a> {
@@ -32,6 +34,7 @@ impl<'a> Cell<'a> {
             Cell::Data(circuit, bytes) => (3, circuit, bytes),
             Cell::Credit(circuit) => (4, circuit, &[]),
             Cell::Close(circuit) => (5, circuit, &[]),
+            Cell::Metric(value, name) => (6, value, name.as_bytes()),
         };
         out.push(kind);
         out.extend_from_slice(&number.to_le_bytes());
@@ -54,6 +57,7 @@ impl<'a> Cell<'a> {
             3 => Cell::Data(number, body),
             4 => Cell::Credit(number),
             5 => Cell::Close(number),
+            6 => Cell::Metric(number, text()?),
             _ => return Err(invalid(format!("there is no cell of kind {kind}"))),
         }))
     }

@@ -9,7 +9,7 @@ use crate::frame::invalid;
 use crate::security::Socket;
 use protocol::HashMap;
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 const INSTALMENT_BYTES: usize = 64 << 10;
 const WINDOW_BYTES: usize = 4 * INSTALMENT_BYTES;
 
+/// Serves one connection only, because the switch numbers its circuits afresh on the next.
 #[derive(Clone, Default)]
 pub struct Line(Rc<RefCell<Shared>>);
 
@@ -29,6 +30,7 @@ struct Shared {
     task: Option<Waker>,
     ends: HashMap<u64, End>,
     last_number: u64,
+    metrics: BTreeMap<String, u64>,
 }
 
 #[derive(Default)]
@@ -97,6 +99,9 @@ impl Line {
     fn receive(&self, cell: Cell, accept: impl FnOnce(Circuit)) -> io::Result<()> {
         let update = |number, change: &dyn Fn(&mut End)| self.0.borrow_mut().update(number, change);
         match cell {
+            Cell::Open(number, _) if number % 2 == 0 || self.0.borrow().ends.contains_key(&number) => {
+                return Err(invalid("the switch opens a number that is not free"));
+            }
             Cell::Open(number, _) => accept(self.attach(number)),
             Cell::Data(number, bytes) => update(number, &|end| {
                 end.is_closed |= end.unread.len() + bytes.len() > WINDOW_BYTES;
@@ -108,15 +113,20 @@ impl Line {
                 update(number, &|end| end.spent_bytes = end.spent_bytes.saturating_sub(INSTALMENT_BYTES));
             }
             Cell::Close(number) => update(number, &|end| end.is_closed = true),
+            Cell::Metric(value, name) => drop(self.0.borrow_mut().metrics.insert(name.to_owned(), value)),
             Cell::Name(_) | Cell::Pace(_) => return Err(invalid("the switch takes us for another switch")),
         }
         Ok(())
     }
 
+    /// The switch's, as it last told them.
+    pub fn metrics(&self) -> BTreeMap<String, u64> {
+        self.0.borrow().metrics.clone()
+    }
+
     /// The connection has failed, and every circuit with it.
-    pub fn close_all(&self) {
+    pub fn close(self) {
         let mut shared = self.0.borrow_mut();
-        shared.queue.clear();
         for number in shared.ends.keys().copied().collect::<Vec<_>>() {
             shared.update(number, |end| end.is_closed = true);
         }

@@ -129,7 +129,8 @@ impl<N: Node> Driver<N> {
             match event {
                 Event::Received(from, Message::Admin(Admin::Inspect)) => {
                     let (pid, topology_version) = (std::process::id(), node.topology().version);
-                    context.send(from, Admin::Report { report: report(node), pid, topology_version });
+                    context
+                        .send(from, Admin::Report { report: report(node, network), pid, topology_version });
                 }
                 Event::Received(from, Message::Admin(Admin::GetTopology)) => {
                     context.send(from, Admin::Topology(node.topology()));
@@ -141,7 +142,7 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, message) if !message.may_come_from(from) => {}
                 Event::Received(from, message) => node.receive(from, message, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
-                Event::WantsReport(asker) => drop(asker.send(report(node))),
+                Event::WantsReport(asker) => drop(asker.send(report(node, network))),
             }
         }
         let wanted = node.tick(context)?;
@@ -192,15 +193,14 @@ async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
         });
     };
     loop {
-        topology.nodes.get(&me).inspect(|spec| network.line.listen_at(&spec.address));
+        let line = network.line.borrow().clone();
+        topology.nodes.get(&me).inspect(|spec| line.listen_at(&spec.address));
         let Err(error) = match switch.dial().await {
-            Ok(mut connection) => {
-                poll_fn(|task| network.line.poll_exchange(task, &mut connection, accept)).await
-            }
+            Ok(mut connection) => poll_fn(|task| line.poll_exchange(task, &mut connection, accept)).await,
             Err(error) => Err(error),
         };
         crate::complain(&error, format_args!("lost the line to the switch"));
-        network.line.close_all();
+        network.line.take().close();
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
@@ -220,8 +220,8 @@ async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
     Ok(())
 }
 
-fn report(node: &impl Node) -> Report {
+fn report(node: &impl Node, network: &Network) -> Report {
     let mut report = node.report();
-    report.metrics.extend(metrics::of_process());
+    report.metrics.extend(metrics::of_process().chain(network.line.borrow().metrics()));
     report
 }

@@ -40,7 +40,7 @@ pub struct Network {
     links: RefCell<HashMap<NodeId, Rc<RefCell<Link>>>>,
     tasks: RefCell<JoinSet<()>>,
     /// To our switch, if we have one.
-    pub line: Line,
+    pub line: RefCell<Line>,
 }
 
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Network {
             driver: Cell::default(),
             links: RefCell::default(),
             tasks: RefCell::default(),
-            line: Line::default(),
+            line: RefCell::default(),
         })
     }
 
@@ -212,7 +212,8 @@ impl Tender {
         let hello = Hello::new(topology.cluster, self.network.me, self.peer);
         match &self.network.security.switch {
             Some(switch) if !switch.is_beside(&spec.address) => {
-                Connection::greet(Box::new(self.network.line.open(&spec.address)), hello).await
+                let circuit = self.network.line.borrow().open(&spec.address);
+                Connection::greet(Box::new(circuit), hello).await
             }
             _ => Connection::dial(&spec.address, &self.network.security, hello).await,
         }

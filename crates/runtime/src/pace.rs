@@ -19,11 +19,22 @@ pub struct Pace {
     /// Since the review.
     pub writes: u32,
     pub reads: u32,
+    /// Up to the review.
+    pub all_writes: u64,
+    pub all_reads: u64,
 }
 
 impl Pace {
     pub fn new(per_second: u32) -> Pace {
-        Pace { per_second, gap: Duration::ZERO, reviewed: Time::ZERO, writes: 0, reads: 0 }
+        Pace {
+            per_second,
+            gap: Duration::ZERO,
+            reviewed: Time::ZERO,
+            writes: 0,
+            reads: 0,
+            all_writes: 0,
+            all_reads: 0,
+        }
     }
 
     pub fn review(&mut self, now: Time) {
@@ -35,6 +46,8 @@ impl Pace {
             f64::from(self.writes.max(self.reads)) / f64::from(self.per_second) / elapsed.as_secs_f64();
         let gap = self.gap.max(LEAST_GAP).mul_f64(used.min(1.5)).min(WIDEST_GAP);
         self.gap = if gap > LEAST_GAP { gap } else { Duration::ZERO };
+        self.all_writes += u64::from(self.writes);
+        self.all_reads += u64::from(self.reads);
         (self.reviewed, self.writes, self.reads) = (now, 0, 0);
     }
 }

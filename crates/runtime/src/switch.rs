@@ -10,10 +10,11 @@
 use crate::alarm::Alarm;
 use crate::cell::Cell;
 use crate::connection::{Caller, Connection, Hello};
+use crate::frame::invalid;
 use crate::listener::listen;
 use crate::pace::{Pace, WIDEST_GAP};
 use crate::{Security, register};
-use protocol::{HashMap, Time};
+use protocol::{HashMap, Report, Time};
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -36,6 +37,7 @@ const FULL_BYTES: usize = 32 << 10;
 const LOCAL_WRITES_PER_SECOND: u32 = 30_000;
 /// Lines that are due this soon share one ring of the alarm.
 const ALARM_SLACK: Duration = Duration::from_micros(150);
+const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a switch is. All the switches of a cluster have the same port.
 #[derive(Clone, Debug)]
@@ -68,7 +70,7 @@ fn host_of(address: &str) -> &str {
 fn between_our_own(socket: UnixStream) -> io::Result<Connection> {
     match socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
         true => Ok(Connection::new(Box::new(local::Stream::new(socket.into_std()?)?))),
-        false => Err(crate::frame::invalid("the other end of the line belongs to another user")),
+        false => Err(invalid("the other end of the line belongs to another user")),
     }
 }
 
@@ -117,11 +119,13 @@ impl Switch {
                 local_pace: Pace::new(LOCAL_WRITES_PER_SECOND),
                 resting: BinaryHeap::new(),
                 timekeeper: None,
+                trunks_lost: 0,
             }),
         });
         let answerer = board.clone();
         spawn_local(listen(register(self.for_switches)?, move |socket| answerer.clone().answer(socket)));
         spawn_local(board.clone().answer_nodes(UnixListener::from_std(self.for_nodes)?));
+        spawn_local(board.clone().tell_metrics());
         let mut alarm = Alarm::new()?;
         poll_fn(|context| {
             board.keep_time(&mut alarm, context)?;
@@ -150,6 +154,8 @@ struct State {
     /// Lines with something to write, and when they may. Each is here once at most.
     resting: BinaryHeap<Reverse<(Time, LineId)>>,
     timekeeper: Option<Waker>,
+    /// Those that could not be made count too.
+    trunks_lost: u64,
 }
 
 #[derive(Default)]
@@ -196,7 +202,7 @@ impl State {
     fn remove(&mut self, id: LineId) {
         let circuits = std::mem::take(&mut self.line(id).circuits);
         circuits.into_values().for_each(|onward| self.close(onward));
-        self.lines.remove(&id);
+        self.trunks_lost += u64::from(self.lines.remove(&id).is_some_and(|line| line.is_trunk));
         self.named.retain(|_, line| *line != id);
     }
 
@@ -223,6 +229,24 @@ impl State {
         line.written = now;
         true
     }
+
+    fn metrics(&mut self, now: Time) -> Vec<(String, u64)> {
+        self.trunk_pace.review(now);
+        self.local_pace.review(now);
+        let own = [
+            ("packets_sent_total", self.trunk_pace.all_writes),
+            ("packets_received_total", self.trunk_pace.all_reads),
+            ("gap_microseconds", self.trunk_pace.gap.as_micros() as u64),
+            ("local_writes_total", self.local_pace.all_writes),
+            ("local_gap_microseconds", self.local_pace.gap.as_micros() as u64),
+            ("trunks", self.lines.values().filter(|line| line.is_trunk).count() as u64),
+            ("trunks_lost_total", self.trunks_lost),
+            ("queued_bytes", self.lines.values().map(|line| line.queue.len() as u64).sum()),
+        ];
+        let own = own.into_iter().map(|(name, value)| (name.to_owned(), value));
+        let of_process = crate::metrics::of_process().filter(|(name, _)| name.starts_with("process_"));
+        own.chain(of_process).map(|(name, value)| (format!("switch_{name}"), value)).collect()
+    }
 }
 
 impl Board {
@@ -246,10 +270,24 @@ impl Board {
         Ok(())
     }
 
+    /// The switch is in no topology, so the machine's nodes report for it. One that is frozen is skipped.
+    async fn tell_metrics(self: Rc<Self>) {
+        loop {
+            tokio::time::sleep(METRICS_INTERVAL).await;
+            let state = &mut *self.state.borrow_mut();
+            let metrics = state.metrics(self.now());
+            for line in state.lines.values_mut().filter(|it| !it.is_trunk && it.queue.len() < FULL_BYTES) {
+                metrics.iter().for_each(|(name, value)| line.send(Cell::Metric(*value, name)));
+            }
+        }
+    }
+
     async fn answer_nodes(self: Rc<Self>, listener: UnixListener) {
         loop {
-            match listener.accept().await.and_then(|(socket, _)| between_our_own(socket)) {
-                Ok(connection) => self.adopt(connection, false),
+            match listener.accept().await.map(|(socket, _)| between_our_own(socket)) {
+                Ok(Ok(connection)) => self.adopt(connection, false),
+                // Any user may knock, so a refusal must cost the next caller nothing.
+                Ok(Err(error)) => crate::complain(&error, format_args!("the switch refused a line")),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a node's line");
                     tokio::time::sleep(Duration::from_millis(100)).await;
@@ -260,8 +298,13 @@ impl Board {
 
     async fn answer(self: Rc<Self>, socket: tokio::net::TcpStream) -> io::Result<()> {
         let Setting { cluster, security, .. } = &self.setting;
-        if let Caller::Node(offer) = Caller::hear(socket, security, *cluster, Hello::SWITCH).await? {
-            self.adopt(offer.accept().await?, true);
+        match Caller::hear(socket, security, *cluster, Hello::SWITCH).await? {
+            Caller::Node(offer) => self.adopt(offer.accept().await?, true),
+            Caller::Monitoring(request) => {
+                let metrics = self.state.borrow_mut().metrics(self.now());
+                let report = Report { ready: true, metrics, ..Report::default() };
+                request.answer(r#"role="switch""#.to_owned(), &report).await?;
+            }
         }
         Ok(())
     }
@@ -290,8 +333,10 @@ impl Board {
             Ok(mut connection) => poll_fn(|context| self.poll_exchange(id, &mut connection, context)).await,
             Err(error) => Err(error),
         };
-        crate::complain(&error, format_args!("the switch lost a line"));
-        self.state.borrow_mut().remove(id);
+        let mut state = self.state.borrow_mut();
+        let name = state.named.iter().find(|(_, line)| **line == id).map_or("a caller", |(name, _)| name);
+        crate::complain(&error, format_args!("the switch lost its line to {name}"));
+        state.remove(id);
     }
 
     fn poll_exchange(
@@ -311,19 +356,21 @@ impl Board {
         let _ = connection.poll_send(context, queue)?;
         let is_trunk = line.is_trunk;
         loop {
-            ready!(connection.poll_receive_cells(context, |cell| {
-                self.forward(cell, id, state);
-                Ok(())
-            }))?;
+            ready!(connection.poll_receive_cells(context, |cell| self.forward(cell, id, state)))?;
             state.trunk_pace.reads += u32::from(is_trunk);
         }
     }
 
-    fn forward(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State) {
+    fn forward(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State) -> io::Result<()> {
         let line = state.line(from);
         match cell {
             Cell::Name(name) => drop(state.named.insert(name.to_owned(), from)),
             Cell::Pace(micros) => line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP),
+            Cell::Open(number, _)
+                if number % 2 == line.last_number % 2 || line.circuits.contains_key(&number) =>
+            {
+                return Err(invalid("the peer opens a number that is not free"));
+            }
             Cell::Open(number, address) => self.open((from, number), address, state),
             Cell::Data(number, bytes) => {
                 if let Some(&(to, number)) = line.circuits.get(&number) {
@@ -338,7 +385,9 @@ impl Board {
             Cell::Close(number) => {
                 line.circuits.remove(&number).into_iter().for_each(|onward| state.close(onward))
             }
+            Cell::Metric(..) => return Err(invalid("the peer takes us for a node")),
         }
+        Ok(())
     }
 
     fn open(self: &Rc<Self>, (from, number): (LineId, u64), address: &str, state: &mut State) {
@@ -354,9 +403,6 @@ impl Board {
         let onward = line.last_number;
         line.circuits.insert(onward, (from, number));
         line.send(Cell::Open(onward, address));
-        // Only a peer that is broken opens a number twice.
-        if let Some(earlier) = state.line(from).circuits.insert(number, (to, onward)) {
-            state.close(earlier);
-        }
+        state.line(from).circuits.insert(number, (to, onward));
     }
 }

@@ -1,18 +1,23 @@
 //! Real nodes on real sockets.
 
-use futures_util::future::select;
+use futures_util::future::{join_all, select};
 use protocol::message::admin::Admin;
 use protocol::message::read::{Answer, ReadReply};
 use protocol::*;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use runtime::{Call, Endpoint, Security, Switch, SwitchAddress};
 use std::cell::RefCell;
 use std::net::{Ipv4Addr, TcpListener};
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::task::Waker;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, UnixListener, UnixStream};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_local};
 
@@ -136,6 +141,10 @@ impl Machine {
         let (power, thread) = self.switch.take().unwrap();
         drop(power);
         thread.join().unwrap();
+    }
+
+    fn local_address(&self) -> String {
+        format!("\0ledgerline {}:{}", self.address.host, self.address.port)
     }
 
     fn endpoint(&self, me: NodeId) -> Endpoint {
@@ -278,11 +287,15 @@ fn a_peer_that_stops_reading_is_dropped() {
     });
 }
 
-async fn greet(topology: &Topology, from: NodeId, version: u16) -> tokio::net::TcpStream {
-    let mut socket = tokio::net::TcpStream::connect(&topology.nodes[&A].address).await.unwrap();
-    let fields = [topology.cluster, from.0, A.0].map(u64::to_be_bytes).concat();
-    socket.write_all(&[b"LEDGER", &version.to_be_bytes()[..], &fields].concat()).await.unwrap();
+async fn greet(topology: &Topology, from: NodeId, version: u16) -> TcpStream {
+    let mut socket = TcpStream::connect(&topology.nodes[&A].address).await.unwrap();
+    socket.write_all(&hello(topology.cluster, version, from, A)).await.unwrap();
     socket
+}
+
+fn hello(cluster: u64, version: u16, from: NodeId, to: NodeId) -> Vec<u8> {
+    let fields = [cluster, from.0, to.0].map(u64::to_be_bytes).concat();
+    [b"LEDGER", &version.to_be_bytes()[..], &fields].concat()
 }
 
 #[test]
@@ -334,5 +347,99 @@ fn after_a_stall_a_node_hears_what_arrived_before_it_looks_at_the_clock() {
         a.1.borrow_mut().heard_by_tick.clear();
         a.until(|memory| !memory.heard_by_tick.is_empty()).await;
         assert_eq!(a.1.borrow().heard_by_tick[0], 1);
+    });
+}
+
+/// Cells of every kind, with few enough numbers and names that they meet. Now and then one is garbled.
+fn nonsense_cells(random: &mut SmallRng, names: &[String], number: impl Fn(u64) -> u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for _ in 0..random.random_range(1..12) {
+        let kind = *[0, 1, 2, 2, 2, 2, 3, 3, 3, 3, 4, 5, 6].choose(random).unwrap();
+        let body = match (kind, random.random_range(0..4)) {
+            (0 | 2 | 6, _) => names.choose(random).unwrap().clone().into_bytes(),
+            (3, 0) => vec![random.random(); u16::MAX.into()],
+            (3, _) => hello(7, codec::FORMAT_VERSION, NodeId::visitor(random.random_range(1..3)), B),
+            _ => Vec::new(),
+        };
+        let start = bytes.len();
+        bytes.push(kind);
+        bytes.extend(number(random.random_range(0..6)).to_le_bytes());
+        bytes.extend((body.len() as u16).to_le_bytes());
+        bytes.extend(body);
+        if random.random_ratio(1, 20) {
+            let place = random.random_range(start..bytes.len());
+            bytes[place] = random.random();
+        }
+    }
+    bytes
+}
+
+/// Says all of `bytes`, and waits for the other end to hang up in turn.
+async fn babble(mut socket: impl AsyncRead + AsyncWrite + Unpin, bytes: &[u8]) {
+    let _ = socket.write_all(bytes).await;
+    let _ = socket.shutdown().await;
+    let _ = socket.read_to_end(&mut Vec::new()).await;
+}
+
+/// A task that panics would otherwise end unnoticed.
+fn with_no_panic(test: impl Future<Output = ()>) {
+    static PANICKED: AtomicBool = AtomicBool::new(false);
+    static WATCH: Once = Once::new();
+    WATCH.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            PANICKED.store(true, Relaxed);
+            report(panic);
+        }));
+    });
+    runtime::block_on(test);
+    assert!(!PANICKED.load(Relaxed));
+}
+
+fn conversations(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("FUZZ_CONVERSATIONS").map_or(usual, |count| count.parse().unwrap())
+}
+
+#[test]
+fn a_switch_survives_garbled_cells() {
+    with_no_panic(async {
+        let (topology, [near, far]) = Machine::pair();
+        let [a, b] = [near.endpoint(A), far.endpoint(B)].map(|it| Puppet::start_at(&topology, it).0);
+        reach(&a, &b, B).await;
+        // The babblers may go by any name but those of the two that must still meet.
+        let names = ["127.0.0.1", "127.0.0.1:1", "127.0.0.1:2"].map(String::from);
+        let switch = NodeId(u64::MAX - 1);
+        for seed in conversations(500) {
+            let random = &mut SmallRng::seed_from_u64(seed);
+            let (mut talks, mut sockets) = (Vec::new(), Vec::new());
+            for _ in 0..2 {
+                let cells = nonsense_cells(random, &names, |number| number);
+                talks.push([hello(7, codec::FORMAT_VERSION, switch, switch), cells].concat());
+                sockets.push(TcpStream::connect((&far.address.host[..], far.address.port)).await.unwrap());
+            }
+            let line = UnixStream::connect(far.local_address()).await.unwrap();
+            let cells = nonsense_cells(random, &names, |number| number);
+            let trunks = join_all(sockets.into_iter().zip(&talks).map(|(socket, talk)| babble(socket, talk)));
+            tokio::join!(trunks, babble(line, &cells));
+        }
+        reach(&a, &b, B).await;
+    });
+}
+
+#[test]
+fn a_node_survives_garbled_cells() {
+    with_no_panic(async {
+        let (topology, [near, mut far]) = Machine::pair();
+        far.switch_off();
+        let impostor = UnixListener::bind(far.local_address()).unwrap();
+        let [a, b] = [near.endpoint(A), far.endpoint(B)].map(|it| Puppet::start_at(&topology, it).0);
+        for seed in conversations(50) {
+            b.send(A, 0, 0);
+            let cells = nonsense_cells(&mut SmallRng::seed_from_u64(seed), &[String::new()], |it| it | 1);
+            babble(impostor.accept().await.unwrap().0, &cells).await;
+        }
+        drop(impostor);
+        far.switch_on();
+        reach(&a, &b, B).await;
     });
 }
