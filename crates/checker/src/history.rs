@@ -1,10 +1,12 @@
 //! When each key last changed, and by how much each counter has.
 //!
 //! Invariant: every change up to `position` is either remembered, or no later than the floor of its
-//! table in its bucket. A snapshot below a floor is refused, never guessed at.
+//! table in its bucket. A snapshot below a floor is refused, never guessed at, unless a single key is
+//! asked about and [`Traces`] reach back far enough.
 
 use crate::Config;
 use crate::keys::{Footprint, Keys, Prefix, Slot};
+use crate::traces::Traces;
 use protocol::message::check::{Access, Counter, Refusal};
 use protocol::row::Columns;
 use protocol::{Epoch, Operation};
@@ -25,6 +27,7 @@ pub struct History {
     /// transaction but those that use it.
     floors: BTreeMap<Prefix, Epoch>,
     highest_floor: Epoch,
+    traces: Traces,
     start: Epoch,
     position: Epoch,
 }
@@ -94,6 +97,7 @@ impl History {
             changes: VecDeque::new(),
             floors: BTreeMap::new(),
             highest_floor: start,
+            traces: Traces::starting_after(start),
             start,
             position: start,
         }
@@ -138,14 +142,15 @@ impl History {
             if self.changes.len() <= limit {
                 break;
             }
-            self.forget_oldest();
+            self.forget_oldest(config);
         }
     }
 
-    fn forget_oldest(&mut self) {
+    fn forget_oldest(&mut self, config: &Config) {
         let Some((epoch, slot)) = self.changes.pop_front() else { return };
         self.floors.insert(slot.table.prefix, epoch);
         self.highest_floor = epoch;
+        self.traces.leave(slot.hash, epoch, config.traces);
         if self.floors.len() > MAX_FLOORS {
             self.floors.clear();
             self.start = epoch;
@@ -163,7 +168,7 @@ impl History {
     pub fn validate(&self, footprint: &Footprint, epoch: Epoch, keys: &Keys) -> Result<Values, Refusal> {
         let snapshot = footprint.snapshot;
         for (slot, access) in &footprint.keys {
-            self.remembers(slot.table.prefix, slot.table.prefix, snapshot)?;
+            self.remembers_key(slot, snapshot)?;
             if slot.record.borrow().disturbs(*access, snapshot) {
                 return Err(Refusal::Changed(slot.key.clone()));
             }
@@ -179,7 +184,7 @@ impl History {
     }
 
     fn value_at(&self, slot: &Slot, counter: &Counter, epoch: Epoch) -> Result<i128, Refusal> {
-        self.remembers(slot.table.prefix, slot.table.prefix, counter.as_of)?;
+        self.remembers_key(slot, counter.as_of)?;
         let record = slot.record.borrow();
         let tally = record.tallies.iter().find(|tally| tally.column == counter.column);
         let since =
@@ -189,6 +194,18 @@ impl History {
             return Err(Refusal::Changed(slot.key.clone()));
         }
         Ok(value)
+    }
+
+    /// A forgotten change of the key itself counts as a change of all of it.
+    fn remembers_key(&self, slot: &Slot, snapshot: Epoch) -> Result<(), Refusal> {
+        let prefix = slot.table.prefix;
+        self.remembers(prefix, prefix, snapshot).or_else(|too_old| {
+            match self.traces.show_change(slot.hash, snapshot) {
+                Some(true) => Err(Refusal::Changed(slot.key.clone())),
+                Some(false) => Ok(()),
+                None => Err(too_old),
+            }
+        })
     }
 
     /// Whether every change after `snapshot` is remembered, for the tables from `first` to `last`.

@@ -19,7 +19,7 @@ use std::rc::{Rc, Weak};
 
 pub struct Slot {
     pub key: Key,
-    hash: u64,
+    pub hash: u64,
     pub table: Rc<Table>,
     pub record: RefCell<Record>,
     pub pending: RefCell<Option<Box<Pending>>>,

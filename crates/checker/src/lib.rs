@@ -9,6 +9,7 @@ mod history;
 mod huge;
 mod intents;
 mod keys;
+mod traces;
 
 use claims::{Claim, Claims};
 use history::{History, Values};
@@ -32,6 +33,8 @@ pub struct Config {
     pub small_history: usize,
     /// Past this many changes the oldest are forgotten, however young.
     pub max_history: usize,
+    /// Up to this many keys, and at least half as many, leave a trace of about 20 bytes when forgotten.
+    pub traces: usize,
     /// How much history a checker reads on taking a seat, so that running transactions survive.
     pub takeover_history: Duration,
     /// Past this many attempts, or transactions with claims, new ones are told to come back later.
@@ -49,6 +52,7 @@ impl Default for Config {
             history_time: Duration::from_secs(5),
             small_history: 100_000,
             max_history: 2_000_000,
+            traces: 1_800_000,
             takeover_history: Duration::from_secs(1),
             max_pending: 65_536,
             huge_keys: 20_000,

@@ -174,15 +174,18 @@ fn a_silent_gateway_loses_its_claims() {
 
 #[test]
 fn forgotten_history_is_refused_not_guessed() {
-    let mut world = World::new(Config { max_history: 1, ..Config::default() });
+    let mut world = World::new(Config { max_history: 1, traces: 2, ..Config::default() });
     world.tell(
         "
         check a@10 write:x      => a granted
         check b@10 write:y      => b granted
         cut 11 a                =>
         cut 12 b                =>
-        check c@10 write:x      => c too old
-        check d@11 write:x      => d granted
+        check c@10 write:x      => c changed x
+        check d@10 write:z      => d granted
+        cut 13 d                =>
+        check e@10 write:x      => e too old
+        check f@11 write:x      => f granted
     ",
     );
 }

@@ -269,6 +269,7 @@ impl Shrinker {
             small_history: count 1..=32,
             huge_keys: count 1..=8,
             max_history: count 8..=256,
+            traces: count 2..=256,
             takeover_history: millis 1..=200,
             max_pending: count 2..=8,
             lease: millis 20..=200,
