@@ -244,15 +244,18 @@ impl World {
         };
         let script = self.scripts.get_mut(&number).expect("it has asked");
         let wanted = script.needs.is_none_or(|(pair, sold)| self.sold[pair] == sold);
-        if reply == Reply::Turn {
-            return if wanted {
-                self.plan(number, 8, Step::Check)
-            } else {
-                self.plan(number, 3, Step::Release)
-            };
+        let has_turn = match reply {
+            Reply::Changed(news) => {
+                script.snapshot = news.epoch;
+                news.has_turn
+            }
+            _ => true,
+        };
+        match (wanted, has_turn) {
+            (true, true) => self.plan(number, 8, Step::Check),
+            (true, false) => self.plan(number, 3, Step::Claim),
+            (false, _) => self.plan(number, 3, Step::Release),
         }
-        script.snapshot = self.position;
-        self.plan(number, 3, Step::Claim);
     }
 }
 

@@ -3,9 +3,10 @@
 //! A place has its turn when no conflicting place is ahead of it and no pending attempt could still
 //! change the row. Nothing here bears on safety: any claim may be lost at any time.
 
+use crate::history::History;
 use crate::intents::Intent;
 use crate::keys::{Keys, Slot};
-use protocol::message::check::{self, Access, ClaimMode, FromChecker, Patience, Pick, Reply};
+use protocol::message::check::{self, Access, ClaimMode, FromChecker, News, Patience, Pick, Reply};
 use protocol::{Context, Epoch, HashMap, Key, Time, TransactionId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -15,6 +16,9 @@ use std::time::Duration;
 
 /// A deadlock of more transactions than this goes unnoticed.
 const LONGEST_CHAIN: usize = 64;
+
+/// The most rows that are sent with the news of a change.
+const MOST_ROWS: usize = 8;
 
 type Slots = SmallVec<[Rc<Slot>; 2]>;
 
@@ -104,8 +108,19 @@ impl Claim {
         self.blocker(slot).is_some() || slot.is_held(self.transaction, matters)
     }
 
-    fn changed(&self, slot: &Slot) -> Option<Epoch> {
+    fn changed(&self, slot: &Slot) -> bool {
         slot.record.borrow().changed_after(self.snapshot)
+    }
+
+    /// `None` if there is nothing to tell it yet.
+    fn reply(&self, has_turn: bool, wait: Patience, history: &History) -> Option<Reply> {
+        let wants_news = has_turn || wait == Patience::UntilChanged;
+        if !(wants_news && self.slots.iter().any(|slot| self.changed(slot))) {
+            return has_turn.then_some(Reply::Turn);
+        }
+        let row = |slot: &Rc<Slot>| Some((slot.key.clone(), history.row_if_newer(slot, self.snapshot)?));
+        let rows = self.slots.iter().take(MOST_ROWS).filter_map(row).collect();
+        Some(Reply::Changed(News { epoch: history.position(), has_turn, rows }))
     }
 }
 
@@ -148,14 +163,14 @@ impl Claims {
         Some(claimant)
     }
 
-    pub fn claim(&mut self, id: u64, claim: Claim, wait: Patience, context: &mut Context) {
+    pub fn claim(&mut self, id: u64, claim: Claim, wait: Patience, history: &History, context: &mut Context) {
         let gateway = claim.transaction.gateway;
         let Some(claimant) = self.admit(claim.transaction, context.now) else {
             return context.send(gateway, FromChecker::Reply { id, reply: Reply::Turn });
         };
         claimant.waiting = None;
         let obstacle = claimant.advance(&claim);
-        let reply = match (reply_to(&claim, obstacle.is_some(), wait), obstacle) {
+        let reply = match (claim.reply(obstacle.is_none(), wait, history), obstacle) {
             (None, Some(slot)) if wait == Patience::None => {
                 Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, slot) }
             }
@@ -170,7 +185,7 @@ impl Claims {
 
     pub fn pick(&mut self, claim: Claim, eligible: u32, mut want: u32, now: Time) -> Vec<Pick> {
         let pick = |(index, slot): (u32, &Rc<Slot>)| {
-            if claim.must_wait_for(slot) || claim.changed(slot).is_some() {
+            if claim.must_wait_for(slot) || claim.changed(slot) {
                 Pick::Busy
             } else if index < eligible && want > 0 {
                 want -= 1;
@@ -234,7 +249,7 @@ impl Claims {
     }
 
     /// Sends the replies that are due, and returns when to look for lapsed leases.
-    pub fn tick(&mut self, context: &mut Context) -> Time {
+    pub fn tick(&mut self, history: &History, context: &mut Context) -> Time {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + self.lease / 4;
@@ -245,27 +260,18 @@ impl Claims {
         while let Some(slot) = self.stirred.pop() {
             slot.queue.borrow_mut().stirred = false;
             let waiters: SmallVec<[_; 8]> = slot.queue.borrow().places.iter().map(|place| place.0).collect();
-            waiters.into_iter().for_each(|transaction| self.reconsider(transaction, context));
+            waiters.into_iter().for_each(|transaction| self.reconsider(transaction, history, context));
         }
         if self.claimants.is_empty() { Time::NEVER } else { self.next_sweep }
     }
 
-    fn reconsider(&mut self, transaction: TransactionId, context: &mut Context) {
+    fn reconsider(&mut self, transaction: TransactionId, history: &History, context: &mut Context) {
         let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
         let Some(waiting) = claimant.waiting.take() else { return };
         let (id, claim, wait) = &*waiting;
-        match reply_to(claim, claimant.advance(claim).is_some(), *wait) {
+        match claim.reply(claimant.advance(claim).is_none(), *wait, history) {
             Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
             None => claimant.waiting = Some(waiting),
         }
     }
-}
-
-/// `None` if there is no news for it yet.
-fn reply_to(claim: &Claim, is_blocked: bool, wait: Patience) -> Option<Reply> {
-    if is_blocked && wait != Patience::UntilChanged {
-        return None;
-    }
-    let changed = claim.slots.iter().filter_map(|slot| claim.changed(slot)).max();
-    changed.map(Reply::Changed).or((!is_blocked).then_some(Reply::Turn))
 }

@@ -6,7 +6,9 @@
 
 use crate::Config;
 use crate::keys::{Footprint, Keys, Prefix, Slot};
+use crate::recent::Recent;
 use crate::traces::Traces;
+use bytes::Bytes;
 use protocol::message::check::{Access, Counter, Refusal};
 use protocol::row::Columns;
 use protocol::{Epoch, Operation};
@@ -26,6 +28,7 @@ pub struct History {
     /// The newest change forgotten, by bucket and table. A busy table thus shortens the life of no
     /// transaction but those that use it.
     floors: BTreeMap<Prefix, Epoch>,
+    pub recent: Recent,
     highest_floor: Epoch,
     traces: Traces,
     start: Epoch,
@@ -37,6 +40,8 @@ pub struct History {
 pub struct Record {
     changed: Epoch,
     overwritten: Epoch,
+    /// Where in the stream the last change is.
+    offset: u64,
     tallies: Vec<Tally>,
 }
 
@@ -68,8 +73,8 @@ impl Tally {
 }
 
 impl Record {
-    pub fn changed_after(&self, snapshot: Epoch) -> Option<Epoch> {
-        (self.changed > snapshot).then_some(self.changed)
+    pub fn changed_after(&self, snapshot: Epoch) -> bool {
+        self.changed > snapshot
     }
 
     fn disturbs(&self, access: Access, snapshot: Epoch) -> bool {
@@ -96,6 +101,7 @@ impl History {
         History {
             changes: VecDeque::new(),
             floors: BTreeMap::new(),
+            recent: Recent::default(),
             highest_floor: start,
             traces: Traces::starting_after(start),
             start,
@@ -116,8 +122,9 @@ impl History {
         self.changes.len()
     }
 
-    pub fn record(&mut self, epoch: Epoch, slot: &Rc<Slot>, operation: Operation<'_>) {
+    pub fn record(&mut self, epoch: Epoch, slot: &Rc<Slot>, operation: Operation<'_>, offset: u64) {
         let mut record = slot.record.borrow_mut();
+        record.offset = offset;
         if std::mem::replace(&mut record.changed, epoch) != epoch {
             self.changes.push_back((epoch, slot.clone()));
             slot.table.changed.set(epoch);
@@ -161,6 +168,12 @@ impl History {
         } else {
             record.tallies.iter_mut().for_each(|tally| tally.forget_through(epoch));
         }
+    }
+
+    /// The row as of `position`, if it has changed since `snapshot` and is still at hand.
+    pub fn row_if_newer(&self, slot: &Slot, snapshot: Epoch) -> Option<Option<Bytes>> {
+        let record = slot.record.borrow();
+        record.changed_after(snapshot).then(|| self.recent.row_at(record.offset))?
     }
 
     /// Confirms that nothing in the footprint has changed since its snapshot, and that its counters

@@ -9,6 +9,7 @@ mod history;
 mod huge;
 mod intents;
 mod keys;
+mod recent;
 mod traces;
 
 use claims::{Claim, Claims};
@@ -157,10 +158,11 @@ impl Checker {
     }
 
     fn apply(&mut self, epoch: Epoch, changes: &Changes) {
-        for change in changes.iter() {
+        let start = self.history.recent.push(changes);
+        for (offset, change) in changes.with_offsets() {
             if change.operation != Operation::Mark {
                 let slot = self.keys.slot(change.key);
-                self.history.record(epoch, &slot, change.operation);
+                self.history.record(epoch, &slot, change.operation, start + offset as u64);
                 self.claims.stir(&slot);
             }
             if let Some(intent) = self.drop_intent(change.attempt) {
@@ -324,7 +326,7 @@ impl Node for Checker {
                 self.refresh(from, id, footprint, to, context);
             }
             ToChecker::Ask { id, question: Question::Claim { claim, wait } } => {
-                self.claims.claim(id, Claim::look_up(claim, &mut self.keys), wait, context);
+                self.claims.claim(id, Claim::look_up(claim, &mut self.keys), wait, &self.history, context);
             }
             ToChecker::Ask { id, question: Question::Pick { claim, eligible, want } } => {
                 let picks =
@@ -350,7 +352,7 @@ impl Node for Checker {
             self.progressed = false;
         }
         let next_huge = self.attend_to_huge(context);
-        let next_lapse = self.claims.tick(context);
+        let next_lapse = self.claims.tick(&self.history, context);
         self.detours.reroute(context);
         Ok(next_lapse.min(next_huge).min(self.subscriber.tick(context)))
     }

@@ -6,6 +6,7 @@
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
+//! `b turn at 11 +x` is news of a change: `b` has its turn if it moves to epoch 11, and is sent the row `x`.
 //! Every attempt's deadline is epoch 100.
 
 use checker::{Checker, Config};
@@ -115,7 +116,7 @@ fn those_who_will_find_the_seat_sold_hear_together() {
         claim b@10 x            =>
         claim c@10 x            =>
         check a@10 write:x      => a granted
-        cut 11 a                => b changed at 11, c changed at 11
+        cut 11 a                => b turn at 11 +x, c changed at 11 +x
         claim c@11 x            =>
         release b               => c turn
     ",
@@ -141,7 +142,7 @@ fn a_claim_holds_back_new_deltas() {
         check a@10 add:c:-1:9:1 => a granted
         claim b@10 c            =>
         check c@10 add:c:-1:9:1 => c claimed c
-        cut 11 a                => b changed at 11
+        cut 11 a                => b turn at 11
     ",
     );
 }
@@ -360,7 +361,11 @@ fn describe(message: FromChecker) -> String {
             id,
             match reply {
                 Reply::Turn => "turn".into(),
-                Reply::Changed(epoch) => format!("changed at {}", epoch.0),
+                Reply::Changed(News { epoch, has_turn, rows }) => {
+                    let rows = rows.iter().map(|(key, _)| format!(" +{}", key.columns().escape_ascii()));
+                    let news = if has_turn { "turn" } else { "changed" };
+                    format!("{news} at {}{}", epoch.0, String::from_iter(rows))
+                }
                 Reply::Blocked { chain, .. } => {
                     format!("blocked by {}", String::from_iter(chain.iter().map(|it| letter(it.number))))
                 }

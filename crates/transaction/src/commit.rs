@@ -47,7 +47,7 @@ impl Transaction {
             let mut obstacle = Error::Unavailable("a journal");
             if let Some(lane) = &lane {
                 // The commit is right without it, and will find out for itself if a checker is gone.
-                _ = self.claim(vec![lane.clone()], ClaimMode::Exclusive, Wait::Forever).await;
+                _ = self.claim(&[lane], ClaimMode::Exclusive, Wait::Forever).await;
             }
             let fate = self.attempt(validated, voids).await?;
             if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) =
@@ -55,14 +55,18 @@ impl Transaction {
             {
                 self.database.note_contention(key);
             }
+            if let (Some(lane), Fate::Refused(Refusal::Changed(_) | Refusal::Claimed(_))) = (&lane, &fate) {
+                // We may have to wait for the row, and whoever has it may be waiting for this lane.
+                self.leave_place(lane);
+            }
             match fate {
                 Fate::Committed(epoch) => return Ok(Some(epoch)),
                 Fate::Unknown => return Err(Error::OutcomeUnknown),
                 Fate::Void => voids += 1,
                 Fate::Refused(Refusal::Changed(key)) if can_validate && self.only_adds_to(&key) => {
                     // The row was replaced. Its place in the queue keeps that from happening again.
-                    let changed = self.claim(vec![key.clone()], ClaimMode::Add, Wait::Forever).await?;
-                    let (_, epoch) = changed.ok_or(Error::Conflict(key.clone()))?;
+                    let changed = self.claim(&[&key], ClaimMode::Add, Wait::Forever).await?;
+                    let epoch = changed.ok_or(Error::Conflict(key.clone()))?.epoch;
                     self.refresh(key.clone(), epoch).await?;
                     (validated, must_validate, obstacle) = (true, true, Error::Conflict(key));
                 }
@@ -77,8 +81,6 @@ impl Transaction {
                 // Snapshot isolation allows a stale read, at the price of exclusive deltas.
                 Fate::Refused(Refusal::Changed(_) | Refusal::TooOld) => validated = false,
                 Fate::Refused(Refusal::Claimed(key)) => {
-                    // Whoever has the row may be waiting for this lane.
-                    lane.iter().for_each(|lane| self.leave_place(lane));
                     self.queue_for(key.clone(), validated).await?;
                     // A turn may be any time in coming. But two that keep losing theirs to each other
                     // would go round for ever, so only the first wait for a key is free.
@@ -152,7 +154,7 @@ impl Transaction {
         let adds = self.state().writes.get(&key).is_some_and(|write| !write.access(validated).exclusive);
         let mode = if adds { ClaimMode::Add } else { ClaimMode::Exclusive };
         // If the row changed, the next attempt finds out whether that matters.
-        self.claim(vec![key], mode, Wait::Forever).await.map(drop)
+        self.claim(&[&key], mode, Wait::Forever).await.map(drop)
     }
 }
 

@@ -262,6 +262,11 @@ impl Database {
         change(&mut self.parts_to_send().checkers);
     }
 
+    /// It goes out with the next renewal, so no turn is asked for.
+    pub(crate) fn set_chain(&self, transaction: TransactionId, chain: Vec<TransactionId>) {
+        self.parts().checkers.set_chain(transaction, chain);
+    }
+
     pub(crate) fn attempt(&self, attempt: Attempt) -> Receiver<Fate> {
         self.request(|parts, sender| parts.attempts.submit(attempt, sender))
     }

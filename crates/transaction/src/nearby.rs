@@ -34,9 +34,7 @@ impl Nearby {
     }
 
     pub fn keep(&mut self, key: Key, row: Option<Bytes>) {
-        let (sender, receiver) = oneshot::channel();
-        sender.send(Ok(Answer::Row(row)));
-        self.expect(key, receiver);
+        self.expect(key, oneshot::ready(Ok(Answer::Row(row))));
     }
 
     /// To be called when the snapshot moves.

@@ -20,6 +20,12 @@ pub fn channel<T>() -> (Sender<T>, Receiver<T>) {
     (Sender(slot.clone()), Receiver(slot))
 }
 
+pub fn ready<T>(value: T) -> Receiver<T> {
+    let (sender, receiver) = channel();
+    sender.send(value);
+    receiver
+}
+
 impl<T> Sender<T> {
     pub fn send(self, value: T) {
         self.0.value.set(Some(value));

@@ -21,13 +21,13 @@ const MOST_COMPARED: usize = 16;
 type Compared = BTreeMap<Key, Vec<Counter>>;
 
 impl Transaction {
-    /// Moves the snapshot to at least `epoch`, when `key` changed.
-    pub(crate) async fn refresh(&self, key: Key, epoch: Epoch) -> Result<()> {
+    /// Moves the snapshot to `to`, by when `key` had changed.
+    pub(crate) async fn refresh(&self, key: Key, to: Epoch) -> Result<()> {
         if self.state().pinned || !self.state().reads.is_complete() {
             return Err(Error::Conflict(key));
         }
         let version = self.schema_version().await?;
-        let to = self.database.reach(epoch).await?;
+        self.database.reach(to).await?;
         if self.database.schema_version(to) != version {
             return Err(Error::SchemaChanged);
         }

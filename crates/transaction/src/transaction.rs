@@ -5,8 +5,8 @@
 
 use crate::admission::Pass;
 use crate::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
-use crate::lock::Places;
 use crate::nearby::{self, Nearby};
+use crate::places::Places;
 use crate::{Database, Error, Result};
 use bytes::Bytes;
 use protocol::codec::MAX_WRITE_SET_BYTES;
@@ -70,7 +70,7 @@ pub(crate) struct State {
     waited: Duration,
     pub reads: ReadSet,
     pub writes: Writes,
-    nearby: Nearby,
+    pub nearby: Nearby,
     pub guarded: SmallVec<[TableId; 4]>,
     pub places: Places,
     pub public_id: Option<u64>,

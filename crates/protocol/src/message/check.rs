@@ -2,6 +2,7 @@
 
 use crate::row::Columns;
 use crate::{AttemptId, Epoch, Generation, Key, KeyRange, TransactionId};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,8 +158,8 @@ pub enum Reply {
     Refreshed(Result<(), Refusal>),
     /// The keys are the transaction's, and unchanged since its snapshot.
     Turn,
-    /// A key changed at this epoch. The transaction keeps its places.
-    Changed(Epoch),
+    /// A key has changed. The transaction keeps its places.
+    Changed(News),
     /// It is still waiting for `key`: for the first of `chain`, which waits for the second, and so on.
     Blocked {
         key: Key,
@@ -166,6 +167,17 @@ pub enum Reply {
     },
     /// What became of each key.
     Picked(Vec<Pick>),
+}
+
+/// What a transaction needs to run its statement again without asking anyone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct News {
+    /// The snapshot to move to. It is no earlier than the change.
+    pub epoch: Epoch,
+    /// The keys are the transaction's once it has moved there.
+    pub has_turn: bool,
+    /// Some of the rows, as they are at `epoch`.
+    pub rows: Vec<(Key, Option<Bytes>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

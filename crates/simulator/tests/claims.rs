@@ -1,0 +1,54 @@
+//! What claims save, which no promise depends on and so no oracle would miss.
+
+use bytes::Bytes;
+use futures_util::future::{join, join_all, select};
+use protocol::row::Columns;
+use protocol::{Key, Node, Role, TableId};
+use simulator::Cluster;
+use std::pin::pin;
+use std::time::Duration;
+use transaction::{Error, Isolation, LockMode, Wait};
+
+fn key(number: u8) -> Key {
+    Key::new(number, TableId::FIRST_FOR_SQL, &[])
+}
+
+#[test]
+fn a_waiter_runs_its_statement_again_without_asking_anyone() {
+    let mut cluster = Cluster::start();
+    let (database, keys, row) = (cluster.add_gateway(), [key(1)], Bytes::from_static(b"sold"));
+    let [holder, waiter] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(async {
+        waiter.snapshot().await.unwrap();
+        holder.lock(&keys, LockMode::Write, Wait::Forever).await.unwrap();
+        holder.put(key(1), row.clone()).unwrap();
+        let (waited, _) = join(waiter.lock(&keys, LockMode::Write, Wait::Forever), holder.commit()).await;
+        assert_eq!(waited, Err(Error::Rerun));
+    });
+    [Role::Storage, Role::Checker].into_iter().for_each(|role| cluster.pause(role));
+    cluster.block_on(async {
+        waiter.claim_ahead(&keys, LockMode::Write);
+        assert_eq!(waiter.get(&keys, Columns::ALL).await, Ok(vec![Some(row)]));
+        assert_eq!(waiter.lock(&keys, LockMode::Write, Wait::Forever).await, Ok(()));
+    });
+}
+
+#[test]
+fn large_commits_take_turns() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let commit = async |number| {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.put(key(number), vec![0; 300_000].into()).unwrap();
+        transaction.commit().await.unwrap();
+    };
+    let watch = async {
+        loop {
+            let metrics = database.report().metrics;
+            let (_, pending) = metrics.iter().find(|(name, _)| name == "gateway_attempts_pending").unwrap();
+            assert!(*pending <= 8, "{pending} at once, in four lanes of two seats");
+            clock.sleep(Duration::from_micros(100)).await;
+        }
+    };
+    cluster.block_on(select(pin!(join_all((0..=255).step_by(8).map(commit))), pin!(watch)));
+}

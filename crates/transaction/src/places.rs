@@ -1,0 +1,157 @@
+//! The queues in which a transaction stands, and leaving them.
+
+use crate::Transaction;
+use crate::oneshot::Receiver;
+use crate::transaction::State;
+use protocol::message::check::{Claim, ClaimMode, Reply};
+use protocol::{Key, NodeId, TransactionId};
+use smallvec::SmallVec;
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+/// A transaction claims no more rows than this. It meets its rivals for the rest at commit.
+const MAX_PLACES: usize = 16_384;
+
+#[derive(Default)]
+pub struct Places {
+    places: BTreeMap<Key, Place>,
+    /// How many places are not held.
+    queued: usize,
+    /// Shared with the lease, which lapses if this stays false.
+    activity: Option<Rc<Cell<bool>>>,
+    pub ahead: Option<Ahead>,
+}
+
+/// A claim that was made before the statement got to its lock: beside the read of its rows, or
+/// before a rerun.
+pub struct Ahead {
+    /// In order.
+    keys: SmallVec<[Key; 2]>,
+    mode: ClaimMode,
+    reply: Receiver<Option<Reply>>,
+}
+
+impl Ahead {
+    pub fn new(keys: &[&Key], mode: ClaimMode, reply: Receiver<Option<Reply>>) -> Ahead {
+        Ahead { keys: keys.iter().copied().cloned().collect(), mode, reply }
+    }
+
+    pub fn covers(&self, keys: &[&Key], mode: ClaimMode) -> bool {
+        self.mode == mode && keys.iter().all(|key| self.keys.binary_search(key).is_ok())
+    }
+
+    /// The reply, if it settles a claim of these keys.
+    pub async fn reply_for(self, keys: &[&Key], mode: ClaimMode) -> Option<Reply> {
+        let reply = self.covers(keys, mode).then_some(self.reply)?.await?;
+        // Trouble with a row that the statement turned out not to want is none of its business.
+        (reply == Reply::Turn || self.keys.len() == keys.len()).then_some(reply)
+    }
+}
+
+struct Place {
+    checker: NodeId,
+    /// `None` until its turn has come with the row unchanged.
+    held: Option<ClaimMode>,
+    saw_change: bool,
+}
+
+impl Places {
+    pub fn note_activity(&mut self) {
+        if let Some(activity) = &self.activity {
+            activity.set(true);
+        }
+    }
+
+    /// In order, so that two statements cannot deadlock by claiming the same rows.
+    pub fn still_to_claim<'a>(&self, keys: &'a [Key], mode: ClaimMode) -> SmallVec<[&'a Key; 4]> {
+        let mut keys: SmallVec<_> = keys.iter().filter(|key| !self.holds(key, mode)).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        keys.truncate(MAX_PLACES.saturating_sub(self.places.len() - self.queued));
+        keys
+    }
+
+    pub fn saw_change(&self, key: &Key) -> bool {
+        self.places.get(key).is_some_and(|place| place.saw_change)
+    }
+
+    pub fn note_change(&mut self, key: &Key) {
+        self.places.get_mut(key).into_iter().for_each(|place| place.saw_change = true);
+    }
+
+    fn holds(&self, key: &Key, mode: ClaimMode) -> bool {
+        let held = self.places.get(key).and_then(|place| place.held);
+        held == Some(mode) || held == Some(ClaimMode::Exclusive)
+    }
+
+    pub fn queue(&mut self, key: &Key, checker: NodeId) {
+        let place = self.places.entry(key.clone()).or_insert_with(|| {
+            self.queued += 1;
+            Place { checker, held: None, saw_change: false }
+        });
+        place.checker = checker;
+    }
+
+    pub fn hold(&mut self, key: &Key, mode: ClaimMode) {
+        if let Some(place) = self.places.get_mut(key) {
+            self.queued -= usize::from(place.held.replace(mode).is_none());
+        }
+    }
+
+    fn remove_if(&mut self, unwanted: impl Fn(&Key, &Place) -> bool) -> BTreeMap<NodeId, Vec<Key>> {
+        let mut left = BTreeMap::<_, Vec<_>>::new();
+        for (key, place) in self.places.extract_if(.., |key, place| unwanted(key, place)) {
+            self.queued -= usize::from(place.held.is_none());
+            left.entry(place.checker).or_default().push(key);
+        }
+        left
+    }
+}
+
+impl Transaction {
+    pub(crate) fn enter_queues(&self, checker: NodeId, keys: &[&Key], mode: ClaimMode) -> Claim {
+        let mut state = self.state();
+        keys.iter().for_each(|key| state.places.queue(key, checker));
+        let activity = state.places.activity.get_or_insert_default().clone();
+        activity.set(true);
+        self.database.checkers(|checkers| checkers.lease(state.id, checker, activity));
+        let snapshot = state.snapshot.expect("rows are read before they are claimed");
+        Claim { transaction: state.id, snapshot, mode, keys: keys.iter().copied().cloned().collect() }
+    }
+
+    pub(crate) fn leave_unwanted_places(&self, state: &mut State) {
+        state.places.ahead = None;
+        if state.places.queued > 0 {
+            self.leave(state.id, state.places.remove_if(|_, place| place.held.is_none()));
+        }
+    }
+
+    /// After a rollback to a savepoint. The claim that tells others "in progress" stays.
+    pub(crate) fn leave_unwritten_places(&self, state: &mut State) {
+        let State { places, writes, .. } = state;
+        let left = places.remove_if(|key, place| {
+            let is_row = key.table() != Some(protocol::TableId::OUTCOMES);
+            is_row && place.held != Some(ClaimMode::Share) && writes.get(key).is_none()
+        });
+        self.leave(state.id, left);
+    }
+
+    pub(crate) fn leave_place(&self, key: &Key) {
+        let mut state = self.state();
+        self.leave(state.id, state.places.remove_if(|other, _| other == key));
+    }
+
+    fn leave(&self, id: TransactionId, places: BTreeMap<NodeId, Vec<Key>>) {
+        for (checker, keys) in places {
+            self.database.checkers(|checkers| checkers.release(id, checker, keys));
+        }
+    }
+
+    pub(crate) fn leave_all_places(&self) {
+        let mut state = self.state();
+        if state.places.activity.take().is_some() {
+            self.database.checkers(|checkers| checkers.end_lease(state.id, |_| false));
+        }
+    }
+}
