@@ -28,7 +28,7 @@ fn main() -> Result<()> {
     let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     std::fs::create_dir_all(&arguments.scratch)?;
     _ = std::fs::remove_dir_all(arguments.scratch.join("crates"));
-    let sources = ["Cargo.toml", "Cargo.lock", "crates"].map(|name| workspace.join(name));
+    let sources = ["Cargo.toml", "Cargo.lock", "crates", "benchmarks"].map(|name| workspace.join(name));
     run(Command::new("cp").arg("-R").args(sources).arg(&arguments.scratch))?;
 
     let is_chosen = |mutant: &Mutant| {
