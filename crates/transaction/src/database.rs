@@ -11,6 +11,7 @@ use crate::oneshot::{self, Receiver, Sender};
 use crate::reads::Reads;
 use crate::stream::Stream;
 use crate::{Error, Isolation, Result, Transaction};
+use futures_util::future::{Either, select};
 use protocol::message::check::{FromChecker, Question, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::{
@@ -20,6 +21,7 @@ use protocol::{
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Waker;
@@ -210,11 +212,17 @@ impl Database {
     }
 
     /// Lets a new transaction in, and says how long that took.
-    pub(crate) async fn admit(&self) -> Result<(Pass, Duration)> {
-        let pass = self.parts().admission.enter(&self.config().admission);
-        match pass {
-            Some(pass) => Ok((pass, Duration::ZERO)),
-            None => self.request(|parts, sender| parts.admission.wait(sender)).await,
+    pub(crate) async fn admit(&self, patience: Duration) -> Result<(Pass, Duration)> {
+        if let Some(pass) = self.parts().admission.enter(&self.config().admission) {
+            return Ok((pass, Duration::ZERO));
+        }
+        let turn = self.request(|parts, sender| parts.admission.wait(sender));
+        if patience > self.config().admission.patience {
+            return turn.await;
+        }
+        match select(turn, pin!(self.sleep(patience))).await {
+            Either::Left((admitted, _)) => admitted,
+            Either::Right(_) => Err(Error::Overloaded),
         }
     }
 

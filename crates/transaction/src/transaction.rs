@@ -147,7 +147,7 @@ impl Transaction {
         let own = self.state().pass.clone();
         let (pass, waited) = match own {
             Some(pass) => (pass, Duration::ZERO),
-            None => self.database.admit().await?,
+            None => self.database.admit(self.count_wait(Duration::ZERO)).await?,
         };
         self.state().pass = Some(pass);
         let waited = waited + self.state().waited;
