@@ -24,12 +24,8 @@ and crowd around them, since a commit costs turns and most bugs need one in flig
 Two runs of 100,000 each found something new: one seed failed on ece5dda, and four on b348786, for two reasons. All
 five were stalls, and their causes are fixed below. Expect the next rule that is added to bring its own.
 
-A third, stopped after 65,000, found two more stalls, also fixed below. The fourth, on e224782, passed 99,998 of 100,000.
-**Those two are open**, and neither has a wrong answer:
-
-- Seed 3003178: commits go on, but placement, with tiny thresholds, is still moving ranges 30 s after the last fault.
-- Seed 3079737: the closing audit never ends. Its reader asks again every 50 ms and a reply takes about 75, so the
-  fault may be the simulator's own.
+A third, stopped after 65,000, found two more stalls. The fourth, on e224782, found two again, and the fifth a read that
+failed 70 ms too late. All are fixed below.
 
 ## The bugs
 
@@ -55,6 +51,10 @@ reasonable alone, waiting for each other.
 | Three panics by overflow | Garbled messages. Two came from visitors who spoke as members, which drivers now refuse | c878bbc |
 | Two commits went round for ever, in 1 of 65,000 | With a lease shorter than its renewal, each kept losing its row to the other, and every wait in a queue restarted its patience | e224782 |
 | A journal never recovered, in 1 of 65,000 | Placement replaced all three members while the old leader, no longer listed, still led | It replaces a dead member only while a listed one leads |
+| Placement never came to rest, in 1 of 100,000 | A hot node shed its ranges in each burst of reads, and was refilled in each lull for being too empty. As shipped, a model of 1 GB then copied 1.9 GB every 200 s, and now copies none | b69defc |
+| A slow scan got slower | Storage did it again each time that it was asked again. And `verify` ignored any answer that took over a second | 81f45e7 |
+| A read failed after 2.07 s | Only the first in the queue for a snapshot was timed, and one behind it had waited for admission before | 200665c |
+| Gateways stalled while one link was cut | [Three causes](cut-links.md) | Detours |
 | A router sent a batch that could not be decoded | It resumed a large epoch at whatever byte a garbled subscription named, even inside a change | b348786 |
 | XX000 for `COPY … (FORMAT)` | An option without its value | bc77d59 |
 
@@ -71,6 +71,7 @@ Each correction was reviewed by somebody who had not written it.
 - A sync that was set to fail could fire after the faults had stopped, which made "one machine lost" two.
 - Pieces of 30 bytes cannot carry a 50 KB change of schema within any deadline. The SQL scenario has larger ones.
 - Placement was left out of its host's partitions.
+- The closing audit asked again every 50 ms under a new id, so it never accepted a page that took 73 (d6cae60).
 
 ## What the mutants taught
 
