@@ -167,6 +167,8 @@ struct Line {
     last_number: u64,
     written: Time,
     is_resting: bool,
+    /// The queue holds a credit. Were that to wait, a circuit would carry only one window for each gap.
+    has_credit: bool,
     /// The gaps that the other switch has asked of us, and we of it.
     their_gap: Duration,
     our_gap: Duration,
@@ -176,9 +178,14 @@ struct Line {
 impl Line {
     fn send(&mut self, cell: Cell) {
         cell.put(&mut self.queue);
-        if !self.is_resting || self.queue.len() >= FULL_BYTES {
+        self.has_credit |= matches!(cell, Cell::Credit(_));
+        if !self.is_resting || self.is_urgent() {
             self.task.take().into_iter().for_each(Waker::wake);
         }
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.has_credit || self.queue.len() >= FULL_BYTES
     }
 }
 
@@ -215,7 +222,7 @@ impl State {
         }
         pace.review(now);
         let due = line.written + pace.gap.max(line.their_gap);
-        if now + ALARM_SLACK < due && line.queue.len() < FULL_BYTES {
+        if now + ALARM_SLACK < due && !line.is_urgent() {
             if !std::mem::replace(&mut line.is_resting, true) {
                 self.resting.push(Reverse((due, id)));
                 self.timekeeper.take().into_iter().for_each(Waker::wake);
@@ -226,7 +233,7 @@ impl State {
             Cell::Pace(pace.gap.as_micros() as u64).put(&mut line.queue);
         }
         pace.writes += 1;
-        line.written = now;
+        (line.written, line.has_credit) = (now, false);
         true
     }
 
@@ -346,14 +353,16 @@ impl Board {
         context: &mut Context,
     ) -> Poll<io::Result<Infallible>> {
         let state = &mut *self.state.borrow_mut();
-        let may_write = state.take_turn(id, self.now());
+        // A line that is blocked writes nothing, and so must not use up the others' budget.
+        let is_clear = connection.poll_send(context, &mut Vec::new())?.is_ready();
+        if is_clear && state.take_turn(id, self.now()) {
+            let _ = connection.poll_send(context, &mut state.line(id).queue)?;
+        }
         let line = state.line(id);
         if line.queue.len() > MAX_QUEUE_BYTES {
             return Poll::Ready(Err(io::Error::other("the other end has stopped reading")));
         }
         line.task.get_or_insert_with(|| context.waker().clone());
-        let queue = if may_write { &mut line.queue } else { &mut Vec::new() };
-        let _ = connection.poll_send(context, queue)?;
         let is_trunk = line.is_trunk;
         loop {
             ready!(connection.poll_receive_cells(context, |cell| self.forward(cell, id, state)))?;
