@@ -5,7 +5,10 @@
 
 use protocol::{HashMap, NodeId, RangeId, RangeSpec, Role, Topology};
 
-/// Gateways take the replicas in turn. A range with more replicas than there are gateways has no home.
+/// With this many gateways at each replica, one more at some of them hardly matters.
+const MANY: usize = 8;
+
+/// Gateways take the replicas in turn. Those that are left over have no home, and read from all alike.
 pub fn homes(topology: &Topology, machine: &str) -> HashMap<RangeId, NodeId> {
     let machine_of = |node: &NodeId| topology.nodes.get(node).map(|spec| &spec.machine[..]);
     let gateways: Vec<_> = topology.nodes_in(Role::Gateway).collect();
@@ -13,8 +16,8 @@ pub fn homes(topology: &Topology, machine: &str) -> HashMap<RangeId, NodeId> {
     let home = |range: &RangeSpec| {
         let mut replicas = range.replicas.clone();
         replicas.sort_by_key(machine_of);
-        let place = rank?.checked_rem(replicas.len()).filter(|_| replicas.len() <= gateways.len())?;
-        Some((range.id, replicas[place]))
+        let (rank, each) = (rank?, gateways.len().checked_div(replicas.len())?);
+        (rank < each * replicas.len() || each >= MANY).then(|| (range.id, replicas[rank % replicas.len()]))
     };
     topology.ranges.values().filter_map(home).collect()
 }
