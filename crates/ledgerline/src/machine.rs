@@ -16,7 +16,7 @@ use protocol::{Message, Topology};
 use runtime::{Call, Endpoint, Security};
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 /// How long to wait for something before saying what it is.
@@ -158,7 +158,10 @@ async fn discover(file: &ClusterFile, security: &Security) -> Result<Option<Arc<
         match tokio::time::timeout(DISCOVERY_TIME, answer).await {
             Ok(Ok(Message::Admin(Admin::Topology(topology)))) => Some(topology),
             Ok(Err(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
-                tracing::warn!(%address, %error, "cannot use a machine of the cluster file");
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| {
+                    tracing::warn!(%address, %error, "a machine has other credentials, another cluster or another version");
+                });
                 None
             }
             _ => None,

@@ -32,9 +32,9 @@ pub struct Restart {
 pub struct ForceRejoin {
     #[command(flatten)]
     directory: Directory,
-    /// The replica that is waiting, such as n7
-    #[arg(value_parser = |text: &str| text.trim_start_matches('n').parse().map(NodeId))]
-    node: NodeId,
+    /// The replicas that are waiting, such as n7
+    #[arg(required = true, value_parser = |text: &str| text.trim_start_matches('n').parse().map(NodeId))]
+    nodes: Vec<NodeId>,
 }
 
 pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()> {
@@ -47,23 +47,27 @@ pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()
         nodes.retain(|_, spec| !(keep_gateways && spec.role == Role::Gateway));
         for (count, (node, spec)) in (1..).zip(&nodes) {
             machine::await_health(monitor).await;
-            eprintln!("[{count}/{}] restarting {} {node} on {}", nodes.len(), spec.role, spec.machine);
-            restart_one(monitor, *node, &security).await;
+            let (step, what) =
+                (format!("[{count}/{}]", nodes.len()), format!("{} {node} on {}", spec.role, spec.machine));
+            // A healthy cluster may still list processes of a dead machine, which it has relieved.
+            let Some(old) = pid(monitor, *node) else {
+                eprintln!("{step} skipping {what}, which does not answer");
+                continue;
+            };
+            eprintln!("{step} restarting {what}");
+            while pid(monitor, *node) == Some(old) {
+                stop(&monitor.topology(), *node, &security).await;
+                // Unless the monitor has seen it go, its old report would pass for the new process's.
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
         }
         machine::await_health(monitor).await;
         Ok(())
     })
 }
 
-async fn restart_one(monitor: &Monitor, node: NodeId, security: &Security) {
-    let pid =
-        || monitor.status().processes.iter().find(|process| process.node == node).map(|process| process.pid);
-    let old = pid();
-    while old.is_some() && pid() == old {
-        stop(&monitor.topology(), node, security).await;
-        // Unless the monitor has seen it go, its old report would pass for the new process's.
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+fn pid(monitor: &Monitor, node: NodeId) -> Option<u32> {
+    monitor.status().processes.iter().find(|process| process.node == node)?.pid
 }
 
 /// Asks a process to hand over what it leads and exit, and waits a while for that.
@@ -72,20 +76,24 @@ pub async fn stop(topology: &Topology, node: NodeId, security: &Security) {
         .await;
 }
 
-pub fn force_rejoin(ForceRejoin { directory, node }: ForceRejoin) -> Result<()> {
+pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()> {
     let security = directory.running()?.site.security()?;
     status::observe(&directory, async |monitor| {
-        let topology = monitor.topology();
-        let role = topology.nodes.get(&node).with_context(|| format!("there is no node {node}"))?.role;
-        ensure!(
-            matches!(role, Role::Journal | Role::Sequencer),
-            "{node} is a {role}, which waits for no peer"
-        );
-        let mut call =
-            Call::dial(&topology, node, &security).await.with_context(|| format!("cannot reach {node}"))?;
-        call.send(Admin::StopWaitingForPeers).await?;
-        timeout(STOP_TIME, call.ask(Admin::Inspect)).await??;
-        println!("{node} now rejoins on the word of the peers that answer.");
+        let (topology, processes) = (monitor.topology(), monitor.status().processes);
+        for node in nodes {
+            let process = processes.iter().find(|process| process.node == node);
+            let state = process.with_context(|| format!("there is no node {node}"))?.state;
+            let mut call = Call::dial(&topology, node, &security)
+                .await
+                .with_context(|| format!("cannot reach {node}"))?;
+            if state != "rejoining" {
+                println!("{node} is {state}, not rejoining, and is left alone.");
+                continue;
+            }
+            call.send(Admin::StopWaitingForPeers).await?;
+            timeout(STOP_TIME, call.ask(Admin::Inspect)).await??;
+            println!("{node} now rejoins on the word of the peers that answer.");
+        }
         Ok(())
     })
 }

@@ -95,6 +95,13 @@ fn summary(status: &Status) -> Vec<String> {
     if status.problems.len() > MAX_PROBLEMS_SHOWN {
         lines.push(format!("  ! and {} more", status.problems.len() - MAX_PROBLEMS_SHOWN));
     }
+    if status.healthy {
+        let absent = status.processes.iter().filter(|process| process.pid.is_none());
+        let machines: BTreeSet<_> = absent.map(|process| &process.machine).collect();
+        lines.extend(
+            machines.iter().map(|it| format!("  Processes on {it} do not answer. Nothing depends on them.")),
+        );
+    }
     let mut by_role = BTreeMap::<Role, Vec<&Process>>::new();
     for process in &status.processes {
         by_role.entry(process.role).or_default().push(process);
@@ -109,6 +116,10 @@ fn summary(status: &Status) -> Vec<String> {
         ));
     }
     lines.push(String::new());
+    // In full, unlike the problems, because `force-rejoin` may need them all.
+    let rejoining = status.processes.iter().filter(|process| process.state == "rejoining");
+    let rejoining: Vec<_> = rejoining.map(|process| process.node.to_string()).collect();
+    lines.extend((!rejoining.is_empty()).then(|| format!("rejoining  {}", rejoining.join(" "))));
     lines.extend(
         status.processes.iter().flat_map(|process| &process.url).map(|url| format!("connect    {url}")),
     );

@@ -1,6 +1,7 @@
 //! The commands for many machines, with loopback addresses for hosts.
 
 use crate::harness::*;
+use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
 use std::process::Command;
@@ -95,8 +96,43 @@ fn with_one_machine_gone_and_another_restarted_an_operator_restores_the_quorum()
         Some(rejoining.map(|process| process["node"].clone()).collect::<Vec<_>>()).filter(|it| it.len() == 3)
     });
     psql(&fleet.url(1), "INSERT INTO t VALUES (0)").fails_with("40001");
-    for node in waiting {
-        fleet.command(&format!("force-rejoin n{node}"), 1).succeeds();
-    }
+    let nodes = waiting.iter().map(|node| format!("n{node}")).collect::<Vec<_>>().join(" ");
+    assert!(fleet.command("status", 1).succeeds().contains(&format!("rejoining  {nodes}")));
+    fleet.command(&format!("force-rejoin {nodes}"), 1).succeeds();
     assert_eq!(query(&fleet.url(1), "DELETE FROM t WHERE n = 1000; SELECT count(*) FROM t"), "999");
+}
+
+#[test]
+fn a_rolling_restart_passes_over_a_dead_process_that_nothing_depends_on() {
+    let (fleet, _machines) = Fleet::start();
+    let file = fleet.directory.path().join("cluster.toml");
+    let absent = format!("machine = [\n{{ host = \"{}\", run = {{ storage = 1 }} }},", fleet.host(4));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("machine = [", &absent)).unwrap();
+    fleet.command("scale --file cluster.toml", 1).succeeds();
+    assert!(fleet.command("status --wait 180", 1).succeeds().contains("Nothing depends on them"));
+    fleet.command(&format!("restart --host {}", fleet.host(4)), 1).succeeds();
+}
+
+#[test]
+fn a_switch_is_restarted_and_needs_nothing_more_of_its_supervisor() {
+    let (fleet, machines) = Fleet::start();
+    let supervisors = machines.each_ref().map(|machine| machine.0.id());
+    for supervisor in supervisors {
+        let old = eventually("a switch", || switch_of(supervisor));
+        signal(&old.into(), Signal::KILL);
+        eventually("a new switch", || switch_of(supervisor).filter(|new| *new != old));
+        signal(&supervisor.into(), Signal::STOP);
+    }
+    fleet.verify_from(1);
+    query(&fleet.url(1), TABLE);
+    eventually("the switch's metrics", || {
+        fleet.command("status --json", 1).succeeds().contains("switch_packets_sent_total").then_some(())
+    });
+}
+
+fn switch_of(supervisor: u32) -> Option<u32> {
+    let wanted = format!("\0switch\0--supervisor\0{supervisor}\0");
+    let mut pids =
+        fs::read_dir("/proc").ok()?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+    pids.find(|pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(&wanted)))
 }
