@@ -8,7 +8,6 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use datum::{Error, Result, code};
-use protocol::HashMap;
 use sql::{Formats, Session, Status};
 
 use crate::backend::Signal;
@@ -18,22 +17,12 @@ use crate::socket::{CONNECTION_FAILURE, Caller, Socket};
 use crate::startup::{self, STARTUP_TIME};
 use crate::worker::{Seat, Worker};
 
-/// A session's prepared statements beyond this many are not timed.
-const MAX_TIMED: usize = 4096;
-
 pub async fn serve(caller: Caller, _seat: Seat, worker: Rc<Worker>) {
     let Ok(socket) = Socket::new(caller) else { return };
     let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
     let Ok(Some((socket, session, key))) = greeting.await else { return };
     worker.list(key, session.canceller(), socket.stream.clone());
-    let mut conversation = Conversation {
-        socket,
-        session,
-        worker: &worker,
-        shapes: HashMap::default(),
-        bound: None,
-        is_busy: false,
-    };
+    let mut conversation = Conversation { socket, session, worker: &worker, bound: None, is_busy: false };
     let outcome = conversation.run().await;
     conversation.set_busy(false);
     let Conversation { mut socket, session, .. } = conversation;
@@ -49,8 +38,6 @@ struct Conversation<'a> {
     socket: Socket,
     session: Session,
     worker: &'a Worker,
-    /// Of the prepared statements, by name.
-    shapes: HashMap<Box<str>, Rc<Shape>>,
     /// Of the statement that was bound last, which is nearly always the one that is executed.
     bound: Option<Rc<Shape>>,
     is_busy: bool,
@@ -105,7 +92,7 @@ impl Conversation<'_> {
     }
 
     async fn answer(&mut self, request: Request<'_>) -> Result<()> {
-        let Conversation { socket, session, worker, shapes, bound, .. } = self;
+        let Conversation { socket, session, worker, bound, .. } = self;
         match request {
             Request::Query(text) => {
                 worker.counters.statements.update(|count| count + 1);
@@ -116,14 +103,14 @@ impl Conversation<'_> {
             }
             Request::Parse { name, text, parameter_oids } => {
                 session.prepare(name, text, &parameter_oids).await?;
-                if shapes.len() < MAX_TIMED || shapes.contains_key(name) {
-                    shapes.insert(name.into(), worker.timings.shape_of(text));
+                if let Some(note) = session.note(name) {
+                    note.get_or_init(|| worker.timings.shape_of(text));
                 }
                 socket.signal(Signal::ParseComplete);
             }
             Request::Bind(Bind { portal, statement, parameter_formats, parameters, result_formats }) => {
                 session.bind(portal, statement, &parameters, &parameter_formats, result_formats).await?;
-                *bound = shapes.get(statement).cloned();
+                *bound = session.note(statement).and_then(|note| note.get()?.clone().downcast().ok());
                 socket.signal(Signal::BindComplete);
             }
             Request::Describe(Target::Statement(name)) => {
@@ -143,10 +130,7 @@ impl Conversation<'_> {
             }
             Request::Close(target) => {
                 match target {
-                    Target::Statement(name) => {
-                        shapes.remove(name);
-                        session.close_statement(name);
-                    }
+                    Target::Statement(name) => session.close_statement(name),
                     Target::Portal(name) => session.close_portal(name),
                 }
                 socket.signal(Signal::CloseComplete);

@@ -58,7 +58,7 @@ impl Context {
     pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Context> {
         let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
         let user = given("user").unwrap_or_default();
-        let settings = Rc::new(Settings::at_startup(&user, startup)?);
+        let settings = engine.settings_at_startup(&user, startup)?;
         let (catalog, constraint_modes, deferred, sequence_values, notices) = Default::default();
         let state = Revocable {
             catalog,

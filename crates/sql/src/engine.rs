@@ -1,6 +1,7 @@
 //! What the sessions of one thread share: the database, and caches of catalogs and statements.
 
-use std::cell::{Cell, RefCell};
+use std::any::Any;
+use std::cell::{Cell, OnceCell, RefCell};
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -19,7 +20,9 @@ use crate::execute::SequenceBlocks;
 use crate::failure::Outcome;
 use crate::parse::{Syntax, parse};
 use crate::plan::Program;
+use crate::session::Prepared;
 use crate::session::foresight::Habits;
+use crate::settings::Settings;
 
 /// When the texts in the cache of statements come to this many bytes, it is emptied. Prepared
 /// statements keep their plans regardless.
@@ -53,15 +56,22 @@ pub struct Engine {
     /// Templates that have been tried, and cannot stand in for their statements.
     unfit: RefCell<HashSet<String>>,
     cached_text_bytes: Cell<usize>,
+    /// What the last session to connect asked for, and the settings that it got.
+    last_startup: RefCell<Option<(Startup, Rc<Settings>)>>,
     /// The last row id: a time that only rises, and this engine's own random number.
     row_id: Cell<(i64, u64)>,
 }
 
+type Startup = Vec<(String, String)>;
 pub(crate) type Script = Rc<[Rc<Statement>]>;
 
 pub(crate) struct Statement {
     pub syntax: Syntax,
     pub habits: Rc<Habits>,
+    /// How a session last prepared it, which the next will share if it can.
+    pub prepared: Cell<Weak<Prepared>>,
+    /// For the caller's use. See [`crate::Session::note`].
+    pub note: OnceCell<Rc<dyn Any>>,
     plans: RefCell<Vec<CachedPlan>>,
 }
 
@@ -92,6 +102,7 @@ impl Engine {
             statements: RefCell::default(),
             unfit: RefCell::default(),
             cached_text_bytes: Cell::new(0),
+            last_startup: RefCell::default(),
         })
     }
 
@@ -107,6 +118,19 @@ impl Engine {
     /// The work that belongs to no statement. It never returns: run it beside the sessions.
     pub async fn tidy(self: Rc<Self>) {
         futures_util::future::join(self.empty_retired(), self.tend_locks()).await;
+    }
+
+    /// A pool's sessions share theirs, which therefore stay in the processor's cache.
+    pub(crate) fn settings_at_startup(
+        &self,
+        user: &str,
+        startup: &[(String, String)],
+    ) -> Result<Rc<Settings>> {
+        let mut last = self.last_startup.borrow_mut();
+        if let Some((_, settings)) = last.as_ref().filter(|(asked, _)| asked == startup) {
+            return Ok(settings.clone());
+        }
+        Ok(last.insert((startup.to_vec(), Rc::new(Settings::at_startup(user, startup)?))).1.clone())
     }
 
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {
@@ -251,7 +275,8 @@ impl Engine {
 
 impl Statement {
     pub fn new(syntax: Syntax) -> Rc<Statement> {
-        Rc::new(Statement { syntax, habits: Rc::default(), plans: RefCell::default() })
+        let (habits, prepared, note, plans) = Default::default();
+        Rc::new(Statement { syntax, habits, prepared, note, plans })
     }
 
     /// The query or write that this statement is, or is about.

@@ -11,6 +11,8 @@ mod sink;
 mod template;
 mod utility;
 
+use std::any::Any;
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
@@ -57,13 +59,27 @@ pub struct Session {
     preparation: Option<Range<Time>>,
 }
 
-struct Prepared {
+pub(crate) struct Prepared {
     /// `None` for an empty query.
     statement: Option<Rc<Statement>>,
     parameters: Vec<Type>,
     columns: Option<Rc<[OutputColumn]>>,
     /// It has yet to be planned at a snapshot, and `parameters` are only those that the client declared.
     is_deferred: bool,
+}
+
+impl Prepared {
+    /// One copy for all of a thread's sessions stays in the processor's cache.
+    fn shared(self) -> Rc<Prepared> {
+        let Some(statement) = self.statement.clone().filter(|_| !self.is_deferred) else {
+            return Rc::new(self);
+        };
+        let is_same =
+            |known: &Rc<Prepared>| known.parameters == self.parameters && known.columns == self.columns;
+        let prepared = statement.prepared.take().upgrade().filter(is_same).unwrap_or_else(|| Rc::new(self));
+        statement.prepared.set(Rc::downgrade(&prepared));
+        prepared
+    }
 }
 
 struct Portal {
@@ -286,7 +302,7 @@ impl Session {
             }
             columns = self.result_columns(statement, columns);
         }
-        Ok(Rc::new(Prepared { statement, parameters, columns, is_deferred }))
+        Ok(Prepared { statement, parameters, columns, is_deferred }.shared())
     }
 
     async fn planned(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
@@ -315,6 +331,11 @@ impl Session {
         self.conclude(planned)?;
         let prepared = self.find_prepared(name)?;
         Ok((&prepared.parameters, prepared.columns.as_deref()))
+    }
+
+    /// A place for what the caller keeps about a prepared statement. Others with its text may share it.
+    pub fn note(&self, name: &str) -> Option<&OnceCell<Rc<dyn Any>>> {
+        Some(&self.prepared.get(name)?.statement.as_ref()?.note)
     }
 
     pub fn describe_portal(&self, name: &str) -> Result<Option<(&[OutputColumn], &Formats)>> {

@@ -313,7 +313,10 @@ impl Transaction {
                 let State { places, nearby, writes, waited, .. } = &mut *self.state();
                 places.note_activity();
                 let mut read = |lookup| {
-                    let known = if let Lookup::Key(key) = &lookup { nearby.take(key) } else { None };
+                    let known = match &lookup {
+                        Lookup::Key(key) if items.len() <= nearby::MOST_ROWS => nearby.take(key),
+                        _ => None,
+                    };
                     known.unwrap_or_else(|| self.database.read(snapshot, lookup, *waited))
                 };
                 (items.iter().map(|item| lookup(writes, item).map(&mut read)).collect(), writes.mark())
