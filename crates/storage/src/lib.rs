@@ -82,7 +82,7 @@ impl Default for Config {
         Config {
             subscriber: subscriber::Config::default(),
             retention: Duration::from_secs(300),
-            apply_bytes_per_turn: 64 << 10,
+            apply_bytes_per_turn: 16 << 10,
             cache_bytes: 64 << 20,
             cache_block_bytes: 1024,
             swept_blocks_per_turn: 128,
