@@ -1,10 +1,14 @@
 # Everything uses the release profile, so that RocksDB is compiled only once.
 
-.PHONY: build demo test lint simulate mutants
+.PHONY: build dist demo test lint simulate mutants
 
 build:
 	@scripts/install-packages build
 	cargo build --release --locked --workspace
+
+# The binary to deploy, target/dist/ledgerline. It needs pgbench, and the llvm-profdata of rustc's LLVM.
+dist: build
+	scripts/optimize
 
 demo: build
 	target/release/ledgerline demo
