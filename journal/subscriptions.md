@@ -8,7 +8,8 @@ start it copies a sister. Version 0.1 was already built this way, so we have no 
 
 **Replay in shared chunks.** The obvious replay reads the journals once for each laggard. After a restart of everything that is 300
 passes over every log. A router instead merges one chunk for the keys of all who are passing through it. The furthest behind goes
-first and gathers the others, taking turns with the least behind. With every process killed in mid-sale (48 journals, 300 subscribers,
+first and gathers the others, taking turns with the least behind if that is nearer to the ring than to it. (When they always took turns,
+two that were a moment apart never met, and 1.9 times as much was built.) With every process killed in mid-sale (48 journals, 300 subscribers,
 905 commits/s), the cluster reported itself healthy 0.8 s later, having replayed 18 MB in all and lost nothing.
 
 **The home session never closes.** When a stream falls silent, the subscriber opens a second session at the twin, takes batches from

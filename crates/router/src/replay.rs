@@ -159,10 +159,13 @@ impl Replay {
             .laggards(ring)
             .filter(|cursor| cursor.has_credit() && !is_served(cursor))
             .map(|cursor| cursor.place.epoch);
-        let Some(after) = (if self.oldest_next { hungry.min() } else { hungry.max() }) else {
+        let Some((oldest, newest)) = hungry.clone().min().zip(hungry.max()) else {
             self.state = State::Idle;
             return Time::NEVER;
         };
+        // Two that took turns all the way would never meet, and everything would be built twice.
+        let is_short = ring.after.since(newest) < newest.since(oldest);
+        let after = if is_short && !self.oldest_next { newest } else { oldest };
         self.oldest_next = !self.oldest_next;
         self.sequencer += usize::from(matches!(self.state, State::AwaitingCuts { .. }));
         let (request, give_up_at) = (context.random.random(), context.now + config.tail_patience);

@@ -89,7 +89,7 @@ impl Sessions {
     }
 
     /// Those that have fallen off the ring.
-    pub fn laggards<'a>(&'a self, ring: &'a Run) -> impl Iterator<Item = &'a Cursor> {
+    pub fn laggards<'a>(&'a self, ring: &'a Run) -> impl Iterator<Item = &'a Cursor> + Clone {
         self.cursors.values().filter(|cursor| {
             cursor.may_replay && cursor.place.epoch < ring.after && ring.range.covers(&cursor.span)
         })

@@ -53,6 +53,29 @@ fn laggards_that_restart_together_share_one_replay() {
 }
 
 #[test]
+fn a_laggard_that_is_a_little_ahead_of_another_waits_for_it() {
+    let replayed_for = |laggards: &[_]| {
+        let mut cluster = Cluster::with(router::Config {
+            memory_bytes: 64 << 10,
+            chunk_entries: 20,
+            replay_bytes_per_second: 500_000,
+            ..Default::default()
+        });
+        for laggard in laggards {
+            cluster.frozen.insert(*laggard);
+            cluster.sell_for(200 / laggards.len() as u64);
+        }
+        cluster.sell_for(800);
+        SHARDS.as_flattened().iter().for_each(|node| cluster.boot(*node));
+        cluster.frozen.clear();
+        wait_until_storage_agrees(&mut cluster, 1000);
+        SHARDS[0].iter().map(|router| cluster.metric(*router, "router_replay_bytes_total")).sum::<u64>()
+    };
+    let (alone, both) = (replayed_for(&[STORAGE[0]]), replayed_for(&[STORAGE[0], STORAGE[2]]));
+    assert!(both < alone * 5 / 4, "{both} bytes for two, and {alone} for one");
+}
+
+#[test]
 fn a_dead_subscriber_does_not_stop_trimming_and_is_told_so() {
     let mut cluster = with_small_routers();
     cluster.frozen.insert(STORAGE[0]);
