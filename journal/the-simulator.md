@@ -54,6 +54,8 @@ reasonable alone, waiting for each other.
 | Placement never came to rest, in 1 of 100,000 | A hot node shed its ranges in each burst of reads, and was refilled in each lull for being too empty. As shipped, a model of 1 GB then copied 1.9 GB every 200 s, and now copies none | b69defc |
 | A slow scan got slower | Storage did it again each time that it was asked again. And `verify` ignored any answer that took over a second | 81f45e7 |
 | A read failed after 2.07 s | Only the first in the queue for a snapshot was timed, and one behind it had waited for admission before | 200665c |
+| Two laggards never caught up | They took turns, so each chunk was built twice, which made replay slower than the sale | The one ahead [waits](subscriptions.md) |
+| A dead replica was never replaced | The copy for a drain had the last free machine, and could not end while a replica was dead | The repair takes it over |
 | Gateways stalled while one link was cut | [Three causes](cut-links.md) | Detours |
 | A router sent a batch that could not be decoded | It resumed a large epoch at whatever byte a garbled subscription named, even inside a change | b348786 |
 | XX000 for `COPY … (FORMAT)` | An option without its value | bc77d59 |

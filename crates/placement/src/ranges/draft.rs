@@ -53,7 +53,7 @@ pub fn buckets(keys: &KeyRange) -> std::ops::Range<usize> {
 }
 
 pub struct Keeper {
-    machine: usize,
+    pub machine: usize,
     zone: Option<usize>,
     /// It is dead or draining.
     pub is_leaving: bool,

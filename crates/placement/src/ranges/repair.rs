@@ -58,7 +58,12 @@ fn replace(draft: &mut Draft, index: usize, leaver: NodeId) -> Result<(), Strand
     let stays = |node: &NodeId| !draft.keepers[node].is_leaving;
     let sound = piece.spec.replicas.iter().filter(|node| piece.safe.contains(node) && stays(node));
     // A copy that was only for balance is the quickest repair, and may be in the way of any other.
-    let is_optional = |join: &Join| join.replaces.as_ref().is_none_or(stays);
+    // So is one for a drain, which cannot end while another replica is dead.
+    let can_wait = |join: &Join, drained: NodeId| {
+        (draft.survey.is_dead(leaver) && !draft.survey.is_dead(drained))
+            && draft.keepers[&join.node].machine != draft.keepers[&drained].machine
+    };
+    let is_optional = |join: &Join| join.replaces.is_none_or(|node| stays(&node) || can_wait(join, node));
     if piece.spec.joining.is_empty() && sound.count() >= REPLICAS {
         draft.edit(index, "replicas_dropped", |piece| piece.spec.replicas.retain(|node| *node != leaver));
     } else if let Some(optional) = piece.spec.joining.iter().copied().find(is_optional) {

@@ -175,6 +175,21 @@ fn a_death_is_made_good_when_moves_have_taken_every_other_machine() {
 }
 
 #[test]
+fn a_death_is_made_good_when_a_drain_has_taken_the_last_other_machine() {
+    let mut fleet = Fleet::new(4, 1, 0);
+    fleet.silent.insert("m2".into());
+    fleet.edit(|topology| {
+        let storage: Vec<_> = topology.nodes_in(Role::Storage).collect();
+        drain(topology, |node, _| node == storage[1]);
+        let join = Join { node: storage[3], replaces: Some(storage[1]) };
+        topology.ranges.values_mut().for_each(|range| range.joining = vec![join]);
+    });
+    fleet.run(30);
+    fleet.settle(20);
+    assert!(!uses(&fleet, "m2"));
+}
+
+#[test]
 fn a_newcomer_that_dies_before_it_has_joined_its_group_is_replaced_in_turn() {
     let mut fleet = Fleet::new(6, 1, 0);
     let sequencer = fleet.topology().sequencer.clone();
