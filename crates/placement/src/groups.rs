@@ -129,7 +129,7 @@ impl Planner<'_> {
         let dead = |node: &NodeId| self.survey.is_dead(*node) && !self.is_draining(*node);
         for checker in self.topology.nodes_in(Role::Checker).filter(dead).collect::<Vec<_>>() {
             let others: Vec<_> = self.topology.nodes_in(Role::Checker).collect();
-            let mut recruit = |others| recruit(self.topology, self.survey, Role::Checker, others);
+            let mut recruit = |others| recruit(self.topology, self.survey, checker, others);
             if recruit(&others).or_else(|| recruit(&[])).is_some() {
                 self.drain(checker);
                 self.steps.count("members_replaced");
@@ -175,7 +175,7 @@ impl Planner<'_> {
         drop(living);
         match best {
             Some((is_unproven, _, node)) => (!is_unproven).then_some(node),
-            None => recruit(self.topology, self.survey, role, others),
+            None => recruit(self.topology, self.survey, leaver, others),
         }
     }
 

@@ -5,7 +5,7 @@ use super::draft::Draft;
 use crate::node::Steps;
 use crate::survey::Survey;
 use crate::{REPLICAS, sites};
-use protocol::{Join, NodeId, Role, Topology};
+use protocol::{Join, NodeId, Topology};
 
 /// Promotes the joiners that are safe, and gives up on those that never will be.
 pub fn finish_copies(draft: &mut Draft) {
@@ -103,7 +103,7 @@ fn best_join(draft: &Draft, index: usize, leaver: NodeId) -> Option<NodeId> {
 
 /// Starts a storage node on another machine, to take the place of one that is leaving.
 pub fn recruit_for(stranded: Stranded, topology: &mut Topology, survey: &Survey, steps: &mut Steps) {
-    if sites::recruit(topology, survey, Role::Storage, &stranded.others).is_some() {
+    if sites::recruit(topology, survey, stranded.leaver, &stranded.others).is_some() {
         topology.nodes.entry(stranded.leaver).and_modify(|spec| spec.draining = true);
         steps.count("members_replaced");
     }

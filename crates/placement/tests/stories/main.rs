@@ -3,7 +3,7 @@
 mod fleet;
 
 use fleet::{Fleet, spec};
-use protocol::{Join, JournalId, NodeId, Role, Topology};
+use protocol::{Join, JournalId, NodeId, NodeSpec, Role, Topology};
 use std::collections::BTreeSet;
 
 const GB: f64 = 1e9;
@@ -184,6 +184,17 @@ fn a_death_is_made_good_when_a_drain_has_taken_the_last_other_machine() {
         let join = Join { node: storage[3], replaces: Some(storage[1]) };
         topology.ranges.values_mut().for_each(|range| range.joining = vec![join]);
     });
+    fleet.run(30);
+    fleet.settle(20);
+    assert!(!uses(&fleet, "m2"));
+}
+
+/// It may have been given up for dead, and have come back.
+#[test]
+fn a_machine_that_is_being_left_is_used_if_a_dead_replica_has_nowhere_else_to_go() {
+    let mut fleet = Fleet::new(3, 1, 0);
+    fleet.silent.insert("m2".into());
+    fleet.edit(|topology| _ = topology.add_node(NodeSpec { draining: true, ..spec(Role::Journal, 3, 0) }));
     fleet.run(30);
     fleet.settle(20);
     assert!(!uses(&fleet, "m2"));
