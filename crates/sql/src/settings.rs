@@ -259,6 +259,17 @@ pub fn proper_name(name: &str) -> &str {
     definition(name).map_or(name, |definition| definition.0)
 }
 
+/// A value as `pg_settings` has it, and its unit.
+pub fn in_base_unit(name: &str, value: &str) -> (String, Option<&'static str>) {
+    let units = if name.ends_with("_timeout") { MILLISECONDS } else { KILOBYTES };
+    match quantity(name, &mut value.to_owned(), units) {
+        Ok(amount) if name.ends_with("_timeout") || name.contains("_mem") => {
+            (amount.to_string(), units.last().map(|unit| unit.0))
+        }
+        _ => (value.to_owned(), None),
+    }
+}
+
 /// Reads a number with one of `units`, or in the last of them, and rewrites it in the largest that fits.
 fn quantity(name: &str, text: &mut String, units: &[(&str, u64)]) -> Result<u64> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));

@@ -112,6 +112,9 @@ impl Binder<'_> {
             self.writes |= matches!(request, Request::Lock { .. });
             return Ok(Expr::new(Op::Effect(Effect::Advisory(request)), arguments, result));
         }
+        if let ("pg_typeof", [Expr { op: Op::Constant(_), ty: Type::UNKNOWN, .. }]) = (name, &arguments[..]) {
+            return Ok(Expr::constant(Type::UNKNOWN.oid(), Type::REGTYPE));
+        }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
             (Ok(function), _) => self.apply(function, arguments),
             (Err(_), Some(ty)) if arguments.len() == 1 => self.cast(arguments.remove(0), ty, NO_MODIFIER),

@@ -8,7 +8,9 @@ use super::scope::Allows;
 use super::types::{array_of, check_comparable};
 use super::{Binder, Query};
 use crate::expression::{Expr, Op, Subquery, SubqueryKind};
-use crate::parse::{Name, Syntax, ast, malformed, required, strings, syntax_error, unpack, unsupported};
+use crate::parse::{
+    Name, Syntax, ast, literal_text, malformed, required, strings, syntax_error, unpack, unsupported,
+};
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &ast::Node) -> Result<Expr> {
@@ -123,6 +125,9 @@ impl Binder<'_> {
     }
 
     fn type_cast(&mut self, cast: &ast::TypeCast) -> Result<Expr> {
+        if let Some(text) = count_of_one_field(cast) {
+            return Ok(Expr::constant(parse_text(Type::INTERVAL, &text, self.context)?, Type::INTERVAL));
+        }
         let (ty, modifier) = self.type_name(required(&cast.type_name)?)?;
         let value = match &required(&cast.arg)?.node {
             Some(Syntax::AArrayExpr(array)) => self.array(array, ty.element())?,
@@ -364,6 +369,22 @@ impl Binder<'_> {
             ty,
         )
     }
+}
+
+/// `INTERVAL '3' DAY`, as `3 day`. No other interval that is limited to some fields is accepted.
+fn count_of_one_field(cast: &ast::TypeCast) -> Option<String> {
+    const FIELDS: [(i32, &str); 6] =
+        [(2, "month"), (4, "year"), (8, "day"), (1024, "hour"), (2048, "minute"), (4096, "second")];
+    let ty = cast.type_name.as_ref().filter(|ty| ty.array_bounds.is_empty())?;
+    let ([fields], ["pg_catalog", "interval"]) = (&ty.typmods[..], &strings(&ty.names).ok()?[..]) else {
+        return None;
+    };
+    let ast::a_const::Val::Sval(count) = unpack!(cast.arg.as_ref()?, AConst).ok()?.val.as_ref()? else {
+        return None;
+    };
+    let (_, unit) =
+        FIELDS.iter().find(|field| literal_text(fields).is_ok_and(|mask| mask.parse() == Ok(field.0)))?;
+    Some(format!("{} {unit}", count.sval.parse::<i32>().ok()?))
 }
 
 pub fn record(mut fields: Vec<Expr>) -> Expr {

@@ -144,6 +144,9 @@ impl Binder<'_> {
 
     pub(super) fn whole_row(&mut self, name: &str) -> Result<Expr> {
         let relation = self.relation(name)?.clone();
+        if relation.is_scalar {
+            return Ok(relation.columns[0].value.clone());
+        }
         let record = relation.as_record();
         let level = self.levels.iter_mut().rfind(|level| level.relations.iter().any(|own| own.name == name));
         level
@@ -170,8 +173,7 @@ impl Binder<'_> {
                         return Ok(column.value.clone());
                     }
                 }
-                let relation = self.relation(name).map_err(|_| missing(format!("\"{name}\"")))?;
-                if relation.is_scalar { Ok(relation.columns[0].value.clone()) } else { self.whole_row(name) }
+                self.whole_row(name).map_err(|_| missing(format!("\"{name}\"")))
             }
             [] => Err(crate::parse::malformed()),
         }

@@ -122,9 +122,12 @@ impl Editor<'_> {
             enumeration.labels[place].1.clone_from(&alter.new_val);
             // Stored expressions name labels, so they must not name this one.
             let quoted = datum::quote_literal(&alter.old_val);
-            let is_user = |object: &Object| {
-                format!("{object:?}").contains(&quoted) && !matches!(object, Object::Enum(_))
+            let names_it = |text: &&mut String| {
+                text.contains(&quoted)
+                    || text.contains('{')
+                        && text.split(['{', '}', ',', '"']).any(|element| element.trim() == alter.old_val)
             };
+            let is_user = |object: &Object| object.clone().texts_mut().iter().any(names_it);
             refuse([(
                 self.catalog.objects().any(is_user),
                 "renaming a label that a default, constraint, index or view may use",

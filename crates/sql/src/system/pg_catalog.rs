@@ -66,7 +66,8 @@ impl Sight<'_> {
             }),
             "pg_rewrite" => self.catalog.views().for_each(|view| row!(rows; oid: view.oid, ev_class: view.oid)),
             "pg_settings" => self.context.settings().all().for_each(|(name, setting)| {
-                row!(rows; name: name, setting: setting);
+                let (setting, unit) = crate::settings::in_base_unit(name, setting);
+                row!(rows; name: name, setting: setting, unit: unit);
             }),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
             "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" | "pg_statio_all_tables" => self.relations().for_each(|relation| self.summary(relation, rows)),

@@ -173,3 +173,13 @@ COMMIT;
 SELECT current_setting('app.tenant', true);
 --> current_setting:text
 -->
+RESET intervalstyle;
+--> RESET
+SELECT interval '3' day AS a, interval '-2' hour AS b, interval '14' month AS c, pg_typeof('a')::text, to_json(one.*) FROM unnest(ARRAY[1]) one;
+--> a:interval | b:interval | c:interval | pg_typeof:text | to_json:json
+--> 3 days | -02:00:00 | 1 year 2 mons | unknown | 1
+SET lock_timeout = '2s';
+--> SET
+SELECT setting, unit FROM pg_settings WHERE name = 'lock_timeout';
+--> setting:text | unit:text
+--> 2000 | ms
