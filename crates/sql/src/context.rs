@@ -108,7 +108,7 @@ impl Context {
         Ok(match name.to_ascii_lowercase().as_str() {
             "transaction_isolation" => self.isolation.get().into(),
             "transaction_read_only" => settings::on_or_off(self.state.borrow().read_only),
-            "transaction_deferrable" => "off".into(),
+            "transaction_deferrable" => return Err(Error::unsupported("showing transaction_deferrable")),
             own if self.own_settings.borrow().contains(own) => {
                 self.settings().get(name).unwrap_or_default().into()
             }

@@ -44,6 +44,10 @@ impl Editor<'_> {
                 self.change_relation_owner(Name::of(relation), owner)?;
                 continue;
             }
+            refuse([(
+                alter.objtype() != ast::ObjectType::ObjectTable,
+                "this change of an index, view or sequence",
+            )])?;
             let mut table = self.table(relation)?;
             self.online = is_alone
                 && alter.cmds.len() == 1

@@ -24,6 +24,7 @@ pub struct Open {
     pub is_fresh: bool,
     pub foresight: Foresight,
     before: Revocable,
+    first_isolation: &'static str,
     savepoints: Vec<(String, Savepoint, Revocable)>,
 }
 
@@ -33,8 +34,11 @@ impl Session {
         let (context, preparation) = (&self.context, self.preparation.take());
         self.open.get_or_insert_with(|| {
             let mut state = context.state.borrow_mut();
-            state.read_only = state.settings.read_only;
-            context.isolation.set(state.settings.isolation);
+            // A block that has failed keeps those that it began with, for AND CHAIN.
+            if self.status != Status::Failed {
+                state.read_only = state.settings.read_only;
+                context.isolation.set(state.settings.isolation);
+            }
             context.locks.have_changed.set(false);
             context.transaction_time.set(context.engine.host.now_micros());
             let transaction = Rc::new(context.engine.database.begin(Isolation::Snapshot));
@@ -48,6 +52,7 @@ impl Session {
                 is_fresh: true,
                 foresight: Foresight::default(),
                 before: state.clone(),
+                first_isolation: context.isolation.get(),
                 savepoints: Vec::new(),
             }
         })
@@ -131,6 +136,7 @@ impl Session {
     pub(super) fn rollback(&mut self) {
         if let Some(open) = self.open.take() {
             *self.context.state.borrow_mut() = open.before;
+            self.context.isolation.set(open.first_isolation);
             self.portals.retain(|portal| portal.committed);
         }
         self.end();
@@ -202,7 +208,8 @@ impl Session {
                     self.rollback()
                 }
                 if control.chain {
-                    self.begin();
+                    let open = self.begin();
+                    (open.first_isolation, open.before.read_only) = characteristics;
                     self.status = Status::InTransaction;
                     self.context.isolation.set(characteristics.0);
                     self.context.state.borrow_mut().read_only = characteristics.1;

@@ -489,3 +489,16 @@ FETCH lost;
 --> ERROR 34000
 ROLLBACK;
 --> ROLLBACK
+BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY;
+--> BEGIN
+COMMIT AND CHAIN;
+--> COMMIT
+SELECT 1 / 0;
+--> ERROR 22012
+ROLLBACK AND CHAIN;
+--> ROLLBACK
+SELECT current_setting('transaction_isolation') AS level, current_setting('transaction_read_only');
+--> level:text | current_setting:text
+--> serializable | on
+ROLLBACK;
+--> ROLLBACK
