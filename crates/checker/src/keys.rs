@@ -9,13 +9,16 @@ use crate::history::Record;
 use crate::intents::Pending;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use protocol::message::check::{self, Access, Counter};
+use protocol::message::check::{self, Access, Counter, Refusal};
 use protocol::row::Columns;
 use protocol::{Epoch, Generation, Key, KeyRange};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
+
+/// About 50 ms of work, well within the sequencer's patience.
+const MOST_SORTED_AT_ONCE: usize = 150_000;
 
 pub struct Slot {
     pub key: Key,
@@ -96,8 +99,25 @@ impl Keys {
         worth: impl Fn(&Table) -> bool + 'a,
         test: impl Fn(&Slot) -> bool + 'a,
     ) -> impl Iterator<Item = Rc<Slot>> + 'a {
-        let tables = self.tables.range(Prefix::of(&range.start)..=Prefix::of(&range.end));
-        tables.filter(move |(_, table)| worth(table)).flat_map(move |(_, table)| table.within(range, &test))
+        self.tables(range).filter(move |table| worth(table)).flat_map(move |table| table.within(range, &test))
+    }
+
+    /// Sorts the tables that the footprint's ranges will look in. Beside a bulk load that is too much
+    /// for one turn, and the asker has to come back.
+    pub fn sort_for(&self, footprint: &Footprint) -> Result<(), Refusal> {
+        let is_worth = |table: &&Table| table.changed.get() > footprint.snapshot || table.pending.get() > 0;
+        let mut sorted = 0;
+        for table in footprint.ranges.iter().flat_map(|(range, _)| self.tables(range)).filter(is_worth) {
+            if sorted >= MOST_SORTED_AT_ONCE {
+                return Err(Refusal::NotNow);
+            }
+            sorted += table.sort();
+        }
+        Ok(())
+    }
+
+    fn tables(&self, range: &KeyRange) -> impl Iterator<Item = &Table> {
+        self.tables.range(Prefix::of(&range.start)..=Prefix::of(&range.end)).map(|(_, table)| &**table)
     }
 
     /// Gives back the memory, and stops keeping the order, that nothing has needed since the last call.
@@ -120,14 +140,23 @@ impl Table {
         Table { prefix, changed, pending, slots, sorted, order_was_used }
     }
 
-    fn within(&self, range: &KeyRange, test: impl Fn(&Slot) -> bool) -> Vec<Rc<Slot>> {
+    /// Returns how many keys that took.
+    fn sort(&self) -> usize {
         self.order_was_used.set(true);
-        let mut sorted = self.sorted.borrow_mut();
-        let sorted = sorted.get_or_insert_with(|| {
-            let slots = self.slots.borrow();
-            slots.iter().filter_map(|(_, slot)| Some((slot.upgrade()?.key.clone(), slot.clone()))).collect()
-        });
-        let slots = sorted.range::<Key, _>(&range.start..&range.end).filter_map(|(_, slot)| slot.upgrade());
+        if self.sorted.borrow().is_some() {
+            return 0;
+        }
+        let slots = self.slots.borrow();
+        let keyed = slots.iter().filter_map(|(_, slot)| Some((slot.upgrade()?.key.clone(), slot.clone())));
+        self.sorted.replace(Some(keyed.collect()));
+        slots.len()
+    }
+
+    fn within(&self, range: &KeyRange, test: impl Fn(&Slot) -> bool) -> Vec<Rc<Slot>> {
+        self.sort();
+        let sorted = self.sorted.borrow();
+        let slots = sorted.iter().flat_map(|sorted| sorted.range::<Key, _>(&range.start..&range.end));
+        let slots = slots.filter_map(|(_, slot)| slot.upgrade());
         slots.filter(|slot| test(slot)).collect()
     }
 }
@@ -140,5 +169,29 @@ impl Drop for Slot {
         if let Some(sorted) = &mut *self.table.sorted.borrow_mut() {
             sorted.remove(&self.key);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::TableId;
+
+    #[test]
+    fn much_is_sorted_over_several_turns_and_a_slot_goes_with_its_last_holder() {
+        let mut keys = Keys::default();
+        let key = |number: usize| Key::new(number as u8, TableId::FIRST_FOR_SQL, &number.to_be_bytes());
+        let slots: Vec<_> = (0..MOST_SORTED_AT_ONCE * 3 / 2).map(|number| keys.slot(&key(number))).collect();
+        slots.iter().for_each(|slot| slot.table.changed.set(Epoch(1)));
+        let ranges = vec![(KeyRange::all(), Columns::ALL)];
+        let footprint = keys.look_up(check::Footprint { ranges, ..Default::default() });
+        assert_eq!([(); 2].map(|()| keys.sort_for(&footprint)), [Err(Refusal::NotNow), Ok(())]);
+
+        let count = |keys: &Keys| keys.within(&KeyRange::all(), |_| true, |_| true).count();
+        assert_eq!(count(&keys), slots.len());
+        drop(slots);
+        assert_eq!(count(&keys), 0);
+        keys.tidy();
+        assert!(keys.tables.is_empty());
     }
 }

@@ -206,6 +206,7 @@ impl Checker {
             return Err(Refusal::NotNow);
         }
         let caught_up = self.can_judge(footprint, footprint.snapshot)?;
+        self.keys.sort_for(footprint)?;
         let values =
             if caught_up { self.history.validate(footprint, position, &self.keys)? } else { Values::new() };
         if let Some(key) = self.claims.obstacle(intent) {
@@ -274,7 +275,10 @@ impl Checker {
 
     fn refresh(&mut self, from: NodeId, id: u64, footprint: Footprint, to: Epoch, context: &mut Context) {
         let result = match self.can_judge(&footprint, to) {
-            Ok(true) => self.history.validate(&footprint, to, &self.keys).map(drop),
+            Ok(true) => self
+                .keys
+                .sort_for(&footprint)
+                .and_then(|()| self.history.validate(&footprint, to, &self.keys).map(drop)),
             Ok(false) if self.refreshes.len() < self.config.max_pending => {
                 return self.refreshes.push((from, id, footprint, to));
             }
