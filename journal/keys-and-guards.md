@@ -20,7 +20,7 @@ most 256 ranges at a time, which at 100 ranges is no limit, and at 10,000 would 
 
 The table's id is mixed into the hash. Leaving it out would put an account's wallet beside its index
 entries, and an event's inventory beside its seats, so a checkout would ask three checkers and not five. It
-would also put both of the hottest things in the system on one checker.
+would also put both of the hottest things in the system on one checker. ([Later](the-hot-checker.md) we did leave it out.)
 
 ## Ordering a change of schema
 

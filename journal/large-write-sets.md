@@ -33,6 +33,27 @@ too slow for a failure detector:
 | 1,000,000 rows, 170 MB | 5.2 s | 2.0 s, and one error | 542 MiB |
 | 100,000 rows, 240 MB | 3.4 s | 3.3 s, and one error | 785 MiB |
 
+## Many at once
+
+Loading the benchmark from 48 connections, 50,000 rows to a statement, collapsed on separate machines: 51 void attempts
+for 20 commits, and 40,000 rows a second. An attempt's deadline starts before it has queued for anything. So once the
+queue at the checkers was longer than the deadline, each attempt was judged, went void and was sent again. Admission did
+not help, since it counts transactions and these were few.
+
+A limit in each gateway would grow with the number of gateways. A queue of checks at the checker would still use up
+deadlines. But a claim is already a fair queue that has no deadline and survives the death of whoever is in it. So a commit
+of more than 256 KiB first claims a *lane*, which is a key that nobody writes. Each checker's seat has four. Large
+attempts also got longer deadlines, and one that waits for a rival is no longer judged again at every turn.
+
+Single runs on one crowded machine, both with the [cheaper checker](the-hot-checker.md), which takes 1.1 µs for a row:
+
+| rows a second | without | with |
+|---|---|---|
+| 2 checkers, 48 connections | 418,000 | 466,000 |
+| 1 checker, 200 connections | 30,000 | 375,000 |
+
+A commit that waits for longer than its checkers remember gets 40001, so more connections than that only waste work.
+
 ## Still missed
 
 The design says that a large write set does not hold up the stream. It does: an epoch is applied whole, so

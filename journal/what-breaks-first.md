@@ -23,6 +23,8 @@ Everything here is **extrapolated** from one run: 48 journals, 300 storage proce
 3. **Packets.** 2.4 million lookups a second, nearly each in its own packet, are 32,000 round trips a second for
    each of 75 storage machines. That is where their tunnels were close to full.
 
+The first two have since been measured: see [the hot checker](the-hot-checker.md) and [hand-overs](hand-overs.md).
+
 ## At 1,000 machines
 
 - **The topology travels whole.** Each split or move sends all of it to every subscriber. With 10,000 ranges that is
