@@ -57,6 +57,7 @@ reasonable alone, waiting for each other.
 | Two laggards never caught up | They took turns, so each chunk was built twice, which made replay slower than the sale | The one ahead [waits](subscriptions.md) |
 | A dead replica was never replaced | The copy for a drain had the last free machine, and could not end while a replica was dead | The repair takes it over |
 | Nor was another | The only machine left had been given up for dead a moment before, and had come back | It is used as a last resort |
+| A deaf checker kept its seat for good | It had never got a stream, and only a position that stood still counted as a stall | No position counts too |
 | Gateways stalled while one link was cut | [Three causes](cut-links.md) | Detours |
 | A router sent a batch that could not be decoded | It resumed a large epoch at whatever byte a garbled subscription named, even inside a change | b348786 |
 | XX000 for `COPY … (FORMAT)` | An option without its value | bc77d59 |

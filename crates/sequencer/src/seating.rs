@@ -63,7 +63,7 @@ impl Seating {
             *checker = newcomer();
         }
         // It also moves back, when it is given a seat and replays that seat's recent history.
-        if epoch.is_none_or(|epoch| epoch >= streamed) || epoch != checker.epoch {
+        if epoch.unwrap_or_default() >= streamed || epoch != checker.epoch {
             if now > checker.healthy_until {
                 checker.trusted_at = now + config.checker_probation;
             }

@@ -41,6 +41,19 @@ fn a_stalled_checker_loses_its_seats_and_earns_them_back() {
     assert!((2000..2500).contains(&cluster.run_until(|cluster| seats(cluster) == [2, 2])));
 }
 
+/// Its machine can send and not receive, say.
+#[test]
+fn a_checker_whose_stream_never_starts_loses_its_seats() {
+    let mut cluster = Cluster::start();
+    let mut streamless = subscriber::Subscriber::new(cluster.topology(), Default::default());
+    streamless.offer_checker(7);
+    cluster.listener(CHECKERS[0]).subscriber = streamless;
+    cluster.run_for(500);
+    let generation = cluster.topology().generation;
+    cluster.run_for(5000);
+    assert_eq!((seats(&cluster), cluster.topology().generation), ([0, 4], generation));
+}
+
 #[test]
 fn checkers_are_not_blamed_for_a_dead_shard_or_a_new_sequencer() {
     let mut cluster = Cluster::start();
