@@ -16,7 +16,7 @@ use std::ops::ControlFlow;
 /// Sorted by what storage does next.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Erase everything and get it again from others.
+    /// Throw away what is damaged, and get it again from others.
     #[error("storage is corrupt: {0}")]
     Corrupt(String),
     /// Stop the process.
@@ -61,6 +61,13 @@ pub trait Engine {
     fn memory_bytes(&self) -> u64 {
         0
     }
+
+    /// Returns keys that include all that `complaint`, from [`Error::Corrupt`], is about. It may fall
+    /// back as in a crash. Every snapshot must have been dropped, and an excision or erasure must follow.
+    fn locate_damage(&mut self, complaint: &str) -> Result<KeyRange>;
+
+    /// Gets rid of that damage, once its keys have been deleted. First it makes every commit durable.
+    fn excise(&mut self, damage: &KeyRange) -> Result<()>;
 
     /// Forgets everything. Every snapshot must have been dropped.
     fn erase(&mut self) -> Result<()>;

@@ -126,14 +126,26 @@ impl<E: Engine> Storage<E> {
         Ok(())
     }
 
-    fn erase(&mut self) -> Result<()> {
+    fn mend(&mut self, complaint: &str) -> Result<()> {
+        tracing::error!(complaint, "throwing away damaged rows, to get them again from others");
+        self.corruptions += 1;
+        match self.store.salvage(complaint) {
+            Err(error @ Error::Corrupt(_)) => {
+                tracing::error!(%error, "erasing this replica altogether");
+                self.store.erase()?;
+            }
+            salvaged => salvaged?,
+        }
+        self.start_over();
+        Ok(())
+    }
+
+    fn start_over(&mut self) {
         self.batch = None;
-        self.store.erase()?;
         self.flusher.start_from(&self.store);
         self.copier.reconsider();
         self.next_report = Time::ZERO;
         self.unsubscribe();
-        Ok(())
     }
 
     fn unsubscribe(&mut self) {
@@ -196,7 +208,8 @@ impl<E: Engine> Storage<E> {
             Event::Trimmed { .. } => {
                 tracing::warn!(applied = %self.store.applied(), "behind the journals' start, so copying afresh");
                 self.overtaken_by_trimming += 1;
-                self.erase()?;
+                self.store.erase()?;
+                self.start_over();
                 self.subscribe();
             }
             Event::Snapshot { .. } => {}
@@ -282,11 +295,7 @@ impl<E: Engine> Node for Storage<E> {
 
     fn tick(&mut self, context: &mut Context) -> std::result::Result<Time, Fatal> {
         let wake = match self.turn(context) {
-            Err(error @ Error::Corrupt(_)) => {
-                tracing::error!(%error, "erasing this replica, to get it again from others");
-                self.corruptions += 1;
-                self.erase().map(|()| context.now)
-            }
+            Err(Error::Corrupt(complaint)) => self.mend(&complaint).map(|()| context.now),
             other => other,
         };
         Ok(wake.map_err(|error| Fatal(error.to_string()))?.min(self.subscriber.tick(context)))

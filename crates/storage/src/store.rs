@@ -165,11 +165,30 @@ impl<E: Engine> Store<E> {
 
     /// Forgets everything, until [`Self::begin`].
     pub fn erase(&mut self) -> Result<()> {
+        self.unload();
+        self.engine.erase()
+    }
+
+    /// Stops holding the keys that `complaint` is about, and has to be loaded again. Fails as corrupt if
+    /// the damage cannot be cut out.
+    pub fn salvage(&mut self, complaint: &str) -> Result<()> {
+        self.unload();
+        let damage = self.engine.locate_damage(complaint)?;
+        if damage.end > Key::end() || !self.load()? {
+            return Err(Error::Corrupt("its bookkeeping may be damaged".into()));
+        }
+        self.set_held(self.held.without(&KeySet::from_iter([damage.clone()])));
+        self.engine.delete_range(&damage);
+        self.commit()?;
+        self.unload();
+        self.engine.excise(&damage)
+    }
+
+    fn unload(&mut self) {
         (self.held, self.replicas, self.versions, self.pinned, self.topology_version) = Default::default();
         self.applied = Epoch(0);
         self.cache.forget(&KeyRange::all());
         self.barren.forget_all();
-        self.engine.erase()
     }
 
     /// Starts an empty store at `epoch`. Epoch 0 is the only one at which no rows is all the rows.

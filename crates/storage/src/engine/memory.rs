@@ -149,6 +149,22 @@ impl Engine for Memory {
         rows.filter_map(|(key, values)| Some((key.len() + values.last()?.1.as_ref()?.len()) as u64)).sum()
     }
 
+    fn locate_damage(&mut self, complaint: &str) -> Result<KeyRange> {
+        self.staged.clear();
+        let platter = self.disk.lock();
+        let bounds = platter.corrupt.first().zip(platter.corrupt.last());
+        let (first, last) = bounds.ok_or_else(|| Error::Corrupt(complaint.into()))?;
+        Ok(KeyRange { start: first.clone(), end: last.clone().successor() })
+    }
+
+    fn excise(&mut self, damage: &KeyRange) -> Result<()> {
+        let mut platter = self.disk.lock();
+        (platter.durable, platter.flushing) = (platter.commits, None);
+        platter.keys.retain(|key, _| !damage.contains(key));
+        platter.corrupt.retain(|key| !damage.contains(key));
+        Ok(())
+    }
+
     fn erase(&mut self) -> Result<()> {
         self.staged.clear();
         let mut platter = self.disk.lock();

@@ -5,13 +5,13 @@
 
 use super::{Engine, Error, Result, Snapshot, Walk};
 use bytes::Bytes;
-use protocol::KeyRange;
 use protocol::message::read::Lookup;
+use protocol::{Key, KeyRange};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, ErrorKind,
-    FlushOptions, LogLevel, Options, ReadOptions, WriteBatch, WriteOptions, properties,
+    FlushOptions, LiveFile, LogLevel, Options, ReadOptions, WriteBatch, WriteOptions, properties,
 };
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
@@ -28,7 +28,7 @@ const PREFETCHERS: usize = 16;
 const PREFETCHED_ROWS: usize = 16;
 
 pub struct Rocks {
-    /// `None` only while it is being erased.
+    /// `None` only while it is being erased or opened again.
     database: Option<Arc<DB>>,
     directory: PathBuf,
     options: Options,
@@ -72,6 +72,13 @@ impl Rocks {
         Ok(())
     }
 
+    fn close(&mut self) {
+        self.staged.clear();
+        if let Some(database) = self.database.take() {
+            drop(Arc::into_inner(database).expect("every snapshot has been dropped"));
+        }
+    }
+
     fn database(&self) -> &Arc<DB> {
         self.database.as_ref().expect("an engine that failed to erase is not used again")
     }
@@ -103,6 +110,11 @@ impl Rocks {
     fn property(&self, name: &properties::PropName) -> Result<u64> {
         Ok(self.database().property_int_value(name)?.unwrap_or(0))
     }
+}
+
+fn keys_of(file: &LiveFile) -> Option<KeyRange> {
+    let (first, last) = (file.start_key.as_deref()?, file.end_key.as_deref()?);
+    Some(KeyRange { start: first.into(), end: Key::from(last).successor() })
 }
 
 fn options(memory_bytes: usize) -> Options {
@@ -219,11 +231,36 @@ impl Engine for Rocks {
         parts.into_iter().filter_map(|part| self.property(part).ok()).sum()
     }
 
-    fn erase(&mut self) -> Result<()> {
-        self.staged.clear();
-        if let Some(database) = self.database.take() {
-            drop(Arc::into_inner(database).expect("every snapshot has been dropped"));
+    /// The keys of the file that the complaint names. A compaction that meets a bad block stops all
+    /// writes until the store is opened again, so it is, with none allowed.
+    fn locate_damage(&mut self, complaint: &str) -> Result<KeyRange> {
+        self.close();
+        let mut options = self.options.clone();
+        options.set_disable_auto_compactions(true);
+        self.database = Some(Arc::new(DB::open(&options, &self.directory)?));
+        let files = self.database().live_files()?;
+        let file = files.iter().find(|file| complaint.contains(&file.name));
+        file.and_then(keys_of).ok_or_else(|| Error::Corrupt(complaint.into()))
+    }
+
+    fn excise(&mut self, damage: &KeyRange) -> Result<()> {
+        let database = self.database();
+        let mut damaged = database.live_files()?;
+        damaged.retain(|file| keys_of(file).as_ref() == Some(damage));
+        database.flush()?;
+        // Here the end is included, so it is the file's last key and not that key's successor.
+        database.delete_file_in_range(&damage.start[..], &damage.end[..damage.end.len() - 1])?;
+        // It will not delete a file of level 0, nor one that shares a key with the next.
+        if let Some(kept) =
+            database.live_files()?.iter().find(|file| damaged.iter().any(|it| it.name == file.name))
+        {
+            return Err(Error::Corrupt(format!("{} cannot be deleted by itself", kept.name)));
         }
+        Ok(database.set_options(&[("disable_auto_compactions", "false")])?)
+    }
+
+    fn erase(&mut self) -> Result<()> {
+        self.close();
         // Moved aside first, so that a crash cannot leave half a store to be opened.
         let erased = self.directory.with_extension("erased");
         _ = std::fs::remove_dir_all(&erased);

@@ -346,6 +346,35 @@ mod on_rocksdb {
     }
 
     #[test]
+    fn a_bad_block_costs_only_the_rows_of_its_file() {
+        let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());
+        restart(&mut world, directory.path());
+        world.commit((0..2000).map(|number| (number, Put(7))));
+        world.run_millis(2000);
+        world.stop(0);
+
+        let mut options = rocksdb::Options::default();
+        options.set_target_file_size_base(1);
+        let database = rocksdb::DB::open(&options, directory.path().join("rows")).unwrap();
+        database.compact_range(None::<&[u8]>, None::<&[u8]>);
+        let mut files = database.live_files().unwrap();
+        drop(database);
+        files.sort_by(|left, right| left.start_key.cmp(&right.start_key));
+        let path = format!("{}/rows{}", directory.path().display(), files[1].name);
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[100] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+
+        world.trimmed = Epoch(world.epoch.0 - 1);
+        restart(&mut world, directory.path());
+        world.commit((0..2000).map(|number| (number, Add(1))));
+        assert!(world.verify().agrees());
+        let row_bytes = (key(0).len() + row(8).len()) as u64;
+        assert_eq!(world.metric(0, "storage_copied_bytes_total"), files[1].num_entries * row_bytes);
+        assert_eq!(world.metric(0, "storage_corruptions_total"), 1);
+    }
+
+    #[test]
     fn a_flipped_bit_in_any_file_is_repaired() {
         for name in [".sst", "MANIFEST", "CURRENT"] {
             let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());
