@@ -7,8 +7,9 @@ use crate::Config;
 use crate::engine::{Engine, Result};
 use crate::key_set::KeySet;
 use crate::store::Store;
-use protocol::{Context, Epoch, Time};
+use protocol::{Context, Epoch, JournalId, Time, Topology};
 use rand::Rng;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How often a flush in progress is asked whether it has finished.
@@ -36,6 +37,8 @@ pub struct Flusher {
     haste: f64,
     next_poll: Time,
     urgent: bool,
+    closed: BTreeSet<JournalId>,
+    /// A flush is due once this has been applied.
     awaited: Epoch,
     pub flushes: u64,
 }
@@ -51,6 +54,7 @@ impl Flusher {
             haste: 1.0,
             next_poll,
             urgent: false,
+            closed: BTreeSet::new(),
             awaited: Epoch(0),
             flushes: 0,
         }
@@ -71,9 +75,15 @@ impl Flusher {
         self.urgent = self.flushing.as_ref().unwrap_or(&self.durable).whole != whole;
     }
 
-    /// Asks for a flush as soon as `epoch` has been applied.
-    pub fn hurry(&mut self, epoch: Epoch) {
-        self.awaited = epoch;
+    /// A closed journal can go only when nobody would replay it after a crash, so each closing asks
+    /// for one early flush. It waits for the last appends, and at random, since every node is asked.
+    pub fn note_closings(&mut self, topology: &Topology, random: &mut impl Rng) {
+        let closed = topology.journals.iter().filter(|(_, journal)| !journal.open && !journal.founding);
+        let before = std::mem::replace(&mut self.closed, closed.map(|(id, _)| *id).collect());
+        if !self.closed.is_subset(&before) {
+            let delay = self.config.flush_interval.mul_f64(random.random_range(0.05..0.4));
+            self.awaited = topology.since.after(delay);
+        }
     }
 
     pub fn tick<E: Engine>(&mut self, store: &mut Store<E>, context: &mut Context) -> Result<Time> {
@@ -101,8 +111,14 @@ impl Flusher {
             self.haste = context.random.random_range(0.5..1.0);
             context.now
         });
-        if self.urgent || (self.durable.epoch < self.awaited && self.awaited <= store.applied()) {
+        let has_all = || store.replicas().iter().all(|replica| store.is_whole(replica));
+        if (self.urgent && has_all())
+            || (self.durable.epoch < self.awaited && self.awaited <= store.applied())
+        {
             context.now
+        } else if self.urgent {
+            // A flush for each of many small ranges would set off one compaction after another.
+            since + self.config.flush_interval / 10
         } else if store.commits() > self.durable.commits {
             since + self.config.flush_interval.mul_f64(self.haste)
         } else if store.applied() > self.durable.epoch {

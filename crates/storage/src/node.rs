@@ -170,7 +170,7 @@ impl<E: Engine> Storage<E> {
         while budget > 0 {
             let Some((epochs, through)) = &mut self.batch else {
                 let Some(event) = self.subscriber.poll() else { return Ok(Time::NEVER) };
-                self.handle(event)?;
+                self.handle(event, context)?;
                 continue;
             };
             if let Some((epoch, changes)) = epochs.pop_front() {
@@ -185,7 +185,7 @@ impl<E: Engine> Storage<E> {
         Ok(context.now)
     }
 
-    fn handle(&mut self, event: Event) -> Result<()> {
+    fn handle(&mut self, event: Event, context: &mut Context) -> Result<()> {
         match event {
             Event::Batch { after, through, epochs, .. } if self.store.has_begun() => {
                 assert_eq!(after, self.store.applied(), "the stream has a gap");
@@ -197,10 +197,7 @@ impl<E: Engine> Storage<E> {
             }
             Event::Topology(topology) => {
                 self.newest_known = self.newest_known.max(topology.since);
-                if topology.journals.values().any(|journal| !journal.open && !journal.founding) {
-                    // A closed journal can go only when nobody would replay it after a crash.
-                    self.flusher.hurry(topology.since);
-                }
+                self.flusher.note_closings(&topology, &mut context.random);
                 if self.store.has_begun() && self.store.assign(&topology)? {
                     self.reassigned();
                 }
