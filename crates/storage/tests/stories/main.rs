@@ -356,7 +356,9 @@ mod on_rocksdb {
         let mut options = rocksdb::Options::default();
         options.set_target_file_size_base(1);
         let database = rocksdb::DB::open(&options, directory.path().join("rows")).unwrap();
-        database.compact_range(None::<&[u8]>, None::<&[u8]>);
+        let mut thoroughly = rocksdb::CompactOptions::default();
+        thoroughly.set_bottommost_level_compaction(rocksdb::BottommostLevelCompaction::Force);
+        database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &thoroughly);
         let mut files = database.live_files().unwrap();
         drop(database);
         files.sort_by(|left, right| left.start_key.cmp(&right.start_key));
@@ -365,7 +367,7 @@ mod on_rocksdb {
         bytes[100] ^= 1;
         std::fs::write(&path, bytes).unwrap();
 
-        world.trimmed = Epoch(world.epoch.0 - 1);
+        world.trimmed = Epoch(10);
         restart(&mut world, directory.path());
         world.commit((0..2000).map(|number| (number, Add(1))));
         assert!(world.verify().agrees());
