@@ -39,24 +39,38 @@ had failed it. The simulator showed this as a destroyed machine that took over 3
 
 ## One node with a large share
 
-The customer's share is 30 GB for a node with 4 GiB. The test machine had disk for a third of that, twice, and no
-way to cap the page cache. So this run had 10 million rows of 1,000 random bytes, 1,360 MiB for the cache and
-RocksDB, and its files evicted from the page cache twice a second. One run, on a busy shared disk, without a network:
+The customer's share is 30 GB for a node with 4 GiB. This is one run of 30 million rows of 1,000 random bytes, on a quiet
+machine and without a network. A control group limited the process to 4 GiB, page cache included, and nothing was killed.
 
     cargo run --release -p storage --example subscriber -- DIR \
-        --rows 10000000 --row-bytes 1000 --engine-mib 680 --cache-mib 680 --copy
+        --rows 30000000 --row-bytes 1000 --engine-mib 680 --cache-mib 680 --copy --copy-parts 5
 
 | what | figure |
 |---|---|
-| Load in key order | 71 s |
-| Random get, while applying | p50 145 µs, p99 1.8 ms |
-| Get of an absent key | p50 18 µs, p99 0.4 ms |
-| Random scan of ten rows | p50 0.5 ms, p99 2.8 ms |
-| Random updates, for 30 s | 97,000 rows/s, with compaction falling behind: 14 GB on disk |
-| From a restart to the first answer | 0.2 s, before any replay |
-| Copy to a second node | 188 s, or 54 MB/s against the throttle's 67 |
-| Most memory, with both nodes in one process | 1.8 GiB |
+| Load in key order | 210 s |
+| Random get, while applying | p50 163 µs, p99 0.9 ms |
+| Get of an absent key | p50 26 µs, p99 0.6 ms |
+| Get of a hot key | p50 3 µs, p99 25 µs |
+| Random scan of ten rows | p50 0.4 ms, p99 1.2 ms |
+| Random gets, 64 at a time | 12,000 a second |
+| Random updates, for 30 s | 93,000 rows/s, with compaction falling behind: 35 GB on disk |
+| From a restart to the first answer | 0.13 s, before any replay |
+| Copy to a second node | 514 s, or 59 MB/s against the throttle's 67 |
+
+To save disk, the copy was made in five parts, each deleted once it had arrived. So the receiver never had more than 6 GB to
+compact. It shared the sender's thread and its 4 GiB. The disk is a virtual one, whose host may have cached some of it.
+An earlier run on a busy machine was stopped for lack of disk. It had loaded in 332 s, and its gets had a p99 of 3.0 ms.
 
 A read that misses memory blocks the node's one thread. So once a store is four times its memory, a turn's misses are first
 fetched side by side. On a 2 GB store with 192 MiB, gets that came 64 at a time went from 7,300 to 12,400 a second
-(one run each, at a load average of 105, which starves the fetching threads). The table is from before that.
+(one run each, at a load average of 105, which starves the fetching threads).
+
+## A bad block
+
+At first a failed checksum erased the node, which is eight minutes with two replicas for all that it has. Dropping only the
+range that was being read does not work: the bad file stays, and the next compaction to meet it stops all writes. So the unit is
+the *file*. The node stops holding that file's keys, covers them with a deletion, flushes, and removes the file. The copier then sees a gap
+like any other. Nine tenths of the bytes are in the last level, where a file is 64 MiB, or a second of copying.
+
+The node is still erased if the file may hold its bookkeeping, as every file of level 0 does, or if RocksDB will not open or
+will not delete that file by itself. Nothing looks for bad blocks but reads, compactions and `verify`.

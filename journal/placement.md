@@ -32,6 +32,36 @@ The busiest node against the mean, for each second after the event turns hot:
 The model is `crates/placement/tests/stories`, and the last row `benchmarks/elasticity hot` on a busy machine. In the model, 20 dead machines of
 the 1,000 are made good 12 s after they are given up, and after the rush the 300 nodes are back to their 100 ranges.
 
+## Machines that mirror each other
+
+A fleet pays for packets between pairs of machines, so a gateway keeps to one replica of each range. That saves nothing unless
+the same three machines share *all* their ranges. The first layout now makes them so, and gives each trio neighbouring buckets,
+so that it also needs few routers. Then one hot event undid it: each replica of each sliver went to whichever node was coolest. Now
+the first goes there, and the other two follow it to that node's mirrors, if those are cool too.
+
+In the model, with 300 processes and an event that draws 187,000 reads/s:
+
+| machines, and reads/s in all | busiest machine before | in seconds 1 to 4 | 5 | 6 | 7 | trios, one replica at a time | trios, together |
+|---|---|---|---|---|---|---|---|
+| 60, 750,000 | 13,800 | 72,900 | 25,700 | 16,100 | 14,200 | 98 | 20 |
+| 75, 1,500,000 | 22,500 | 81,900 | 27,000 | 23,700 | 23,000 | 59 | 25 |
+
+The model has no limit to what a machine serves. One that can answer 40,000 reads a second is overloaded for those four seconds.
+The spreading takes 4 to 7 changes of the topology, and one or two merges follow a minute later. I expected to have to weigh
+machines as well as processes, but levelling the processes levels them. A hundred ranges get two or three of the 256 buckets each,
+so a process starts at 0.78 or 1.17 of the mean. That is within the tolerance, and nothing moves.
+
+## What a change costs
+
+| 570 processes | ranges | size | to encode | to decode |
+|---|---|---|---|---|
+| 10 GB | 229 | 28 KB | 41 µs | 164 µs |
+| 3 TB | 10,106 | 245 KB | 1.2 ms | 1.5 ms |
+
+A router has about 40 subscribers, and encodes it for each. It did so twice, since the stream also carried each topology in its
+place, which no role had come to need. Without that, a change costs a router 2 ms and 1 MB in the first case, at most once a second. I left it so. In the second case
+it is 50 ms and 10 MB, which would show in a p99 while ranges move. Sending differences is the remedy, and is not built.
+
 ## Under a sale
 
 `benchmarks/elasticity` at 61054b8, alone on a 32-core machine: peak at 3,000 commits/s, 2,000 connections, 6 million rows. One run
