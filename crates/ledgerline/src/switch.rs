@@ -12,7 +12,8 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::process::Stdio;
 use std::time::Duration;
 
-const PACKETS_PER_SECOND: u32 = 16_000;
+/// About what a small virtual machine can send before its packets queue.
+const PACKETS_PER_SECOND: u32 = 32_000;
 const RESTART_PAUSE: Duration = Duration::from_millis(50);
 /// After an exit that it chose itself, since the cause is likely to be there still.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
