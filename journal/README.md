@@ -36,6 +36,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The executor](operators-as-coroutines.md): coroutines over one frame
 - [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
 - [Changes of schema](changes-of-schema.md): guards in place of locks
+- [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give
+- [Silent differences](silent-differences.md): a second hunt for wrong answers, and databases
 - [The client's side of a gateway](the-clients-side-of-a-gateway.md): one read and one write for each statement
 
 ## Processes

@@ -42,6 +42,7 @@ crosses several processes, every one of which had to wait for a core.
 Three things do not depend on the machine's load:
 
 - go-tpc takes `READ COMMITTED` never to fail, and does not retry. I take its 31 failures to be our 40001s, and did not check each.
+  They [turned out](needless-failures.md) to be 31 of its 32 clients quitting, so its tpmC here is that of one.
 - sysbench reads ranges of 100 ids of a first key column. Hashing spreads those, so each is 100 lookups here and one scan there.
 - `pgbench -i` loads a million rows in one transaction, and then adds the primary key, which rewrites them in another. In that
   earlier run the first of these commits timed out waiting for its journal, with 40001.
