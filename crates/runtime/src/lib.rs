@@ -15,6 +15,7 @@ mod link;
 mod listener;
 mod metrics;
 mod pace;
+mod polling;
 mod security;
 mod switch;
 
@@ -33,7 +34,10 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
         .enable_all()
         .build_local(Default::default())
         .expect("the system has room for an event loop")
-        .block_on(future)
+        .block_on(async {
+            tokio::task::spawn_local(polling::run());
+            future.await
+        })
 }
 
 /// Makes a panic on any thread stop the whole process, since its state can no longer be trusted.
