@@ -113,7 +113,6 @@ impl<N: Node> Driver<N> {
         if self.context.now < self.recovered {
             return Ok(alarm.wake_by(self.recovered, self.context.now, task)?);
         }
-        crate::polling::note_work();
         let wanted = self.turn()?;
         self.due = wanted.max(self.context.now);
         if wanted <= self.context.now {

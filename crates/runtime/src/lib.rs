@@ -15,7 +15,6 @@ mod link;
 mod listener;
 mod metrics;
 mod pace;
-mod polling;
 mod security;
 mod switch;
 
@@ -34,10 +33,7 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
         .enable_all()
         .build_local(Default::default())
         .expect("the system has room for an event loop")
-        .block_on(async {
-            tokio::task::spawn_local(polling::run());
-            future.await
-        })
+        .block_on(future)
 }
 
 /// Makes a panic on any thread stop the whole process, since its state can no longer be trusted.

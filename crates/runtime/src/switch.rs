@@ -177,7 +177,6 @@ struct Line {
 
 impl Line {
     fn send(&mut self, cell: Cell) {
-        crate::polling::note_work();
         cell.put(&mut self.queue);
         self.has_credit |= matches!(cell, Cell::Credit(_));
         if !self.is_resting || self.is_urgent() {
