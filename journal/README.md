@@ -49,6 +49,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 - [The simulator](the-simulator.md): and what it found
 - [The fault test](the-fault-test.md): holding real processes to the promises
+- [The switch](the-switch.md): one connection for each pair of machines
 - [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
 - [The load generator](the-load-generator.md): figures that do not flatter the database
 - [The standard suites](standard-suites.md): workloads that we did not design

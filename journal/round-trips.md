@@ -70,4 +70,5 @@ every lookup is a packet of its own, and every cut is 300 more. On 29 machines t
 for each commit, against 1 with six processes, and a lookup took 6.5 ms and not 3.4. A switch on each machine, with
 each gateway machine keeping to one replica of each range, should cut the packets by 4 to 10 times.
 
-Then half a round trip twice over, by having followers tell routers directly what they have made durable.
+That became [the switch](the-switch.md). Then half a round trip twice over, by having followers tell routers directly what
+they have made durable.
