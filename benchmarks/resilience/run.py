@@ -137,13 +137,6 @@ def laggards(cluster):
     in_phases(cluster, phases + frozen_and_back(cluster, firsts[0], 24))
 
 
-def freeze(cluster, hamper=frozen):
-    """One subscriber is frozen for so long that it must copy a sister."""
-    seconds, victim = cluster.options.seconds, replicas_by_range(cluster)[0][0]
-    phases = frozen_and_back(cluster, victim, cluster.options.freeze_seconds, hamper)
-    in_phases(cluster, [undisturbed(seconds), *phases, undisturbed(seconds)])
-
-
 def report_recovery(cluster):
     for metric in ("router_replay_bytes_total", "router_trimmed_sessions_total", "storage_copied_bytes_total"):
         row(f"# {metric}: {cluster.total(metric)[0]}")
@@ -153,30 +146,33 @@ def report_recovery(cluster):
     row(f"# verify passes: {cluster.verifies()}")
 
 
-def wide(cluster):
-    """The same, while wide rows are rewritten beside the sale, so that it misses gigabytes."""
-    psql = ["psql", "-qXv", "ON_ERROR_STOP=1", cluster.urls[0], "-c"]
-    subprocess.run([*psql, "CREATE TABLE posters (id bigint PRIMARY KEY, image text NOT NULL)"], check=True)
-    subprocess.run([*psql, "INSERT INTO posters SELECT id, '' FROM generate_series(1, 1000) AS id"], check=True)
+def freeze(cluster):
+    """One subscriber is frozen for long, while wide rows of its range are rewritten, so that it misses gigabytes."""
+    options, psql = cluster.options, ["psql", "-qXv", "ON_ERROR_STOP=1", cluster.urls[0], "-c"]
+    subprocess.run([*psql, "CREATE TABLE posters (wall int, id int, image text, PRIMARY KEY (wall, id))"], check=True)
+    subprocess.run([*psql, "INSERT INTO posters SELECT 1, id, '' FROM generate_series(1, 200) AS id"], check=True)
     script = Path(cluster.directory, "posters.pgbench")
-    script.write_text("\\set id random(1, 1000)\nUPDATE posters SET image = repeat(md5(random()::text), 1000) WHERE id = :id\n")
-    command = ["pgbench", f"-nf{script}", "-c8", "-T9999", "--max-tries=9", f"-R{cluster.options.posters}", cluster.urls[0]]
+    update = "UPDATE posters SET image = repeat(md5(random()::text), 2000) WHERE wall = 1 AND id = :id"
+    script.write_text(f"\\set id random(1, 200)\n{update}\n")
+    command = ["pgbench", f"-nf{script}", "-c8", "-T9999", "--max-tries=9", f"-R{options.posters}", cluster.urls[0]]
     writer = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-    sister = replicas_by_range(cluster)[0][1]
 
-    def sisters_bytes():
-        metrics = urlopen(f"http://{sister['address']}/metrics").read().decode()
+    def received_bytes(process):
+        metrics = urlopen(f"http://{process['address']}/metrics").read().decode()
         return int(re.search(r"^\w*subscriber_received_bytes_total\S* (\d+)", metrics, re.MULTILINE)[1])
 
     @contextlib.contextmanager
     def missing(pids):
-        before = sisters_bytes()
+        before = received_bytes(sister)
         with frozen(pids):
             yield
-            row(f"# it missed {(sisters_bytes() - before) / 1e9:.2f} GB")
+            row(f"# it missed {(received_bytes(sister) - before) / 1e9:.2f} GB")
 
     try:
-        freeze(cluster, missing)
+        time.sleep(10)
+        victim, sister = sorted(cluster.processes("storage"), key=received_bytes)[-2:]
+        phases = frozen_and_back(cluster, victim, options.freeze_seconds, missing)
+        in_phases(cluster, [undisturbed(options.seconds), *phases, undisturbed(options.seconds)])
         assert writer.poll() is None, "the writer of wide rows failed"
     finally:
         writer.terminate()
@@ -265,7 +261,7 @@ def capacity(cluster):
 
 
 def main():
-    experiments = (capacity, journals, roles, laggards, freeze, wide, lost_range, restart, surge, steady)
+    experiments = (capacity, journals, roles, laggards, freeze, lost_range, restart, surge, steady)
     experiments = {experiment.__name__: experiment for experiment in experiments}
     summaries = "\n".join(f"{name:12}{experiment.__doc__}" for name, experiment in experiments.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=summaries, formatter_class=argparse.RawTextHelpFormatter)
@@ -276,7 +272,7 @@ def main():
     parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)
     numbers = dict(port=5544, gateways=2, journals=48, subscribers=12, accounts=200_000, events=40)
     numbers |= dict(rate=1000, seconds=20, turns=20, warm_up_seconds=8)
-    numbers |= dict(connections=400, freeze_seconds=600, surge_connections=4000, posters=250)
+    numbers |= dict(connections=400, freeze_seconds=600, surge_connections=4000, posters=60)
     for name, default in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
     options = parser.parse_args()
