@@ -128,12 +128,11 @@ def frozen_and_back(cluster, victim, seconds, hamper=frozen):
 
 
 def laggards(cluster):
-    """In quick turns with calm, ten subscribers are slowed to a tenth, or one is frozen. Then one needs a replay."""
-    firsts, phases = [replicas[0] for replicas in replicas_by_range(cluster)], []
-    pids = [first["pid"] for first in firsts]
-    for turn in range(cluster.options.turns):
-        for name, hamper in (("ten slowed", slowed(pids[-10:])), ("one frozen", frozen([pids[turn % len(pids)]]))):
-            phases += [undisturbed(2), (name, 2, hamper), undisturbed(1, "just after")]
+    """In turns with calm, ten subscribers are slowed to a tenth. Then one is frozen until it needs a replay."""
+    seconds, firsts, phases = cluster.options.seconds, [replicas[0] for replicas in replicas_by_range(cluster)], []
+    for _ in range(cluster.options.turns):
+        ten_slowed = ("ten slowed", seconds, slowed([first["pid"] for first in firsts[-10:]]))
+        phases += [undisturbed(seconds), ten_slowed, undisturbed(1, "just after")]
     in_phases(cluster, phases + frozen_and_back(cluster, firsts[0], 24))
 
 
@@ -221,12 +220,16 @@ def surge(cluster):
     crowd = Sale(cluster, start + 4, options.seconds - 1, 2 * 7 * options.rate, *crowd)
     pids = {role: [it["pid"] for it in cluster.processes(role)] for role in ROLES}
     pids["load generator"] = [steady.process.pid, crowd.process.pid]
+    claims = ('gateway_wait_microseconds_total{stage="claim"}', 'gateway_waits_total{stage="claim"}')
+    claims_before, stolen = cluster.total(*claims), stolen_seconds()
     crowd.sleep_until(1)
     before = {role: processor_seconds(pids[role]) for role in pids}
     time.sleep(options.seconds - 1)
     cores = {role: round((processor_seconds(pids[role]) - before[role]) / (options.seconds - 1), 1) for role in pids}
     offset, crowd, steady = crowd.start - steady.start, crowd.summary(), steady.summary()
     row(f"# the surge is from second {offset} to second {offset + options.seconds}, and used these cores: {cores}")
+    waited, waits = (now - then for now, then in zip(cluster.total(*claims), claims_before))
+    row(f"# a claim took {waited / max(waits, 1) / 1000:.0f} ms, and the host {stolen_seconds() - stolen:.0f} s")
     row(f"# errors: {crowd['errors']} in the crowd, {steady['errors']} otherwise")
     extra = {second["from_second"] + offset: second for second in crowd["timeline"]}
     row("second", FIGURES, "all_commits_per_s", "all_reads_per_s")
@@ -271,7 +274,7 @@ def main():
     parser.add_argument("--scenario", default="peak")
     parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)
     numbers = dict(port=5544, gateways=2, journals=48, subscribers=12, accounts=200_000, events=40)
-    numbers |= dict(rate=1000, seconds=20, turns=20, warm_up_seconds=8)
+    numbers |= dict(rate=1000, seconds=20, turns=4, warm_up_seconds=8)
     numbers |= dict(connections=400, freeze_seconds=600, surge_connections=4000, posters=60)
     for name, default in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
