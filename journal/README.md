@@ -19,6 +19,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
 - [Admission](admission.md): a gate that has yet to earn its keep
+- [Levelling off](levelling-off.md): why memory and disk kept growing, and what still does
 - [Cut links](cut-links.md): going around by way of a third machine
 - [The Raft log](the-raft-log.md): why we keep our own files
 - [A replica that comes back](a-replica-that-comes-back.md): keeping Raft safe with an empty or old disk

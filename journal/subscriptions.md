@@ -55,28 +55,6 @@ With all three replicas of a range frozen (`lost_range`, 300 subscribers), `psql
 Commits were held back from the second second, and reads of other ranges kept a median of 1.7 ms. No router passed 161 MiB. Two seconds after the
 thaw everything was as before.
 
-## Thirty minutes at a steady rate
-
-`run.py steady`, on the shared machine, whose stalls made many requests time out and moved memory in steps. MiB, summed over each role's processes.
-
-| minute | 5 | 10 | 15 | 20 | 25 | 29 |
-|---|---|---|---|---|---|---|
-| **48 journals, 12 subscribers, 300 commits/s** ([all figures](figures/steady-48-journals.csv)) | | | | | | |
-| routers' memory | 269 | 269 | 269 | 269 | 269 | 271 |
-| journals' memory | 4,695 | 4,641 | 4,705 | 4,769 | 4,844 | 4,951 |
-| storage's memory | 1,422 | 1,573 | 1,707 | 1,829 | 1,901 | 1,988 |
-| journals' disk | 543 | 678 | 705 | 840 | 849 | 945 |
-| **4 journals, 3 subscribers, 200 commits/s** ([all figures](figures/steady-4-journals.csv)) | | | | | | |
-| routers' memory | 116 | 116 | 115 | 139 | 165 | 167 |
-| journals' memory | 465 | 443 | 469 | 552 | 549 | 548 |
-| storage's memory | 772 | 856 | 941 | 985 | 1,062 | 1,106 |
-| journals' disk | 264 | 276 | 276 | 276 | 276 | 276 |
-
-The sequencer's disk stops at 27 MiB, and the live log of four journals stays at a few MiB. With four journals their disk is flat from the eighth minute.
-With 48 it is still rising, because at six commits a second each replica is still allocating the few files that it will recycle.
-**Storage's memory had not levelled off in either run.** The tables grow all the time, and its caches were far below their cap. The cap is
-what bounds it, and these runs did not reach it.
-
 ## What a cut costs
 
 Every cut is a packet to every subscriber, whether or not it has changes for it, because a replica may answer only for epochs that it knows are complete.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Draws the p99s of `run.py journals`, one CSV file for each rule. Needs matplotlib.
+"""Draws the output of `run.py journals` or `run.py steady`, one CSV file for each build. Needs matplotlib.
 
-    plot.py OUT.svg "wait for all=a.csv" "cuts=b.csv"
+    plot.py journals OUT.svg "wait for all=a.csv" "cuts=b.csv"
 """
 
 import csv
@@ -13,13 +13,10 @@ PAUSES = [f"{kind} {ms}" for kind in ("leader", "whole") for ms in (50, 500, 500
 COLOURS = ("#c4542c", "#2a6fb0", "#7fb2dd")
 
 
-def main(out, *series):
-    plt.rcParams.update({"svg.fonttype": "none", "axes.spines.top": False, "axes.spines.right": False})
+def journals(series):
     figure, panels = plt.subplots(2, sharex=True, figsize=(9, 6), layout="constrained")
     width = 0.8 / len(series)
-    for index, (label, path) in enumerate(argument.split("=") for argument in series):
-        with open(path) as lines:
-            rows = list(csv.DictReader(line for line in lines if not line.startswith("#")))
+    for index, (label, rows) in enumerate(series):
         for panel, kind in zip(panels, ("commit", "read")):
             column = f"{kind}_p99"
             calm = sorted(float(row[column]) for row in rows if row["run"] == "undisturbed")
@@ -31,7 +28,30 @@ def main(out, *series):
     panels[0].set(yscale="log", ylim=(1, None), title="48 journals, each paused 1% of the time")
     panels[0].legend(frameon=False, loc="upper left")
     panels[1].set_xticks(range(7), ["undisturbed"] + [pause.replace(" ", "\n") + " ms" for pause in PAUSES])
-    figure.savefig(out)
+    return figure
+
+
+def steady(series):
+    figure, panels = plt.subplots(1, 3, figsize=(9, 3), layout="constrained")
+    titles = {"storage_mib": "storage's memory", "journal_mib": "journals' memory", "journal_disk_mib": "journals' disk"}
+    for panel, (column, title) in zip(panels, titles.items()):
+        for (label, rows), colour in zip(series, COLOURS):
+            minutes, sizes = zip(*((int(row["second"]) / 60, int(row[column])) for row in rows))
+            panel.plot(minutes, sizes, label=label, color=colour)
+        panel.set(title=f"{title}, MiB", xlabel="minute", ylim=(0, None))
+    panels[0].legend(frameon=False, loc="lower right")
+    return figure
+
+
+def read(path):
+    with open(path) as lines:
+        return list(csv.DictReader(line for line in lines if not line.startswith("#")))
+
+
+def main(experiment, out, *series):
+    plt.rcParams.update({"svg.fonttype": "none", "axes.spines.top": False, "axes.spines.right": False})
+    series = [(label, read(path)) for label, path in (argument.split("=") for argument in series)]
+    {"journals": journals, "steady": steady}[experiment](series).savefig(out)
 
 
 if __name__ == "__main__":
