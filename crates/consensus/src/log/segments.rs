@@ -79,14 +79,15 @@ impl Segments {
             if previous.map(|last| (last.header.sequence, last.end)) != Some(segment.header.previous) {
                 runs.push((VecDeque::new(), Index::starting_at(&segment.header)));
             }
-            if runs.len() > 1 || runs.iter().any(|(_, index)| !index.is_whole()) {
-                tracing::warn!(
-                    "the log has a gap, from a crash or from corruption; the peers will make up for it"
-                );
-            }
             let (chain, index) = runs.last_mut().expect("a run was begun");
             segment.replay(disk, index)?;
             chain.push_back(segment);
+        }
+        // Earlier runs are as a rule just spare files, and a run is seldom whole before its last trim.
+        if runs.last().is_some_and(|(_, index)| !index.is_whole()) {
+            tracing::warn!(
+                "the log has a gap, from a crash or from corruption; the peers will make up for it"
+            );
         }
         let (chain, index) = runs.into_iter().rfind(|(_, index)| index.is_whole()).unwrap_or_default();
         let strays = files.iter().filter(|(id, _)| chain.iter().all(|segment| segment.file.id != *id));
