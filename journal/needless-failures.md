@@ -38,6 +38,10 @@ succeed take their share. Zero is not a promise. A row that changes in a range t
 The simulator's oracle said that a delta never passes a replacement. It now says that it does so only by a refresh, and
 checks every read at that refresh.
 
+It also brought a wrong answer, which a review found the same day. The columns of a read used to matter only against deltas, and SQL
+passed a table's columns for the entries of its indexes too. Compared by those, a unique entry that had come to mean another row looked
+unchanged, and a delta went to the old row. An entry is now read whole. The oracle sits below SQL, and believed the columns that it was given.
+
 ## A slow transaction on a busy table
 
 A checker forgot a change after 5 s, and then refused every older snapshot of that table, whichever rows it had touched.

@@ -191,6 +191,31 @@ fn a_snapshot_moves_past_a_change_to_columns_that_were_not_read() {
 }
 
 #[test]
+fn a_snapshot_does_not_move_past_a_unique_key_going_to_another_row() {
+    for addition in [
+        "UPDATE u SET n = n + 1 WHERE name = 'ann'",
+        "INSERT INTO u VALUES (3, 'ann', 1) ON CONFLICT (name) DO UPDATE SET n = u.n + 1",
+    ] {
+        tell(&format!(
+            "
+            a CREATE TABLE u (id int PRIMARY KEY, name text UNIQUE, n int)
+            a INSERT INTO u VALUES (1, 'ann', 0), (2, 'bob', 0)
+            a BEGIN; {addition}
+            b UPDATE u SET name = CASE id WHEN 1 THEN 'bob' ELSE 'ann' END
+            a COMMIT                                    => ERROR 40001"
+        ));
+    }
+    tell(
+        "
+        a CREATE TABLE u (id int PRIMARY KEY, name text UNIQUE, n int)
+        a INSERT INTO u VALUES (1, 'ann', 1), (2, 'bob', 2)
+        a BEGIN; SELECT n FROM u WHERE name = 'ann'
+        b BEGIN; UPDATE u SET name = CASE id WHEN 1 THEN 'bob' ELSE 'ann' END; UPDATE t SET note = 'x'; COMMIT
+        a UPDATE t SET note = 'y' WHERE id = 1          => ERROR 40001",
+    );
+}
+
+#[test]
 fn deltas_pass_one_another_down_to_the_bound() {
     tell(
         "

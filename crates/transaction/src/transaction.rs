@@ -31,7 +31,7 @@ pub enum Isolation {
 /// What the caller goes on to depend on. [`Columns`] converts to the usual case.
 #[derive(Clone, Copy, Debug)]
 pub enum Reading {
-    /// Which rows exist, and these columns of them.
+    /// Which rows exist, and these columns of them. A refresh may pass over a change to any other.
     Columns(Columns),
     /// The same, and the commit fails at any isolation level if they change: for a foreign key.
     Required(Columns),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use datum::Value;
 use futures_util::future::try_join;
 use protocol::message::read::Scan;
-use protocol::row::Filter;
+use protocol::row::{Columns, Filter};
 use protocol::{Key, KeyRange};
 use smallvec::SmallVec;
 use transaction::{Reading, Transaction};
@@ -32,6 +32,7 @@ pub struct Reader {
     pub order: Option<bool>,
     /// What it reads are index entries, which lead to the rows.
     pub indirect: bool,
+    /// Of the rows.
     pub reading: Reading,
     /// How many rows to ask each range for next.
     page: usize,
@@ -87,6 +88,15 @@ impl Reader {
                 return Ok(false);
             }
             fetch(transaction, std::slice::from_mut(self)).await?;
+        }
+    }
+
+    /// An entry does not have the table's columns. All of it matters, since it says which row is meant.
+    fn reading_of_index(&self) -> Reading {
+        match self.reading {
+            Reading::Columns(_) if self.indirect => Reading::Columns(Columns::ALL),
+            Reading::Required(_) if self.indirect => Reading::Required(Columns::ALL),
+            reading => reading,
         }
     }
 
@@ -163,7 +173,8 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         shares.push((reader.points.len(), scans.len() - before));
         keys.append(&mut reader.points);
     }
-    let (reading, is_followed) = (readers[0].reading, readers[0].indirect && readers[0].order.is_none());
+    let (reading, is_followed) =
+        (readers[0].reading_of_index(), readers[0].indirect && readers[0].order.is_none());
     let (rows, pages) = match (&keys[..], &scans[..]) {
         (keys, []) => (transaction.get(keys, reading).await?, Vec::new()),
         ([], scans) => (Vec::new(), transaction.scan(scans, reading).await?),
@@ -185,6 +196,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         reader.after_wave(points + scans);
     }
     if is_followed {
+        let reading = readers[0].reading;
         let entries = readers.iter_mut().flat_map(|reader| &mut reader.waiting).collect();
         Box::pin(follow(transaction, reading, entries)).await?;
     }

@@ -241,9 +241,12 @@ impl Execution<'_> {
             Some(update) if update.counters.is_empty() => (Columns::ALL, true),
             Some(update) => (update.looked_at, false),
         };
+        // All of an entry matters if it is followed, since it says which row is meant.
+        let follows = clause.update.is_some() && clause.arbiters.iter().any(|index| *index != 0);
+        let probed = if follows { Columns::ALL } else { columns };
         let keys: Vec<Key> = probes.iter().map(|probe| probe.1.clone()).collect();
         let (mut found, mut to_lock, mut to_follow) = (Vec::new(), Vec::new(), Vec::new());
-        for (&(index, key), stored) in probes.iter().zip(self.transaction.get(&keys, columns).await?) {
+        for (&(index, key), stored) in probes.iter().zip(self.transaction.get(&keys, probed).await?) {
             let Some(stored) = stored else {
                 to_lock.push(key.clone());
                 found.push(None);
