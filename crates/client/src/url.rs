@@ -61,6 +61,14 @@ impl FromStr for Url {
 }
 
 impl Url {
+    pub fn with_user(self, user: &str, password: &str) -> Url {
+        Url { user: user.into(), password: Some(password.into()), ..self }
+    }
+
+    pub fn with_database(self, database: &str) -> Url {
+        Url { database: database.into(), ..self }
+    }
+
     /// Where the server's Unix socket is, if the host is a directory.
     pub(crate) fn socket_path(&self) -> Option<String> {
         self.host.starts_with('/').then(|| format!("{}/.s.PGSQL.{}", self.host, self.port))

@@ -17,7 +17,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{History, Operation, Outcome, Status, Tables};
-use crate::workloads::{Call, bank, chores, families, guards, lists, names, seats, stock, tallies};
+use crate::workloads::{
+    Call, bank, chores, families, guards, lists, names, offices, prices, seats, stock, tallies, tenants,
+    tenures,
+};
 pub use report::Report;
 
 /// The promised two seconds, and half a second for the journey and for a busy machine's scheduler.
@@ -39,6 +42,7 @@ pub enum Promise {
     Counters,
     Locks,
     Constraints,
+    Catalog,
     Recovers,
     NoPanic,
     /// The on-sale, or another program that ran alongside, found something wrong.
@@ -259,5 +263,9 @@ pub fn check(history: &History) -> Vec<Violation> {
     check_workload!(Tallies, tallies);
     check_workload!(Families, families);
     check_workload!(Chores, chores);
+    check_workload!(Tenures, tenures);
+    check_workload!(Prices, prices);
+    check_workload!(Offices, offices);
+    check_workload!(Tenants, tenants);
     judge.violations
 }

@@ -43,7 +43,7 @@ enum Command {
         history: PathBuf,
         #[command(flatten)]
         clients: recorder::Clients,
-        /// One for each gateway. Tables named check_* are replaced
+        /// One for each gateway, as a superuser. Tables and roles named check_* are replaced
         #[arg(required = true)]
         urls: Vec<Url>,
     },
@@ -66,7 +66,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 std::thread::sleep(seconds);
                 Ok(())
             };
-            recorder::record(&urls, &clients, seconds, &Writer::create(&history)?, wait)?;
+            recorder::record(&urls, &urls, &clients, seconds, &Writer::create(&history)?, wait)?;
             judge(&history)
         }
         Command::Check { history } => judge(&history),

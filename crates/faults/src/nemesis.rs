@@ -85,8 +85,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     }
     let parsed =
         urls.iter().map(|url| url.parse().map_err(anyhow::Error::msg)).collect::<Result<Vec<_>>>()?;
+    let sockets: Vec<_> = parsed.iter().map(|url| nemesis.cluster.socket(url)).collect();
     let expected = Duration::from_secs(arguments.seconds.into());
-    recorder::record(&parsed, &arguments.clients, expected, &writer, || nemesis.rampage(expected))?;
+    recorder::record(&parsed, &sockets, &arguments.clients, expected, &writer, || nemesis.rampage(expected))?;
     nemesis.inspect()
 }
 
@@ -158,7 +159,9 @@ impl Nemesis<'_> {
         if let Err(error) = &recovery {
             self.accuse(Promise::Recovers, format!("after {kind_name} of {detail}: {error:#}"))?;
         }
-        let urls = victim.processes.iter().filter_map(|process| process.url.as_ref());
+        // A cut link is gone around, so it is no excuse even for the gateways at its ends.
+        let hit = victim.processes.iter().filter(|_| kind != Kind::CutLink);
+        let urls = hit.filter_map(|process| process.url.as_ref());
         let gateways_hit = urls.filter_map(|url| self.urls.iter().position(|known| known == url)).collect();
         self.writer.write(&Event::Fault(Fault {
             kind: kind_name,
@@ -171,8 +174,10 @@ impl Nemesis<'_> {
     }
 
     fn recover(&self, kind: Kind) -> Result<()> {
-        if kind == Kind::Reshape {
-            cluster::output(self.cluster.scale(2 * RECOVERY_SECONDS)?)?;
+        match kind {
+            Kind::Reshape => _ = cluster::output(self.cluster.scale(2 * RECOVERY_SECONDS)?)?,
+            Kind::RollingRestart => self.cluster.restart(2 * RECOVERY_SECONDS)?,
+            _ => {}
         }
         self.cluster.await_health(RECOVERY_SECONDS)?;
         // A bad block lies unnoticed until it is read. This reads them all, and the replica then has to mend itself.

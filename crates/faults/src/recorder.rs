@@ -3,6 +3,8 @@
 //! Invariant: every operation that was begun is in the history, whatever became of it. A client stays with one
 //! gateway, so that what one gateway acknowledges is soon read at another.
 
+mod errands;
+
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
@@ -16,7 +18,7 @@ use tokio::time::sleep;
 use crate::check::{Promise, Violation};
 use crate::history::{Event, Operation, Outcome, Status, Tables, Writer};
 use crate::transaction::Transaction;
-use crate::workloads::{self, Call, Sizes, chores, tallies};
+use crate::workloads::{self, Call, Sizes, chores, offices, tallies};
 
 const OPERATION_LIMIT: Duration = Duration::from_secs(15);
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
@@ -41,6 +43,9 @@ pub struct Clients {
 
 struct Recorder<'a> {
     urls: &'a [Url],
+    /// The same gateways, by their Unix sockets if those are known.
+    sockets: &'a [Url],
+    clerk_password: String,
     writer: &'a Writer,
     sizes: Sizes,
     last_id: Cell<i64>,
@@ -50,6 +55,7 @@ struct Recorder<'a> {
 
 struct Client {
     gateway: usize,
+    url: Url,
     probe: bool,
     connection: Option<Connection>,
 }
@@ -57,6 +63,7 @@ struct Client {
 /// Creates the tables, runs clients while `meanwhile` lasts, and reads the final state.
 pub fn record(
     urls: &[Url],
+    sockets: &[Url],
     clients: &Clients,
     expected: Duration,
     writer: &Writer,
@@ -64,6 +71,8 @@ pub fn record(
 ) -> Result<()> {
     let recorder = Recorder {
         urls,
+        sockets,
+        clerk_password: format!("{:x}", rand::random::<u128>()),
         writer,
         sizes: Sizes { rounds: (2 * expected.as_secs() as i64).clamp(8, 2000), gateways: urls.len() },
         last_id: Cell::new(0),
@@ -91,6 +100,7 @@ impl Recorder<'_> {
             try_join_all((0..count).map(|gateway| self.listen(gateway))),
             try_join_all((0..count).map(|gateway| self.relay(gateway, (gateway + 1) % count))),
             self.do_chores(),
+            self.run_errands(),
             async {
                 while !is_over() {
                     sleep(RETRY_PAUSE).await;
@@ -105,7 +115,9 @@ impl Recorder<'_> {
     async fn create_tables(&self) -> Result<()> {
         let url = &self.urls[0];
         let mut connection = Connection::open(url).await.with_context(|| format!("connecting to {url}"))?;
-        for statement in workloads::schema(self.sizes) {
+        for statement in
+            workloads::schema(self.sizes).into_iter().chain(offices::hire_clerk(&self.clerk_password))
+        {
             let began = Instant::now();
             while let Err(error) = within(RECOVERY_LIMIT, connection.run(&statement)).await {
                 if !error.is_retryable() || began.elapsed() > RECOVERY_LIMIT {
@@ -118,7 +130,7 @@ impl Recorder<'_> {
     }
 
     async fn work(&self, gateway: usize, pause_ms: u64) -> Result<()> {
-        let mut client = Client { gateway, probe: false, connection: None };
+        let mut client = self.client(gateway);
         while self.stopped_at.get().is_none() {
             let call = Call::draw(&mut self.random.borrow_mut(), self.last_id.get(), self.sizes);
             self.perform(&mut client, call).await?;
@@ -130,8 +142,7 @@ impl Recorder<'_> {
 
     /// Reads at one gateway the instant that another has acknowledged a write: freshness at its tightest.
     async fn relay(&self, from: usize, to: usize) -> Result<()> {
-        let [mut writer, mut reader] =
-            [from, to].map(|gateway| Client { gateway, probe: false, connection: None });
+        let [mut writer, mut reader] = [from, to].map(|gateway| self.client(gateway));
         while self.stopped_at.get().is_none() {
             self.perform(&mut writer, Call::Tallies(tallies::Call::Bump { tally: 0 })).await?;
             self.perform(&mut reader, Call::Tallies(tallies::Call::Read { tally: 0, totals: None })).await?;
@@ -143,35 +154,47 @@ impl Recorder<'_> {
     async fn do_chores(&self) -> Result<()> {
         for call in chores::Call::ROTA.into_iter().cycle().take_while(|_| self.stopped_at.get().is_none()) {
             let gateway = self.random.borrow_mut().random_range(0..self.urls.len());
-            self.perform(&mut Client { gateway, probe: false, connection: None }, Call::Chores(call)).await?;
+            self.perform(&mut self.client(gateway), Call::Chores(call)).await?;
             sleep(CHORE_PAUSE).await;
         }
         Ok(())
     }
 
-    /// Repeats one call, and goes on until it has succeeded once after the faults ended.
     async fn probe(&self, gateway: usize, call: tallies::Call) -> Result<()> {
-        let mut client = Client { gateway, probe: true, connection: None };
+        let mut client = Client { probe: true, ..self.client(gateway) };
+        let what = format!("{call:?} at {}", client.url);
+        self.keep_up(&what, PROBE_PAUSE, async || {
+            self.perform(&mut client, Call::Tallies(call.clone())).await
+        })
+        .await
+    }
+
+    /// Repeats `work`, and goes on until it has succeeded once after the faults ended.
+    async fn keep_up(
+        &self,
+        what: &str,
+        pause: Duration,
+        mut work: impl AsyncFnMut() -> Result<bool>,
+    ) -> Result<()> {
         loop {
             let after_faults = self.stopped_at.get().is_some();
-            if self.perform(&mut client, Call::Tallies(call.clone())).await? && after_faults {
+            if work().await? && after_faults {
                 return Ok(());
             }
             if self.is_overdue() {
-                let url = &self.urls[gateway];
-                return self.stalled(format!("{call:?} still fails at {url}, a minute after the last fault"));
+                return self.stalled(format!("{what} still fails, a minute after the last fault"));
             }
-            sleep(PROBE_PAUSE).await;
+            sleep(pause).await;
         }
     }
 
     /// Notes when a gateway answers nothing at all. It cannot be held to the read limit then.
     async fn listen(&self, gateway: usize) -> Result<()> {
-        let mut client = Client { gateway, probe: true, connection: None };
+        let mut client = self.client(gateway);
         let mut heard_at = self.writer.now();
         while self.stopped_at.get().is_none() {
             sleep(RETRY_PAUSE / 2).await;
-            let Some(mut connection) = self.connect(&mut client).await else { continue };
+            let Some(mut connection) = self.connect(&mut client).await? else { continue };
             if within(CONNECT_LIMIT, connection.run("")).await.is_ok() {
                 client.connection = Some(connection);
                 let span = std::mem::replace(&mut heard_at, self.writer.now())..heard_at;
@@ -184,8 +207,13 @@ impl Recorder<'_> {
     }
 
     /// Returns whether the call committed.
-    async fn perform(&self, client: &mut Client, mut call: Call) -> Result<bool> {
-        let Some(mut connection) = self.connect(client).await else { return Ok(false) };
+    async fn perform(&self, client: &mut Client, call: Call) -> Result<bool> {
+        Ok(self.attempt(client, call).await?.is_some_and(|operation| operation.outcome == Outcome::Committed))
+    }
+
+    /// Returns `None` if the client could not connect.
+    async fn attempt(&self, client: &mut Client, mut call: Call) -> Result<Option<Operation>> {
+        let Some(mut connection) = self.connect(client).await? else { return Ok(None) };
         let id = self.last_id.get() + 1;
         self.last_id.set(id);
         let began = self.writer.now();
@@ -200,16 +228,15 @@ impl Recorder<'_> {
             client.connection = Some(connection);
         }
 
-        let (committed, in_doubt) =
-            (outcome == Outcome::Committed, matches!(outcome, Outcome::InDoubt { .. }));
+        let in_doubt = matches!(outcome, Outcome::InDoubt { .. });
         let status = match server_id.filter(|_| in_doubt || id % STATUS_SAMPLE == 0) {
             Some(server_id) => Some(self.settle(&server_id, client.gateway).await),
             None => None,
         };
         let Client { gateway, probe, .. } = *client;
         let operation = Operation { id, gateway, span, call, outcome, marked, status, slowest_read, probe };
-        self.writer.write(&Event::Operation(operation))?;
-        Ok(committed)
+        self.writer.write(&Event::Operation(operation.clone()))?;
+        Ok(Some(operation))
     }
 
     /// Asks the other gateways in turn what became of a transaction, until one knows or says that none will.
@@ -249,16 +276,26 @@ impl Recorder<'_> {
         self.stalled(format!("the final state could not be read: {failure}"))
     }
 
-    /// Takes the client's connection, or makes one.
-    async fn connect(&self, client: &mut Client) -> Option<Connection> {
-        if client.connection.is_none() {
-            client.connection =
-                within(CONNECT_LIMIT, Connection::open(&self.urls[client.gateway])).await.ok();
+    fn client(&self, gateway: usize) -> Client {
+        Client { gateway, url: self.urls[gateway].clone(), probe: false, connection: None }
+    }
+
+    /// Takes the client's connection, or makes one. No fault is a reason to deny its role or its database.
+    async fn connect(&self, client: &mut Client) -> Result<Option<Connection>> {
+        if client.connection.is_some() {
+            return Ok(client.connection.take());
         }
-        if client.connection.is_none() {
-            sleep(RETRY_PAUSE).await;
+        match within(CONNECT_LIMIT, Connection::open(&client.url)).await {
+            Ok(connection) => return Ok(Some(connection)),
+            Err(error) if error.is_retryable() || error.is_disconnection() => {}
+            Err(error) => {
+                let evidence = format!("{} turned a client away: {error}", client.url);
+                self.writer
+                    .write(&Event::Violation(Violation { promise: Promise::HonestErrors, evidence }))?;
+            }
         }
-        client.connection.take()
+        sleep(RETRY_PAUSE).await;
+        Ok(None)
     }
 
     fn is_overdue(&self) -> bool {

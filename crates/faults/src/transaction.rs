@@ -84,6 +84,16 @@ impl<'a> Transaction<'a> {
         self.write(sql, parameters).await.map(drop)
     }
 
+    /// A statement with names in it, which no parameter can stand for.
+    pub async fn define(&mut self, sql: &str) -> Result<()> {
+        self.connection.run(sql).await.map(drop)
+    }
+
+    pub async fn define_alone(&mut self, sql: &str) -> Result<()> {
+        self.commit_sent = true;
+        self.define(sql).await
+    }
+
     /// Commits a transaction that wrote something, and leaves a mark by which to tell whether it did.
     pub async fn commit(&mut self) -> Result<()> {
         self.marked = true;
@@ -111,7 +121,8 @@ impl<'a> Transaction<'a> {
         match result {
             Ok(()) if self.rolled_back => Outcome::RolledBack,
             Ok(()) => Outcome::Committed,
-            Err(error) if self.commit_sent && error.leaves_doubt() => {
+            // A gateway that is draining says 57P01 only if it has done nothing.
+            Err(error) if self.commit_sent && error.leaves_doubt() && error.code() != "57P01" => {
                 Outcome::InDoubt { code: error.code().into() }
             }
             Err(error @ Error::Connection(_)) => {

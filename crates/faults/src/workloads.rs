@@ -9,9 +9,13 @@ pub mod families;
 pub mod guards;
 pub mod lists;
 pub mod names;
+pub mod offices;
+pub mod prices;
 pub mod seats;
 pub mod stock;
 pub mod tallies;
+pub mod tenants;
+pub mod tenures;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -24,7 +28,7 @@ const OPERATIONS_PER_ROUND: i64 = 1000;
 /// Few, so that rivals for one name, or one parent, run at the same time.
 const OPERATIONS_PER_RACE: i64 = 60;
 
-pub const TABLES: [&str; 13] = [
+pub const TABLES: [&str; 19] = [
     "check_marks",
     "check_lists",
     "check_accounts",
@@ -38,6 +42,12 @@ pub const TABLES: [&str; 13] = [
     "check_children",
     "check_parents",
     "check_pages",
+    "check_posters",
+    "check_steps",
+    "check_prices",
+    "check_office_0",
+    "check_office_1",
+    "check_register",
 ];
 
 #[derive(Clone, Copy)]
@@ -48,6 +58,10 @@ pub struct Sizes {
 }
 
 impl Sizes {
+    pub fn round(self, operations_so_far: i64) -> i64 {
+        operations_so_far / OPERATIONS_PER_ROUND % self.rounds
+    }
+
     fn races(self) -> i64 {
         self.rounds * OPERATIONS_PER_ROUND / OPERATIONS_PER_RACE
     }
@@ -66,6 +80,9 @@ pub fn schema(sizes: Sizes) -> Vec<String> {
         tallies::schema,
         families::schema,
         chores::schema,
+        tenures::schema,
+        prices::schema,
+        offices::schema,
     ];
     statements.extend(schemas.iter().flat_map(|schema| schema(sizes)));
     statements
@@ -82,11 +99,15 @@ pub enum Call {
     Tallies(tallies::Call),
     Families(families::Call),
     Chores(chores::Call),
+    Tenures(tenures::Call),
+    Prices(prices::Call),
+    Offices(offices::Call),
+    Tenants(tenants::Call),
 }
 
 impl Call {
     pub fn draw(random: &mut SmallRng, operations_so_far: i64, sizes: Sizes) -> Call {
-        let round = operations_so_far / OPERATIONS_PER_ROUND % sizes.rounds;
+        let round = sizes.round(operations_so_far);
         let race = operations_so_far / OPERATIONS_PER_RACE;
         match random.random_range(0..107) {
             0..35 => Call::Lists(lists::Call::draw(random, round)),
@@ -112,6 +133,10 @@ impl Call {
             Call::Tallies(call) => call.run(transaction).await,
             Call::Families(call) => call.run(transaction).await,
             Call::Chores(call) => call.run(transaction).await,
+            Call::Tenures(call) => call.run(transaction).await,
+            Call::Prices(call) => call.run(transaction).await,
+            Call::Offices(call) => call.run(transaction).await,
+            Call::Tenants(call) => call.run(transaction).await,
         }
     }
 
@@ -126,6 +151,10 @@ impl Call {
             Call::Tallies(_) => "tallies",
             Call::Families(_) => "families",
             Call::Chores(_) => "chores",
+            Call::Tenures(_) => "tenures",
+            Call::Prices(_) => "prices",
+            Call::Offices(_) => "offices",
+            Call::Tenants(_) => "tenants",
         }
     }
 
@@ -138,6 +167,9 @@ impl Call {
             Call::Families(families::Call::Adopt { .. } | families::Call::Delete { .. }) => {
                 Some(FOREIGN_KEY_VIOLATION)
             }
+            Call::Tenures(tenures::Call::Step { .. }) => Some(tenures::LOCK_LOST),
+            Call::Offices(offices::Call::Inspect { .. }) => Some(offices::NOT_ALLOWED),
+            Call::Tenants(tenants::Call::Trespass) => Some(tenants::NO_SUCH_DATABASE),
             _ => None,
         }
     }
@@ -150,6 +182,10 @@ const UNIQUE_VIOLATION: &str = "23505";
 /// Anything that is no number becomes -1, which no workload writes.
 pub fn numbers(text: &str) -> impl Iterator<Item = i64> {
     text.split_whitespace().map(|word| word.parse().unwrap_or(-1))
+}
+
+fn pair(row: client::Row) -> (i64, i64) {
+    (row.integer(0).unwrap_or(-1), row.integer(1).unwrap_or(-1))
 }
 
 fn snapshot_level(random: &mut SmallRng) -> Level {

@@ -280,6 +280,63 @@ fn a_large_write_is_seen_whole() {
 }
 
 #[test]
+fn a_large_write_that_queued_lands_once() {
+    let posted = || Story::new().call(0..5, Call::Chores(chores::Call::Post { poster: 3 }));
+    posted().ending_with("check_posters", &[[3, 1]]).breaks(&[]);
+    posted().ending_with("check_posters", &[[3, 2]]).breaks(&[NeverHalfApplied]);
+}
+
+#[test]
+fn an_advisory_lock_has_one_holder_and_is_lost_only_after_its_lease() {
+    let step = |tenure, number| Call::Tenures(tenures::Call::Step { tenure, number: Some(number) });
+    let lock = || Call::Tenures(tenures::Call::Lock { waits: true, got: true });
+    let overtaken =
+        || Story::new().call(0..1, lock()).call(0..1, lock()).call(1..2, step(1, 1)).call(2..3, step(2, 2));
+    overtaken().call(3..4, step(2, 3)).breaks(&[]);
+    overtaken().call(3..4, step(2, 2)).breaks(&[NoLostUpdate]);
+    overtaken().call(3..4, step(1, 3)).breaks(&[Locks]);
+    overtaken().call(3..15 * SECOND, step(1, 3)).failing("55000").breaks(&[]);
+    overtaken().call(3..4, step(1, 3)).failing("55000").breaks(&[Locks]);
+}
+
+#[test]
+fn a_delta_survives_a_new_title_but_not_a_new_price() {
+    let story = |prices: [i64; 2], title| {
+        Story::new()
+            .call(0..9, Call::Prices(prices::Call::Buy { row: 0, pause_ms: 0, prices: prices.to_vec() }))
+            .call(1..2, Call::Prices(prices::Call::Retitle { row: 0 }))
+            .call(3..4, Call::Prices(prices::Call::Reprice { row: 0, price_and_takings: Some((1, 0)) }))
+            .ending_with("check_prices", &[[0, 1, title, 1]])
+    };
+    story([1, 1], 1).breaks(&[]);
+    story([0, 0], 1).breaks(&[Counters]);
+    story([1, 0], 1).breaks(&[WholeSnapshots]);
+    story([1, 1], 0).breaks(&[NoLostUpdate]);
+}
+
+#[test]
+fn the_catalog_changes_with_its_transaction_at_every_gateway() {
+    let inspected = |grants, seen, default| {
+        let inspect = offices::Call::Inspect { office: 0, edition_and_granted: Some(seen), default };
+        let story = Story::new().call(0..1, Call::Offices(offices::Call::Change { office: 0, grants }));
+        story.call(2..3, Call::Offices(inspect))
+    };
+    inspected(true, (1, 1), Some(1)).breaks(&[]);
+    inspected(true, (1, 1), Some(0)).breaks(&[Catalog]);
+    inspected(true, (1, 1), None).failing("42501").breaks(&[Catalog]);
+    inspected(true, (0, 0), None).failing("42501").breaks(&[FreshReads]);
+    inspected(false, (1, 0), None).failing("42501").breaks(&[]);
+    inspected(false, (1, 0), Some(1)).breaks(&[Catalog]);
+}
+
+#[test]
+fn a_dropped_database_takes_no_more_writes() {
+    let trespass = || Story::new().call(0..1, Call::Tenants(tenants::Call::Trespass));
+    trespass().failing("3D000").breaks(&[]);
+    trespass().breaks(&[Catalog]);
+}
+
+#[test]
 fn a_fault_may_only_surface_as_a_retryable_error() {
     let failing = |code| Story::new().call(0..1, nothing_much()).failing(code);
     failing("40P01").breaks(&[]);

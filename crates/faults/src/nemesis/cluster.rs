@@ -1,4 +1,4 @@
-//! The cluster under test, handled as an operator would: by `plan`, `init`, `run`, `status`, `scale` and `verify`.
+//! The cluster under test, handled as an operator would: by `plan`, `init`, `run`, `status`, `scale` and the like.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -7,6 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use client::Url;
 use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use serde::Deserialize;
 
@@ -17,7 +18,7 @@ pub struct Status {
     pub processes: Vec<Process>,
 }
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct Process {
     pub node: u64,
     pub role: String,
@@ -80,6 +81,28 @@ impl Cluster {
         self.disk(self.machine_of(process)).join(format!("{}-{}", process.role, process.node))
     }
 
+    /// A gateway's Unix socket, unless its path would be too long for one.
+    pub fn socket(&self, gateway: &Url) -> Url {
+        let (mut url, directory) = (gateway.clone(), self.root.join(&gateway.host).display().to_string());
+        if directory.len() < 90 {
+            url.host = directory;
+        }
+        url
+    }
+
+    /// The machine's switch, which `status` does not list. Its gateway has no other way out.
+    pub fn switch(&self, machine: usize, status: &Status) -> Result<Process> {
+        let is_switch = |pid: &i32| {
+            let line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+            line.split(|byte| *byte == 0).nth(1) == Some(b"switch")
+        };
+        let pid = network::processes(machine)?.iter().map(|pid| pid.as_raw_nonzero().get()).find(is_switch);
+        ensure!(pid.is_some(), "{} has no switch", network::host(machine));
+        let mut neighbours = status.processes.iter().filter(|process| self.machine_of(process) == machine);
+        let url = neighbours.find_map(|process| process.url.clone());
+        Ok(Process { role: "switch".into(), machine: network::host(machine), pid, url, ..Process::default() })
+    }
+
     /// Where a copy of a disk may be kept.
     pub fn shelf(&self) -> PathBuf {
         self.root.join("shelf")
@@ -139,6 +162,13 @@ impl Cluster {
         command.arg(seconds.to_string()).arg(std::env::current_exe()?).arg("scale");
         command.arg("--file").arg(self.file()).arg("--dir").arg(self.disk(0));
         Ok(command)
+    }
+
+    pub fn restart(&self, seconds: u32) -> Result<()> {
+        let mut command = Command::new("timeout");
+        command.arg(seconds.to_string()).arg(std::env::current_exe()?).arg("restart");
+        command.arg("--dir").arg(self.disk(0));
+        output(command).map(drop)
     }
 
     pub fn verify(&self) -> Result<String> {

@@ -25,6 +25,8 @@ const FLURRY_BLOWS: usize = 60;
 const BLOCK_BYTES: usize = 4096;
 /// Long enough for the cluster to give a machine up for dead, and start replacing it.
 const LONG_OUTAGE: Duration = Duration::from_secs(45);
+/// Long enough for a gateway's sessions to lose their advisory locks.
+const EXILE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Kind {
@@ -42,6 +44,8 @@ pub enum Kind {
     LongOutage,
     /// Cut off from the other machines, both ways
     Isolate,
+    /// The same, for long enough to lose its advisory locks
+    Exile,
     /// Hears nothing, but is heard
     Deafen,
     /// Hears everything, but is not heard
@@ -62,6 +66,8 @@ pub enum Kind {
     Flurry,
     /// A flurry while the cluster grows or shrinks
     Reshape,
+    /// `ledgerline restart`, which drains each gateway
+    RollingRestart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -74,7 +80,12 @@ pub enum Target {
     Checker,
     Storage,
     Gateway,
+    Switch,
+    /// The switch of the sequencer's leader
+    LeaderSwitch,
     Machine,
+    /// A machine with a gateway
+    GatewayMachine,
     /// The machine of the sequencer's leader
     LeaderMachine,
     /// More than the promises of availability cover, like all that follow. The answers must still be right
@@ -108,28 +119,37 @@ impl fmt::Display for Victim {
 impl Target {
     pub fn choose(self, status: &Status, cluster: &Cluster, random: &mut SmallRng) -> Result<Victim> {
         let (role, leader) = match self {
-            Target::SequencerLeader | Target::LeaderMachine | Target::WholeSequencer => {
-                ("sequencer", Some(true))
-            }
+            Target::SequencerLeader
+            | Target::LeaderSwitch
+            | Target::LeaderMachine
+            | Target::WholeSequencer => ("sequencer", Some(true)),
             Target::SequencerFollower => ("sequencer", Some(false)),
             Target::JournalLeader | Target::WholeJournal => ("journal", Some(true)),
             Target::JournalFollower => ("journal", Some(false)),
             Target::Router => ("router", None),
             Target::Checker => ("checker", None),
             Target::Storage | Target::WholeRange => ("storage", None),
-            Target::Gateway | Target::Machine | Target::TwoMachines | Target::Everything => ("gateway", None),
+            _ => ("gateway", None),
         };
         let fits = |one: &&Process| one.role == role && leader.is_none_or(|leader| one.leader == leader);
         let chosen =
             status.processes.iter().filter(fits).choose(random).with_context(|| format!("no {self:?}"))?;
         let everywhere = 0..cluster.machines();
         let machines = match self {
-            Target::Machine => everywhere.choose_multiple(random, 1),
+            Target::Machine | Target::Switch => everywhere.choose_multiple(random, 1),
             Target::TwoMachines => everywhere.choose_multiple(random, 2),
             Target::Everything => everywhere.collect(),
-            Target::LeaderMachine => vec![cluster.machine_of(chosen)],
+            Target::LeaderMachine | Target::LeaderSwitch | Target::GatewayMachine => {
+                vec![cluster.machine_of(chosen)]
+            }
             _ => Vec::new(),
         };
+        if matches!(self, Target::Switch | Target::LeaderSwitch) {
+            return Ok(Victim {
+                processes: vec![cluster.switch(machines[0], status)?],
+                machines: Vec::new(),
+            });
+        }
         let range = chosen.ranges.choose(random);
         let is_hit = |one: &&Process| match self {
             _ if !machines.is_empty() => machines.contains(&cluster.machine_of(one)),
@@ -148,6 +168,7 @@ impl Kind {
         match self {
             Kind::Restart | Kind::Kill | Kind::Freeze => Target::value_variants().to_vec(),
             Kind::Calm | Kind::LongOutage => vec![Machine],
+            Kind::Exile => vec![GatewayMachine],
             Kind::Isolate | Kind::PowerOff => vec![Machine, LeaderMachine, TwoMachines],
             Kind::Deafen | Kind::Mute | Kind::CutLink | Kind::Lossy | Kind::FullDisk => {
                 vec![Machine, LeaderMachine]
@@ -156,7 +177,7 @@ impl Kind {
                 with_disks.into_iter().chain([Machine, LeaderMachine]).collect()
             }
             Kind::Corrupt => with_disks.to_vec(),
-            Kind::Flurry | Kind::Reshape => vec![Everything],
+            Kind::Flurry | Kind::Reshape | Kind::RollingRestart => vec![Everything],
         }
     }
 
@@ -189,6 +210,7 @@ impl Kind {
                 })?;
             }
             Kind::Isolate => sever(&outside, 100).and_then(|()| wait())?,
+            Kind::Exile => sever(&outside, 100).map(|()| sleep(EXILE))?,
             Kind::Deafen => network::drop_packets(&outside, inside, 100).and_then(|()| wait())?,
             Kind::Mute => network::drop_packets(inside, &outside, 100).and_then(|()| wait())?,
             Kind::CutLink => {
@@ -213,6 +235,8 @@ impl Kind {
                 network::heal(machines)?;
                 scaling.wait()?;
             }
+            // It is run as the recovery, since it breaks a promise if it fails.
+            Kind::RollingRestart => {}
         }
         network::heal(machines)
     }

@@ -26,6 +26,8 @@ pub enum Way {
     ForUpdate,
     /// Leaves it to the database to notice the phantom.
     Serializable,
+    /// Takes the transaction's kind of advisory lock, at READ COMMITTED.
+    Advisory,
 }
 
 pub fn schema(sizes: Sizes) -> Vec<String> {
@@ -49,6 +51,11 @@ impl Call {
         Call { guard: round * WAYS.len() as i64 + way as i64, way: WAYS[way], members_seen: None }
     }
 
+    /// The group has no row, and its lock is not that of the [`super::tenures`].
+    pub fn under_advisory_lock(round: i64) -> Call {
+        Call { guard: -1 - round, way: Way::Advisory, members_seen: None }
+    }
+
     pub async fn run(&mut self, transaction: &mut Transaction<'_>) -> client::Result<()> {
         let guard = [self.guard];
         let (level, first) = match self.way {
@@ -58,6 +65,7 @@ impl Call {
                 (Level::ReadCommitted, Some("SELECT id FROM check_guards WHERE id = $1 FOR UPDATE"))
             }
             Way::Serializable => (Level::Serializable, None),
+            Way::Advisory => (Level::ReadCommitted, Some("SELECT pg_advisory_xact_lock($1)")),
         };
         transaction.begin(level).await?;
         if let Some(sql) = first {
@@ -84,7 +92,7 @@ pub fn check(cases: &[Case<Call>], judge: &mut Judge) {
         {
             let promise = match way {
                 Way::BumpFirst | Way::BumpLast => Promise::Counters,
-                Way::ForUpdate => Promise::Locks,
+                Way::ForUpdate | Way::Advisory => Promise::Locks,
                 Way::Serializable => Promise::Serializable,
             };
             let (before, culprit) = (group[place.saturating_sub(1)], group[place]);
