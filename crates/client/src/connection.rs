@@ -119,7 +119,11 @@ impl Connection {
             match self.wire.receive().await? {
                 (tag, body) if tag == wanted => each(body),
                 (b'C', body) => outcome = outcome.map(|_| rows_touched(body)),
-                (b'E', body) => outcome = Err(server_error(body)),
+                (b'E', body) => match server_error(body) {
+                    // Its last word, which says more than the end of the connection will.
+                    error if error.is_disconnection() => return Err(error),
+                    error => outcome = Err(error),
+                },
                 (b'Z', status) => {
                     self.in_transaction = status != b"I";
                     return outcome;

@@ -1,7 +1,7 @@
 //! Judges a history against the promises.
 //!
 //! Invariant: an accusation is a proof. No correct database, however slow or unlucky, yields a history that is
-//! accused, except by the two promises that are about time.
+//! accused, except by the promises that are about time.
 //!
 //! First every operation's fate is settled from the mark that it left, or did not leave, in the final state. That is
 //! held against what its client was told. Then each workload checks its own calls, knowing which took effect.
@@ -25,6 +25,8 @@ pub use report::Report;
 
 /// The promised two seconds, and half a second for the journey and for a busy machine's scheduler.
 const READ_LIMIT_MICROSECONDS: u64 = 2_500_000;
+/// The promised second, less the journey.
+const DRAIN_MICROSECONDS: u64 = 900_000;
 
 /// As listed in `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +45,7 @@ pub enum Promise {
     Locks,
     Constraints,
     Catalog,
+    Drains,
     Recovers,
     NoPanic,
     /// The on-sale, or another program that ran alongside, found something wrong.
@@ -208,6 +211,20 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// A transaction that got as far as its mark was open, so a restart owed it the time to finish.
+    fn check_drain(&mut self, operation: &Operation, history: &History) {
+        let (Outcome::Failed { code, .. } | Outcome::InDoubt { code }) = &operation.outcome else { return };
+        let Operation { span, marked, .. } = operation;
+        let mut restarts = history.faults.iter().filter(|fault| fault.kind == "rolling-restart");
+        if *marked
+            && matches!(code.as_str(), "08006" | "57P01")
+            && span.end - span.start < DRAIN_MICROSECONDS
+            && restarts.any(|restart| restart.span.contains(&span.start))
+        {
+            self.accuse(Promise::Drains, format!("cut short by a rolling restart: {operation}"));
+        }
+    }
+
     fn check_read_time(&mut self, operation: &Operation, history: &History) {
         let Some(read) =
             operation.slowest_read.as_ref().filter(|read| read.end - read.start > READ_LIMIT_MICROSECONDS)
@@ -234,6 +251,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     for operation in &history.operations {
         judge.check_error(operation);
         judge.check_read_time(operation, history);
+        judge.check_drain(operation, history);
     }
     if history.final_state.is_none() {
         judge

@@ -2,6 +2,7 @@
 
 use super::Promise::*;
 use super::*;
+use crate::history::Fault;
 use crate::transaction::Level;
 use crate::workloads::lists::{Step, item};
 
@@ -355,6 +356,19 @@ fn a_read_is_answered_in_time_unless_its_own_gateway_is_silent() {
     waiting(3, 1).breaks(&[ReadLimit]);
     waiting(3, 0).breaks(&[]);
     waiting(10, 0).breaks(&[ReadLimit]);
+}
+
+#[test]
+fn a_rolling_restart_gives_an_open_transaction_a_second() {
+    let cut_short = |kind: &str, lasted| {
+        let mut story = Story::new().call(0..lasted, nothing_much()).with(|last| last.marked = true);
+        let (kind, [target, detail]) = (kind.into(), Default::default());
+        story.0.faults.push(Fault { kind, target, detail, span: 0..9 * SECOND, gateways_hit: Vec::new() });
+        story.failing("08006")
+    };
+    cut_short("kill", 1).breaks(&[]);
+    cut_short("rolling-restart", SECOND).breaks(&[]);
+    cut_short("rolling-restart", 1).breaks(&[Drains]);
 }
 
 #[test]
