@@ -19,13 +19,19 @@ merging all die as `wrong stream`, within the first 20 seeds, before any client 
 
 A storm seed averages 3.8 simulated seconds, 16,000 turns, 7 faults and 99 commits, and takes 61 ms of CPU. So 100,000
 took 15 minutes on 12 cores, of a machine whose load average was over 100. Clients are nearly idle between faults
-and crowd around them, since a commit costs turns and most bugs need one in flight. The profile is flat.
+and crowd around them, since a commit costs turns and most bugs need one in flight. The profile is flat: the agenda's heap, at 7%, is the most that could be won in one place.
 
 Two runs of 100,000 each found something new: one seed failed on ece5dda, and four on b348786, for two reasons. All
 five were stalls, and their causes are fixed below. Expect the next rule that is added to bring its own.
 
 A third, stopped after 65,000, found two more stalls. The fourth, on e224782, found two again, and the fifth a read that
-failed 70 ms too late. All are fixed below.
+failed 70 ms too late. Then 5 of 60,000 stalled, for four reasons. All are fixed below.
+
+**On fedf17b, 100,000 fresh seeds passed** (from 10,000,000). On 8de11d8 so did 15,000 more, and 3,000 each of `on-sale`, `failover`,
+`cut-link` and `nonsense`. It is the first clean run in eight, so expect rarer stalls to remain.
+
+A fix sends its seed down another path, so that seed's passing may prove nothing. Where the paths parted early, we switched the fix on
+only in mid-stall, and watched the stall end. That showed one plausible cure for the laggards, larger fetches, to be none.
 
 ## The bugs
 

@@ -78,7 +78,8 @@ commit with that code). Since c5ab4a2 the router asks all three replicas itself 
 time the two against each other. Since 5e5753d two followers are enough, if neither has logged a cut that the router lacks. I hoped that
 this would hide the leader's pauses from reads. It does when the leader stops between cuts, and on a quiet cluster. Under load a cut is
 nearly always in flight, and the p99.9 of 95 ms above shows a pause that was not hidden. Hiding those too would need followers to
-publish cuts, and then the leader's word would no longer be enough for the common case.
+publish cuts, and then the leader's word would no longer be enough for the common case. (A follower could first vouch for such a cut, and say so in
+every later testimony. That is a second round and a new rule of safety, and commits would stall all the same, so it is not built.)
 
 **Epochs stand still** while the sequencer is paused or cannot commit. Its pauses above voided no attempt.
 
