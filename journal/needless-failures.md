@@ -40,7 +40,8 @@ checks every read at that refresh.
 
 It also brought a wrong answer, which a review found the same day. The columns of a read used to matter only against deltas, and SQL
 passed a table's columns for the entries of its indexes too. Compared by those, a unique entry that had come to mean another row looked
-unchanged, and a delta went to the old row. An entry is now read whole. The oracle sits below SQL, and believed the columns that it was given.
+unchanged, and a delta went to the old row. An entry is now read whole. The oracle sits below SQL and could not know,
+so the simulated on-sale now swaps two unique keys under deltas. It finds either half of the bug within seven seeds.
 
 ## A slow transaction on a busy table
 

@@ -20,6 +20,8 @@ const SCHEMA: &str = "
     CREATE TABLE clubs (club int PRIMARY KEY);
     CREATE TABLE fans (fan bigserial PRIMARY KEY, name int UNIQUE, club int REFERENCES clubs, city int);
     CREATE TABLE stewards (steward int PRIMARY KEY, on_duty bool NOT NULL);
+    CREATE TABLE tills (till int PRIMARY KEY, role text UNIQUE, takings int NOT NULL);
+    INSERT INTO tills VALUES (0, 'open', 0), (1, 'spare', 0);
     INSERT INTO wallets SELECT n, 50 FROM generate_series(0, 3) n;
     INSERT INTO inventory VALUES (0, 6);
     INSERT INTO seats SELECT 0, n, NULL FROM generate_series(0, 7) n;
@@ -36,6 +38,7 @@ const AUDITS: &[&str] = &[
     "SELECT 'twice', name FROM fans GROUP BY name HAVING count(*) > 1",
     "SELECT 'orphan', fan FROM fans WHERE club NOT IN (SELECT club FROM clubs)",
     "SELECT 'index' WHERE (SELECT count(*) FROM fans WHERE city = 1) <> (SELECT count(*) FROM fans WHERE city + 0 = 1)",
+    "SELECT 'takings in spare till', till FROM tills WHERE role = 'spare' AND takings <> 0",
     "SELECT 'nobody on duty' WHERE NOT EXISTS (SELECT FROM stewards WHERE steward IN (0, 1, 2) AND on_duty)",
 ];
 
@@ -54,6 +57,7 @@ enum Errand {
     Membership,
     ChangeSchema,
     GoOffDuty,
+    Till,
 }
 
 const ERRANDS: &[Errand] = {
@@ -71,6 +75,7 @@ const ERRANDS: &[Errand] = {
         Membership,
         ChangeSchema,
         GoOffDuty,
+        Till,
     ]
 };
 
@@ -159,6 +164,7 @@ impl Buyer {
             Errand::Membership => self.membership().await,
             Errand::ChangeSchema => self.change_schema().await,
             Errand::GoOffDuty => self.go_off_duty().await,
+            Errand::Till => self.till().await,
         }
     }
 
@@ -304,6 +310,21 @@ impl Buyer {
         self.say(&format!("UPDATE stewards SET on_duty = {stays} WHERE steward = {steward}; COMMIT"))
             .await
             .map(drop)
+    }
+
+    /// A delta finds its row by a unique key, which may meanwhile go to another row.
+    async fn till(&mut self) -> Result<()> {
+        let swap =
+            "UPDATE tills t SET role = o.role, takings = o.takings FROM tills o WHERE o.till = 1 - t.till";
+        let statement = self.client.dice().pick(&[
+            swap,
+            swap,
+            "UPDATE tills SET takings = takings + 1 WHERE role = 'open'",
+            "INSERT INTO tills AS t VALUES (2, 'open', 0) ON CONFLICT (role) DO UPDATE SET takings = t.takings + 1",
+        ]);
+        self.begin().await?;
+        self.say(statement).await?;
+        self.say("COMMIT").await.map(drop)
     }
 
     async fn close(&mut self) -> Result<()> {
