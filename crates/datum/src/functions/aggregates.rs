@@ -200,7 +200,17 @@ fn float_moments(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()> 
         _ if x.is_finite() => 0.0,
         _ => f64::NAN,
     };
+    check_moments(state, row, &[deviation])?;
     fold(state, &[1.0.into(), x.into(), deviation.into()], add)
+}
+
+/// Finite values must not give an infinite product of deviations.
+fn check_moments(state: &[Value], row: &[Value], products: &[f64]) -> Result<()> {
+    let are_finite = state.iter().chain(row).all(|value| value.float().is_finite());
+    if are_finite && products.iter().any(|product| product.is_infinite()) {
+        return Err(Error::out_of_range("value"));
+    }
+    Ok(())
 }
 
 fn float_variance(state: &[Value], sample: bool) -> Option<f64> {
@@ -233,6 +243,7 @@ fn paired_moments(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()>
         state.get(side + 1).map_or(value * 0.0, |sum| value * (count + 1.0) - (sum.float() + value))
     });
     let scale = 1.0 / (count.max(1.0) * (count + 1.0));
+    check_moments(state, row, &[y * y * scale, x * x * scale, x * y * scale])?;
     fold(
         state,
         &[1.0, row[0].float(), row[1].float(), y * y * scale, x * x * scale, x * y * scale].map(Value::Float),

@@ -101,16 +101,16 @@ const INQUIRIES: &[&str] = &[
     "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(name, T, text) bool stable | text oid",
     "pg_has_role(T, text) bool stable | name oid",
     "pg_has_role(name, T, text) bool stable | name oid",
+    "pg_table_size,pg_indexes_size,pg_relation_size,pg_total_relation_size(regclass) int8 stable",
+    "pg_database_size(T) int8 stable | name oid",
+    "pg_tablespace_size(oid) int8 stable",
 ];
 
-/// Tools ask these about kinds of object that we have none of, or for sizes that no one node knows.
+/// Tools ask these about kinds of object that we have none of.
 const UNANSWERED: &[&str] = &[
     "pg_get_triggerdef,pg_get_ruledef(oid, bool?) text stable",
     "pg_get_partkeydef,pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
     "pg_get_function_sqlbody(oid) text stable",
     "pg_get_functiondef,pg_get_function_arguments,pg_get_function_identity_arguments,pg_get_function_result(oid) text stable",
     "shobj_description(oid, name) text stable",
-    "pg_table_size,pg_indexes_size,pg_relation_size,pg_total_relation_size(regclass) int8 stable",
-    "pg_database_size(T) int8 stable | name oid",
-    "pg_tablespace_size(oid) int8 stable",
 ];

@@ -4,6 +4,7 @@
 
 mod aggregates;
 mod arrays;
+mod groups;
 mod inquiries;
 mod json;
 mod networks;
@@ -50,6 +51,7 @@ fn comparisons(table: &mut Table) {
     }
     table.predicate("=", &pairs, |sides, _| Ok((sides[0] == sides[1]).into()));
     table.predicate("<>", &pairs, |sides, _| Ok((sides[0] != sides[1]).into()));
+    pairs.retain(|pair| pair[0] != Type::XID);
     table.predicate("<", &pairs, |sides, _| Ok((sides[0] < sides[1]).into()));
     table.predicate("<=", &pairs, |sides, _| Ok((sides[0] <= sides[1]).into()));
     table.predicate(">", &pairs, |sides, _| Ok((sides[0] > sides[1]).into()));

@@ -182,7 +182,14 @@ fn width_bucket(arguments: &[Value], _: &Call) -> Result<Value> {
             "width_bucket needs a positive count and two different, finite bounds",
         ));
     }
-    let bucket = (buckets * (x - low) / (high - low)).floor().clamp(-1.0, buckets) + 1.0;
+    let bucket = match if low < high { (x < low, x >= high) } else { (x > low, x <= high) } {
+        (true, _) => 0.0,
+        (_, true) => buckets + 1.0,
+        _ => (buckets * (x - low) / (high - low) + 1.0).trunc(),
+    };
+    if !bucket.is_finite() {
+        return Err(Error::unsupported("width_bucket with bounds so far apart"));
+    }
     integer(float_to_integer(bucket), Type::INT4)
 }
 
@@ -210,8 +217,12 @@ fn transcendentals(table: &mut Table) {
     table.scalar("ln(float8) float8", |x, _| Ok(domain::logarithm(x[0].float())?.ln().into()));
     table.scalar("log,log10(float8) float8", |x, _| Ok(domain::logarithm(x[0].float())?.log10().into()));
     table.scalar("pi() float8", |_, _| Ok(std::f64::consts::PI.into()));
-    table.scalar("degrees(float8) float8", |x, _| Ok((x[0].float() / 1_f64.to_radians()).into()));
-    table.scalar("radians(float8) float8", |x, _| Ok(x[0].float().to_radians().into()));
+    table.scalar("degrees(float8) float8", |x, _| {
+        float(x[0].float() / 1_f64.to_radians(), Type::FLOAT8, x[0].float().is_infinite(), true)
+    });
+    table.scalar("radians(float8) float8", |x, _| {
+        float(x[0].float().to_radians(), Type::FLOAT8, true, x[0].float() == 0.0)
+    });
     table.scalar("sin(float8) float8", |x, _| partial(x, f64::sin));
     table.scalar("cos(float8) float8", |x, _| partial(x, f64::cos));
     table.scalar("tan(float8) float8", |x, _| partial(x, f64::tan));

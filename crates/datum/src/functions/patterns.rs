@@ -1,6 +1,6 @@
 //! LIKE, SIMILAR TO and regular expressions.
 
-use regex_automata::util::captures::Captures;
+use std::ops::Range;
 
 use super::regex::compile;
 use super::{check_size, count, rows};
@@ -37,13 +37,11 @@ pub(super) fn define(table: &mut Table) {
     table
         .scalar("substring(text, text, text) text", |_, _| Err(Error::unsupported("SUBSTRING with SIMILAR")));
     table.scalar("regexp_substr(text, text) text", |all, _| {
-        Ok(matches(all, "")?.first().map(|found| &all[0].text()[whole(found)]).into())
+        Ok(matches(all, "")?.first().map(|found| &all[0].text()[found.clone()]).into())
     });
     table.scalar("regexp_instr(text, text) int4", |all, _| {
         Ok(count(
-            matches(all, "")?
-                .first()
-                .map_or(0, |found| all[0].text()[..whole(found).start].chars().count() + 1),
+            matches(all, "")?.first().map_or(0, |found| all[0].text()[..found.start].chars().count() + 1),
         ))
     });
     table.scalar("regexp_replace(text, text, text, text?) text", |all, _| replace(all).map(Value::from));
@@ -143,48 +141,47 @@ fn is_match(arguments: &[Value], flags: &str) -> Result<bool> {
 }
 
 /// The first match, or with the flag `g` all of them.
-fn matches(arguments: &[Value], flags: &str) -> Result<Vec<Captures>> {
+fn matches(arguments: &[Value], flags: &str) -> Result<Vec<Range<usize>>> {
     let (text, compiled) = (arguments[0].text(), compile(arguments[1].text(), flags)?);
     let (mut all, mut from) = (Vec::new(), Some(0));
-    while let Some(captures) = from.and_then(|from| compiled.find(text, from)) {
-        let found = whole(&captures);
+    while let Some(found) = from.and_then(|from| compiled.find(text, from)) {
         let step =
             if found.is_empty() { text[found.end..].chars().next().map(char::len_utf8) } else { Some(0) };
         from = step.filter(|_| flags.contains('g')).map(|step| found.end + step);
-        all.push(captures);
+        all.push(found);
     }
     Ok(all)
-}
-
-fn whole(captures: &Captures) -> std::ops::Range<usize> {
-    captures.get_match().expect("only matches are kept").range()
 }
 
 /// For each match its groups, or the whole of it if there are none.
 fn groups(arguments: &[Value], flags: &str) -> Result<Vec<Value>> {
     let (text, compiled) = (arguments[0].text(), compile(arguments[1].text(), flags)?);
-    let groups = |captures: &Captures| {
-        compiled.check_groups(text, captures)?;
-        let spans = captures.iter().skip(usize::from(captures.group_len() > 1));
-        Ok(spans.map(|span| span.map(|span| &text[span.range()])).collect())
+    let groups = |found| {
+        let spans = compiled.groups(text, found)?;
+        let shown = &spans[usize::from(spans.len() > 1)..];
+        Ok(shown.iter().map(|span| span.clone().map(|span| &text[span])).collect())
     };
-    matches(arguments, flags)?.iter().map(groups).collect()
+    matches(arguments, flags)?.into_iter().map(groups).collect()
 }
 
 fn replace(arguments: &[Value]) -> Result<String> {
     let (text, mut out, mut copied) = (arguments[0].text(), String::new(), 0);
-    for captures in matches(arguments, flags(arguments, 3))? {
-        out += &text[copied..whole(&captures).start];
-        copied = whole(&captures).end;
+    let compiled = compile(arguments[1].text(), flags(arguments, 3))?;
+    for found in matches(arguments, flags(arguments, 3))? {
+        out += &text[copied..found.start];
+        copied = found.end;
+        let mut spans = Vec::new();
         let mut template = arguments[2].text().chars().peekable();
         while let Some(character) = template.next() {
             match template.next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
                 None | Some('\\') => out.push(character),
-                Some('&') => out += &text[whole(&captures)],
+                Some('&') => out += &text[found.clone()],
                 Some(group) => {
-                    compile(arguments[1].text(), flags(arguments, 3))?.check_groups(text, &captures)?;
-                    let span = captures.get_group(group as usize - '0' as usize);
-                    out += span.map_or("", |span| &text[span.range()]);
+                    if spans.is_empty() {
+                        spans = compiled.groups(text, found.clone())?;
+                    }
+                    let span = spans.get(group as usize - '0' as usize).cloned().flatten();
+                    out += span.map_or("", |span| &text[span]);
                 }
             }
             check_size(1, out.len())?;
@@ -196,7 +193,7 @@ fn replace(arguments: &[Value]) -> Result<String> {
 /// An empty match at either end, or just after another match, does not split.
 fn split(arguments: &[Value]) -> Result<Vec<Value>> {
     let (text, mut parts, mut start) = (arguments[0].text(), Vec::new(), 0);
-    for found in matches(arguments, &format!("{}g", single(flags(arguments, 2))?))?.iter().map(whole) {
+    for found in matches(arguments, &format!("{}g", single(flags(arguments, 2))?))? {
         if found.end > start && found.start < text.len() {
             parts.push(text[start..found.start].into());
             start = found.end;

@@ -4,14 +4,14 @@
 //! and newlines are spelled out here, and what the engine lacks, such as backreferences, is refused.
 
 use std::cell::RefCell;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use regex_automata::meta::Regex;
-use regex_automata::util::captures::Captures;
 use regex_automata::{Anchored, Input, MatchKind};
-use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
+use regex_syntax::ast;
 
+use super::groups::{Part, Spans};
 use crate::{Error, Result, code};
 
 pub struct Compiled {
@@ -21,12 +21,10 @@ pub struct Compiled {
     first: Regex,
     /// Finds where matches from there end.
     every: Regex,
-    /// POSIX wants the longest of them, unless the first quantifier asks for the shortest.
-    is_greedy: bool,
-    /// As `every`, but it tries the alternatives that hold no group in the opposite order.
-    mirror: Option<Regex>,
-    /// A group is repeated in a way that POSIX and the engine read differently.
-    has_doubtful_groups: bool,
+    /// The engine's flags.
+    mode: &'static str,
+    group_count: usize,
+    parts: Part,
 }
 
 thread_local! {
@@ -47,33 +45,32 @@ pub fn compile(pattern: &str, flags: &str) -> Result<Rc<Compiled>> {
     })
 }
 
-fn invalid() -> Error {
+pub fn invalid() -> Error {
     Error::new(code::INVALID_REGULAR_EXPRESSION, "invalid regular expression")
 }
 
-fn refused(what: &str) -> Error {
+pub fn refused(what: &str) -> Error {
     Error::unsupported(format_args!("{what} in a regular expression"))
 }
 
 impl Compiled {
     fn new(pattern: &str, flags: &str) -> Result<Compiled> {
-        let translated = Translator::new(pattern, flags)?.translate()?;
-        let tree = ast::parse::Parser::new().parse(&translated).map_err(|_| invalid())?;
-        let build = |kind, tree: &Ast| {
+        let translator = Translator::new(pattern, flags)?;
+        let mode = if translator.has_lines { "(?m)" } else { "(?s)" };
+        let translated = translator.translate()?;
+        let build = |kind| {
             let config = Regex::config().match_kind(kind);
-            Regex::builder().configure(config).build(&tree.to_string()).map_err(|_| invalid())
+            Regex::builder().configure(config).build(&format!("{mode}{translated}")).map_err(|_| invalid())
         };
-        let mut mirror = tree.clone();
-        reverse_alternatives(&mut mirror);
-        let needs_mirror = has_group(&tree) && mirror != tree;
         Ok(Compiled {
             pattern: pattern.into(),
             flags: flags.into(),
-            first: build(MatchKind::LeftmostFirst, &tree)?,
-            every: build(MatchKind::All, &tree)?,
-            is_greedy: is_greedy(&tree).unwrap_or(true),
-            mirror: needs_mirror.then(|| build(MatchKind::All, &mirror)).transpose()?,
-            has_doubtful_groups: any(&tree, &repeats_doubtfully),
+            first: build(MatchKind::LeftmostFirst)?,
+            every: build(MatchKind::All)?,
+            mode,
+            // A literal parenthesis has been spelled as a number.
+            group_count: translated.matches('(').count() - translated.matches("(?").count(),
+            parts: Part::new(&ast::parse::Parser::new().parse(&translated).map_err(|_| invalid())?)?,
         })
     }
 
@@ -81,86 +78,16 @@ impl Compiled {
         self.first.is_match(text)
     }
 
-    pub fn find(&self, text: &str, from: usize) -> Option<Captures> {
-        let mut captures = self.first.create_captures();
-        self.first.search_captures(&Input::new(text).range(from..), &mut captures);
-        let found = captures.get_match()?;
-        let from_start = |end| Input::new(text).range(found.start()..end).anchored(Anchored::Yes);
-        let end = self.every.search_half(&from_start(text.len()).earliest(!self.is_greedy))?.offset();
-        if end != found.end() {
-            self.every.search_captures(&from_start(end), &mut captures);
-        }
-        Some(captures)
+    /// Of the matches that start first the longest, unless the first quantifier asks for the shortest.
+    pub fn find(&self, text: &str, from: usize) -> Option<Range<usize>> {
+        let start = self.first.search(&Input::new(text).range(from..))?.start();
+        let rest = Input::new(text).range(start..).anchored(Anchored::Yes);
+        Some(start..self.every.search_half(&rest.earliest(!self.parts.is_greedy()))?.offset())
     }
 
-    /// Where a match can be divided among its groups in several ways, POSIX prefers the longest
-    /// alternative and the engine the first. So the order of alternatives must have made no difference.
-    pub fn check_groups(&self, text: &str, captures: &Captures) -> Result<()> {
-        let disagrees = |(mirror, found): (&Regex, regex_automata::Match)| {
-            let mut other = mirror.create_captures();
-            mirror
-                .search_captures(&Input::new(text).range(found.range()).anchored(Anchored::Yes), &mut other);
-            other.iter().ne(captures.iter())
-        };
-        let is_doubtful = self.mirror.as_ref().zip(captures.get_match()).is_some_and(disagrees);
-        if is_doubtful || self.has_doubtful_groups { Err(refused("an ambiguous group")) } else { Ok(()) }
-    }
-}
-
-fn any(tree: &Ast, test: &impl Fn(&Ast) -> bool) -> bool {
-    test(tree)
-        || match tree {
-            Ast::Repetition(repeat) => any(&repeat.ast, test),
-            Ast::Group(group) => any(&group.ast, test),
-            Ast::Concat(parts) => parts.asts.iter().any(|part| any(part, test)),
-            Ast::Alternation(choices) => choices.asts.iter().any(|choice| any(choice, test)),
-            _ => false,
-        }
-}
-
-fn has_group(tree: &Ast) -> bool {
-    any(tree, &|part| matches!(part, Ast::Group(group) if group.is_capturing()))
-}
-
-/// POSIX reports the last turn alone, where the engine keeps what earlier turns captured. And it
-/// has its own ideas about empty turns, and about lazy quantifiers around or inside a group.
-fn repeats_doubtfully(tree: &Ast) -> bool {
-    let Ast::Repetition(repeat) = tree else { return false };
-    let is_optional_group =
-        |part: &Ast| matches!(part, Ast::Repetition(_) | Ast::Alternation(_)) && has_group(part);
-    let is_lazy = |part: &Ast| matches!(part, Ast::Repetition(repeat) if !repeat.greedy);
-    let may_be_empty = || Regex::new(&repeat.ast.to_string()).is_ok_and(|turn| turn.is_match(""));
-    let loops = repeat.op.kind != RepetitionKind::ZeroOrOne && any(&repeat.ast, &is_optional_group);
-    has_group(tree) && (loops || any(tree, &is_lazy) || may_be_empty())
-}
-
-fn reverse_alternatives(tree: &mut Ast) {
-    let is_plain = !has_group(tree);
-    match tree {
-        Ast::Repetition(repeat) => reverse_alternatives(&mut repeat.ast),
-        Ast::Group(group) => reverse_alternatives(&mut group.ast),
-        Ast::Concat(parts) => parts.asts.iter_mut().for_each(reverse_alternatives),
-        Ast::Alternation(choices) => {
-            choices.asts.iter_mut().for_each(reverse_alternatives);
-            if is_plain {
-                choices.asts.reverse();
-            }
-        }
-        _ => {}
-    }
-}
-
-/// None if the expression has no choice of lengths.
-fn is_greedy(tree: &Ast) -> Option<bool> {
-    match tree {
-        Ast::Alternation(_) => Some(true),
-        Ast::Repetition(repeat) => match repeat.op.kind {
-            RepetitionKind::Range(RepetitionRange::Exactly(_)) => is_greedy(&repeat.ast),
-            _ => Some(repeat.greedy),
-        },
-        Ast::Group(group) => is_greedy(&group.ast),
-        Ast::Concat(parts) => parts.asts.iter().find_map(is_greedy),
-        _ => None,
+    /// The whole of a match, and then its groups.
+    pub fn groups(&self, text: &str, whole: Range<usize>) -> Result<Spans> {
+        self.parts.groups(self.mode, text, whole, 1 + self.group_count)
     }
 }
 
@@ -214,7 +141,7 @@ impl Translator<'_> {
     }
 
     fn translate(mut self) -> Result<String> {
-        let mut out = String::from(if self.has_lines { "(?m)" } else { "(?s)" });
+        let mut out = String::new();
         while let Some(character) = self.next() {
             match character {
                 ' ' | '\t'..='\r' if self.ignores_spaces => {}

@@ -179,6 +179,10 @@ fn cutting(table: &mut Table) {
         Ok(characters(arguments[0].text(), 0..kept(arguments).0).into())
     });
     table.scalar("right(text, int4) text", |arguments, _| {
+        // PostgreSQL 15 overflows here.
+        if arguments[1].int() == i64::from(i32::MIN) {
+            return Err(Error::unsupported("right() of the lowest integer"));
+        }
         let (kept, length) = kept(arguments);
         Ok(characters(arguments[0].text(), length - kept..length).into())
     });
@@ -249,6 +253,9 @@ fn changing(table: &mut Table) {
         let (text, new, start) = (arguments[0].text(), arguments[1].text(), arguments[2].int());
         let length = arguments.get(3).map_or(new.chars().count() as i64, Value::int);
         let (before, after) = (window(1, Some(start - 1))?, window(start + length, None)?);
+        if start + length > i64::from(i32::MAX) {
+            return Err(Error::out_of_range("integer"));
+        }
         Ok([characters(text, before), new, characters(text, after)].concat().into())
     });
 }

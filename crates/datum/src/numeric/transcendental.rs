@@ -1,16 +1,22 @@
 //! Roots, powers and logarithms of `numeric`: worked out in fixed point with spare digits, then rounded.
 
-use std::f64::consts::{LN_10, LOG10_E};
+use std::f64::consts::LN_10;
 
 use num_bigint::BigInt;
 use num_traits::{Signed, Zero};
 
-use super::{Numeric, divide_rounding, inexact_scale, overflow, power_of_ten, shift};
+use super::{
+    MAX_WHOLE_DIGITS, Numeric, SIGNIFICANT_DIGITS, divide_rounding, inexact_scale, overflow, power_of_ten,
+    shift,
+};
 use crate::{Error, Result, code};
 
 const SPARE_DIGITS: i32 = 30;
 /// e to more than this is refused, as in PostgreSQL.
 const MAX_EXPONENT: f64 = 6000.0;
+/// log₁₀ e, to as many digits as PostgreSQL has when it chooses a scale.
+#[expect(clippy::approx_constant)]
+const DECADES_PER_E: f64 = 0.434_294_481_903_252;
 
 /// e^x, with `x` and the result scaled by `one`. Halving first makes the series converge quickly.
 fn exponential(x: &BigInt, one: &BigInt) -> BigInt {
@@ -40,6 +46,16 @@ fn logarithm(mut x: BigInt, one: &BigInt) -> BigInt {
         index += 2;
     }
     sum << doublings
+}
+
+/// `above / below` as the mantissa of a result. PostgreSQL works with only eight spare digits, so which way
+/// it rounds is in doubt within a few of their units of a tie. That is one result in a million.
+fn settle(above: BigInt, below: &BigInt, scale: i32) -> Result<Numeric> {
+    let from_tie = ((&above % below).abs() * 2_u32 - below.abs()).abs();
+    if from_tie * 1_000_000 < below.abs() {
+        return Err(Error::unsupported("a numeric result so nearly halfway between two last digits"));
+    }
+    Numeric::new(divide_rounding(above, below), scale)
 }
 
 fn invalid_power(message: &str) -> Error {
@@ -102,7 +118,8 @@ impl Numeric {
         if !self.is_finite() {
             return Ok(Numeric::from_outline(self.outline().exp()));
         }
-        raise_e(self.approximate(), &[self], |scale| self.mantissa_at(scale))
+        let estimate = self.approximate();
+        raise_e(estimate, exponential_scale(estimate, &[self]), |scale| self.mantissa_at(scale))
     }
 
     /// With more, one logarithm would hold up a gateway's thread for seconds.
@@ -137,7 +154,7 @@ impl Numeric {
             return Ok(self.clone());
         }
         let scale = inexact_scale(self.logarithm_magnitude()?, &[self]);
-        Numeric::new(self.logarithm_at(scale), scale)
+        settle(self.logarithm_at(scale + SPARE_DIGITS), &power_of_ten(SPARE_DIGITS), scale)
     }
 
     pub fn log(&self, base: &Numeric) -> Result<Numeric> {
@@ -151,7 +168,7 @@ impl Numeric {
         let working = scale + 2 * magnitudes.1.abs() + SPARE_DIGITS;
         let divisor = Some(base.logarithm_at(working)).filter(|divisor| !divisor.is_zero());
         let dividend = shift(self.logarithm_at(working), scale);
-        Numeric::new(divide_rounding(dividend, &divisor.ok_or_else(Error::division_by_zero)?), scale)
+        settle(dividend, &divisor.ok_or_else(Error::division_by_zero)?, scale)
     }
 
     pub fn power(&self, exponent: &Numeric) -> Result<Numeric> {
@@ -160,40 +177,62 @@ impl Numeric {
         if !self.is_finite() || !exponent.is_finite() {
             return Ok(Numeric::from_outline(self.approximate().powf(exponent.approximate())));
         }
-        let scale = inexact_scale(0, &[self]);
+        let (scale, times) = (inexact_scale(0, &[self]), exponent.approximate());
+        let is_int4 = !fractional && (i32::MIN.into()..=i32::MAX.into()).contains(&times);
         if self.is_zero() {
-            return Numeric::from(i64::from(exponent.is_zero())).round(scale);
+            return Numeric::from(i64::from(exponent.is_zero())).round(if is_int4 {
+                scale
+            } else {
+                SIGNIFICANT_DIGITS
+            });
         }
-        let times = exponent.approximate();
         // A whole power is exact, if it is of a size that can be worked out.
         if !fractional && times.abs() * self.mantissa().bits().max(self.scale() as u64) as f64 <= 1e6 {
             let (count, one) = (times.abs() as u32, power_of_ten(self.scale()));
             let (above, below) = if times < 0.0 { (one, self.mantissa()) } else { (self.mantissa(), one) };
-            return Numeric::new(divide_rounding(shift(above.pow(count), scale), &below.pow(count)), scale);
+            let (above, below) = (shift(above.pow(count), scale), below.pow(count));
+            // PostgreSQL too loses nothing in one step, or if there is at most one more digit.
+            let is_exact = (-1.0..=2.0).contains(&times) || (&above * 10_u32 % &below).is_zero();
+            return if is_exact {
+                Numeric::new(divide_rounding(above, &below), scale)
+            } else {
+                settle(above, &below, scale)
+            };
         }
-        self.check_decimals()?;
         let extra = exponent.significand().1.clamp(0, 1000);
         let product =
             |scale| shift(self.logarithm_at(scale + extra) * exponent.mantissa(), -extra - exponent.scale());
-        let estimate = Numeric::new(product(8), 8)?.approximate();
-        let magnitude = raise_e(estimate, &[self, exponent], product)?;
-        let is_int4 = !fractional && (i32::MIN.into()..=i32::MAX.into()).contains(&times);
-        let magnitude = if is_int4 { magnitude.round(scale)? } else { magnitude };
+        // The scale follows from an estimate, which has to be as rough as PostgreSQL's.
+        let rough = (8 - self.abs().logarithm_magnitude()?).max(0);
+        let estimate = shift(self.logarithm_at(rough) * exponent.mantissa(), -exponent.scale());
+        let estimate = Numeric::new(estimate, rough)?.approximate();
+        if is_int4 && (MAX_EXPONENT..f64::from(MAX_WHOLE_DIGITS) * LN_10).contains(&estimate) {
+            return Err(Error::unsupported("a power with so many digits"));
+        }
+        let scale = if is_int4 { scale } else { exponential_scale(estimate, &[self, exponent]) };
+        let magnitude = raise_e(estimate, scale, product)?;
         let odd = self.is_negative() && exponent.mantissa_at(0).bit(0);
         Ok(if odd { magnitude.negate() } else { magnitude })
     }
 }
 
-/// e^x, given an estimate of x and a way to get it at any scale.
-fn raise_e(estimate: f64, inputs: &[&Numeric], x_at: impl Fn(i32) -> BigInt) -> Result<Numeric> {
+/// Roughly log₁₀ e^x.
+fn decades_of_exponential(x: f64) -> i32 {
+    (x.clamp(-MAX_EXPONENT, MAX_EXPONENT) * DECADES_PER_E) as i32
+}
+
+fn exponential_scale(x: f64, inputs: &[&Numeric]) -> i32 {
+    inexact_scale(decades_of_exponential(x), inputs)
+}
+
+/// e^x at `scale`, given an estimate of x and a way to get it at any scale.
+fn raise_e(estimate: f64, scale: i32, x_at: impl Fn(i32) -> BigInt) -> Result<Numeric> {
     if estimate >= MAX_EXPONENT {
         return Err(overflow());
     }
-    let magnitude = (estimate.max(-MAX_EXPONENT) * LOG10_E) as i32;
-    let scale = inexact_scale(magnitude, inputs);
     if estimate <= -MAX_EXPONENT {
         return Numeric::ZERO.round(scale);
     }
-    let working = scale + magnitude.max(0) + SPARE_DIGITS;
-    Numeric::new(shift(exponential(&x_at(working), &power_of_ten(working)), scale - working), scale)
+    let working = scale + decades_of_exponential(estimate).max(0) + SPARE_DIGITS;
+    settle(exponential(&x_at(working), &power_of_ten(working)), &power_of_ten(working - scale), scale)
 }

@@ -73,11 +73,6 @@ const KNOWN: &[&str] = &[
     // The last bit depends on the C library.
     "cbrt(",
     "||/",
-    // The same number, with another count of trailing zeros.
-    "'1e-20'::numeric",
-    // PostgreSQL 15 overflows here.
-    "width_bucket(",
-    "right(",
     // An access list is text here.
     "acldefault(",
     // An empty "char" is not padded there.
