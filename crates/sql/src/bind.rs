@@ -61,6 +61,7 @@ pub struct Binder<'a> {
     needs_literals: bool,
     allow_deltas: bool,
     made_deltas: bool,
+    uses_row_type: bool,
     /// Within a view, what its names mean.
     view_sources: Option<Vec<ViewSource>>,
     /// The relations that the statement names, each with the slot of each of its places.
@@ -138,6 +139,7 @@ impl<'a> Binder<'a> {
             needs_literals: false,
             allow_deltas: false,
             made_deltas: false,
+            uses_row_type: false,
             view_sources: None,
             sources: Vec::new(),
             moments: None,
@@ -161,6 +163,7 @@ impl<'a> Binder<'a> {
 
     pub fn finish(mut self, mut query: Query, tag: &'static str) -> Result<Program> {
         self.settle_outputs(&mut query)?;
+        query.outputs.iter().try_for_each(|output| self.check_shown_type(output.value.ty))?;
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
         let columns =
             returns_rows.then(|| query.outputs.iter().map(|output| self.describe(output)).collect());

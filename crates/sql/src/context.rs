@@ -34,6 +34,8 @@ pub struct Context {
     /// The transaction has read something, so its level is fixed.
     pub has_snapshot: Cell<bool>,
     pub deferred: RefCell<Vec<Obligation>>,
+    /// A query is making rows that may never be fetched.
+    is_ahead_of_client: Cell<bool>,
 
     /// For `currval`, with the most recently used sequence last.
     pub sequence_values: RefCell<Vec<(Oid, i64)>>,
@@ -52,6 +54,14 @@ pub struct Revocable {
     pub read_only: bool,
     /// What SET CONSTRAINTS has said, in order: of which constraint or all, and whether it is deferred.
     pub constraint_modes: Vec<(Option<Oid>, bool)>,
+}
+
+pub struct AheadOfClient<'a>(&'a Context);
+
+impl Drop for AheadOfClient<'_> {
+    fn drop(&mut self) {
+        self.0.is_ahead_of_client.set(false);
+    }
 }
 
 impl Context {
@@ -83,6 +93,7 @@ impl Context {
             statement_time: Cell::new(0),
             has_snapshot: Cell::new(false),
             deferred,
+            is_ahead_of_client: Cell::new(false),
             sequence_values,
             notices,
         })
@@ -161,6 +172,17 @@ impl Context {
             ));
         }
         Ok(())
+    }
+
+    /// Side effects are refused until the guard is dropped.
+    pub fn get_ahead_of_client(&self) -> AheadOfClient<'_> {
+        self.is_ahead_of_client.set(true);
+        AheadOfClient(self)
+    }
+
+    pub fn check_effect(&self) -> Result<()> {
+        let what = "a side effect or SKIP LOCKED in a cursor whose rows must be made before they are fetched";
+        if self.is_ahead_of_client.get() { Err(Error::unsupported(what)) } else { Ok(()) }
     }
 
     pub fn is_deferred(&self, key: &ForeignKey) -> bool {

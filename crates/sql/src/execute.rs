@@ -38,6 +38,7 @@ use transaction::Transaction;
 pub use apply::{Change, Changes, apply, complete_row, unique_violation, write as write_rows};
 pub use effect::parse_snapshot;
 pub use foreign::{Obligation, Side, check_deferred, verify};
+pub use memory::Reservation;
 pub use reader::TableReader;
 pub use sequence::SequenceBlocks;
 

@@ -6,6 +6,7 @@
 mod alarm;
 mod control;
 pub(crate) mod foresight;
+mod rest;
 mod run;
 mod sink;
 mod template;
@@ -22,9 +23,10 @@ use protocol::{HashMap, Time};
 
 use self::alarm::Alarm;
 use self::control::Open;
+use self::rest::Rest;
 use self::run::Step;
 use self::sink::Sink;
-use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, FOUNDER};
+use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, FOUNDER, FOUNDER_NAME};
 use crate::context::Context;
 use crate::engine::{Statement, TIMEOUTS};
 use crate::failure::{Failure, Outcome};
@@ -45,7 +47,7 @@ pub enum Status {
 
 /// Dropping it rolls its transaction back.
 pub struct Session {
-    context: Context,
+    context: Rc<Context>,
     status: Status,
     open: Option<Open>,
     /// What the transaction has run, while that may all be run again: until the next Sync.
@@ -88,7 +90,7 @@ struct Portal {
     parameters: Vec<Value>,
     formats: Formats,
     /// Once it has run: the rows that have not been fetched, and how it ended.
-    rest: Option<(VecDeque<Vec<Value>>, Completion)>,
+    rest: Option<(Rest, Completion)>,
     /// It is a cursor WITH HOLD, which outlives its transaction.
     held: bool,
     /// The transaction that made it has committed.
@@ -110,7 +112,7 @@ struct Call<'a> {
 
 impl Session {
     pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
-        let context = Context::new(engine, process_id, startup)?;
+        let context = Rc::new(Context::new(engine, process_id, startup)?);
         let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
         Ok(Session {
             context,
@@ -146,8 +148,18 @@ impl Session {
 
     /// Goes into the database that the client named. Until then, the session is in the first.
     pub async fn enter_database(&mut self) -> Result<()> {
-        if !FIRST_DATABASE_NAMES.contains(&self.context.database_name.as_str()) {
-            self.context.database = self.fresh_catalog().await?.database_oid(&self.context.database_name)?;
+        let is_first = FIRST_DATABASE_NAMES.contains(&self.context.database_name.as_str());
+        if is_first && self.context.user == FOUNDER_NAME {
+            return Ok(());
+        }
+        let catalog = self.fresh_catalog().await?;
+        let context = Rc::get_mut(&mut self.context).expect("only a portal shares the context");
+        if !is_first {
+            context.database = catalog.database_oid(&context.database_name)?;
+        }
+        if !catalog.is_superuser(context.role(&catalog)) {
+            Rc::make_mut(&mut context.initial_settings).deny_superuser();
+            self.reset_settings();
         }
         Ok(())
     }
@@ -156,7 +168,7 @@ impl Session {
         let (context, engine) = (&self.context, &self.context.engine);
         let catalog =
             engine.aside(async |transaction| engine.catalog(transaction, context.database).await).await;
-        catalog.map_err(|failure| failure.into_error(&context.catalog(), context))
+        catalog.map_err(|failure| failure.into_error(&context.catalog(), &**context))
     }
 
     pub fn status(&self) -> Status {
@@ -374,9 +386,9 @@ impl Session {
             values.push(match bytes {
                 None => Value::Null,
                 Some(bytes) if parameter_formats.is_binary(place) => {
-                    datum::parse_binary(ty, bytes, &self.context)?
+                    datum::parse_binary(ty, bytes, &*self.context)?
                 }
-                Some(bytes) => datum::parse_text(ty, datum::utf8(bytes)?, &self.context)?,
+                Some(bytes) => datum::parse_text(ty, datum::utf8(bytes)?, &*self.context)?,
             });
         }
         self.add_portal(Portal {
@@ -416,7 +428,7 @@ impl Session {
     ) -> Result<()> {
         self.canceller.0.lower();
         let mut portal = self.portals.swap_remove(self.find_portal(portal)?);
-        let done = self.run_portal(&mut portal, max_rows as usize, sync_follows, client).await;
+        let done = self.run_portal(&mut portal, max_rows.into(), sync_follows, client).await;
         if self.open.is_some() || portal.held {
             self.portals.push(portal);
         }
@@ -426,7 +438,7 @@ impl Session {
     async fn run_portal(
         &mut self,
         portal: &mut Portal,
-        max_rows: usize,
+        max_rows: u64,
         is_last: bool,
         client: &mut dyn Client,
     ) -> Outcome<()> {
@@ -436,10 +448,17 @@ impl Session {
         };
         self.check_not_failed(statement)?;
         let mut sink = Sink::new(client, &portal.formats, false);
-        let (rows, completion) = match &mut portal.rest {
-            Some(rest) => rest,
+        let most = if max_rows == 0 { u64::MAX } else { max_rows };
+        let (rest, completion) = match &mut portal.rest {
+            Some(rest) => {
+                self.context.statement_time.set(self.context.engine.host.now_micros());
+                rest
+            }
             unstarted => {
-                sink.kept = (max_rows > 0).then(VecDeque::new);
+                if max_rows > 0 {
+                    sink.kept = Some(VecDeque::new());
+                    sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(max_rows);
+                }
                 let call = Call {
                     statement,
                     prepared: Some(&portal.prepared),
@@ -448,21 +467,24 @@ impl Session {
                 };
                 let completion = self.run_in_pipeline(call, &portal.prepared, &mut sink).await?;
                 let Some(rows) = sink.kept.take().filter(|_| portal.prepared.columns.is_some()) else {
-                    *unstarted = Some((VecDeque::new(), completion));
-                    client.complete(completion);
+                    let rest = sink.rest.take().unwrap_or_default();
+                    if rest.is_running() {
+                        client.suspended()
+                    } else {
+                        client.complete(completion)
+                    }
+                    *unstarted = Some((rest, completion));
                     return Ok(());
                 };
-                unstarted.insert((rows, completion))
+                unstarted.insert((rows.into(), completion))
             }
         };
-        let count = if max_rows == 0 { rows.len() } else { max_rows.min(rows.len()) };
-        let (completion, suspended) = (*completion, count == max_rows && count > 0);
-        let columns = portal.prepared.columns.as_deref().unwrap_or_default();
-        Box::pin(sink.send_all(rows.drain(..count), columns, &self.context)).await?;
+        let count =
+            Box::pin(self.fetch_rest(rest, most, portal.prepared.columns.as_deref(), &mut sink)).await?;
         match completion.tag {
-            _ if suspended => client.suspended(),
-            "SELECT" => client.complete(Completion { rows: Some(count as u64), ..completion }),
-            _ => client.complete(completion),
+            _ if count == most => client.suspended(),
+            "SELECT" => client.complete(Completion { rows: Some(count), ..*completion }),
+            _ => client.complete(*completion),
         }
         Ok(())
     }
@@ -487,7 +509,7 @@ impl Session {
 
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
         done.map_err(|failure: Failure| {
-            let error = failure.into_error(&self.context.catalog(), &self.context);
+            let error = failure.into_error(&self.context.catalog(), &*self.context);
             self.fail();
             error
         })

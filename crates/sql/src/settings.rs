@@ -167,6 +167,17 @@ impl Settings {
         Ok(())
     }
 
+    pub fn deny_superuser(&mut self) {
+        self.values.insert("is_superuser".into(), "off".into());
+    }
+
+    /// Whether they agree in all that a query's values commonly depend on.
+    pub fn give_the_answers_of(&self, other: &Settings) -> bool {
+        let is_own = |setting: &(&String, &String)| setting.0.contains('.');
+        self.for_plans == other.for_plans
+            && self.values.iter().filter(is_own).eq(other.values.iter().filter(is_own))
+    }
+
     pub fn search_path(&self) -> Rc<[String]> {
         self.search_path.clone()
     }

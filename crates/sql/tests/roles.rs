@@ -148,3 +148,12 @@ fn databases_share_nothing_but_roles() {
     );
     assert_eq!(World::new().connect_to("nowhere", "ledgerline").err().unwrap().code, "3D000");
 }
+
+#[test]
+fn a_role_is_told_only_of_its_own_rights() {
+    let mut world = World::new();
+    world.set_up("CREATE USER shop; CREATE TABLE open (id int); CREATE TABLE shut (id int); GRANT SELECT ON open TO shop");
+    let mut shop = world.connect_to("ledgerline", "shop").unwrap();
+    let text = "SELECT current_setting('is_superuser'), table_name FROM information_schema.tables WHERE table_schema = 'public'";
+    assert_eq!(world.ask(&mut shop, text), "off | open");
+}

@@ -256,3 +256,20 @@ fn the_rows_of_a_dropped_table_leave_storage() {
     });
     world.cluster.block_on(select(tidying, story));
 }
+
+#[test]
+fn a_portal_makes_only_the_rows_that_are_asked_for() {
+    let mut world = World::new();
+    let (session, mut out) = (&mut world.set_up("CREATE SEQUENCE s").session, Transcript::default());
+    world.cluster.block_on(async {
+        session.prepare("draw", "SELECT nextval('s') FROM generate_series(1, 9)", &[]).await.unwrap();
+        session.bind("p", "draw", &[], &Formats::default(), Formats::default()).await.unwrap();
+        session.execute("p", 1, false, &mut out).await.unwrap();
+        pipe(session, "SELECT nextval('s')", &[], &mut out).await.unwrap();
+        session.execute("p", 1, false, &mut out).await.unwrap();
+        session.sync(&mut out).await.unwrap();
+        pipe(session, "SELECT nextval('s')", &[], &mut out).await.unwrap();
+    });
+    out.lines.retain(|line| line.len() == 1);
+    assert_eq!(out.lines, ["1", "2", "3", "4"]);
+}

@@ -115,6 +115,9 @@ impl Binder<'_> {
         if let ("pg_typeof", [Expr { op: Op::Constant(_), ty: Type::UNKNOWN, .. }]) = (name, &arguments[..]) {
             return Ok(Expr::constant(Type::UNKNOWN.oid(), Type::REGTYPE));
         }
+        if let ("pg_typeof", [argument]) = (name, &arguments[..]) {
+            self.check_shown_type(argument.ty)?;
+        }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
             (Ok(function), _) => self.apply(function, arguments),
             (Err(_), Some(ty)) if arguments.len() == 1 => self.cast(arguments.remove(0), ty, NO_MODIFIER),

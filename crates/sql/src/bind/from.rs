@@ -65,9 +65,13 @@ impl Binder<'_> {
 
     fn named_source(&mut self, written: &ast::RangeVar) -> Result<(Plan, Relation)> {
         let name = Name::of(written);
-        let relation = |columns| Relation { name: name.name.into(), columns, ..Relation::default() };
+        let relation =
+            |columns| Relation { name: name.name.into(), columns, has_row_type: true, ..Relation::default() };
         if let Some(query) = self.cte_reference(name)? {
-            return Ok((query.plan, Relation { is_constant: true, ..relation(query.outputs) }));
+            return Ok((
+                query.plan,
+                Relation { is_constant: true, has_row_type: false, ..relation(query.outputs) },
+            ));
         }
         if let Some(table) = system::find(name, &self.search_path) {
             let first = self.slots.len();
@@ -75,9 +79,11 @@ impl Binder<'_> {
                 name: name.into(),
                 value: Expr::slot(self.new_slot(name), ty),
             };
+            let mut columns: Vec<_> = table.columns.iter().map(column).collect();
+            let hidden_column = columns.pop_if(|last| last.name == "tableoid");
             return Ok((
                 Plan::leaf(Node::System { table, first }),
-                relation(table.columns.iter().map(column).collect()),
+                Relation { hidden_column, ..relation(columns) },
             ));
         }
         let frozen =
@@ -142,7 +148,13 @@ impl Binder<'_> {
         let mut indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
         self.needs_literals |= indexed.any(|expr| expr.any(&mut |part| part.as_constant().is_some()));
         let columns = self.column_slots(&layout.table, name);
-        Relation { name: name.into(), columns, table: Some((layout, first)), ..Relation::default() }
+        Relation {
+            name: name.into(),
+            columns,
+            table: Some((layout, first)),
+            has_row_type: true,
+            ..Relation::default()
+        }
     }
 
     pub(super) fn column_slots(&mut self, table: &crate::catalog::Table, qualifier: &str) -> Vec<Output> {

@@ -46,6 +46,10 @@ pub struct Relation {
     pub columns: Vec<Output>,
     /// Within a view: those that were added after it was made, which only a whole row shows.
     pub later_columns: Vec<Output>,
+    /// A system table's `tableoid`, which only its name shows.
+    pub hidden_column: Option<Output>,
+    /// It is a table or a view, whose whole row has a type of its own in PostgreSQL.
+    pub has_row_type: bool,
     /// Its columns are shown through a join, and here only by their qualified names.
     pub qualified_only: bool,
     /// If it is a table: the table, and the slot of its first column.
@@ -60,6 +64,10 @@ pub struct Relation {
 }
 
 impl Relation {
+    fn nameable(&self) -> impl Iterator<Item = &Output> {
+        self.columns.iter().chain(&self.hidden_column)
+    }
+
     pub fn as_record(&self) -> Expr {
         let columns = || self.columns.iter().chain(&self.later_columns);
         // An alias does not rename the fields of a table's row.
@@ -147,6 +155,7 @@ impl Binder<'_> {
         if relation.is_scalar {
             return Ok(relation.columns[0].value.clone());
         }
+        self.uses_row_type |= relation.has_row_type;
         let record = relation.as_record();
         let level = self.levels.iter_mut().rfind(|level| level.relations.iter().any(|own| own.name == name));
         level
@@ -154,6 +163,16 @@ impl Binder<'_> {
             .into_iter()
             .for_each(|level| level.whole_rows.push(relation.clone()));
         Ok(record)
+    }
+
+    /// A table's whole row is a `record` here, so its type must not show.
+    pub(super) fn check_shown_type(&self, ty: Type) -> Result<()> {
+        if self.uses_row_type && ty.element().unwrap_or(ty) == Type::RECORD {
+            return Err(
+                Error::unsupported("the type of a table's row").with_hint("Cast it to text, or use to_json.")
+            );
+        }
+        Ok(())
     }
 
     pub(super) fn column(&mut self, names: &[&str]) -> Result<Expr> {
@@ -164,12 +183,13 @@ impl Binder<'_> {
             _ => Error::new(code::UNDEFINED_COLUMN, format!("column {name} does not exist")),
         };
         match *names {
-            [.., relation, name] => only_match(self.relation(relation)?.columns.iter(), name)?
+            [.., relation, name] => only_match(self.relation(relation)?.nameable(), name)?
                 .map(|column| column.value.clone())
                 .ok_or_else(|| missing(format!("{relation}.{name}"))),
             [name] => {
                 for level in self.levels.iter().rev() {
-                    if let Some(column) = only_match(unqualified(&level.relations), name)? {
+                    let hidden = level.relations.iter().flat_map(|relation| &relation.hidden_column);
+                    if let Some(column) = only_match(unqualified(&level.relations).chain(hidden), name)? {
                         return Ok(column.value.clone());
                     }
                 }

@@ -18,6 +18,7 @@ pub const ROLES: Oid = 1;
 pub const EVERYONE: Oid = 9;
 /// The first superuser, who owns all that no other role does.
 pub const FOUNDER: Oid = 10;
+pub const FOUNDER_NAME: &str = "ledgerline";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Role {
@@ -38,7 +39,7 @@ impl Role {
         let grants = BTreeMap::from([(PUBLIC_SCHEMA, Privileges::USAGE)]);
         [
             Role { oid: EVERYONE, name: "public".into(), grants, ..Role::default() },
-            Role { oid: FOUNDER, name: "ledgerline".into(), superuser: true, login: true, ..Role::default() },
+            Role { oid: FOUNDER, name: FOUNDER_NAME.into(), superuser: true, login: true, ..Role::default() },
         ]
     }
 }

@@ -15,6 +15,7 @@ impl Execution<'_> {
             return Ok(Value::Null);
         }
         let (context, engine) = (self.context, &self.context.engine);
+        context.check_effect()?;
         Ok(match effect {
             Effect::NextValue
             | Effect::CurrentValue

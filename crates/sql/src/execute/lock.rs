@@ -35,6 +35,10 @@ impl Execution<'_> {
             };
             wanted -= taken.len();
             for place in taken {
+                // A row that is never fetched would be kept from the rivals that it is meant for.
+                if lock.wait == LockWait::Skip {
+                    self.context.check_effect()?;
+                }
                 self.emit_row(&input.live, rows.row(place)).await;
             }
             rows.restore(last);

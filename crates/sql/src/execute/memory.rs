@@ -5,6 +5,7 @@ use std::cell::Cell;
 use datum::{Error, Result, Value, code};
 
 use super::Execution;
+use crate::context::Context;
 use crate::expression::Slot;
 
 /// Gives its bytes back when dropped.
@@ -16,11 +17,7 @@ pub struct Reservation<'a> {
 
 impl Execution<'_> {
     pub fn reservation(&self) -> Reservation<'_> {
-        Reservation {
-            total: &self.memory_bytes,
-            limit: self.context.settings().statement_memory_bytes,
-            bytes: 0,
-        }
+        Reservation::new(&self.memory_bytes, self.context)
     }
 
     /// Somewhere to set aside the values of `slots`.
@@ -29,7 +26,11 @@ impl Execution<'_> {
     }
 }
 
-impl Reservation<'_> {
+impl<'a> Reservation<'a> {
+    pub fn new(total: &'a Cell<usize>, context: &Context) -> Self {
+        Reservation { total, limit: context.settings().statement_memory_bytes, bytes: 0 }
+    }
+
     pub fn add(&mut self, bytes: usize) -> Result<()> {
         self.bytes += bytes;
         self.total.set(self.total.get() + bytes);

@@ -109,6 +109,9 @@ impl Session {
 
     /// Ends the transaction, whether or not it commits.
     pub(super) async fn commit(&mut self) -> Outcome<()> {
+        if self.portals.iter().any(|portal| portal.held && !portal.committed) {
+            Box::pin(self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
+        }
         let Some(open) = &self.open else { return Ok(()) };
         let committed = async {
             if !self.context.deferred.borrow().is_empty() {

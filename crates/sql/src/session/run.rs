@@ -9,6 +9,7 @@ use std::task::Poll;
 use datum::{Error, Value, code};
 use transaction::Transaction;
 
+use super::rest::Rest;
 use super::sink::Sink;
 use super::{Call, Prepared, Session, Status};
 use crate::context::Context;
@@ -108,12 +109,22 @@ impl Session {
         if let Some(open) = self.open.as_mut().filter(|_| !is_alone) {
             open.foresight.before(call.statement, call.parameters, &transaction);
         }
+        if program.writes && !self.portals.is_empty() {
+            Box::pin(self.run_portals_ahead()).await?;
+        }
         let context = &self.context;
-        let rows = self.as_statement(&transaction, &program, async |program| {
-            sink.retract();
-            stream(context, &transaction, program, call.parameters, sink).await
+        let rows = Some(match sink.wanted {
+            Some(most) if !program.writes => {
+                Box::pin(self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
+            }
+            _ => {
+                self.as_statement(&transaction, &program, async |program| {
+                    sink.retract();
+                    stream(context, &transaction, program, call.parameters, sink).await
+                })
+                .await?
+            }
         });
-        let rows = Some(rows.await?);
         self.open.iter_mut().for_each(|open| open.foresight.after(call.statement, &transaction));
         Ok(Completion { tag: program.tag, rows })
     }
@@ -196,7 +207,9 @@ impl Session {
             }
         };
         let is_rolled_back = matches!(&call.statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
-        self.history = history.filter(|_| !call.is_last && self.open.is_some() && !is_rolled_back);
+        let is_paused = sink.rest.as_ref().is_some_and(Rest::is_running);
+        self.history =
+            history.filter(|_| !call.is_last && self.open.is_some() && !is_rolled_back && !is_paused);
         if let Some(history) = &mut self.history {
             history.push(Step {
                 prepared: prepared.clone(),
@@ -267,7 +280,15 @@ async fn stream(
     // The rows of a write stay unsent, since it may yet fail or be run again.
     let (holds_rows, mut memory) = (program.writes || sink.kept.is_some(), execution.reservation());
     program.columns.iter().for_each(|columns| sink.begin(columns));
-    while cursor.next().await? {
+    // PostgreSQL would pause a query that only locks. Here it may have to start again, so it cannot.
+    let (wanted, mut ahead) = (sink.wanted.filter(|_| !program.ctes.iter().any(|cte| cte.writes)), None);
+    loop {
+        if wanted == Some(count) {
+            ahead = Some(context.get_ahead_of_client());
+        }
+        if !cursor.next().await? {
+            break;
+        }
         count += 1;
         let Some(columns) = &program.columns else { continue };
         execution.output(&mut row).await?;
@@ -278,6 +299,7 @@ async fn stream(
             sink.client.flush().await?;
         }
     }
+    drop(ahead);
     execution.finish().await?;
     Ok(count)
 }

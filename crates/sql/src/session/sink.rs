@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, Hasher};
 
 use datum::{Result, Value};
 
+use super::rest::Rest;
 use crate::context::Context;
 use crate::{Client, Formats, OutputColumn};
 
@@ -15,6 +16,10 @@ pub struct Sink<'a> {
     describes: bool,
     /// If present, rows are put here instead of being sent.
     pub kept: Option<VecDeque<Vec<Value>>>,
+    /// If present, the client asks for only so many rows of a query for now.
+    pub wanted: Option<u64>,
+    /// The query, if it was paused after those.
+    pub rest: Option<Rest>,
     /// If present, sums up the rows, to tell whether a second run gave the same.
     pub digest: Option<u64>,
     start: u64,
@@ -22,7 +27,16 @@ pub struct Sink<'a> {
 
 impl<'a> Sink<'a> {
     pub fn new(client: &'a mut dyn Client, formats: &'a Formats, describes: bool) -> Sink<'a> {
-        Sink { start: client.position(), client, formats, describes, kept: None, digest: None }
+        Sink {
+            start: client.position(),
+            client,
+            formats,
+            describes,
+            kept: None,
+            wanted: None,
+            rest: None,
+            digest: None,
+        }
     }
 
     pub fn begin(&mut self, columns: &[OutputColumn]) {

@@ -49,8 +49,8 @@ impl Session {
             return Ok(None);
         };
         let value = |(literal, &ty): (&&str, &Type)| match literal.contains('\'') {
-            true => datum::parse_text(ty, &literal.replace("''", "'"), &self.context).ok(),
-            false => datum::parse_text(ty, literal, &self.context).ok(),
+            true => datum::parse_text(ty, &literal.replace("''", "'"), &*self.context).ok(),
+            false => datum::parse_text(ty, literal, &*self.context).ok(),
         };
         let values = literals.iter().zip(&program.parameters).map(value).collect::<Option<_>>();
         Ok(values.map(|values| {

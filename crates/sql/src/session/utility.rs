@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use datum::{Error, NO_MODIFIER, Result, Type, code};
 
+use super::rest::Rest;
 use super::sink::Sink;
 use super::{Call, Portal, Prepared, Session, Status};
 use crate::bind::Binder;
@@ -104,6 +105,7 @@ impl Session {
             }
             Syntax::ConstraintsSetStmt(set) => self.set_constraints(set).await?,
             Syntax::CopyStmt(statement) => {
+                self.run_portals_ahead().await?;
                 let transaction = self.load_catalog().await?;
                 let rows = self
                     .interruptible(copy::run(&self.context, &transaction, statement, sink.client))
@@ -111,6 +113,7 @@ impl Session {
                 return Ok(Completion { tag: "COPY", rows: Some(rows) });
             }
             Syntax::CreateTableAsStmt(create) => {
+                self.run_portals_ahead().await?;
                 self.queue_for_catalog().await?;
                 let (transaction, program) = self.plan(call).await?;
                 let created =
@@ -123,6 +126,7 @@ impl Session {
     }
 
     async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
+        self.run_portals_ahead().await?;
         let transaction = match statement {
             Syntax::VacuumStmt(_) | Syntax::LockStmt(_) => self.load_catalog().await?,
             _ => self.queue_for_catalog().await?,
@@ -143,6 +147,7 @@ impl Session {
         if !explain::analyzes(statement)? {
             return Ok(explain::lines(&program, None));
         }
+        self.run_portals_ahead().await?;
         let context = &self.context;
         self.as_statement(&transaction, &program, async |program| {
             explain::analyze(context, &transaction, program, call.parameters).await
@@ -193,7 +198,7 @@ impl Session {
         Ok(if matches!(set.kind(), VarReset | VarResetAll) { "RESET" } else { "SET" })
     }
 
-    fn reset_settings(&self) {
+    pub(super) fn reset_settings(&self) {
         let (mut state, initial) = (self.context.state.borrow_mut(), &self.context.initial_settings);
         (state.settings, state.lasting_settings) = (initial.clone(), initial.clone());
     }
@@ -266,7 +271,6 @@ impl Session {
         .await
     }
 
-    /// A cursor's rows are all found at once, within the statement's memory limit.
     async fn declare(
         &mut self,
         call: Call<'_>,
@@ -278,9 +282,13 @@ impl Session {
         if !held && call.is_last {
             self.require_block("DECLARE CURSOR")?;
         }
-        let (formats, columns) = (Formats::default(), self.plan(call).await?.1.columns.clone());
-        let mut rows = Sink::new(sink.client, &formats, false);
-        rows.kept = Some(VecDeque::new());
+        let (formats, program) = (Formats::default(), self.plan(call).await?.1);
+        refuse([
+            (program.ctes.iter().any(|cte| cte.writes), "a cursor that writes"),
+            (held && program.writes, "a cursor WITH HOLD that locks rows"),
+        ])?;
+        let (mut rows, columns) = (Sink::new(sink.client, &formats, false), program.columns.clone());
+        (rows.kept, rows.wanted) = (Some(VecDeque::new()), Some(0));
         let completion = self.query(call, false, &mut rows).await?;
         let prepared = Rc::new(Prepared {
             is_deferred: false,
@@ -288,7 +296,7 @@ impl Session {
             parameters: Vec::new(),
             columns,
         });
-        let rest = rows.kept.map(|rows| (rows, completion));
+        let rest = rows.rest.or(rows.kept.map(Rest::from)).map(|rest| (rest, completion));
         self.add_portal(Portal {
             name: declare.portalname.as_str().into(),
             prepared,
@@ -313,16 +321,13 @@ impl Session {
             "fetching other than forward",
         )])?;
         let place = self.find_portal(&fetch.portalname)?;
-        let (rows, _) = self.portals[place]
-            .rest
-            .as_mut()
-            .ok_or_else(|| Error::unsupported("FETCH from a portal that has not run"))?;
-        let count = rows.len().min(fetch.how_many as usize);
-        let rows = rows.drain(..count);
-        if !fetch.ismove {
-            sink.send_all(rows, columns, &self.context).await?;
-        }
-        Ok(Completion { tag: if fetch.ismove { "MOVE" } else { "FETCH" }, rows: Some(count as u64) })
+        let taken = self.portals[place].rest.take();
+        let (mut rest, completion) =
+            taken.ok_or_else(|| Error::unsupported("FETCH from a portal that has not run"))?;
+        let count =
+            self.fetch_rest(&mut rest, fetch.how_many as u64, (!fetch.ismove).then_some(columns), sink).await;
+        self.portals[place].rest = Some((rest, completion));
+        Ok(Completion { tag: if fetch.ismove { "MOVE" } else { "FETCH" }, rows: Some(count?) })
     }
 
     async fn set_constraints(&mut self, set: &ast::ConstraintsSetStmt) -> Outcome<&'static str> {

@@ -3,7 +3,7 @@
 use datum::{Type, Value};
 
 use super::outline::{Constraint, Relation, Rule, action_names, array_element, is_identity};
-use super::{Rows, Sight, row};
+use super::{INFORMATION_SCHEMA, PG_CATALOG, Rows, Sight, row};
 use crate::catalog::*;
 
 fn yes(truth: bool) -> &'static str {
@@ -13,14 +13,57 @@ fn yes(truth: bool) -> &'static str {
 impl Sight<'_> {
     pub(super) fn information_schema(&self, rows: &mut Rows) {
         match rows.table.name {
-            "schemata" => self.schemas().for_each(|(oid, name)| {
+            "schemata" => self.schemas().filter(|(oid, _)| *oid == PG_CATALOG || *oid == INFORMATION_SCHEMA || self.may_use(*oid, Privileges::NONE)).for_each(|(oid, name)| {
                 let owner = self.role_name(self.catalog.owner(oid));
                 row!(rows; catalog_name: self.context.database_name.as_str(), schema_name: name, schema_owner: owner);
             }),
             name if name.contains("constraint") || name == "key_column_usage" => {
-                self.constraints().for_each(|constraint| self.describe_constraint(constraint, rows));
+                let is_shown = |table: &Table| match name {
+                    "check_constraints" | "constraint_column_usage" => self.owns(table.oid),
+                    "key_column_usage" => self.may_use(table.oid, Privileges::NONE),
+                    _ => self.may_use(table.oid, Privileges::SELECT),
+                };
+                for constraint in self.constraints().filter(|constraint| is_shown(constraint.table)) {
+                    self.describe_constraint(constraint, rows);
+                }
+                self.catalog.tables().filter(|table| is_shown(table)).for_each(|table| self.describe_not_null(table, rows));
             }
-            _ => self.relations().for_each(|relation| self.describe_relation(relation, rows)),
+            _ => {
+                let shown = self.relations().filter(|it| self.may_use(it.identity().0, Privileges::NONE));
+                shown.for_each(|relation| self.describe_relation(relation, rows));
+            }
+        }
+    }
+
+    fn owns(&self, object: Oid) -> bool {
+        self.catalog.acts_as(self.context.role(&self.catalog), self.catalog.owner(object))
+    }
+
+    /// Whether the role has any right to an object, other than `these`.
+    fn may_use(&self, object: Oid, these: Privileges) -> bool {
+        !these.contains(self.catalog.privileges(self.context.role(&self.catalog), object))
+    }
+
+    /// The standard counts NOT NULL as a check.
+    fn describe_not_null(&self, table: &Table, rows: &mut Rows) {
+        let columns = self.attributes(Relation::Table(table));
+        for (number, column) in
+            columns.iter().filter(|it| it.1.state == ColumnState::Visible && it.1.not_null)
+        {
+            match rows.table.name {
+                "table_constraints" => {
+                    row!(rows; constraint_type: "CHECK", is_deferrable: "NO", initially_deferred: "NO");
+                    self.name(rows, "table", table.schema, &table.name);
+                }
+                "check_constraints" => row!(rows; check_clause: format!("{} IS NOT NULL", column.name)),
+                _ => return,
+            }
+            self.name(
+                rows,
+                "constraint",
+                table.schema,
+                &format!("{}_{}_{number}_not_null", table.schema, table.oid),
+            );
         }
     }
 
@@ -57,7 +100,7 @@ impl Sight<'_> {
             }
             ("views", Relation::View(view)) => {
                 start(rows, "table");
-                row!(rows + view_definition: self.view_definition(view));
+                row!(rows + view_definition: self.owns(oid).then(|| self.view_definition(view)));
             }
             ("columns", _) => {
                 for (number, column) in
@@ -74,7 +117,10 @@ impl Sight<'_> {
                     self.catalog.roles().filter_map(|role| Some((role.oid, *role.grants.get(&oid)?)));
                 let owned = self.catalog.get(oid).map(|object| (owner, Privileges::on(object)));
                 for (role, held) in owned.into_iter().chain(granted.filter(|grant| grant.0 != owner)) {
-                    for (_, privilege) in held.each() {
+                    let actor = self.context.role(&self.catalog);
+                    for (_, privilege) in
+                        held.each().filter(|_| self.owns(oid) || self.catalog.acts_as(actor, role))
+                    {
                         start(rows, "table");
                         row!(rows + grantor: self.role_name(owner), privilege_type: privilege,
                             grantee: if role == EVERYONE { Some("PUBLIC".into()) } else { self.role_name(role) });

@@ -23,12 +23,20 @@ impl Sight<'_> {
                 .into_iter()
                 .chain(self.searched_schemas())
                 .collect(),
+            _ if function.ends_with("_size") => {
+                if self.context.notices.borrow().is_empty() {
+                    self.context
+                        .warn(code::FEATURE_NOT_SUPPORTED, "sizes on disk are not known, and so are NULL");
+                }
+                Value::Null
+            }
             "pg_backend_pid" => self.context.process_id.into(),
             "current_setting" => match self.context.show(arguments[0].text()) {
                 Err(_) if says_yes => Value::Null,
                 shown => shown?.into(),
             },
             "set_config" => {
+                self.context.check_effect()?;
                 let nameless = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
                 let name = arguments[0].non_null().ok_or_else(nameless)?.text();
                 self.context.set(name, arguments[1].non_null().map(Value::text), says_yes)?;

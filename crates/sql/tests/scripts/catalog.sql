@@ -111,3 +111,15 @@ WHERE constraint_schema = 'shop' ORDER BY 1, 4;
 SELECT table_name, column_name FROM information_schema.constraint_column_usage WHERE constraint_name = 'seats_event_fkey';
 --> table_name:name | column_name:name
 --> events | id
+SELECT json_object_keys(to_json(n)), tableoid, n.tableoid FROM pg_namespace n WHERE nspname = 'public';
+--> json_object_keys:text | tableoid:oid | tableoid:oid
+--> nspacl | 2615 | 2615
+--> nspname | 2615 | 2615
+--> nspowner | 2615 | 2615
+--> oid | 2615 | 2615
+CREATE TABLE required (id int PRIMARY KEY, name text NOT NULL, note text);
+--> CREATE TABLE
+SELECT check_clause::text FROM information_schema.table_constraints NATURAL JOIN information_schema.check_constraints WHERE table_name = 'required';
+--> check_clause:text
+--> id IS NOT NULL
+--> name IS NOT NULL

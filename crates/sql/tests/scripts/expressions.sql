@@ -183,3 +183,18 @@ SET lock_timeout = '2s';
 SELECT setting, unit FROM pg_settings WHERE name = 'lock_timeout';
 --> setting:text | unit:text
 --> 2000 | ms
+-- Each part of a pattern takes the longest piece that it can, or the shortest, and a loop's last turn captures.
+SELECT regexp_match('foobar', '(foo|foob)(ar|bar)'), regexp_match('abcd', '(a|ab)(c|bcd)(d*)'), regexp_match('ab', '(?:(a)|(b))*');
+--> regexp_match:text[] | regexp_match:text[] | regexp_match:text[]
+--> {foob,ar} | {ab,c,d} | {NULL,b}
+SELECT regexp_match('aaa', '(a*)+'), regexp_match('aaa', '(a*)*'), regexp_match('aaa', '(a+?)*'), regexp_match('abc', '(a|ab|bc){0,2}');
+--> regexp_match:text[] | regexp_match:text[] | regexp_match:text[] | regexp_match:text[]
+--> {""} | {aaa} | {a} | {bc}
+SELECT regexp_match('abc01234xyz', '(.*?)(\d+)(.*)'), regexp_match('abc01234xyz', '(?:(.*?)(\d+)(.*)){1,1}'), regexp_match('a', '(b){0}a');
+--> regexp_match:text[] | regexp_match:text[] | regexp_match:text[]
+--> {abc,0,""} | {abc,01234,xyz} | {NULL}
+SELECT 'a' ~ 'a{256}';
+--> ERROR 2201B
+SELECT 1e-20 ^ 1.05, 100 ^ 0.5, 0.5 ^ 17, 2.0 ^ -17;
+--> ?column?:numeric | ?column?:numeric | ?column?:numeric | ?column?:numeric
+--> 0.0000000000000000000010000000000000000 | 10.000000000000000 | 0.0000076293945313 | 0.0000076293945313

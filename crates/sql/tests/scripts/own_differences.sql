@@ -6,9 +6,9 @@ INSERT INTO t VALUES (1), (2);
 UPDATE t SET id = id + 1;
 --> UPDATE 2
 SELECT t FROM t;
---> t:record
---> (2)
---> (3)
+--> ERROR 0A000
+SELECT pg_typeof(t)::text FROM t;
+--> ERROR 0A000
 CREATE TEMPORARY TABLE scratch (id int);
 --> ERROR 0A000
 CREATE TABLE parted (id int) PARTITION BY RANGE (id);
@@ -43,7 +43,9 @@ PREPARE TRANSACTION 'x';
 --> ERROR 0A000
 SELECT xmax = 0 FROM t;
 --> ERROR 0A000
-SELECT regexp_match('foobar', '(foo|foob)(ar|bar)');
+SELECT regexp_match(repeat('a', 20000), '(a|a*b)*');
+--> ERROR 0A000
+SELECT 1.00000000000000000001 ^ 0.5;
 --> ERROR 0A000
 CREATE TABLE pair (a int, b int);
 --> CREATE TABLE
@@ -54,4 +56,49 @@ CREATE SEQUENCE named;
 CREATE VIEW namer AS SELECT nextval('named');
 --> CREATE VIEW
 DROP SEQUENCE named;
+--> ERROR 0A000
+-- A cursor cannot wait past a write, and its side effects cannot be had early.
+BEGIN;
+--> BEGIN
+DECLARE drawing CURSOR FOR SELECT nextval('named') FROM t;
+--> DECLARE CURSOR
+DELETE FROM t;
+--> DELETE 2
+FETCH drawing;
+--> ERROR 0A000
+ROLLBACK;
+--> ROLLBACK
+-- A cursor needs no memory for the rows that it has given, or has yet to.
+SET statement_memory_limit = '1MB';
+--> SET
+BEGIN;
+--> BEGIN
+DECLARE long CURSOR FOR SELECT generate_series(1, 1000000000);
+--> DECLARE CURSOR
+MOVE 100000 long;
+--> MOVE 100000
+DELETE FROM t;
+--> DELETE 2
+FETCH long;
+--> generate_series:int4
+--> 100001
+MOVE ALL long;
+--> ERROR 53200
+ROLLBACK;
+--> ROLLBACK
+BEGIN;
+--> BEGIN
+DECLARE greedy CURSOR FOR SELECT * FROM t FOR UPDATE SKIP LOCKED;
+--> ERROR 0A000
+ROLLBACK;
+--> ROLLBACK
+BEGIN;
+--> BEGIN
+DECLARE zoned CURSOR FOR SELECT now()::text FROM t;
+--> DECLARE CURSOR
+DELETE FROM t;
+--> DELETE 2
+SET timezone = 'Asia/Tokyo';
+--> SET
+FETCH zoned;
 --> ERROR 0A000
