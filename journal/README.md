@@ -38,7 +38,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
 - [Changes of schema](changes-of-schema.md): guards in place of locks
 - [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give
-- [Silent differences](silent-differences.md): a second hunt for wrong answers, and databases
+- [Silent differences](silent-differences.md): hunts for wrong answers, the groups of a pattern, cursors, and databases
 - [The client's side of a gateway](the-clients-side-of-a-gateway.md): one read and one write for each statement
 
 ## Processes

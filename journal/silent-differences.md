@@ -16,9 +16,26 @@ gave it one rule: whenever a search path, a rename or a new object would change 
 special code for renaming a sequence.
 
 **Regular expressions** were passed to another engine with a list of exceptions. Now every letter and class is spelled out, and the rest is refused. What
-remains is which piece a group captures: POSIX takes the longest, and the engine the first. PostgreSQL's way costs more than linear time, so
-we match again with the alternatives reversed, and refuse if the groups move. Of 12,000 random patterns, made to be ambiguous, none matched differently,
-918 had their groups refused, and **18 still gave another group**. Those that I read had nested quantifiers. Refusing all such would also refuse `(\.\d+)?`.
+remained was which piece a group captures: POSIX takes the longest, and the engine the first.
+
+| way | on random patterns, made to be ambiguous |
+|---|---|
+| Match again with the alternatives reversed, and refuse if the groups move (`e2000db`) | Of 12,000, 918 refused and **18 wrong** |
+| Refuse all nested quantifiers | Not built: it would refuse `(\.\d+)?` |
+| **Divide the match ourselves, by PostgreSQL's rules** | Of 100,000, none refused and none wrong |
+
+We had thought that the last must cost more than linear time. But one automaton run forwards gives every place where a part can end, and one run backwards
+every place where the rest can start, so a sequence costs two passes for each part. Only a loop such as `(a|a*b)*` can be quadratic, and a budget refuses that.
+`scripts/compare-functions` writes the patterns.
+
+**The last digit of a numeric.** We rounded correctly, and PostgreSQL rounds what it has worked out to eight more digits. Following it step by step would tie us to
+one version's arithmetic. The two can differ only very near a tie, so that is refused: `1.00000000000000000001 ^ 0.5`, or one result in a million by chance. The margin comes from
+those eight digits, not from a measurement. The *scale* of a power follows from a rough estimate, and there we had to become exactly as rough. The last bit of `cbrt` is the C library's, and stays.
+
+**Cursors** were computed when declared, so `nextval` ran for rows that nobody fetched, and errors came early. We had left that because a running statement borrows its transaction and its plan.
+But a future can own both, and is then a value that a portal keeps. The hard part is that a cursor must not see its transaction's later writes. Versions in the write
+buffer would cost every transaction something. Instead a paused query is run ahead before a write, which costs others one test of an empty list. An error is kept for its row, and a side effect is
+refused. A query that locks cannot pause, since a lock may move the snapshot and start the statement again.
 
 **Any name was the one database,** so `shop_test` was `shop`. A database is now a set of schemas in the one catalog, and a session's copy leaves out the
 others when it is loaded. No code after that point has to know. An unknown name is an error.
@@ -27,6 +44,9 @@ others when it is loaded. No code after that point has to know. An unknown name 
 
 - **Temporary tables.** In the shared catalog they would be cheap to build, but each would have every gateway plan everything again, and wait
   its turn among changes of schema. Done properly they need a private catalog and rows that outlive a transaction's buffer.
-- **`pg_stat_activity`.** One gateway thread could list its own sessions, which would be a wrong answer.
-- **Cursors that stream.** A running statement borrows its transaction and its plan. Today a large cursor fails cleanly at the memory limit,
-  and `COPY` or a plain query does stream.
+- **`pg_stat_activity`.** One gateway thread could list its own sessions, which would be a wrong answer. The right one needs a question to every gateway, and no client that we test asks for it.
+
+## What still differs
+
+A cursor `FOR UPDATE` locks all its rows at once: refusing it would refuse Django's `select_for_update().iterator()`. The catalog shows expressions as they were written, and
+lists no built-in functions: refusing those would stop psql and every ORM.
