@@ -45,6 +45,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 - [The driver](driver.md): one write for each peer, and a timer of its own
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
+- [Processor time](processor-time.md): a flat profile, and the turns that were too long
 
 ## Testing and measuring
 
