@@ -10,16 +10,15 @@
 //! After that the blocks that nobody reads make way, and a sample of the misses brings others in.
 
 mod block;
-mod shelves;
 
 use crate::engine::{Result, Snapshot, Walk};
 use block::{Block, Entry};
 use bytes::Bytes;
 use protocol::{Epoch, Key, KeyRange};
-use shelves::Shelves;
 use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -36,7 +35,7 @@ const MOST_DETOURS: usize = 16;
 
 pub struct Cache {
     /// By first key. They never overlap.
-    blocks: Shelves<Block>,
+    blocks: BTreeMap<Key, Block>,
     block_bytes: usize,
     most_bytes: usize,
     used_bytes: usize,
@@ -68,13 +67,14 @@ impl Cache {
         self.block(key).is_some()
     }
 
-    fn block(&self, key: &[u8]) -> Option<&(Key, Block)> {
-        self.blocks.around(key).0.next().filter(|(_, block)| key < &block.end[..])
+    fn block(&self, key: &[u8]) -> Option<(&Key, &Block)> {
+        let last = self.blocks.range::<[u8], _>((Unbounded, Included(key))).next_back();
+        last.filter(|(_, block)| key < &block.end[..])
     }
 
     /// Changes the block that has `key`, if there is one.
     fn edit<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Block, &mut Vec<u8>) -> T) -> Option<T> {
-        let block = self.blocks.up_to_mut(key)?;
+        let (_, block) = self.blocks.range_mut::<[u8], _>((Unbounded, Included(key))).next_back()?;
         (key < &block.end[..]).then(|| {
             self.used_bytes -= block.memory_bytes();
             let outcome = change(block, &mut self.scratch);
@@ -86,11 +86,11 @@ impl Cache {
     fn insert(&mut self, start: Key, mut block: Block) {
         block.shrink();
         self.used_bytes += block.memory_bytes();
-        self.blocks.insert(start, block);
+        assert!(self.blocks.insert(start, block).is_none(), "blocks overlap");
     }
 
     fn remove(&mut self, start: &Key) -> Block {
-        let block = self.blocks.remove(start);
+        let block = self.blocks.remove(start).expect("a block starts here");
         self.used_bytes -= block.memory_bytes();
         block
     }
@@ -136,25 +136,18 @@ impl Cache {
 
     /// Drops up to `most` of those blocks. Returns whether more may be left.
     pub fn forget_some(&mut self, keys: &KeyRange, most: usize) -> bool {
-        let doomed = self.blocks_before(&keys.end).take_while(|(_, block)| block.end > keys.start);
-        let starts: Vec<Key> = doomed.take(most).map(|(start, _)| start.clone()).collect();
-        starts.iter().for_each(|start| drop(self.remove(start)));
-        starts.len() == most
-    }
-
-    /// Those that start before `end`, last first.
-    fn blocks_before(&self, end: &Key) -> impl Iterator<Item = &(Key, Block)> {
-        self.blocks.around(end).0.skip_while(move |(start, _)| start == end)
+        let first = self.block(&keys.start).map_or(&keys.start, |(start, _)| start).clone();
+        let doomed = self.blocks.extract_if(first..keys.end.clone(), |_, _| true).take(most);
+        doomed.map(|(_, block)| self.used_bytes -= block.memory_bytes()).count() == most
     }
 
     pub fn take_wish(&mut self) -> Option<Key> {
         self.wish.get_mut().take().filter(|key| !self.knows(key))
     }
 
-    /// Reads a few rows from the start of `keys`, which it lacks. The engine's `rows` hold from `since` until now.
+    /// Reads a few rows from the start of `keys`. The engine's `rows` hold from `since` until now.
     pub fn fill(&mut self, mut keys: KeyRange, rows: &impl Snapshot, since: Epoch) -> Result<()> {
-        if let Some((next, _)) = self.blocks.around(&keys.start).1.next().filter(|(next, _)| *next < keys.end)
-        {
+        if let Some((next, _)) = self.blocks.range::<Key, _>(&keys.start..&keys.end).next() {
             keys.end = next.clone();
         }
         let (mut found, mut bytes, mut end) = (Vec::new(), 0, keys.end.clone());
@@ -181,8 +174,9 @@ impl Cache {
         }
         // Second chance: the hand goes round, and takes the blocks unread since it last came by.
         while self.used_bytes > self.most_bytes {
-            let next = self.blocks.around(&self.hand).1.next();
-            let (start, block) = next.or(self.blocks.first()).expect("only blocks use memory");
+            let mut onward =
+                self.blocks.range::<Key, _>((Excluded(&self.hand), Unbounded)).chain(&self.blocks);
+            let (start, block) = onward.next().expect("only blocks use memory");
             self.hand = start.clone();
             if !block.was_read.replace(false) {
                 self.remove(&self.hand.clone());
@@ -192,14 +186,13 @@ impl Cache {
 
     /// So that a queue's consumed head does not become a long trail of empty blocks.
     fn join_if_sparse(&mut self, key: &[u8]) {
-        let mut backwards = self.blocks.around(key).0;
+        let mut backwards = self.blocks.range::<[u8], _>((Unbounded, Included(key))).rev();
         let (Some((start, block)), Some((earlier_start, earlier))) = (backwards.next(), backwards.next())
         else {
             return;
         };
         if earlier.end == *start && earlier.packed_bytes() + block.packed_bytes() <= self.block_bytes / 2 {
             let (start, earlier_start) = (start.clone(), earlier_start.clone());
-            drop(backwards);
             let block = self.remove(&start);
             self.edit(&earlier_start, |earlier, _| earlier.append(block));
         }
@@ -226,7 +219,7 @@ impl<S: Snapshot> Cached<'_, S> {
     /// what they could not do.
     fn scan_blocks<'a>(
         &self,
-        blocks: impl Iterator<Item = &'a (Key, Block)>,
+        blocks: impl Iterator<Item = (&'a Key, &'a Block)>,
         rest: &mut KeyRange,
         walk: Walk,
         visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
@@ -285,13 +278,19 @@ impl<S: Snapshot> Snapshot for Cached<'_, S> {
         walk: Walk,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let mut rest = keys.clone();
+        let (blocks, mut rest) = (&self.cache.blocks, keys.clone());
         let flow = if walk.reverse {
-            self.scan_blocks(self.cache.blocks_before(&keys.end), &mut rest, walk, &mut visit)?
+            self.scan_blocks(blocks.range::<Key, _>(..&keys.end).rev(), &mut rest, walk, &mut visit)?
         } else {
-            let (mut earlier, later) = self.cache.blocks.around(&keys.start);
-            let first = earlier.next().filter(|(_, block)| keys.start < block.end);
-            self.scan_blocks(first.into_iter().chain(later), &mut rest, walk, &mut visit)?
+            // Most scans end in their first block, and need no second search of the tree.
+            let later =
+                std::iter::once_with(|| blocks.range::<Key, _>((Excluded(&keys.start), Unbounded))).flatten();
+            self.scan_blocks(
+                self.cache.block(&keys.start).into_iter().chain(later),
+                &mut rest,
+                walk,
+                &mut visit,
+            )?
         };
         if flow.is_break() {
             return Ok(());

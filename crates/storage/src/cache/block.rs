@@ -22,7 +22,6 @@ impl<'a> Entry<'a> {
         put_bytes(out, self.row.unwrap_or_default());
     }
 
-    #[inline]
     fn take(input: &mut &'a [u8]) -> Option<Entry<'a>> {
         let (key, stamp, row) = (take_bytes(input).ok()?, take_varint(input).ok()?, take_bytes(input).ok()?);
         Some(Entry { key, since: Epoch(stamp >> 1), row: (stamp & 1 == 1).then_some(row) })
@@ -47,7 +46,7 @@ impl Block {
         self.bytes.len()
     }
 
-    /// With its share of the map that holds it.
+    /// With its share of the tree that holds it.
     pub fn memory_bytes(&self) -> usize {
         self.bytes.capacity() + 2 * size_of::<(Key, Block)>()
     }
