@@ -51,6 +51,10 @@ The spreading takes 4 to 7 changes of the topology, and one or two merges follow
 machines as well as processes, but levelling the processes levels them. A hundred ranges get two or three of the 256 buckets each,
 so a process starts at 0.78 or 1.17 of the mean. That is within the tolerance, and nothing moves.
 
+With 300 real processes on one overloaded machine, a load of 12 million rows through 16 connections drew one proposal in its 103 s:
+163 splits, which moved nothing and were merged again. The sale that followed was spread in five changes. It also set off twelve moves for
+size, which the model does not show. I suspect a sliver that held the start of a bucket, and so took that bucket's padding along.
+
 ## What a change costs
 
 | 570 processes | ranges | size | to encode | to decode |
