@@ -80,6 +80,25 @@ of each. No run had an error, and every audit and `verify` passed.
 
 The aim while scaling was at most twice the undisturbed p99. Commits meet it, and reads miss it, at 2.1 times.
 
+I then logged every turn of over 4 ms, and the p99 of each second. One run of each, in this order:
+
+| | read p99, undisturbed | while scaling | ratio | storage's processor time in long turns |
+|---|---|---|---|---|
+| As it was | 7.5 ms | 21.8 | 2.9 | 3,020 ms |
+| No huge pages, and a dropped range's cache freed a little at a time | 5.7 | 14.8 | 2.6 | 231 |
+| Also pages of 128 rows, not 512 (not kept) | 5.0 | 10.6 | 2.1 | 66 |
+| Also 24 MiB/s, not 64 (not kept) | 4.8 | | | 58 |
+
+The host took 130, 39, 6 and 5 s of processor from the four runs, so the ratios may owe as much to the order as to the changes. The last took twice as long
+to scale, outlasted its sale, and still had stalls of 46 ms. So greedy copies are not the whole cause. Two others showed:
+
+- All three old replicas freed a range's cached blocks at the switch, for up to 18 ms in one turn.
+- The worst seconds came after the journals had closed. Each new topology that still listed a closed journal made *every* storage node flush at
+  once, about once a second. A closing now asks for one flush, at a random time, and small copies share theirs. The six nodes that stay
+  flushed 101, 125 and 186 times in a trial, and now 58, 55 and 50.
+
+The p99 has not been measured on a quiet machine since that last change, so the aim stands as missed.
+
 An earlier run, with 200 connections and copies three times as fast, was far worse: p99s of 117 ms and 6 s while scaling, 230,761 reads
 timed out while machines were destroyed, and the busiest subscriber stayed at 1.7 to 2.3 times the mean. Even its undisturbed read p99
 was 44 ms, so I take the cause to be requests queueing for a connection. But both things changed at once, and I have not told them apart.
