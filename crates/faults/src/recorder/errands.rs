@@ -23,8 +23,8 @@ impl Recorder<'_> {
         let gateways = || 0..self.urls.len();
         let join =
             |_: &mut _| Call::Guards(guards::Call::under_advisory_lock(self.sizes.round(self.last_id.get())));
-        let trade = |random: &mut _| Call::Prices(prices::Call::draw(random));
-        let linger = |random: &mut _| Call::Prices(prices::Call::draw_slow(random));
+        let trade = |random: &mut _| Call::Prices(prices::Call::draw(random, false));
+        let linger = |random: &mut _| Call::Prices(prices::Call::draw(random, true));
         tokio::try_join!(
             try_join_all(gateways().map(|gateway| self.repeat(gateway, join))),
             try_join_all(gateways().map(|gateway| self.repeat(gateway, trade))),

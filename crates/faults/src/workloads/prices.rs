@@ -1,8 +1,8 @@
 //! Deltas on a row whose other columns are being rewritten, by transactions that may take many seconds.
 //!
 //! A purchase reads the price and adds to the takings. It may survive a new title, and never a new price. So the
-//! takings at each change of price are exactly the purchases at lower prices. One of the two rows changes so seldom
-//! that a slow purchase has a chance.
+//! takings at each change of price are exactly the purchases at lower prices. The slow clients have a row of their
+//! own, which changes so seldom that a checker may forget the change before the purchase commits.
 
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -42,17 +42,13 @@ pub enum Call {
 }
 
 impl Call {
-    pub fn draw(random: &mut SmallRng) -> Call {
-        let row = if random.random_bool(0.02) { QUIET } else { BUSY };
+    pub fn draw(random: &mut SmallRng, is_slow: bool) -> Call {
+        let (row, longest_ms) = if is_slow { (QUIET, SLOWEST_MS) } else { (BUSY, 20) };
         match random.random_range(0..10) {
-            0..6 => Call::Buy { row, pause_ms: random.random_range(0..20), prices: Vec::new() },
-            6..9 => Call::Retitle { row },
+            0..6 => Call::Buy { row, pause_ms: random.random_range(0..longest_ms), prices: Vec::new() },
+            6..8 => Call::Retitle { row },
             _ => Call::Reprice { row, price_and_takings: None },
         }
-    }
-
-    pub fn draw_slow(random: &mut SmallRng) -> Call {
-        Call::Buy { row: QUIET, pause_ms: random.random_range(0..SLOWEST_MS), prices: Vec::new() }
     }
 
     pub async fn run(&mut self, transaction: &mut Transaction<'_>) -> client::Result<()> {
