@@ -49,6 +49,8 @@ struct Traits {
     /// It holds both preferences.
     is_mixed: bool,
     captures: bool,
+    /// It is a `{1,1}` of something without a preference.
+    is_idle: bool,
 }
 
 impl Traits {
@@ -62,13 +64,27 @@ impl Traits {
             is_greedy: self.is_greedy.or(next.is_greedy),
             is_mixed: self.is_mixed || next.is_mixed || disagree,
             captures: self.captures || next.captures,
+            is_idle: false,
         }
     }
 }
 
 impl Part {
+    /// Of a whole pattern, an alternative, or what a group holds.
     pub fn new(tree: &Ast) -> Result<Part> {
-        let all = |trees: &[Ast]| trees.iter().map(Part::new).collect::<Result<Vec<_>>>();
+        let (shape, traits) = match tree {
+            Ast::Concat(parts) => Part::sequence(&parts.asts)?,
+            _ => Part::sequence(std::slice::from_ref(tree))?,
+        };
+        Ok(Part::of(tree, shape, traits))
+    }
+
+    fn of(tree: &Ast, shape: Shape, traits: Traits) -> Part {
+        let shape = if traits.captures { shape } else { Shape::Plain };
+        Part { pattern: tree.to_string(), shape, traits, ..Part::default() }
+    }
+
+    fn piece(tree: &Ast) -> Result<Part> {
         let (shape, traits) = match tree {
             Ast::Group(group) => {
                 let inner = Part::new(&group.ast)?;
@@ -79,25 +95,28 @@ impl Part {
                 }
             }
             Ast::Alternation(choices) => {
-                let choices = all(&choices.asts)?;
+                let choices = choices.asts.iter().map(Part::new).collect::<Result<Vec<_>>>()?;
                 let traits = choices.iter().map(|choice| choice.traits);
                 let traits = traits.fold(Traits::preferring(Some(true)), Traits::then);
                 (Shape::Choice(choices), traits)
             }
-            Ast::Concat(parts) => Part::sequence(all(&parts.asts)?),
             Ast::Repetition(repeat) => Part::repetition(repeat)?,
             _ => Default::default(),
         };
-        let shape = if traits.captures { shape } else { Shape::Plain };
-        Ok(Part { pattern: tree.to_string(), shape, traits, ..Part::default() })
+        Ok(Part::of(tree, shape, traits))
     }
 
     /// Neighbours that capture nothing and agree in their preference count as one part.
-    fn sequence(parts: Vec<Part>) -> (Shape, Traits) {
+    fn sequence(trees: &[Ast]) -> Result<(Shape, Traits)> {
         let (mut merged, mut run) = (Vec::new(), Part::default());
-        for part in parts {
+        for (place, tree) in trees.iter().enumerate() {
+            let mut part = Part::piece(tree)?;
             let traits = run.traits.then(part.traits);
             if traits.captures || traits.is_mixed {
+                // In the last place, PostgreSQL forgets a preference that only a {1,1} gave.
+                if place + 1 == trees.len() && part.traits.is_idle {
+                    part.traits.is_greedy = None;
+                }
                 merged.extend([std::mem::take(&mut run), part]);
             } else {
                 run.pattern += &part.pattern;
@@ -107,7 +126,7 @@ impl Part {
         merged.push(run);
         merged.retain(|part| !part.pattern.is_empty());
         let traits = merged.iter().map(|part| part.traits).fold(Traits::default(), Traits::then);
-        (Shape::Sequence(merged), traits)
+        Ok((Shape::Sequence(merged), traits))
     }
 
     fn repetition(repeat: &Repetition) -> Result<(Shape, Traits)> {
@@ -124,9 +143,10 @@ impl Part {
         {
             return Err(invalid());
         }
-        let turn = Part::new(&repeat.ast)?;
+        let turn = Part::piece(&repeat.ast)?;
         let is_exact = matches!(repeat.op.kind, RepetitionKind::Range(RepetitionRange::Exactly(_)));
         let traits = Traits::preferring((!is_exact).then_some(repeat.greedy)).then(turn.traits);
+        let traits = Traits { is_idle: (least, most, turn.traits.is_greedy) == (1, Some(1), None), ..traits };
         Ok(match (least, most) {
             (_, Some(0)) => Default::default(),
             (0, _) => (Shape::Loop(turn.into(), most.unwrap_or(u32::MAX)), traits),

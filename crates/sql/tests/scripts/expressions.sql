@@ -198,3 +198,6 @@ SELECT 'a' ~ 'a{256}';
 SELECT 1e-20 ^ 1.05, 100 ^ 0.5, 0.5 ^ 17, 2.0 ^ -17;
 --> ?column?:numeric | ?column?:numeric | ?column?:numeric | ?column?:numeric
 --> 0.0000000000000000000010000000000000000 | 10.000000000000000 | 0.0000076293945313 | 0.0000076293945313
+SELECT regexp_replace('baa', '((b){1,1}?)a*', '-'), regexp_replace('baa', '(b){1,1}?a*', '-');
+--> regexp_replace:text | regexp_replace:text
+--> - | -aa
