@@ -14,10 +14,14 @@ use protocol::row::Columns;
 use protocol::{Epoch, Operation};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 /// Past this many floors, all are merged into one.
 const MAX_FLOORS: usize = 1 << 16;
+/// A turn forgets this many more changes than it recorded, at most. A bulk load's all grow old in
+/// the same epoch, and forgetting them at once would take long enough to lose the seat.
+const FORGOTTEN_AT_ONCE: usize = 1024;
 
 /// Those of a footprint's counters.
 pub type Values = SmallVec<[i128; 2]>;
@@ -25,6 +29,8 @@ pub type Values = SmallVec<[i128; 2]>;
 pub struct History {
     /// One for each key and epoch in which it changed, oldest first.
     changes: VecDeque<(Epoch, Rc<Slot>)>,
+    /// How many were left when some were last forgotten.
+    kept: usize,
     /// The newest change forgotten, by bucket and table. A busy table thus shortens the life of no
     /// transaction but those that use it.
     floors: BTreeMap<Prefix, Epoch>,
@@ -100,6 +106,7 @@ impl History {
     pub fn starting_after(start: Epoch) -> History {
         History {
             changes: VecDeque::new(),
+            kept: 0,
             floors: BTreeMap::new(),
             recent: Recent::default(),
             highest_floor: start,
@@ -138,19 +145,25 @@ impl History {
     }
 
     /// Everything up to `position` has been recorded.
-    pub fn advance(&mut self, position: Epoch, config: &Config) {
+    pub fn advance(&mut self, position: Epoch) {
         self.position = position;
+    }
+
+    /// Called once in each turn.
+    pub fn forget_some(&mut self, config: &Config) {
+        let least = self.kept.saturating_sub(FORGOTTEN_AT_ONCE);
         while let Some(&(oldest, _)) = self.changes.front() {
-            let limit = if position.since(oldest) > config.history_time {
+            let limit = if self.position.since(oldest) > config.history_time {
                 config.small_history
             } else {
                 config.max_history
             };
-            if self.changes.len() <= limit {
+            if self.changes.len() <= limit.max(least) {
                 break;
             }
             self.forget_oldest(config);
         }
+        self.kept = self.changes.len();
     }
 
     fn forget_oldest(&mut self, config: &Config) {
@@ -187,7 +200,7 @@ impl History {
             }
         }
         for (range, columns) in &footprint.ranges {
-            self.remembers(Prefix::of(&range.start), Prefix::of(&range.end), snapshot)?;
+            self.remembers(Prefix::all_in(range), snapshot)?;
             let disturbs = |slot: &Slot| slot.record.borrow().disturbs(Access::reading(*columns), snapshot);
             if let Some(slot) = keys.within(range, |table| table.changed.get() > snapshot, disturbs).next() {
                 return Err(Refusal::Changed(slot.key.clone()));
@@ -212,7 +225,7 @@ impl History {
     /// A forgotten change of the key itself counts as a change of all of it.
     fn remembers_key(&self, slot: &Slot, snapshot: Epoch) -> Result<(), Refusal> {
         let prefix = slot.table.prefix;
-        self.remembers(prefix, prefix, snapshot).or_else(|too_old| {
+        self.remembers(prefix..=prefix, snapshot).or_else(|too_old| {
             match self.traces.show_change(slot.hash, snapshot) {
                 Some(true) => Err(Refusal::Changed(slot.key.clone())),
                 Some(false) => Ok(()),
@@ -221,10 +234,10 @@ impl History {
         })
     }
 
-    /// Whether every change after `snapshot` is remembered, for the tables from `first` to `last`.
-    fn remembers(&self, first: Prefix, last: Prefix, snapshot: Epoch) -> Result<(), Refusal> {
+    /// Whether every change after `snapshot` is remembered, for these tables.
+    fn remembers(&self, tables: RangeInclusive<Prefix>, snapshot: Epoch) -> Result<(), Refusal> {
         let above = |(_, floor): (&Prefix, &Epoch)| *floor > snapshot;
-        let forgotten = snapshot < self.highest_floor && self.floors.range(first..=last).any(above);
+        let forgotten = snapshot < self.highest_floor && self.floors.range(tables).any(above);
         if forgotten || snapshot < self.start { Err(Refusal::TooOld) } else { Ok(()) }
     }
 }

@@ -15,6 +15,7 @@ use protocol::{Epoch, Generation, Key, KeyRange};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
 
 /// About 50 ms of work, well within the sequencer's patience.
@@ -48,6 +49,13 @@ impl Prefix {
     pub fn of(key: &[u8]) -> Prefix {
         let byte = |place| u64::from(key.get(place).copied().unwrap_or(0));
         Prefix((0..Key::PREFIX_LENGTH).fold(0, |prefix, place| prefix << 8 | byte(place)))
+    }
+
+    /// Those of a range that is not empty. A whole table ends where the next begins, and has none of it.
+    pub fn all_in(range: &KeyRange) -> RangeInclusive<Prefix> {
+        let (first, end) = (Prefix::of(&range.start), Prefix::of(&range.end));
+        let stops_short = first < end && range.end.len() <= Key::PREFIX_LENGTH;
+        first..=Prefix(end.0 - u64::from(stops_short))
     }
 }
 
@@ -117,7 +125,7 @@ impl Keys {
     }
 
     fn tables(&self, range: &KeyRange) -> impl Iterator<Item = &Table> {
-        self.tables.range(Prefix::of(&range.start)..=Prefix::of(&range.end)).map(|(_, table)| &**table)
+        self.tables.range(Prefix::all_in(range)).map(|(_, table)| &**table)
     }
 
     /// Gives back the memory, and stops keeping the order, that nothing has needed since the last call.

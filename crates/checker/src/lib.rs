@@ -144,7 +144,7 @@ impl Checker {
                 Event::Topology(topology) => self.take_seats(&topology, context.me),
                 Event::Batch { through, epochs, .. } => {
                     epochs.iter().for_each(|(epoch, changes)| self.apply(*epoch, changes));
-                    self.history.advance(through, &self.config);
+                    self.history.advance(through);
                 }
                 Event::Trimmed { .. } => {
                     self.subscription = None;
@@ -344,6 +344,7 @@ impl Node for Checker {
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         self.follow_stream(context);
+        self.history.forget_some(&self.config);
         if std::mem::take(&mut self.streamed) {
             self.drop_void_intents();
         }

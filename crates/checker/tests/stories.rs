@@ -3,6 +3,7 @@
 //! | step | meaning |
 //! |---|---|
 //! | `check a@10 write:x read:y scan:p-t add:c:-2:5:2` | snapshot 10; the delta is −2, `c` was 5, and must be at least 2 |
+//! | `check a@10 table:-1` | reads the whole of the table before the one that has all those keys |
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
@@ -191,6 +192,33 @@ fn forgotten_history_is_refused_not_guessed() {
     );
 }
 
+#[test]
+fn a_bulk_load_is_forgotten_over_many_turns() {
+    let mut world = World::new(Config { small_history: 10, ..Config::default() });
+    let writes = String::from_iter((0..10_000).map(|number| format!(" write:{number:04}")));
+    world.tell(&format!("check a@10{writes} => a granted\n cut 11 a =>\n cut 9000 =>"));
+    let remembered = |world: &World| {
+        let mut metrics = world.checker.report().metrics.into_iter();
+        metrics.find(|(name, _)| name == "checker_history_changes").unwrap().1
+    };
+    assert!((8000..10_000).contains(&remembered(&world)));
+    world.tell(&"wait 1 =>\n".repeat(10));
+    assert_eq!(remembered(&world), 10);
+}
+
+#[test]
+fn a_whole_table_is_judged_whatever_is_forgotten_of_the_next() {
+    let mut world = World::new(Config { max_history: 0, ..Config::default() });
+    world.tell(
+        "
+        check a@10 write:x      => a granted
+        cut 11 a                =>
+        check b@10 table:0      => b too old
+        check c@10 table:-1     => c granted
+    ",
+    );
+}
+
 fn check(story: &str) {
     World::new(Config::default()).tell(story);
 }
@@ -330,6 +358,10 @@ fn footprint(snapshot: Epoch, uses: &[&str]) -> Footprint {
             "scan" => footprint
                 .ranges
                 .push((KeyRange { start: key(&parts[1][..1]), end: key(&parts[1][2..]) }, Columns::ALL)),
+            "table" => {
+                let table = TableId((i128::from(TableId::FIRST_FOR_SQL.0) + number(1)) as u32);
+                footprint.ranges.push((KeyRange::with_prefix(Key::new(0, table, &[])), Columns::ALL));
+            }
             _ => {
                 let (amount, base, low) = (number(2), number(3), number(4));
                 footprint.keys.push((key(parts[1]), Access { adds: Columns::only(0), ..Access::default() }));
