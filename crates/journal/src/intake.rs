@@ -1,8 +1,8 @@
 //! Takes appends from gateways, and proposes them in batches.
 //!
-//! Invariant: an append is proposed only in the term that it names, and only if its number is above
-//! all that its gateway has sent in that term. A term has one leader, in one life, so memory is
-//! enough to keep a repeated append out of the log.
+//! Invariant: an append is proposed only in the term that it names, and only the first time that it
+//! comes. A term has one leader, in one life, so memory is enough to keep a repeated append out of
+//! the log.
 
 use crate::{Config, batch};
 use bytes::Bytes;
@@ -18,7 +18,9 @@ const APPEND_OVERHEAD_BYTES: u64 = 64;
 
 pub struct Intake {
     config: Config,
-    gateways: HashMap<NodeId, Gateway>,
+    /// The number and deadline of each gateway's appends, by number, until the deadline has passed.
+    /// The highest would not do: small appends overtake a huge one by a detour, and it would be lost.
+    seen: HashMap<NodeId, Vec<(u64, Epoch)>>,
     /// This epoch has been cut, so an append whose deadline is no later is void, repeated or not.
     passed: Epoch,
     /// Taken, and not yet proposed. With the group's backlog, bounded by [`Config::backlog_bytes`].
@@ -31,13 +33,6 @@ pub struct Intake {
     /// Proposed, and not yet committed: the index, the gateway and the append's number.
     proposed: VecDeque<(u64, NodeId, u64)>,
     counters: Counters,
-}
-
-#[derive(Default)]
-struct Gateway {
-    /// The lowest number that is still new.
-    next_number: u64,
-    latest_deadline: Epoch,
 }
 
 struct Waiting {
@@ -69,7 +64,7 @@ impl Intake {
     pub fn new(config: &Config) -> Intake {
         Intake {
             config: config.clone(),
-            gateways: HashMap::default(),
+            seen: HashMap::default(),
             passed: Epoch::default(),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
@@ -96,13 +91,11 @@ impl Intake {
             return self.refuse(from, number, group, context);
         }
         if let Some(entry) = &entry {
-            let gateway = self.gateways.entry(from).or_default();
-            gateway.latest_deadline = gateway.latest_deadline.max(entry.deadline);
-            if number < gateway.next_number || number == u64::MAX {
-                self.counters.repeated += 1;
-                return;
+            let seen = self.seen.entry(from).or_default();
+            match seen.binary_search_by_key(&number, |(other, _)| *other) {
+                Ok(_) => return self.counters.repeated += 1,
+                Err(place) => seen.insert(place, (number, entry.deadline)),
             }
-            gateway.next_number = number + 1;
         }
         if open_term != Some(term) || self.waiting_bytes + group.backlog_bytes() > self.config.backlog_bytes {
             return self.refuse(from, number, group, context);
@@ -130,7 +123,10 @@ impl Intake {
 
     pub fn forget_through(&mut self, epoch: Epoch) {
         self.passed = self.passed.max(epoch);
-        self.gateways.retain(|_, gateway| gateway.latest_deadline > epoch);
+        self.seen.retain(|_, seen| {
+            seen.retain(|(_, deadline)| *deadline > epoch);
+            !seen.is_empty()
+        });
     }
 
     /// How far the log is committed, leaving out a large entry of which only a part is.

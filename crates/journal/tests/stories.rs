@@ -178,6 +178,19 @@ fn a_repeated_append_never_enters_the_log_twice() {
 }
 
 #[test]
+fn an_append_that_was_overtaken_is_taken_once() {
+    let mut rig = Rig::new(Config::default());
+    rig.tail(0, KeyRange::all(), 0, 10_000);
+    rig.append(0, 2, "b");
+    assert_eq!(rig.heard(), ["durable 2", "b"]);
+    rig.append(0, 1, "a");
+    assert_eq!(rig.heard(), ["durable 1", "a"]);
+    rig.append(0, 1, "a");
+    rig.append(0, 2, "b");
+    assert_eq!(rig.heard(), [""; 0]);
+}
+
+#[test]
 fn a_gateway_is_forgotten_only_when_its_appends_can_no_longer_commit() {
     let mut rig = Rig::new(Config::default());
     rig.append(0, 1, "a");

@@ -19,7 +19,7 @@ impl Entry {
 }
 
 /// Sent once. Since the network may still repeat it, a journal's leader takes it only in the term
-/// that it names, and only if its number is above all that this gateway has sent it in that term.
+/// that it names, and only the first time that it sees this number from this gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub attempt: AttemptId,
