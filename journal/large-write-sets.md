@@ -54,6 +54,22 @@ Single runs on one crowded machine, both with the [cheaper checker](the-hot-chec
 
 A commit that waits for longer than its checkers remember gets 40001, so more connections than that only waste work.
 
+## One after another
+
+`pgbench -i -s 10` loads a million rows in one transaction, and rewrites them in another to add the primary key. Just after an
+on-sale, on a crowded machine, it failed in 8 runs of 9. We timed the checker's turns and read the journals' counters.
+
+| the error | its cause | cure |
+|---|---|---|
+| "snapshot too old" | Five seconds after the load, its million changes grew old together. Forgetting them took one turn of 110 to 260 ms, for which no grace had been asked. The checker lost its seat, and its successor knew only the last second | A turn forgets at most 1,024 more than it recorded |
+| "timed out waiting for a journal", beside a sale | A journal that is receiving 150 MB from a gateway seems silent to it, so the gateway's next appends took a detour and arrived first. The journal kept only the highest number seen, and dropped the large one as a repeat. Its deadline was 23 s away | It keeps every number until its deadline |
+
+Reading the code, we also found that a scan of a whole table counted as touching the next table, whose forgotten changes could
+make it too old. Afterwards 16 runs of 16 passed, twelve of them beside a sale, and four of those with the whole cluster on three busy cores.
+
+A checker that is paused for 250 ms still loses its seat, and any writer whose snapshot is over a second old then gets 40001.
+A lone `ALTER TABLE` or the like now starts again by itself, but a `COPY` cannot. A successor could read further back on demand.
+
 ## Still missed
 
 The design says that a large write set does not hold up the stream. It does: an epoch is applied whole, so

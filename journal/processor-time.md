@@ -63,8 +63,7 @@ One pgbench client's `simple-update` takes 3.1 ms on an idle cluster (two runs o
 to receipt is 1.9: 0.8 in the journal, and the rest in the routers and the sequencer. That is two syncs in a row, which is the price of
 stamping last. With 32 clients each stage takes twice as long or more. We changed nothing here.
 
-`pgbench -i -s 10` did not finish in one of three runs there, and in all three at 27000c5, each just after an on-sale. Its error was not kept, and three
-more tries with a new build passed.
+`pgbench -i -s 10` did not finish in one of three runs there, nor in any at 27000c5. [That was two bugs](large-write-sets.md#one-after-another).
 
 ## What did not help
 

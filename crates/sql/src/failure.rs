@@ -41,8 +41,8 @@ impl Failure {
     }
 
     pub fn is_timeout(&self) -> bool {
-        use transaction::Error::{Overloaded, Unavailable};
-        matches!(self, Failure::Transaction(error) if matches!(**error, Unavailable(_) | Overloaded))
+        use transaction::Error::{Overloaded, SnapshotTooOld, Unavailable};
+        matches!(self, Failure::Transaction(error) if matches!(**error, Unavailable(_) | Overloaded | SnapshotTooOld))
     }
 
     pub fn into_error(self, catalog: &Catalog, environment: &dyn Environment) -> Error {
