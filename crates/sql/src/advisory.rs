@@ -151,7 +151,14 @@ async fn acquire(
         let wait =
             limit.map_or(Wait::Forever, |limit| if limit.is_zero() { Wait::No } else { Wait::For(limit) });
         if holder != Holder::Another && claim(transaction, key, mode, wait).await? {
-            return if holder == Holder::Lapsed { remove(transaction, key) } else { Ok(()) }.map(|()| true);
+            // But a claim proves nothing: a new checker gives turns before it has heard of any change.
+            // So a transaction's lock is a real write, judged even if the transaction makes no other.
+            if holder != Holder::Us {
+                remove(transaction, key)?;
+            } else if for_session && locks.holder(transaction, key, Reading::Untracked).await? != Holder::Us {
+                return Err(transaction::Error::Conflict(key.clone()).into());
+            }
+            return Ok(true);
         }
         match engine.database.now() >= deadline {
             true if waits => {

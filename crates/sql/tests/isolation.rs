@@ -12,7 +12,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
+use futures_util::future::{LocalBoxFuture, MaybeDone, join, join_all, maybe_done, select};
 use support::{Connection, World};
 
 const LEVELS: [&str; 3] = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
@@ -425,6 +425,32 @@ fn a_transaction_lock_passes_on_what_was_done_under_it() {
         b SELECT count(*) FROM t            => 3
         b COMMIT                            => COMMIT",
     );
+}
+
+#[test]
+fn a_lock_passes_on_what_was_done_under_it_although_its_checker_is_replaced() {
+    let kinds = [("pg_advisory_lock(7)", "SELECT pg_advisory_unlock(7)"), ("pg_advisory_xact_lock(7)", "")];
+    for ((lock, unlock), microseconds) in
+        kinds.into_iter().flat_map(|kind| (0..240).map(move |step| (kind, 250 * step)))
+    {
+        let mut world = World::new();
+        let (mut first, mut second) = (world.set_up(SETUP), world.connect());
+        world.ask(&mut first, &format!("BEGIN; SELECT {lock}; INSERT INTO t VALUES (3, 30)"));
+        let [waiter, holder] =
+            [format!("SELECT {lock}; SELECT count(*) FROM t"), format!("COMMIT; {unlock}")];
+        let clock = world.cluster.clock();
+        let mut both = pin!(maybe_done(join(second.ask(&waiter), async {
+            first.wait(10).await;
+            first.ask(&holder).await
+        })));
+        let moment = pin!(clock.sleep(Duration::from_micros(10_000 + microseconds)));
+        world.cluster.block_on(select(moment, both.as_mut()));
+        world.cluster.restart(protocol::Role::Checker);
+        world.cluster.block_on(both.as_mut());
+        let (seen, committed) = both.take_output().unwrap();
+        let rows = if committed.contains("ERROR") { "; 2" } else { "; 3" };
+        assert!(seen.ends_with(rows), "{lock}, after {microseconds}: {seen}, but {committed}");
+    }
 }
 
 /// These gateways never renew a lock, as if they were paused.
