@@ -192,8 +192,9 @@ impl Nemesis<'_> {
     fn start_companions(&self) -> Result<Vec<(String, Child)>> {
         let mut commands = Vec::new();
         if let Some(rate) = self.arguments.rate {
+            let (threads, connections) = (1 + rate / 1000, (rate / 4).max(200));
             let sale = format!(
-                "peak --rate {rate} --seconds {} --threads 1 --quiet --no-audit",
+                "peak --rate {rate} --seconds {} --threads {threads} --connections {connections} --quiet --no-audit",
                 self.arguments.seconds
             );
             commands.push((format!("bench {sale}"), self.bench(&sale.split(' ').collect::<Vec<_>>())?));
