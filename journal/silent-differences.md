@@ -22,11 +22,12 @@ remained was which piece a group captures: POSIX takes the longest, and the engi
 |---|---|
 | Match again with the alternatives reversed, and refuse if the groups move (`e2000db`) | Of 12,000, 918 refused and **18 wrong** |
 | Refuse all nested quantifiers | Not built: it would refuse `(\.\d+)?` |
-| **Divide the match ourselves, by PostgreSQL's rules** | Of 100,000, none refused and none wrong |
+| **Divide the match ourselves, by PostgreSQL's rules** | Of 290,000, none refused and none wrong |
 
 We had thought that the last must cost more than linear time. But one automaton run forwards gives every place where a part can end, and one run backwards
 every place where the rest can start, so a sequence costs two passes for each part. Only a loop such as `(a|a*b)*` can be quadratic, and a budget refuses that.
-`scripts/compare-functions` writes the patterns.
+`scripts/compare-functions` writes the patterns. The first 115,000 agreed and the next 45,000 held one that did not: PostgreSQL forgets the preference of a `{1,1}?` at the end of a branch.
+The figure above is from after that, and 200,000 of its patterns were rich in such counts.
 
 **The last digit of a numeric.** We rounded correctly, and PostgreSQL rounds what it has worked out to eight more digits. Following it step by step would tie us to
 one version's arithmetic. The two can differ only very near a tie, so that is refused: `1.00000000000000000001 ^ 0.5`, or one result in a million by chance. The margin comes from
@@ -34,7 +35,7 @@ those eight digits, not from a measurement. The *scale* of a power follows from 
 
 **Cursors** were computed when declared, so `nextval` ran for rows that nobody fetched, and errors came early. We had left that because a running statement borrows its transaction and its plan.
 But a future can own both, and is then a value that a portal keeps. The hard part is that a cursor must not see its transaction's later writes. Versions in the write
-buffer would cost every transaction something. Instead a paused query is run ahead before a write, which costs others one test of an empty list. An error is kept for its row, and a side effect is
+buffer would cost every transaction something. Instead a paused query is run ahead before a write, which costs others one test of an empty list (0.2% more instructions in all, in `statement_cost`). An error is kept for its row, and a side effect is
 refused. A query that locks cannot pause, since a lock may move the snapshot and start the statement again.
 
 **Any name was the one database,** so `shop_test` was `shop`. A database is now a set of schemas in the one catalog, and a session's copy leaves out the
