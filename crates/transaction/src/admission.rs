@@ -17,8 +17,6 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How many transactions may begin between two turns of the thread.
-    pub most_per_turn: usize,
     /// How many transactions may always be under way at once.
     pub passes: usize,
     /// So may as many as have lately been let in during this long. By Little's law, the gate is
@@ -36,7 +34,6 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
-            most_per_turn: 64,
             passes: 256,
             tolerable_latency: Duration::from_millis(100),
             pass_lifetime: Duration::from_secs(1),
@@ -60,7 +57,6 @@ pub(crate) struct Admission {
     renew_at: Time,
     /// How many were handed out in this half lifetime, and in the one before.
     issued: [usize; 2],
-    issued_this_turn: usize,
     /// Bounded by the number of sessions, and in time by the patience.
     queue: VecDeque<(Option<Time>, Sender<Admitted>)>,
     queued_since: Option<Time>,
@@ -89,14 +85,12 @@ impl Admission {
     }
 
     fn issue(&mut self, config: &Config) -> Option<Pass> {
-        let is_free = self.issued_this_turn < config.most_per_turn && self.under_way() < self.limit(config);
-        self.issued_this_turn += usize::from(is_free);
+        let is_free = self.under_way() < self.limit(config);
         self.issued[0] += usize::from(is_free);
         is_free.then(|| self.recent[0].clone())
     }
 
     pub fn tick(&mut self, config: &Config, now: Time) -> Time {
-        self.issued_this_turn = 0;
         if now >= self.renew_at {
             self.recent[1] = std::mem::take(&mut self.recent[0]);
             self.issued = [0, self.issued[0]];
@@ -113,8 +107,6 @@ impl Admission {
                 Err(Error::Overloaded)
             } else if let Some(pass) = self.issue(config) {
                 Ok((pass, waited))
-            } else if self.issued_this_turn == config.most_per_turn {
-                return now;
             } else {
                 return now + REVIEW_INTERVAL;
             };
@@ -154,7 +146,6 @@ mod tests {
     impl Gate {
         fn with_one_pass() -> Gate {
             let config = Config { passes: 1, tolerable_latency: Duration::ZERO, ..Config::default() };
-            let config = Config { most_per_turn: usize::MAX, ..config };
             Gate { admission: Admission::default(), config, now: Time::ZERO }
         }
 
