@@ -27,7 +27,8 @@ pub struct Config {
     pub pass_lifetime: Duration,
     /// How long a transaction may wait…
     pub patience: Duration,
-    /// …and how long once the queue has not been empty for all of that time.
+    /// …and how long once the queue has not been empty for all of that time. Waiting is free, while a
+    /// refusal costs more than a read and its client comes straight back, so this must not be short.
     pub patience_in_overload: Duration,
 }
 
@@ -38,7 +39,7 @@ impl Default for Config {
             tolerable_latency: Duration::from_millis(100),
             pass_lifetime: Duration::from_secs(1),
             patience: Duration::from_secs(1),
-            patience_in_overload: Duration::from_millis(50),
+            patience_in_overload: Duration::from_millis(250),
         }
     }
 }
