@@ -18,7 +18,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Round trips](round-trips.md): what a checkout waits for on separate machines
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
-- [Admission](admission.md): a gate that has yet to earn its keep
+- [Admission](admission.md): waiting is free, and refusing is not
 - [Levelling off](levelling-off.md): why memory and disk kept growing, and what still does
 - [Cut links](cut-links.md): going around by way of a third machine
 - [The Raft log](the-raft-log.md): why we keep our own files

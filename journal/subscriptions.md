@@ -2,7 +2,8 @@
 
 The customer's fan-out kept a queue for each subscriber, so one slow subscriber could use up a router's memory. Ours has no such
 queue. A subscriber is a cursor with credit into a ring of fixed size. Off the ring it is replayed from the journals, and behind their
-start it copies a sister. Version 0.1 was already built this way, so we have no run of the failure itself to show.
+start it copies a sister. Version 0.1 was already built this way: with a subscriber frozen while 0.76 GB went by, its largest router had 174 MiB.
+What it did suffer from is slow replicas, which doubled the p99 of its reads.
 
 ## Choices
 
@@ -27,29 +28,33 @@ suspect gets duplicates of reads until it answers four in a row promptly (cf8f3d
 
 ## Laggards
 
-`benchmarks/resilience/run.py laggards`, on 08a95e9: 48 journals and 300 subscribers on one 32-core machine, at 905 commits/s, which is half
+`benchmarks/resilience/run.py laggards`: 48 journals and 300 subscribers on one quiet 32-core machine, at 905 commits/s, which is half
 of what that machine carries in this shape. "Slowed" is stopped for 90 ms in every 100.
 
-| run, in order | seconds | commits/s | read p50 | p99 | commit p50 | p99 | errors | caught up in |
-|---|---|---|---|---|---|---|---|---|
-| undisturbed | 15 | 908 | 2.1 | 4.5 | 11.3 | 16 | 0 | |
-| ten slowed | 17 | 907 | 2.2 | 7.6 | 12.0 | 26 | 0 | 0.1 s |
-| one frozen for 24 s | 26 | 903 | 2.5 | 9.3 | 12.8 | 28 | 0 | 0.1 s, by replay |
-| one frozen for 90 s | 92 | 905 | 2.5 | 8.4 | 12.9 | 27 | 0 | 0.4 s, by copying |
-| undisturbed | 15 | 909 | 2.2 | 5.3 | 11.8 | 20 | 0 | |
+We first compared whole sales, and saw p99s half as high again with laggards. But on a virtual machine the p99 follows the time that the host takes away: six
+undisturbed sales had read p99s from 7.5 to 23.5 ms, for 8 to 69 stolen seconds. So one sale now goes through the states in turn. These are means of each second's p99, in
+milliseconds, from one run for each group of rows. No client saw an error, `verify` passes, and no router passed 134 MiB.
 
-Throughput holds, `verify` passes, and the largest router peaked at 186 MiB of its 256. **The p99s are not within the 10% that we wanted.**
-They are 3 to 4 ms higher for reads and 6 to 12 ms for commits. We know of no way for one frozen process in 300 to move the median, which
-also moved, and the host took 190 processor-seconds from this run against 5 to 13 from those beside it. So it may be noise, but one run
-cannot show that. It needs repeating, with disturbed and undisturbed sales in turn.
+| | seconds | commits/s | read p99 | commit p99 |
+|---|---|---|---|---|
+| **turns of 15 s:** undisturbed | 60 | 906 | 6.5 | 19.8 |
+| ten slowed | 60 | 902 | 6.5 | 19.2 |
+| one frozen for 24 s | 24 | 912 | 6.3 | 18.7 |
+| it catches up by replay, in 0.1 s | 10 | 912 | 6.9 | 19.4 |
+| **turns of 2 s:** undisturbed | 80 | 908 | 4.5 | 16.9 |
+| ten slowed | 40 | 903 | 6.8 | 20.5 |
+| one frozen | 40 | 899 | 4.9 | 18.0 |
+| **version 0.1, turns of 15 s:** undisturbed | 30 | 201 | 5.7 | 33.5 |
+| ten slowed | 30 | 199 | 12.4 | 35.2 |
+| one frozen for 24 s | 24 | 200 | 6.5 | 40.5 |
 
-The ten-minute freezes ran on a shared machine at a load average of 100 to 300, where even undisturbed sales had p99s of seconds and requests
-timed out. They say something about memory and correctness only.
+A laggard costs nothing while it lasts, but its **onset** does, as the short turns show. Each of 16 gateway workers finds out about each of ten replicas with a real read, which waits 10 ms
+for its hedge, and 160 reads are about 1% of those in two seconds. The count is fixed, so it matters less the busier the cluster is. The first two groups ran an hour and some commits apart, and we do
+not know why their undisturbed p99s differ.
 
-| ten minutes frozen | it missed | largest router | afterwards |
-|---|---|---|---|
-| one of 300 subscribers, 150 commits/s offered | little | 120 MiB | copied a sister, level in 29 s, `verify` passes |
-| one of 3, with 32 KB rows being rewritten | 2.68 GB | 193 MiB | copied a sister, `verify` passes |
+`run.py freeze` froze one of 30 subscribers for ten minutes, at 300 commits/s, while 64 KB rows of its range were rewritten. It missed 2.38 GB, copied a sister and was level in 0.7 s.
+No router passed 192 MiB, no client saw an error, and `verify` passes. That ran on a busy shared machine, where the p99s were lower during the freeze than around it, so they say nothing.
+An earlier freeze of ten minutes among 300 subscribers, on the same machine, left the largest router at 120 MiB.
 
 With all three replicas of a range frozen (`lost_range`, 300 subscribers), `psql` got 40001 after 2.00 and 2.04 s, its own start included.
 Commits were held back from the second second, and reads of other ranges kept a median of 1.7 ms. No router passed 161 MiB. Two seconds after the
