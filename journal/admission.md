@@ -50,7 +50,7 @@ includes the second for which fans go on queueing in the load generator, and the
 
 ## What did not help
 
-- **A few new transactions in each turn of the thread** (TURNHASH), so that work under way never queues behind a crowd. A claim took 30 ms with it and without, and batches were smaller.
+- **A few new transactions in each turn of the thread** (b76fbdd), so that work under way never queues behind a crowd. A claim took 30 ms with it and without, and batches were smaller.
 - **The newest first**, with 128 passes and a patience of 500 ms: 8,000 commits/s and 13,000 reads, in one run. The oldest starve until their fans hang up, and connect and prepare again.
 - **A narrow gate** of 64 or 256 passes: steady commits, but a fifth to a third of the reads, with processors idle, in one run each.
 - **No gate** did about as well as ours, in two runs. It stays because it is the only bound on work in progress that does not depend on how many connections clients choose to open.
