@@ -17,7 +17,7 @@ reads take 20 ms, at 12,800 a second for each worker. Hence the second rule.
 
 `benchmarks/resilience/run.py surge`: 48 journals, 12 subscribers and 2 gateways on one 32-core machine, with the load generator. A steady 4,400 commits/s
 on 1,600 connections, then for 8 s a crowd on 16,000 more that brings it to 35,200, with ten reads beside each. Fans give up after a second. The 250 ms runs took turns
-with 50 ms runs. *Stolen* is the processor time that the host took, which explains most differences between runs. *Statements* are reads plus six for each commit.
+with 50 ms runs, and the figures are of the surge's eight seconds. *Stolen* is the processor time that the host took, which explains most differences between runs. *Statements* are reads plus six for each commit.
 
 | patience in overload | stolen, s | 40001s | statements/s | worst second of best | commits/s | worst second of best |
 |---|---|---|---|---|---|---|
@@ -35,7 +35,7 @@ with 50 ms runs. *Stolen* is the processor time that the host took, which explai
 | 250 ms, 16 a turn | 13 | 1,300 | 233,000 | 84% | 23,700 | 82% |
 | 50 ms, 8,000 connections | 1 | 0 | 285,000 | 78% | 19,600 | 83% |
 
-**The processors go to useful work.** Gateways take 12 cores, the load generator 6, storage 4, journals 2 and the rest 2. The surge gets about 1.7 times as many statements
+**The processors go to useful work.** Gateways take 12 cores, the load generator 6, storage 4, journals 2 and the rest 2. The surge gets 1.5 to 1.8 times as many statements
 done as the 8,800 commits/s that we call capacity, because batches grow with load and a connection has only one statement in flight.
 
 **Commits alone do not stay above 80% of their best second.** They are low in the first second, while queues fill, and later they trade places with reads: a second with few

@@ -195,6 +195,7 @@ mod tests {
     #[test]
     fn a_standing_queue_is_refused_early_and_the_rest_wait_little() {
         let mut gate = Gate::with_one_pass();
+        gate.config.patience_in_overload = Duration::from_millis(50);
         let (mut queue, mut admitted, mut refused) = (VecDeque::new(), Vec::new(), 0);
         for _ in 0..300 {
             queue.extend([gate.arrive(), gate.arrive(), gate.arrive(), gate.arrive()]);
