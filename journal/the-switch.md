@@ -56,6 +56,9 @@ setting by the clock, every three seconds, within one run. Median of eight secon
 An earlier round of five gave another order, while its median drifted from 90 to 42 ms. Polling took a third more processor time
 and is gone. The home replica is kept on arithmetic alone: with six storage machines it has little to save.
 
+Nor did confining a gateway's machine to four of its eight cores, so that fewer of them had to be woken. On 15 machines, each switching
+every 4 s, a claim took 5.8 ms on average with eight cores and 6.0 with four.
+
 ## Wrong guesses
 
 - **That packets would fall by four to ten times.** They fell by a third to a half. Starved machines were already batching,

@@ -1,38 +1,38 @@
 # What breaks first, on paper
 
-Everything here is **extrapolated** from one run: 48 journals, 300 storage processes, 4 routers, 4 checkers and
-40 gateway threads on 29 machines, flat out at 21,100 commits/s with ten reads each. That build is older than
-[reading ahead](round-trips.md), and 37 storage processes shared each machine.
+The costs are **measured**, in [one run on 104 machines](../docs/results.md#48-journals-and-300-subscribers-on-104-machines)
+with 48 journals and 300 subscribers. Everything beyond that size is **extrapolated** from them.
 
-| process | measured: cores | messages sent/s | grows with | at 150,000 commits/s |
-|---|---|---|---|---|
-| sequencer, leader | 0.23 | 6,100, for 285 cuts/s | routers × cuts | 16 routers: about 25,000 messages/s, 0.9 cores |
-| a router | 0.41 | 41,000 to 45,000 | its subscribers × cuts, and its shard's writes | 16 routers, 500 subscribers: about 25,000 messages/s and 0.5 cores each |
-| the hottest checker | 0.46 | 40,600, for 17,600 grants/s | the hot event | 16 checkers: about 200,000 messages/s and 2 cores |
-| all gateways | 23 | | commits | 160 cores, and as much again for clients and the network |
-| all storage | 23 | 400,000 | lookups | 160 cores or less, and as much again for the network |
+| process | cores at 166,000 commits/s | messages sent/s | grows with |
+|---|---|---|---|
+| sequencer, leader | 0.25 | 11,200 | routers × cuts, and routers × snapshots. It was the same at 45,000 commits/s |
+| a router, of 12 | 0.33 | 29,500 | its subscribers × cuts. Its shard's writes added a fifth from 45,000 up |
+| a checker, of 16 | 0.48 | 46,100 | commits. Its machine, with three of them, handled 100,000 packets a second in and out |
+| a gateway, of 56 | 1.9 | 69,000 | commits: 530 µs each, with its reads |
+| storage, all 300 | 49 | 2,220,000 | lookups: 23 µs each, with the writes |
 
 ## At the target
 
-1. **The hot event's checker.** It is one thread. All claims on the 4,000 best seats go to it, and a quarter of all
-   checks. By the table it fills at about 75,000 commits/s. Checkers' seats are even slices of the buckets, and
-   one event is one bucket, so adding checkers does not help. Seats would have to split by load, as ranges do. The
-   inventory row's checker comes next, with 37,500 escrow grants a second, and that cannot be split at all.
-2. **The queue for a contested pair.** It changes hands 19 times a second, and a claim is held for 20 to 30 ms on
-   these machines. At half utilisation the wait is about half a hold on average and several at the p99.
-3. **Packets.** 2.4 million lookups a second, nearly each in its own packet, are 32,000 round trips a second for
-   each of 75 storage machines. That is where their tunnels were close to full.
+1. **The queue for a contested pair.** It is wanted 19 times a second and held for about seven round trips. At 3 ms that is 40% busy, and
+   [the p99 is 71 ms](hand-overs.md). At 4.5 ms the p99 passes 100. At 7.5 ms the queue has no end. We met 15 ms. No number of
+   machines helps: only a shorter path from `COMMIT` to the checker's stream does.
+2. **The hot event's checker.** Alone it needs [0.4 of a core](the-hot-checker.md). Once the queues grew it was full.
+3. **Packets at a checker's machine.** Every gateway talks to every checker, so that is where a switch's budget runs out first.
 
-The first two have since been measured: see [the hot checker](the-hot-checker.md) and [hand-overs](hand-overs.md).
+Before the run we had expected the checker's own work to come first, at 75,000 commits/s, and then storage's packets. Both were
+dealt with beforehand. We had listed the queue second, and had thought of it as a matter of p99 and not of collapse.
 
 ## At 1,000 machines
 
-- **The topology travels whole.** Each split or move sends all of it to every subscriber. With 10,000 ranges that is
-  about 1 MB to 4,000 processes. It needs to travel as differences.
+- **A starved or frozen host is always on the path.** A checkout meets three checkers and their routers, and cannot go around a
+  checker. With 1% of gateways' hosts starved, they are the p99.
+- **Trunks.** 500 gateway machines each talk to every checker's machine. Within 32,000 packets a second that is a gap of 16 ms, and
+  the switch stops at 4. Checkers would need a tier of switches in front of them.
+- **The topology travels whole.** It is 28 KB here, and [245 KB at 3 TB](placement.md), which costs a router about 50 ms for each
+  change. It needs to travel as differences.
 - **Journals × routers.** Each journal batch goes to every router, if only to say that it has nothing for it.
   200 journals and 80 routers at 200 batches a second are 3.2 million messages a second, 40,000 for each router.
-- **Connections.** Each gateway thread dials every storage process that it reads: 3,000 sockets a thread, and
-  eight threads are more than the usual limit on open files.
+- **Snapshots.** Each router asks each of the sequencer's replicas. Their spacing grows with the routers, to 4 ms at 80.
 
 ## At ten times the load
 

@@ -107,6 +107,7 @@ class Metrics:
     def __init__(self):
         counts = re.findall(r"(\w+) = (\d+)", re.search(rf'"{re.escape(NAME)}".*run = (.*)', PLAN.read_text())[1])
         self.roles = dict(enumerate((role for role, count in counts for _ in range(int(count))), port("first_node")))
+        self.switch = port("first_node") - 1
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         if CREDENTIALS:
             tls.check_hostname = False

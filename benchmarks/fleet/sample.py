@@ -13,7 +13,7 @@ from here import NAME, OUT, Metrics, nodes, started, stat
 
 PAGE_BYTES = os.sysconf("SC_PAGESIZE")
 PERCENT_PER_TICK = 100 / os.sysconf("SC_CLK_TCK")
-# A page of metrics costs a TLS handshake, so only the gateway's is read each second.
+# A page of metrics costs a TLS handshake, so only the gateway's and the switch's are read each second.
 PAGE_INTERVAL_S = 4
 
 
@@ -47,6 +47,11 @@ def sample(metrics, rates):
         if fields := stat(pid):
             cpu = rates.of(pid, (int(fields[11]) + int(fields[12])) * PERCENT_PER_TICK)
             line["processes"].setdefault(role, []).append([cpu, int(fields[21]) * PAGE_BYTES >> 20])
+    switch = metrics.read(metrics.switch)
+    if switch:
+        cpu = rates.of("switch", switch["switch_process_cpu_microseconds_total", ""] / 10_000)
+        line["processes"]["switch"] = [[cpu, switch["switch_process_resident_bytes", ""] >> 20]]
+        line["gap"] = switch["switch_gap_microseconds", ""]
     for port, role in metrics.roles.items():
         page = metrics.read(port) if role == "gateway" or line["at"] % PAGE_INTERVAL_S == 0 else {}
         for name, stage in page:
