@@ -60,6 +60,26 @@ With all three replicas of a range frozen (`lost_range`, 300 subscribers), `psql
 Commits were held back from the second second, and reads of other ranges kept a median of 1.7 ms. No router passed 161 MiB. Two seconds after the
 thaw everything was as before.
 
+## Memory that no share counted
+
+On the fleet, with 48 journals, 300 subscribers and 12 routers, a bulk load took routers to 400 MiB, against a limit of 256. They stayed there, and the sales that followed
+took them to 430. The shares bound what is *in* the sockets' buffers, but an emptied buffer kept up to 1 MiB, a connection has three, and a circuit kept up to 256 KiB more. One burst of large
+commits grows them all, for every peer. Now each keeps 64 KiB.
+
+This is one busy machine with 48 journals, 48 subscribers and one shard, loading 10 million rows over 64 connections. Each figure is one run, and memory is the larger router's, in MiB.
+
+| an empty buffer keeps | 1 MiB | 64 KiB |
+|---|---|---|
+| most resident | 283, 293, 281, 280 | 163, 153, 165, 183, 166, 180 |
+| 6 s after the load | 262, 268, 256 | 131, 119, 121, 122 |
+| during 20 s of `peak` after the load | 257 to 275 | 125 to 139, 125 to 140 |
+| the load, in seconds | 10.3, 14.5, 8.2, 8.3 | 26.0, 15.0 (both beside a build), 7.7, 15.8, 7.3, 6.2 |
+| the load, in the cluster's processor seconds | 135, 116, 121 | 122, 143, 116, 114 |
+| `peak`, in processor ms for each commit | 2.6 | 2.3, 2.6 |
+
+Having the allocator return free pages at once, instead, still reached 247 MiB and stayed at 229, so most of the excess was in use. This cluster has no switches, no TLS and few gateways,
+and the fleet has not been measured again.
+
 ## What a cut costs
 
 Every cut is a packet to every subscriber, whether or not it has changes for it, because a replica may answer only for epochs that it knows are complete.

@@ -4,7 +4,7 @@
 //! is frozen holds up only its own writer, and a huge message lets others pass between its pieces.
 
 use crate::cell::{Cell, MAX_DATA_BYTES};
-use crate::connection::Connection;
+use crate::connection::{Connection, KEPT_BUFFER_BYTES};
 use crate::frame::invalid;
 use crate::security::Socket;
 use protocol::HashMap;
@@ -150,6 +150,9 @@ impl AsyncRead for Circuit {
         let length = unread.len().min(room.remaining());
         room.put_slice(&unread[..length]);
         end.unread.drain(..length);
+        if end.unread.is_empty() {
+            end.unread.shrink_to(KEPT_BUFFER_BYTES);
+        }
         let instalments = (end.owed_bytes + length) / INSTALMENT_BYTES;
         end.owed_bytes = (end.owed_bytes + length) % INSTALMENT_BYTES;
         (0..instalments).for_each(|_| shared.send(Cell::Credit(self.number)));

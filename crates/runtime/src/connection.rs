@@ -34,8 +34,9 @@ const IDLE_TIME: Duration = Duration::from_secs(10);
 /// To decode a larger message on the node's thread would silence it for long enough to look dead.
 const HUGE_BYTES: usize = 4 << 20;
 const MIN_BUFFER_BYTES: usize = 4 << 10;
-/// A buffer that a burst or a large message grew beyond this is given back once it is empty.
-const KEPT_BUFFER_BYTES: usize = 1 << 20;
+/// A buffer that a burst or a large message grew beyond this is given back once it is empty. A node
+/// may have hundreds of connections, and each has three buffers.
+pub const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
 /// What each end says first. Its layout never changes, so any two versions can refuse each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
