@@ -36,6 +36,8 @@ pub struct World {
     pub counters: BTreeMap<String, u64>,
     pub turns: u64,
     pub sync_micros: u64,
+    /// What a checker spends on each message to or from a gateway. All other work takes no time.
+    pub checker_message_cost: Duration,
     dice: Dice,
     /// The running processes.
     processes: HashMap<NodeId, Process>,
@@ -55,6 +57,7 @@ struct Process {
     /// Visitors are never dialled, so only these can be answered.
     visitors: HashSet<NodeId>,
     next_turn: Time,
+    busy_until: Time,
     paused: bool,
     sync_ends: Time,
 }
@@ -97,6 +100,7 @@ impl World {
             counters: BTreeMap::new(),
             turns: 0,
             sync_micros,
+            checker_message_cost: Duration::ZERO,
             dice,
             wiretap,
             processes: HashMap::default(),
@@ -121,6 +125,7 @@ impl World {
             inbox: Vec::new(),
             visitors: HashSet::default(),
             next_turn: Time::NEVER,
+            busy_until: Time::ZERO,
             paused: false,
             sync_ends: Time::NEVER,
         };
@@ -218,6 +223,7 @@ impl World {
 
     fn schedule_turn(&mut self, id: NodeId, time: Time) {
         let Some(process) = self.processes.get_mut(&id) else { return };
+        let time = time.max(process.busy_until);
         if time < process.next_turn && !process.paused {
             process.next_turn = time;
             self.schedule(time, Event::Turn(id));
@@ -254,7 +260,7 @@ impl World {
         }
         self.turns += 1;
         process.context.now = process.clock.read(now);
-        process.read_inbox(&self.trace);
+        let questions = process.read_inbox(&self.trace);
         let wanted = match process.node.tick(&mut process.context) {
             Ok(wanted) => process.clock.when(wanted),
             Err(fatal) => {
@@ -264,17 +270,20 @@ impl World {
             }
         };
         let outbox = process.take_outbox();
+        let answers = outbox.iter().filter(|(_, message)| matches!(message, Message::FromChecker(_))).count();
+        let done = now + self.checker_message_cost * (questions + answers as u32);
+        process.busy_until = done;
         if process.sync_ends == Time::NEVER && process.device.as_ref().is_some_and(|disk| disk.is_syncing()) {
             let ends = now + self.dice.micros(self.sync_micros..=self.sync_micros * 4);
             process.sync_ends = ends;
             self.schedule(ends, Event::Synced(id));
         }
         self.schedule_turn(id, wanted.max(now + Duration::from_micros(50)));
-        self.send(id, &outbox);
+        self.send(id, &outbox, done);
     }
 
     /// One write for each peer, unless the link is disturbed.
-    fn send(&mut self, from: NodeId, outbox: &[(NodeId, Message)]) {
+    fn send(&mut self, from: NodeId, outbox: &[(NodeId, Message)], departure: Time) {
         let mut encoded = Vec::new();
         for messages in outbox.chunk_by(|one, next| one.0 == next.0) {
             let to = messages[0].0;
@@ -287,13 +296,17 @@ impl World {
                     codec::encode_into(message, &mut encoded);
                     codec::put_bytes(&mut write, &encoded);
                 }
-                self.transmit(from, to, Arrival::Write(write));
+                self.transmit_at(departure, from, to, Arrival::Write(write));
             }
         }
     }
 
     fn transmit(&mut self, from: NodeId, to: NodeId, arrival: Arrival) {
-        let times = self.network.arrivals(self.now(), from, to);
+        self.transmit_at(self.now(), from, to, arrival);
+    }
+
+    fn transmit_at(&mut self, departure: Time, from: NodeId, to: NodeId, arrival: Arrival) {
+        let times = self.network.arrivals(departure, from, to);
         for (&time, arrival) in times.iter().zip(std::iter::repeat_n(arrival, times.len())) {
             self.schedule(time, Event::Arrive { from, to, arrival });
         }
@@ -307,8 +320,9 @@ impl World {
 }
 
 impl Process {
-    fn read_inbox(&mut self, trace: &Trace) {
-        let me = self.context.me;
+    /// Returns how many messages were for a checker.
+    fn read_inbox(&mut self, trace: &Trace) -> u32 {
+        let (me, mut questions) = (self.context.me, 0);
         for (from, arrival) in self.inbox.drain(..) {
             let Arrival::Write(write) = arrival else {
                 trace.detail(format_args!("{me} loses its connection to {from}"));
@@ -325,11 +339,13 @@ impl Process {
                 let message = codec::decode::<Message>(encoded);
                 let message = message.unwrap_or_else(|_| panic!("malformed: {from} sends {me} {encoded:?}"));
                 trace.detail(format_args!("{from} > {me} {message:?}"));
+                questions += u32::from(matches!(message, Message::ToChecker(_)));
                 if message.may_come_from(from) {
                     self.node.receive(from, message, &mut self.context);
                 }
             }
         }
+        questions
     }
 
     /// Sorted by receiver.

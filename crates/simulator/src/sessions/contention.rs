@@ -2,7 +2,7 @@
 //!
 //! How long a queue for seats grows depends on how often each pair is asked for, and not on how
 //! many pairs there are. So a few pairs, each asked for as often as in the real thing, stand for all.
-//! Processors are infinitely fast here: all the time is the network's, the disks' and the freezes'.
+//! Processors are infinitely fast here, unless checkers are given a cost for each message.
 
 use super::{Connection, engine};
 use crate::Cluster;
@@ -22,8 +22,9 @@ const REAL_PAIRS: f64 = 2_000.0;
 const PAIRS: i64 = 40;
 const ACCOUNTS: i64 = 50_000;
 const EVENTS: i64 = 100;
+/// How many of the real cluster's requests, clients or messages each one here stands for.
+const SCALE: f64 = REAL_PAIRS / PAIRS as f64;
 const GATEWAYS: usize = 4;
-const CLIENTS_OF_A_GATEWAY: usize = 150;
 /// Long enough for the gateways to learn what to read ahead.
 const WARM_UP: Duration = Duration::from_secs(3);
 
@@ -43,6 +44,12 @@ pub struct Contention {
     /// The share of its time for which each process is frozen, for 20 to 40 ms at once
     #[arg(long, default_value_t = 0.0)]
     frozen_percent: f64,
+    /// What a checker of the real cluster spends on each message to or from a gateway
+    #[arg(long, default_value_t = 0.0)]
+    message_micros: f64,
+    /// The connections of the real cluster
+    #[arg(long, default_value_t = 30_000)]
+    clients: usize,
     #[arg(long, default_value_t = 20)]
     seconds: u64,
     #[arg(long, default_value_t = 0)]
@@ -59,6 +66,8 @@ enum Request {
 struct Tally {
     latencies: BTreeMap<&'static str, Vec<Duration>>,
     counts: BTreeMap<&'static str, u64>,
+    /// The messages that each checker received and sent.
+    checkers: BTreeMap<NodeId, [u64; 2]>,
 }
 
 impl Contention {
@@ -72,6 +81,7 @@ impl Contention {
         load(&mut cluster, unsold_pairs);
 
         let start = clock.now() + Duration::from_millis(100);
+        cluster.world.checker_message_cost = Duration::from_secs_f64(self.message_micros * SCALE / 1e6);
         requests.reverse();
         for gateway in 0..GATEWAYS {
             let share: Vec<_> = requests.iter().skip(gateway).step_by(GATEWAYS).copied().collect();
@@ -83,22 +93,24 @@ impl Contention {
                     clock: clock.clone(),
                     round_trip: Duration::from_micros(self.client_round_trip_micros),
                 };
-                let fans = (0..CLIENTS_OF_A_GATEWAY).map(fan);
+                let fans = (0..self.clients / SCALE as usize / GATEWAYS).map(fan);
                 fans.map(|fan| fan.serve(start, share.clone(), tally.clone()).boxed_local()).collect()
             });
         }
         cluster.block_on(clock.sleep(start + WARM_UP - clock.now()));
         let listener = tally.clone();
-        cluster.world.wiretap = Box::new(move |_, _, message| listener.borrow_mut().hear(message));
+        cluster.world.wiretap =
+            Box::new(move |from, to, message| listener.borrow_mut().hear(from, to, message));
         self.freeze_until(start + length, &mut cluster, &mut dice);
+        let rates = tally.borrow().rates(self.seconds);
         cluster.block_on(clock.sleep(Duration::from_secs(2)));
-        tally.take().report()
+        format!("{}\n{rates}", tally.take().report())
     }
 
     /// In order of arrival, with the number of uncontested pairs that they buy.
     fn requests(&self, length: Duration, dice: &mut Dice) -> (Vec<(Duration, Request)>, i64) {
         // For each commit, 0.75 checkouts elsewhere, 0.25 contested ones and 0.25 refunds.
-        let each_second = 1.25 * f64::from(self.rate) * PAIRS as f64 / REAL_PAIRS;
+        let each_second = 1.25 * f64::from(self.rate) / SCALE;
         let (mut requests, mut sold) = (Vec::new(), 0);
         for _ in 0..(each_second * length.as_secs_f64()) as u64 {
             let (order, account) = (dice.between(1..=i64::MAX), dice.between(0..=ACCOUNTS - 1));
@@ -235,14 +247,32 @@ impl Fan {
 }
 
 impl Tally {
-    fn hear(&mut self, message: &Message) {
+    fn hear(&mut self, from: NodeId, to: NodeId, message: &Message) {
         let kind = match message {
-            Message::ToChecker(_) => "messages to checkers",
-            Message::FromChecker(_) => "messages from checkers",
+            Message::ToChecker(_) => {
+                self.checkers.entry(to).or_default()[0] += 1;
+                "messages to checkers"
+            }
+            Message::FromChecker(_) => {
+                self.checkers.entry(from).or_default()[1] += 1;
+                "messages from checkers"
+            }
             Message::Read(_) => "lookups",
             _ => return,
         };
         *self.counts.entry(kind).or_default() += 1;
+    }
+
+    /// As the real cluster would have them.
+    fn rates(&self, seconds: u64) -> String {
+        let rate = |count: u64| (count as f64 * SCALE / seconds as f64).round();
+        let count = |kind| rate(self.latencies.get(kind).map_or(0, Vec::len) as u64);
+        let contested = count("commits: contested checkouts") + count("commits: refunds");
+        let [received, sent] = self.checkers.values().max().copied().unwrap_or_default().map(rate);
+        format!(
+            "each second: {} commits, {contested} contested; the busiest checker gets {received} and sends {sent}",
+            count("commits")
+        )
     }
 
     fn report(mut self) -> String {
@@ -253,7 +283,7 @@ impl Tally {
                 [500, 990, 999].map(|rank| latencies[latencies.len() * rank / 1000].as_secs_f64() * 1e3);
             lines.push(format!("{kind:30} {:7} {median:7.1} {high:7.1} {highest:7.1}", latencies.len()));
         }
-        let commits = self.latencies["commits"].len() as f64;
+        let commits = self.latencies.get("commits").map_or(0, Vec::len) as f64;
         lines.extend(
             self.counts
                 .iter()
