@@ -2,12 +2,24 @@
 //!
 //! A checker holds back its reply until there is something to tell. Silence is therefore a long queue
 //! or a lost message, and every so often an impatient claim asks which.
+//!
+//! Or the checker is behind with its work, and then asking again only puts it further behind. So the
+//! longer a claim has waited the less often it asks, and a late reply is as good as a prompt one.
 
+use crate::oneshot::Receiver;
 use crate::{Config, Error, Result, Transaction, Wait};
-use futures_util::future::OptionFuture;
+use futures_util::FutureExt;
+use futures_util::future::{Either, OptionFuture, select};
 use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
-use protocol::{Key, TransactionId};
+use protocol::{Key, Node, TransactionId};
+use smallvec::SmallVec;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
+
+/// The longest gap between two questions, in `ask_again_after`s. A deadlock is found by asking.
+const LONGEST_GAP: u32 = 5;
 
 /// How long a claim has waited, and how long it may.
 struct Vigil<'a> {
@@ -16,6 +28,10 @@ struct Vigil<'a> {
     waited: Duration,
     /// Since the checker last spoke.
     unanswered: Duration,
+    /// It is known to be in a queue and holds nothing, so silence is no sign of a loss or a deadlock.
+    is_at_ease: bool,
+    /// All that have been asked since then.
+    questions: SmallVec<[Receiver<Option<Reply>>; 2]>,
 }
 
 impl Vigil<'_> {
@@ -24,6 +40,27 @@ impl Vigil<'_> {
             Wait::For(limit) if self.waited < limit => self.config.ask_again_after.min(limit - self.waited),
             _ => self.config.ask_again_after,
         }
+    }
+
+    fn gap(&self) -> Duration {
+        let (shortest, longest) = (self.config.ask_again_after, LONGEST_GAP * self.config.ask_again_after);
+        if self.is_at_ease && self.unanswered.is_zero() {
+            longest
+        } else {
+            (2 * self.waited).clamp(shortest, longest)
+        }
+    }
+
+    /// Prefers the reply to the latest question.
+    async fn any_reply(&mut self) -> Reply {
+        let reply = poll_fn(|task| {
+            let mut replies = self.questions.iter_mut().rev().map(|question| question.poll_unpin(task));
+            let reply = replies.find_map(|reply| if let Poll::Ready(reply) = reply { reply } else { None });
+            reply.map_or(Poll::Pending, Poll::Ready)
+        });
+        let reply = reply.await;
+        self.questions.clear();
+        reply
     }
 
     fn is_over(&self) -> bool {
@@ -64,15 +101,19 @@ impl Transaction {
 
     async fn await_reply(&self, keys: &[&Key], mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
         // One that saw a change and came back wants the row whatever it holds.
-        let wants_any = mode == ClaimMode::Add || self.state().places.saw_change(keys[0]);
+        let came_back = self.state().places.saw_change(keys[0]);
+        let wants_any = mode == ClaimMode::Add || came_back;
         let patient = if wants_any { Patience::UntilTurn } else { Patience::UntilChanged };
-        let (waited, unanswered) = Default::default();
-        let mut vigil = Vigil { config: self.database.config(), wait, waited, unanswered };
+        let (waited, unanswered, questions) = Default::default();
+        let holds_nothing = self.state().places.held() == 0;
+        let is_at_ease = holds_nothing && came_back;
+        let mut vigil =
+            Vigil { config: self.database.config(), wait, waited, unanswered, is_at_ease, questions };
         let ahead = self.state().places.ahead.take().map(|ahead| ahead.reply_for(keys, mode));
         let mut reply = OptionFuture::from(ahead).await.flatten();
         if reply.is_none() {
             let patience = if wait == Wait::No { Patience::None } else { patient };
-            reply = self.ask_for_turn(keys, mode, patience, vigil.timeout()).await?;
+            reply = self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
         }
         loop {
             let patience = match reply {
@@ -83,28 +124,39 @@ impl Transaction {
                 }
                 Some(Reply::Blocked { key, chain }) => {
                     self.wait_behind(key, chain)?;
-                    vigil.unanswered = Duration::ZERO;
+                    (vigil.unanswered, vigil.is_at_ease) = (Duration::ZERO, holds_nothing);
                     patient
                 }
-                _ => {
-                    vigil.note_silence()?;
-                    Patience::None
-                }
+                _ => Patience::None,
             };
-            reply = self.ask_for_turn(keys, mode, patience, vigil.timeout()).await?;
+            reply = self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
         }
     }
 
+    /// `None` when it is time to ask again.
     async fn ask_for_turn(
         &self,
         keys: &[&Key],
         mode: ClaimMode,
         wait: Patience,
-        timeout: Duration,
+        vigil: &mut Vigil<'_>,
     ) -> Result<Option<Reply>> {
         let checker = self.database.checker_of(keys[0]).await?;
-        let claim = self.enter_queues(checker, keys, mode);
-        Ok(self.database.ask(checker, Question::Claim { claim, wait }, timeout).await)
+        let question = Question::Claim { claim: self.enter_queues(checker, keys, mode), wait };
+        vigil.questions.push(self.database.ask(checker, question, vigil.config.read_patience));
+        let (generation, due) = (self.database.topology().generation, vigil.waited + vigil.gap());
+        loop {
+            let silence = self.database.sleep(vigil.timeout());
+            if let Either::Left((reply, _)) = select(pin!(vigil.any_reply()), pin!(silence)).await {
+                return Ok(Some(reply));
+            }
+            vigil.note_silence()?;
+            // A new checker has not heard the question.
+            let has_moved = self.database.topology().generation != generation;
+            if vigil.waited >= due || has_moved || vigil.is_over() && wait != Patience::None {
+                return Ok(None);
+            }
+        }
     }
 
     /// Fails if it is no use. Otherwise those who wait for this transaction will hear of the chain.

@@ -68,8 +68,12 @@ impl Places {
         let mut keys: SmallVec<_> = keys.iter().filter(|key| !self.holds(key, mode)).collect();
         keys.sort_unstable();
         keys.dedup();
-        keys.truncate(MAX_PLACES.saturating_sub(self.places.len() - self.queued));
+        keys.truncate(MAX_PLACES.saturating_sub(self.held()));
         keys
+    }
+
+    pub fn held(&self) -> usize {
+        self.places.len() - self.queued
     }
 
     pub fn saw_change(&self, key: &Key) -> bool {
