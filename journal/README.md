@@ -13,7 +13,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Keys and guards](keys-and-guards.md): where the hash goes, and schema changes as transactions
 - [Hot rows](hot-rows.md): from an abort storm to 14,000 commits a second on one row
 - [Claims](claims.md): on every write, and beside the read
-- [Hand-overs](hand-overs.md): the queue for a pair of seats at the target, in simulated time
+- [Hand-overs](hand-overs.md): the queue for a pair of seats at the target, in simulated time, and the collapse when it cannot keep up
 - [The hot checker](the-hot-checker.md): one slot for each key, and three checkers in place of five
 - [Round trips](round-trips.md): what a checkout waits for on separate machines
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal

@@ -58,3 +58,55 @@ contention the p99 there would be 60 ms, or 88 with freezes.
 - **Claiming before the snapshot has come.** It saves a round trip of latency and adds more than one to every hold.
 
 More than half of a hold is the way from the journal to the stream. That is where the next round trip has to come from.
+
+## When the queues cannot keep up
+
+On 104 starved machines a round trip took 14 ms and a claim was held for 100. Offered 80,000 commits/s, peak made 19,000,
+with a p99 of 6 s, while the event's checker sent 239,000 messages a second. Offered 110,000 it made 88,000, and offered
+150,000 it made 7,500. **The fix below is proved in simulation only.** It has not run on those machines.
+
+To reproduce it, `contention` can charge a checker for each message that it gets or sends:
+
+    contention --rate 110000 --message-micros 2 --clients 100000 --round-trip-micros 14000 \
+        --client-round-trip-micros 7000 --frozen-percent 1 --seconds 12
+
+It agrees with the machines where they kept up: 43,000 commits/s and 67,000 messages sent at 50,000 offered, against
+45,000 and 67,000. The waiters did it, in two ways:
+
+- Each asked twice and was answered once in every 100 ms. So a slower checker had more waiters, and more waiters made it
+  slower.
+- A reply that took more than 100 ms was thrown away, and the question asked again. Past that point the checker worked
+  flat out and nobody heard it.
+
+We also suspected that a hand-over wakes everyone. It does, but as a rule only once in each wait, since whoever comes back
+hears nothing more until its turn. Renewals travel in batches.
+
+Now any reply counts, however late. A transaction that is known to be queued and holds no claim asks again after 800 ms.
+Any other asks after 100 ms, then 200, then every 400, and all ask within 100 ms of hearing of a new generation. A long
+wait costs under 4 messages a second, in place of 26 to 30. Only the gateway changed.
+
+Thousands a second, for three seeds. Some offered commits are always refused, because the seats are sold.
+
+| offered | µs a message | commits before | after | contested before | after | checker's messages before | after |
+|---|---|---|---|---|---|---|---|
+| 80 | 2 | 66, 68, 67 | 66, 68, 67 | 7.8, 7.9, 7.8 | 7.9, 8.0, 7.9 | 311, 309, 312 | 259, 257, 260 |
+| 110 | 2 | 4, 5, 1 | 89, 90, 89 | 0, 0, 0 | 7.8, 7.8, 7.7 | 412, 450, 493 | 372, 365, 371 |
+| 150 | 0 | 116, 118, 117 | 117, 118, 118 | 6.5, 6.6, 6.6 | 7.1, 7.1, 7.1 | 865, 846, 855 | 514, 510, 509 |
+| 150 | 1 | 49, 32, 33 | 117, 118, 118 | 1.6, 0.7, 0.8 | 6.9, 6.9, 6.7 | 483, 506, 471 | 514, 510, 510 |
+| 150 | 2 | 0, 0, 0 | 104, 105, 104 | 0, 0, 0 | 4.2, 4.2, 4.1 | 470, 452, 441 | 481, 474, 471 |
+| 150 | 3 | 0, 0, 0 | 0, 0, 20 | 0, 0, 0 | 0, 0, 0.2 | 319, 327, 311 | 245, 230, 333 |
+
+Backing off alone, from 100 ms for everyone, made only 46,000 in the second row, in one run. Most waits are a few holds
+long, so it is the first questions that count. With 500 ms in place of 800 and 400, the fifth row made 43,000 to 53,000.
+
+**The price** is that a deadlock, or a lost reply, can take 400 ms to notice at each step, and 800 at a waiter that holds
+nothing. It was 100. A silent checker is still given up after 2 s.
+
+**The collapse is further off, and not gone.** In the last row the checker could handle only two thirds of the messages
+that the requests need with no repeats at all, and then next to nothing commits. The gate for new transactions does not
+know which checker they will want. We did not bound a key's queue. Clients retry 40001 at once, so a refusal would free no
+connection and cost more messages than waiting now does, and many sessions queueing for one row would get errors that
+PostgreSQL does not give. A refresh still drops a reply that takes more than 100 ms.
+
+The machines also saw 211 deadlocks, although peak takes its rows in order. We have not found why. Claims that lapse when
+renewals are 400 ms late would do it: a refund then holds the second seat, and a checkout the first.

@@ -29,7 +29,7 @@ use transaction::Database;
 /// assert_eq!(cluster.block_on(transaction.commit()), Ok(None));
 /// ```
 pub struct Cluster {
-    pub(crate) world: World,
+    pub world: World,
     pub(crate) plan: Plan,
     pub(crate) oracle: Rc<RefCell<Oracle>>,
     pub(crate) disks: BTreeMap<NodeId, Disk>,

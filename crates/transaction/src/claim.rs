@@ -18,9 +18,6 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-/// The longest gap between two questions, in `ask_again_after`s. A deadlock is found by asking.
-const LONGEST_GAP: u32 = 5;
-
 /// How long a claim has waited, and how long it may.
 struct Vigil<'a> {
     config: &'a Config,
@@ -42,12 +39,13 @@ impl Vigil<'_> {
         }
     }
 
+    /// How long to wait before the next question. Deadlocks and losses are found only by asking.
     fn gap(&self) -> Duration {
-        let (shortest, longest) = (self.config.ask_again_after, LONGEST_GAP * self.config.ask_again_after);
+        let shortest = self.config.ask_again_after;
         if self.is_at_ease && self.unanswered.is_zero() {
-            longest
+            8 * shortest
         } else {
-            (2 * self.waited).clamp(shortest, longest)
+            (2 * self.waited).clamp(shortest, 4 * shortest)
         }
     }
 
