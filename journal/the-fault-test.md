@@ -41,6 +41,36 @@ through. The last needs a commit to be acknowledged within one loopback round tr
 Planting them showed a hole in the first 362 faults: none lasted over 4 s while a gateway was cut off, and a commit is
 patient for 5, so not one client had seen 40003. A fifth of all faults now last 6 to 8 s.
 
+## A second reading of the documents
+
+Someone else who had written none of the database later listed the promises again. Nothing checked advisory locks, rights,
+databases, slow transactions, lanes or draining under faults, and no fault was aimed at a switch. The new clients run beside
+the old ones, whose mix is as it was. The test's client had also been hiding 57P01 behind the lost connection that follows it.
+
+| planted in the real binary | caught as |
+|---|---|
+| a commit does not check its session's advisory locks | `Locks`, with a gateway cut off for 20 s |
+| a transaction's advisory lock takes nothing | `Locks` |
+| a lease of one second | `Locks`, with machines isolated |
+| a refresh overlooks a column that was read | `Counters`, by the prices |
+| a checker accepts a snapshot that it has forgotten | Missed at first: the row changed too often to be forgotten. `Counters`, once it was quieter and the history was cut to 1,000 changes |
+| a gateway misses some changes of schema | `Catalog` and a refused login, missing one in three. Missing one in eight, only other checks fired |
+| a gateway stops without draining | `Drains` |
+| 57P01 is sent after the statement has run | `NeverHalfApplied` |
+| one lane is stuck | `Recovers`. An earlier form of this bug, which needed a large commit to go void, was missed |
+| a switch is not restarted | `Recovers` |
+
+**The first full run found a bug.** A session was told that it had lost the advisory lock that it was just taking, 0.2 s after a
+checker's machine went down. Locks relied on a *claim* to move the snapshot past the last holder's commits. But claims only save work,
+and a new checker gives turns before it has caught up. Restarting the checker at each quarter of a millisecond of a simulated hand-over
+reproduced it, and showed worse: a transaction that waited for a lock and then only read could miss the holder's commit, and succeed.
+Now a session checks that its snapshot shows the lock as its own, and a transaction's lock is a real write. Holding back a new
+checker's turns would not have been enough, since claims are also lost, and history is forgotten.
+
+The same reader checked the changes to the simulator. Its oracle now lets a delta pass a replacement, and takes the snapshot that
+allows this from the gateway. That is sound whoever chooses it, because every read is compared there. Three new mutants, of the kind
+that the old rule forbade outright, are caught within ten seeds. The auditor now accepts a slow page, which no promise forbids.
+
 ## Runs
 
 | commit | faults | operations | beside it | broken promises |
@@ -55,10 +85,15 @@ patient for 5, so not one client had seen 40003. A fifth of all faults now last 
 | 61054b8 | 84, of all kinds | | | **`Recovers`, once** |
 | a9eeaa2 | 14 long outages, growings and shrinkings | 844,244 | peak at 200 commits/s | none |
 | e224782 | 104, of all kinds, from the seed that had failed | 863,129 | peak at 200 commits/s: 96,137 acknowledged, all found | none |
+| e2000db | 99, of all kinds | 349,668 | peak at 200 commits/s: 96,217 acknowledged, all found | none |
+| just before 0af6784, with the new clients from here on | 6, mostly at switches and gateways | 25,385 | | none |
+| efa70bf | 115, of all kinds | 472,530 | peak at 200 commits/s: 120,360 acknowledged, all found | **`HonestErrors`, once**: the advisory lock above |
+| d6780c9 | 121, from the seed that had failed | 822,074 | peak at 200 commits/s: 120,247 acknowledged, all found | none |
+| d6780c9 | 73, at checkers, switches and gateways | 447,562 | | none |
 
 The counts include a few rounds of `calm`, which does nothing: about one in eighty.
 
-In the run that failed, a long outage made placement rebuild a journal replica on another machine. Asked later to grow
+In the run of 61054b8 that failed, a long outage made placement rebuild a journal replica on another machine. Asked later to grow
 from three journals to five, `scale` refused, because it forms new journals only from the processes that it adds, and
 three of those six were on the machine that had been out. The seed is 14066884036104838051. No answer was wrong.
 It is fixed in a9eeaa2. One run there gave no verdict: after 71 s the test could not unmount the disk that it had filled.
