@@ -194,8 +194,13 @@ mod tests {
 
     #[test]
     fn a_standing_queue_is_refused_early_and_the_rest_wait_little() {
+        overload(Duration::from_millis(50));
+        overload(Config::default().patience_in_overload);
+    }
+
+    fn overload(patience: Duration) {
         let mut gate = Gate::with_one_pass();
-        gate.config.patience_in_overload = Duration::from_millis(50);
+        gate.config.patience_in_overload = patience;
         let (mut queue, mut admitted, mut refused) = (VecDeque::new(), Vec::new(), 0);
         for _ in 0..300 {
             queue.extend([gate.arrive(), gate.arrive(), gate.arrive(), gate.arrive()]);
@@ -208,7 +213,12 @@ mod tests {
                 }
             }
         }
-        assert!(admitted.len() >= 300 && refused > 800);
+        // Of 1,200, only those that came within the last `patience` may still be waiting.
+        assert!(
+            admitted.len() >= 300
+                && admitted.len() + refused >= 1200 - 4 * (patience.as_millis() as usize / 10 + 1)
+        );
+        assert!(admitted.len() < 310);
         assert!(admitted[110..].iter().all(|waited| *waited <= gate.config.patience_in_overload));
     }
 }
