@@ -90,6 +90,9 @@ that the old rule forbade outright, are caught within ten seeds. The auditor now
 | efa70bf | 115, of all kinds | 472,530 | peak at 200 commits/s: 120,360 acknowledged, all found | **`HonestErrors`, once**: the advisory lock above |
 | d6780c9 | 121, from the seed that had failed | 822,074 | peak at 200 commits/s: 120,247 acknowledged, all found | none |
 | d6780c9 | 73, at checkers, switches and gateways | 447,562 | | none |
+| e92d059 | 48, of all kinds | 386,455 | peak at 200 commits/s: 48,490 acknowledged, all found | none |
+| e92d059 | 106, of all kinds, in two runs | 417,630 | adya | none |
+| e92d059 | 64 kills and freezes | 519,761 | peak at 2,000 commits/s: 604,060 acknowledged, all found | none |
 
 The counts include a few rounds of `calm`, which does nothing: about one in eighty.
 
@@ -164,6 +167,8 @@ loss, the p99 of commits was over 100 ms for one second of the timeline at most.
 | 58 faults; REPEATABLE READ as strong snapshot isolation | 14,669 | valid |
 | 33 faults; SERIALIZABLE as strictly serializable | 7,521 | valid |
 | 26 faults on 61054b8; REPEATABLE READ as strong snapshot isolation | 10,981 | valid |
+| e92d059, as strong snapshot isolation: no faults, and 64 | 5,318 and 28,583 | valid |
+| e92d059, 42 faults; SERIALIZABLE as strictly serializable | 17,582 | valid |
 | a weaker level: our REPEATABLE READ as serializable | 3,839 | caught, G2-item |
 | a weaker level: PostgreSQL's READ COMMITTED as snapshot isolation | 1,941 | caught, G-single-item |
 | planted: a replica answers for an epoch that it has not applied | 3,738 | caught, G-single-item |
