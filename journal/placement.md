@@ -78,7 +78,7 @@ of each. No run had an error, and every audit and `verify` passed.
 | An event turns hot, 48 subscribers | 17.4 | 5.7 | The busiest: 3.5 times the mean, and 1.5 to 1.8 from the fifth second |
 | Two of six machines destroyed in turn | 40.8 | 15.4 | Each made good in 47 s, 30 of them spent waiting |
 
-The aim while scaling was at most twice the undisturbed p99. Commits meet it, and reads miss it, at 2.1 times.
+The aim while scaling was at most twice the undisturbed p99. Commits met it, and reads missed it, at 2.1 times.
 
 I then logged every turn of over 4 ms, and the p99 of each second. One run of each, in this order:
 
@@ -97,7 +97,14 @@ to scale, outlasted its sale, and still had stalls of 46 ms. So greedy copies ar
   once, about once a second. A closing now asks for one flush, at a random time, and small copies share theirs. The six nodes that stay
   flushed 101, 125 and 186 times in a trial, and now 58, 55 and 50.
 
-The p99 has not been measured on a quiet machine since that last change, so the aim stands as missed.
+With both changes the aim is met: in three quiet runs, reads were at 1.02 to 1.16 times the undisturbed p99, and commits at 0.77 to 1.25
+([all runs](../docs/placement.md#what-a-sale-notices)). That was another machine, whose host took under 3 s from each run, and I did not
+run the old code on it. So I cannot say how much is owed to the changes. Pages stay at 512 rows, and three other suspects were cleared:
+
+- **Starting 45 processes** shows as one second with a read p99 of 6 ms.
+- **Cold caches.** A copied page goes straight into the cache, and all nodes together missed at most 39 times a second. These rows fit in
+  memory, which a full node's do not.
+- **RocksDB lists every open snapshot under its mutex** for each flush and compaction. In a profile that was about 50 ms in all, over more than 100 flushes.
 
 An earlier run, with 200 connections and copies three times as fast, was far worse: p99s of 117 ms and 6 s while scaling, 230,761 reads
 timed out while machines were destroyed, and the busiest subscriber stayed at 1.7 to 2.3 times the mean. Even its undisturbed read p99
