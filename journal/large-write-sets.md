@@ -66,6 +66,7 @@ on-sale, on a crowded machine, it failed in 8 runs of 9. We timed the checker's 
 
 Reading the code, we also found that a scan of a whole table counted as touching the next table, whose forgotten changes could
 make it too old. Afterwards 16 runs of 16 passed, twelve of them beside a sale, and four of those with the whole cluster on three busy cores.
+One of those took 55 s: an election lost the entry, and a gateway learns that only at the deadline. On a quiet machine 3 of 3 passed, in 13 to 14 s.
 
 A checker that is paused for 250 ms still loses its seat, and any writer whose snapshot is over a second old then gets 40001.
 A lone `ALTER TABLE` or the like now starts again by itself, but a `COPY` cannot. A successor could read further back on demand.

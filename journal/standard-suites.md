@@ -1,5 +1,7 @@
 # pgbench, sysbench and TPC-C beside PostgreSQL
 
+[The results](../docs/results.md#pgbench-sysbench-and-tpc-c) have a later run, with TPC-C.
+
 ## On a quiet machine
 
 `benchmarks/standard-suites URL 5 32 pgbench sysbench`, at a5eb358, on 32 cores that ran nothing else. Both systems were set up
