@@ -5,7 +5,7 @@ supervisor. So [docs/promises.md](../docs/promises.md) was listed from the custo
 `ledgerline faults` was written from that list, by someone who wrote none of the database.
 
 All runs had five network namespaces as machines, on one 32-core machine that was shared, at a load average of
-50 to 180 and once 440. Verdicts do not depend on that. Gaps do, and are upper bounds.
+20 to 180 and once 440. Verdicts do not depend on that. Gaps do, and are upper bounds.
 
 ## Choices
 
@@ -93,6 +93,9 @@ that the old rule forbade outright, are caught within ten seeds. The auditor now
 | e92d059 | 48, of all kinds | 386,455 | peak at 200 commits/s: 48,490 acknowledged, all found | none |
 | e92d059 | 106, of all kinds, in two runs | 417,630 | adya | none |
 | e92d059 | 64 kills and freezes | 519,761 | peak at 2,000 commits/s: 604,060 acknowledged, all found | none |
+| 8055956 | 206, of all kinds, in three runs | 632,937 | peak at 200 commits/s in each: 228,709 acknowledged, all found | none |
+| 8055956 | 131, of all kinds, in two runs | 369,338 | adya | none |
+| 8055956 | 71 kills and freezes | 634,907 | peak at 2,000 commits/s: 663,334 acknowledged, all found | none |
 
 The counts include a few rounds of `calm`, which does nothing: about one in eighty.
 
@@ -106,25 +109,32 @@ The short version in `make test` did find one: after every process was killed, a
 
 ## Gaps
 
-The longest time for which a probe at another gateway got nothing done, on 61054b8, over four or five faults each.
-The only load was the test's own, about 1,000 transactions a second, so this is not a benchmark at half of capacity.
+The longest time for which a probe at another gateway got nothing done, on 8055956, over three faults each (two for killed storage).
+Peak ran at 2,000 commits/s. Beside the test's own clients this cluster had carried about 4,000, and 2,000 with every p99 within 100 ms.
+The host's load average was 22 to 30, this run included.
 
 | worst gap in ms, commits / reads | killed | frozen |
 |---|---|---|
-| sequencer's leader | 377 / 334 | 269 / 266 |
-| sequencer's follower | 246 / 198 | 241 / 143 |
-| journal's leader | 158 / 140 | 249 / 221 |
-| journal's follower | 474 / 238 | 230 / 189 |
-| router | 228 / 157 | 273 / 66 |
-| checker | 310 / 192 | 293 / 71 |
-| storage | 178 / 163 | 452 / 142 |
-| gateway | 239 / 75 | 96 / 92 |
-| any machine | 347 / 191 | 408 / 233 |
-| the machine of the sequencer's leader | 244 / 130 | 516 / 238 |
+| sequencer's leader | 65 / 31 | 235 / 229 |
+| sequencer's follower | 63 / 29 | 72 / 33 |
+| journal's leader | 62 / 33 | 58 / 31 |
+| journal's follower | 55 / 37 | 61 / 36 |
+| router | 80 / 37 | 57 / 37 |
+| checker | 267 / 32 | 297 / 37 |
+| storage | 54 / 28 | 50 / 35 |
+| gateway | 44 / 33 | 54 / 31 |
+| any switch | 61 / 27 | 430 / 224 |
+| the switch of the sequencer's leader | 81 / 67 | 243 / 231 |
+| any machine | 42 / 30 | 411 / 31 |
+| the machine of the sequencer's leader | 56 / 33 | 247 / 237 |
 
-The run beside it, with peak, had one gap of 1,024 ms around a frozen machine. In two earlier runs, while other work
-on the host ran at a higher priority, losing one storage process gave gaps of up to 9 s. Idle gateways were silent for
-200 to 500 ms at the same moments, and old and new builds side by side then recovered alike, so we put that down to the host.
+So the limit of 1 s holds, and the aim of 300 ms was missed by a frozen switch and a frozen machine. A kill is cheap here because the kernel closes
+the connections: machines that were powered off gave up to 395 ms, in the crowded runs of the same commit. Those also had 813 ms around an isolated
+machine, and 1,339 ms with lossy links.
+
+The same run on e92d059 had a worst gap of 306 ms. But its benchmark's reads had a p95 of 2.6 s, against 7 ms here, and we did not find out why.
+At 61054b8, on a far busier host, one gap was 1,024 ms, and in two earlier runs, while other work ran at a higher priority, losing one storage process
+gave gaps of up to 9 s. Idle gateways were silent at the same moments, and old and new builds side by side then recovered alike, so we put that down to the host.
 
 Cutting one link between two live machines was worse than any death, because everyone else still hears both ends.
 It stopped a gateway's snapshots for the whole cut, and commits at two gateways for 2.7 s. Both were fixed, and neither
@@ -169,6 +179,8 @@ loss, the p99 of commits was over 100 ms for one second of the timeline at most.
 | 26 faults on 61054b8; REPEATABLE READ as strong snapshot isolation | 10,981 | valid |
 | e92d059, as strong snapshot isolation: no faults, and 64 | 5,318 and 28,583 | valid |
 | e92d059, 42 faults; SERIALIZABLE as strictly serializable | 17,582 | valid |
+| 8055956, as strong snapshot isolation: no faults, and 76 | 2,454 and 25,334 | valid |
+| 8055956, 55 faults; SERIALIZABLE as strictly serializable | 17,579 | valid |
 | a weaker level: our REPEATABLE READ as serializable | 3,839 | caught, G2-item |
 | a weaker level: PostgreSQL's READ COMMITTED as snapshot isolation | 1,941 | caught, G-single-item |
 | planted: a replica answers for an epoch that it has not applied | 3,738 | caught, G-single-item |
