@@ -168,6 +168,18 @@ found, the audit was clean, and `verify` passed. The longest gap in the probes' 
 So the limit of 1 s holds, and the aim of 300 ms is missed when a checker is lost. After each freeze and single power
 loss, the p99 of commits was over 100 ms for one second of the timeline at most.
 
+**That run is older than the switch, and has not been repeated.** For 8055956 we could get only two machines. So one held a whole
+cluster, as three hosts on loopback addresses with a switch each, and the other held the clients, which came in through a TCP forwarder.
+The first lost power 12 times, and its clock jumped three times by an hour or two, with peak at 200 commits/s. There was no partition,
+and no machine was replaced. All 38,280 acknowledged commits were found, the audit was clean, `verify` passed, and nothing panicked.
+Reads were back 1.7 to 3.4 s after each loss and commits after 2.7 to 4.2 s, with the power off for about one of them.
+
+**The verdict on its 156,322 operations was `ReadLimit`, once,** and we did not run it again. A read was sent as the power went, 29 ms after its
+gateway was last heard, and its client gave up after 15 s. We think that it waited on a dead connection: a power loss closes none, and a
+client that is only listening gets no reset. The check excuses a gateway's silence, but that ended after 1.5 s, when a new process answered.
+Commits hung in the same way, and once all three probes did, which shows as a gap of 15.6 s while other clients committed after about 3.
+No packets were captured, so this is not proved. If it is right, the check must learn that a connection died with its gateway.
+
 ## adya
 
 | run | committed | verdict |

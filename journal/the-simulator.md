@@ -28,7 +28,7 @@ A third, stopped after 65,000, found two more stalls. The fourth, on e224782, fo
 failed 70 ms too late. Then 5 of 60,000 stalled, for four reasons. All are fixed below.
 
 **On fedf17b, 100,000 fresh seeds passed** (from 10,000,000). On 8de11d8 so did 15,000 more, and 3,000 each of `on-sale`, `failover`,
-`cut-link` and `nonsense`. It is the first clean run in eight, so expect rarer stalls to remain.
+`cut-link` and `nonsense`. It is the first clean run in eight, so expect rarer stalls to remain. Another 100,000 passed on 8055956 (from 9,000,000).
 
 A fix sends its seed down another path, so that seed's passing may prove nothing. Where the paths parted early, we switched the fix on
 only in mid-stall, and watched the stall end. That showed one plausible cure for the laggards, larger fetches, to be none.
