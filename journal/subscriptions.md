@@ -52,9 +52,18 @@ A laggard costs nothing while it lasts, but its **onset** does, as the short tur
 for its hedge, and 160 reads are about 1% of those in two seconds. The count is fixed, so it matters less the busier the cluster is. The first two groups ran an hour and some commits apart, and we do
 not know why their undisturbed p99s differ.
 
-`run.py freeze` froze one of 30 subscribers for ten minutes, at 300 commits/s, while 64 KB rows of its range were rewritten. It missed 2.38 GB, copied a sister and was level in 0.7 s.
-No router passed 192 MiB, no client saw an error, and `verify` passes. That ran on a busy shared machine, where the p99s were lower during the freeze than around it, so they say nothing.
-An earlier freeze of ten minutes among 300 subscribers, on the same machine, left the largest router at 120 MiB.
+`run.py freeze --subscribers 300 --rate 900 --events 200 --seconds 60` froze one subscriber for ten minutes on the quiet machine, while 64 KB rows of its range were rewritten
+60 times a second. This is one run, on 31a6907, and the machine's capacity was not measured again for it.
+
+| | seconds | commits/s | read p99 | commit p99 |
+|---|---|---|---|---|
+| undisturbed, a minute before and a minute after | 120 | 902 | 5.0 | 17.6 |
+| one frozen | 600 | 900 | 5.4 | 18.5 |
+| just after the thaw | 10 | 885 | 5.6 | 17.2 |
+
+Over the freeze the p99s are 8% and 5% higher, within the 10% that we aimed for. Two of its ten minutes were not (7.1 and 8.8 for reads, 21.7 and 25.1 for commits), and in those the host took 1.2 and 2.0 cores,
+against 0.3 at most in any other. In the half of the sale's seconds in which it took least, reads have 4.5 either way, and commits 16.8 against 16.4. The subscriber missed 2.31 GB, copied 28 MB from a sister and was level in 0.5 s.
+No router passed 132 MiB, the sale saw no error, `verify` passes and the audit is clean. An earlier run among 30 subscribers, on a busy machine, missed 2.38 GB and was level in 0.7 s, with routers at 192 MiB.
 
 With all three replicas of a range frozen (`lost_range`, 300 subscribers), `psql` got 40001 after 2.00 and 2.04 s, its own start included.
 Commits were held back from the second second, and reads of other ranges kept a median of 1.7 ms. No router passed 161 MiB. Two seconds after the
