@@ -168,7 +168,7 @@ found, the audit was clean, and `verify` passed. The longest gap in the probes' 
 So the limit of 1 s holds, and the aim of 300 ms is missed when a checker is lost. After each freeze and single power
 loss, the p99 of commits was over 100 ms for one second of the timeline at most.
 
-**That run is older than the switch, and has not been repeated.** For 8055956 we could get only two machines. So one held a whole
+**That run is older than the switch.** For 8055956 we could at first get only two machines. So one held a whole
 cluster, as three hosts on loopback addresses with a switch each, and the other held the clients, which came in through a TCP forwarder.
 The first lost power 12 times, and its clock jumped three times by an hour or two, with peak at 200 commits/s. There was no partition,
 and no machine was replaced. All 38,280 acknowledged commits were found, the audit was clean, `verify` passed, and nothing panicked.
@@ -179,6 +179,13 @@ gateway was last heard, and its client gave up after 15 s. We think that it wait
 client that is only listening gets no reset. The check excuses a gateway's silence, but that ended after 1.5 s, when a new process answered.
 Commits hung in the same way, and once all three probes did, which shows as a gap of 15.6 s while other clients committed after about 3.
 No packets were captured, so this is not proved. If it is right, the check must learn that a connection died with its gateway.
+It is unchanged for now.
+
+**Then six machines were to be had, and a seventh for the clients.** The same code and the same check met 37 faults in 290 s, with peak at
+400 commits/s: 8 losses of power, 10 partitions (4 of them one-way), 10 pauses, 8 killed switches, and one machine destroyed and
+replaced. **No promise was broken in 189,169 operations.** All 112,763 acknowledged commits were found, the audit was clean, and `verify` passed.
+The sale as a whole never stopped for more than 460 ms. Seven operations, none of them a timed read, again waited until their clients gave up
+after 15 s. Six were at a gateway that lost its power meanwhile. The seventh was at another, and may have waited for the dead one's advisory lock.
 
 ## adya
 
