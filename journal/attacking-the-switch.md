@@ -14,6 +14,7 @@ So someone who had not written it read it, fuzzed it, and broke it under load. E
 | Each refusal of another user's call slept for 100 ms, ahead of our own nodes | After 200 calls as `nobody`, restarting the machine's processes took 21 s | No sleep | 1 s |
 | Credit waited out the gap, so a busy switch held a circuit to one window for each gap | 60 MiB at the widest gap: 44, 45 and 54 MB/s | Credit goes at once. It is as rare as a full packet | 197, 213 and 239 MB/s. With no gap, 160 to 295 before and after |
 | A blocked line's attempts counted against the budget | Reading | They do not | Not measured |
+| Two switches that dialled at once kept both trunks, and could send twice the packets | After a partition we saw seven trunks to four machines | The greeting says which switch calls, so the two agree on one connection before any cell crosses | One trunk, and none lost, in a test of such calls |
 | With four gateways, two had the same home replica | It served 48% of the reads | Gateways that are left over have no home, unless there are many | 38% at the busiest, in one run |
 
 For the first we could have changed the test. But a supervisor also saves files and serves the console, and
@@ -38,8 +39,6 @@ nothing that it does should be able to stop the traffic.
 
 ## What is left
 
-- Two switches that dial at once keep both trunks, and after a partition they often do: we saw seven trunks to four machines.
-  Such a pair may send up to twice the packets until a trunk breaks.
 - A circuit carries 256 KiB for each round trip. That is about 85 MB/s at 3 ms, and would be 3 MB/s between regions.
 - A line writes at least 250 times a second if it has something to say. So a machine with more busy peers than a 250th of its
   budget sits at the widest gap, and asks it of all of them.

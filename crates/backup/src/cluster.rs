@@ -4,7 +4,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use protocol::Topology;
-use runtime::{Endpoint, Security};
+use runtime::{Access, Endpoint};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Cluster {
     pub topology: Arc<Topology>,
-    pub security: Security,
+    pub access: Access,
     /// More finish sooner, and take more from the cluster's other work.
     pub threads: usize,
 }
@@ -27,7 +27,7 @@ pub struct Cluster {
 impl Cluster {
     /// Runs `work` on this thread, as a visitor of the cluster.
     pub(crate) fn visit<T>(&self, work: impl AsyncFnOnce(&Database) -> Result<T>) -> Result<T> {
-        let endpoint = Endpoint::visitor(self.security.clone());
+        let endpoint = Endpoint::visitor(self.access.clone());
         let database = Database::new(endpoint.id(), self.topology.clone(), Default::default());
         runtime::block_on(async {
             let driver = tokio::task::spawn_local(runtime::drive(database.clone(), endpoint));

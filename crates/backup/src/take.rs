@@ -47,7 +47,7 @@ async fn hold(
     while timeout(HOLD_INTERVAL, &mut done).await.is_err() {
         let topology = database.topology();
         let tell =
-            async |node| Call::dial(&topology, node, &cluster.security).await?.send(Hold { snapshot }).await;
+            async |node| Call::dial(&topology, node, &cluster.access).await?.send(Hold { snapshot }).await;
         // A node that misses one is told again next time.
         let _ = timeout(HOLD_INTERVAL, join_all(topology.nodes_in(Role::Storage).map(tell))).await;
     }

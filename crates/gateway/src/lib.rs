@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
-use runtime::{Endpoint, Security};
+use runtime::{Access, Endpoint};
 pub use tokio_rustls::TlsAcceptor;
 
 use crate::socket::Caller;
@@ -35,7 +35,7 @@ pub struct Config {
     /// For clients on this machine, which need no TLS.
     pub local_listener: Option<UnixListener>,
     pub workers: usize,
-    pub security: Security,
+    pub access: Access,
     pub transactions: transaction::Config,
     /// If set, clients must use TLS and give a password.
     pub guard: Option<Guard>,

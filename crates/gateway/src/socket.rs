@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use datum::{Error, Result, code};
-use futures_util::FutureExt;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, Ready};
+use runtime::Transport;
+use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::server::TlsStream;
+use tokio_rustls::TlsStream;
 
 use crate::TlsAcceptor;
 
@@ -33,37 +33,13 @@ pub enum Caller {
     Local(std::os::unix::net::UnixStream),
 }
 
-trait Transport: AsyncRead + AsyncWrite + Unpin {
-    /// As far as is known without a system call.
-    fn readiness(&self) -> Option<io::Result<Ready>>;
-}
-
-impl Transport for TcpStream {
-    fn readiness(&self) -> Option<io::Result<Ready>> {
-        self.ready(Interest::READABLE).now_or_never()
-    }
-}
-
-impl Transport for local::Stream {
-    fn readiness(&self) -> Option<io::Result<Ready>> {
-        self.readable().now_or_never()
-    }
-}
-
-impl Transport for TlsStream<Box<dyn Transport>> {
-    fn readiness(&self) -> Option<io::Result<Ready>> {
-        self.get_ref().0.readiness()
-    }
-}
-
 /// Shared, so that the worker can look at it while the session is busy.
 #[derive(Clone)]
 pub struct Stream(Rc<RefCell<Box<dyn Transport>>>);
 
 impl Stream {
     pub fn has_hung_up(&self) -> bool {
-        let ready = self.0.borrow().readiness();
-        ready.is_some_and(|ready| ready.map_or(true, |ready| ready.is_read_closed()))
+        self.0.borrow().has_hung_up()
     }
 }
 
@@ -104,7 +80,7 @@ impl Socket {
     /// Whatever came before the handshake is dropped, so that nobody can slip plain text in.
     pub async fn encrypt(self, acceptor: &TlsAcceptor) -> Result<Socket> {
         let plain = Rc::into_inner(self.stream.0).expect("not shared before the session starts").into_inner();
-        Ok(Socket::over(Box::new(acceptor.accept(plain).await.map_err(lost)?), true))
+        Ok(Socket::over(Box::new(TlsStream::from(acceptor.accept(plain).await.map_err(lost)?)), true))
     }
 
     /// The next message's type and body.

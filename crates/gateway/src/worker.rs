@@ -94,7 +94,7 @@ impl Crew {
         for (index, inbox) in inboxes.into_iter().enumerate() {
             let (crew, failed, span) = (crew.clone(), failed.clone(), tracing::Span::current());
             let (seed, transactions) = (config.seed.clone(), config.transactions.clone());
-            let endpoint = Endpoint::visitor(config.security.clone());
+            let endpoint = Endpoint::visitor(config.access.clone());
             let thread =
                 std::thread::Builder::new().name(format!("worker {index}")).stack_size(sql::STACK_BYTES);
             thread.spawn(move || {

@@ -71,7 +71,7 @@ fn reach(directory: &Directory, threads: usize) -> Result<Cluster> {
         status::ensure_running(monitor).await?;
         Ok(monitor.topology())
     })?;
-    Ok(Cluster { topology, security: directory.running()?.site.security()?, threads })
+    Ok(Cluster { topology, access: directory.running()?.site.access()?, threads })
 }
 
 fn describe(manifest: &Manifest) -> String {

@@ -15,7 +15,7 @@ use crate::credentials::Credentials;
 use anyhow::{Context, Result, bail, ensure};
 use protocol::codec::{self, FORMAT_VERSION};
 use protocol::{NodeId, Role, Topology};
-use runtime::{Loopback, Security, SwitchAddress};
+use runtime::{Access, Loopback, Route, SwitchAddress};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -82,12 +82,17 @@ impl Site {
         Some(SwitchAddress { host: host.clone(), port: *switch_port })
     }
 
-    pub fn security(&self) -> Result<Security> {
+    /// Never through the switch, so that commands work when it does not.
+    pub fn route(&self) -> Route {
+        match self.place {
+            Place::Loopback(loopback) => Route::Loopback(loopback),
+            Place::Machine { .. } => Route::Direct,
+        }
+    }
+
+    pub fn access(&self) -> Result<Access> {
         let security = self.credentials.as_ref().map(Credentials::security).transpose()?.unwrap_or_default();
-        Ok(match self.place {
-            Place::Loopback(loopback) => security.on_loopback(loopback),
-            Place::Machine { .. } => security,
-        })
+        Ok(Access { route: self.route(), security })
     }
 }
 

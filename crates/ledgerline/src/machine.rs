@@ -13,7 +13,7 @@ use console::{Monitor, Scope};
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
 use protocol::{Message, Topology};
-use runtime::{Call, Endpoint, Security};
+use runtime::{Access, Call, Endpoint};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::{Arc, Once};
@@ -59,7 +59,7 @@ impl Arguments {
             switch_port: file.ports.switch(),
         };
         let site = Site { place, credentials: self.credentials.clone() };
-        site.security()?;
+        site.access()?;
         Ok((file, host, site))
     }
 }
@@ -67,7 +67,7 @@ impl Arguments {
 pub fn init(arguments: Arguments) -> Result<()> {
     let (file, host, site) = arguments.open()?;
     let _lock = arguments.directory.lock()?;
-    let found = runtime::block_on(discover(&file, &site.security()?))?;
+    let found = runtime::block_on(discover(&file, &site.access()?))?;
     if found.is_some_and(|topology| topology.version > 0) {
         bail!("this cluster is already running, so `ledgerline run` alone will bring this machine into it");
     }
@@ -83,7 +83,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         if directory.has_cluster() {
             tracing::warn!("{error:#}; asking the other machines for it");
         }
-        directory.save_topology(&*runtime::block_on(join(&file, &site.security()?))?)?;
+        directory.save_topology(&*runtime::block_on(join(&file, &site.access()?))?)?;
     }
     let is_ours = directory.topology()?.cluster == file.cluster()?;
     ensure!(is_ours, "{} belongs to another cluster than the file's", directory.path().display());
@@ -104,7 +104,7 @@ pub fn supervise(
     let scheme = if site.credentials.is_some() { "https" } else { "http" };
     let console_url = format!("{scheme}://{}:{}", site.host(), console.local_addr()?.port());
     let monitor = Monitor::new(directory.topology()?, scope);
-    let endpoint = Endpoint::visitor(site.security()?);
+    let endpoint = Endpoint::visitor(site.access()?);
     let guard = site.credentials.as_ref().map(Credentials::console_guard).transpose()?;
     let supervisor = Supervisor::new(directory.clone(), site, client_port, console_url)?;
     runtime::block_on(async {
@@ -134,10 +134,10 @@ pub fn url(host: &str, port: u16) -> String {
     format!("postgres://ledgerline@{host}:{port}/ledgerline")
 }
 
-async fn join(file: &ClusterFile, security: &Security) -> Result<Arc<Topology>> {
+async fn join(file: &ClusterFile, access: &Access) -> Result<Arc<Topology>> {
     let mut warned = false;
     loop {
-        if let Some(topology) = discover(file, security).await? {
+        if let Some(topology) = discover(file, access).await? {
             return Ok(topology);
         }
         if !std::mem::replace(&mut warned, true) {
@@ -150,11 +150,11 @@ async fn join(file: &ClusterFile, security: &Security) -> Result<Arc<Topology>> 
 }
 
 /// The newest topology that one of the first nodes of any machine in `file` knows.
-async fn discover(file: &ClusterFile, security: &Security) -> Result<Option<Arc<Topology>>> {
+async fn discover(file: &ClusterFile, access: &Access) -> Result<Option<Arc<Topology>>> {
     let cluster = file.cluster()?;
     let ask = async |address: String| {
         let answer =
-            async { Call::dial_address(cluster, &address, security).await?.ask(Admin::GetTopology).await };
+            async { Call::dial_address(cluster, &address, access).await?.ask(Admin::GetTopology).await };
         match tokio::time::timeout(DISCOVERY_TIME, answer).await {
             Ok(Ok(Message::Admin(Admin::Topology(topology)))) => Some(topology),
             Ok(Err(error)) if error.kind() == std::io::ErrorKind::InvalidData => {

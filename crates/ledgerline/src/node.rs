@@ -5,7 +5,7 @@ use crate::ports;
 use anyhow::{Context, Result};
 use consensus::FileDisk;
 use protocol::{Fatal, Node, NodeId, Role, Topology};
-use runtime::Endpoint;
+use runtime::{Access, Endpoint, Route};
 use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::Path;
@@ -35,13 +35,13 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let seed = directory.topology()?;
     let site = directory.running()?.site;
     let switch = site.switch();
-    let security = switch.iter().cloned().fold(site.security()?, runtime::Security::through);
+    let access = Access { route: switch.clone().map_or(site.route(), Route::Switch), ..site.access()? };
     let spec = seed.nodes.get(&me).context("it is not in the topology")?.clone();
-    let listener = ports::listen(&security.locate(&spec.address))?;
+    let listener = ports::listen(&access.route.locate(&spec.address))?;
     let data = directory.node(spec.role, me);
     std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
     let share = Share::of(&seed, &site);
-    let endpoint = Endpoint::member(me, listener, security.clone());
+    let endpoint = Endpoint::member(me, listener, access.clone());
     Ok(match spec.role {
         Role::Gateway => {
             // The supervisor keeps the port open across our restarts.
@@ -55,7 +55,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 client_listener,
                 local_listener: local_listener.inspect_err(|error| tracing::info!("{error:#}")).ok(),
                 workers: share.gateway_workers,
-                security,
+                access,
                 transactions: transaction::Config { machine: switch.map(|it| it.host), ..Default::default() },
             })
         }
@@ -70,7 +70,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             // On a thread of its own, so that no cut waits for a plan.
             std::thread::Builder::new()
                 .name("placement".into())
-                .spawn(|| drive(placement, Endpoint::visitor(security)))?;
+                .spawn(|| drive(placement, Endpoint::visitor(access)))?;
             drive(sequencer::Sequencer::open(me, seed, disk, Default::default())?, endpoint)
         }
         Role::Router => drive(router::Router::new(me, seed, Default::default()), endpoint),

@@ -3,7 +3,7 @@
 use crate::directory::after_handover;
 use anyhow::{Context, Result};
 use protocol::Topology;
-use runtime::{Loopback, Security};
+use runtime::{Loopback, Route};
 use std::fs::{self, Permissions};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
@@ -53,8 +53,8 @@ pub fn free_loopback(topology: &Topology, first_port: u16) -> Result<Loopback> {
         port_offset: rand::random_range(SPARE).wrapping_sub(first_port),
     };
     let is_free = |loopback: &Loopback| {
-        let security = Security::default().on_loopback(*loopback);
-        topology.nodes.values().all(|spec| TcpListener::bind(security.locate(&spec.address)).is_ok())
+        let route = Route::Loopback(*loopback);
+        topology.nodes.values().all(|spec| TcpListener::bind(route.locate(&spec.address)).is_ok())
     };
     (0..100).map(draw).find(is_free).context("cannot find free ports on the loopback network 127.0.0.0/8")
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use console::Monitor;
 use protocol::message::admin::Admin;
 use protocol::{Node, NodeId, Role, Topology};
-use runtime::{Call, Security};
+use runtime::{Access, Call};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -38,7 +38,7 @@ pub struct ForceRejoin {
 }
 
 pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()> {
-    let security = directory.running()?.site.security()?;
+    let access = directory.running()?.site.access()?;
     status::observe(&directory, async |monitor| {
         status::ensure_running(monitor).await?;
         let mut nodes = monitor.topology().nodes.clone();
@@ -56,7 +56,7 @@ pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()
             };
             eprintln!("{step} restarting {what}");
             while pid(monitor, *node) == Some(old) {
-                stop(&monitor.topology(), *node, &security).await;
+                stop(&monitor.topology(), *node, &access).await;
                 // Unless the monitor has seen it go, its old report would pass for the new process's.
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
@@ -71,21 +71,20 @@ fn pid(monitor: &Monitor, node: NodeId) -> Option<u32> {
 }
 
 /// Asks a process to hand over what it leads and exit, and waits a while for that.
-pub async fn stop(topology: &Topology, node: NodeId, security: &Security) {
-    let _ = timeout(STOP_TIME, async { Call::dial(topology, node, security).await?.ask(Admin::Stop).await })
-        .await;
+pub async fn stop(topology: &Topology, node: NodeId, access: &Access) {
+    let _ =
+        timeout(STOP_TIME, async { Call::dial(topology, node, access).await?.ask(Admin::Stop).await }).await;
 }
 
 pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()> {
-    let security = directory.running()?.site.security()?;
+    let access = directory.running()?.site.access()?;
     status::observe(&directory, async |monitor| {
         let (topology, processes) = (monitor.topology(), monitor.status().processes);
         for node in nodes {
             let process = processes.iter().find(|process| process.node == node);
             let state = process.with_context(|| format!("there is no node {node}"))?.state;
-            let mut call = Call::dial(&topology, node, &security)
-                .await
-                .with_context(|| format!("cannot reach {node}"))?;
+            let mut call =
+                Call::dial(&topology, node, &access).await.with_context(|| format!("cannot reach {node}"))?;
             if state != "rejoining" {
                 println!("{node} is {state}, not rejoining, and is left alone.");
                 continue;

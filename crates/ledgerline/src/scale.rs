@@ -10,7 +10,7 @@ use console::Monitor;
 use protocol::message::stream::ToRouter;
 use protocol::{Node, NodeId, NodeSpec, Role, Topology};
 use rand::seq::IteratorRandom;
-use runtime::{Call, Security};
+use runtime::{Access, Call};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -33,15 +33,15 @@ pub struct Arguments {
 
 pub fn run(Arguments { directory, counts, file }: Arguments) -> Result<()> {
     let site = directory.running()?.site;
-    let security = site.security()?;
+    let access = site.access()?;
     status::observe(&directory, async |monitor| {
         status::ensure_running(monitor).await?;
         match (site.place, file) {
-            (Place::Loopback(_), None) => resize(monitor, &security, counts).await,
+            (Place::Loopback(_), None) => resize(monitor, &access, counts).await,
             (Place::Machine { .. }, Some(file)) => {
                 let file = ClusterFile::read(&file)?;
                 ensure!(file.cluster()? == monitor.topology().cluster, "the file is of another cluster");
-                change(monitor, &security, |topology| reconcile(topology, &file.machines, file.ports)).await
+                change(monitor, &access, |topology| reconcile(topology, &file.machines, file.ports)).await
             }
             (Place::Loopback(_), Some(_)) => {
                 bail!("a cluster on one host is scaled by counts, not by a file")
@@ -54,15 +54,15 @@ pub fn run(Arguments { directory, counts, file }: Arguments) -> Result<()> {
 }
 
 /// Brings a cluster on loopback to `counts`.
-pub async fn resize(monitor: &Monitor, security: &Security, counts: Counts) -> Result<()> {
+pub async fn resize(monitor: &Monitor, access: &Access, counts: Counts) -> Result<()> {
     let edit =
         |topology: &Topology| reconcile(topology, &pretend_machines(topology, counts)?, Ports::DEFAULT);
-    change(monitor, security, edit).await
+    change(monitor, access, edit).await
 }
 
 async fn change(
     monitor: &Monitor,
-    security: &Security,
+    access: &Access,
     edit: impl Fn(&Topology) -> Result<Topology>,
 ) -> Result<()> {
     let started = Instant::now();
@@ -80,7 +80,7 @@ async fn change(
             *current.shards.values().flatten().choose(&mut rand::rng()).context("there is no router")?;
         let proposal = ToRouter::Propose(Arc::new(Topology { version: current.version + 1, ..next }));
         // Whether it arrived shows in the next topology.
-        let _ = async { Call::dial(&current, router, security).await?.send(proposal).await }.await;
+        let _ = async { Call::dial(&current, router, access).await?.send(proposal).await }.await;
         tokio::time::sleep(Duration::from_millis(300)).await;
     }
     let mut reported = Instant::now();

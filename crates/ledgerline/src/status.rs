@@ -45,7 +45,7 @@ pub fn run(Arguments { directory, json, wait }: Arguments) -> Result<()> {
 /// Runs `task` with a monitor that has heard from every node, and goes on listening.
 pub fn observe<T>(directory: &Directory, task: impl AsyncFnOnce(&Monitor) -> Result<T>) -> Result<T> {
     let monitor = Monitor::new(directory.topology()?, Scope::Everyone);
-    let endpoint = Endpoint::visitor(directory.running()?.site.security()?);
+    let endpoint = Endpoint::visitor(directory.running()?.site.access()?);
     let work = async {
         monitor.hear_everyone().await;
         task(&monitor).await
@@ -71,9 +71,9 @@ fn add_local_knowledge(status: &mut Status, directory: &Directory) -> Result<()>
         // It was killed, and the ids may by now be strangers'.
         running.pids.clear();
     }
-    let security = running.site.security()?;
+    let route = running.site.route();
     for process in &mut status.processes {
-        process.address = security.locate(&process.address);
+        process.address = route.locate(&process.address);
         if running.site.runs(&process.machine) {
             process.pid = running.pids.get(&process.node.0).copied().or(process.pid);
             process.data_dir = Some(directory.node(process.role, process.node).display().to_string());

@@ -87,8 +87,8 @@ impl Supervisor {
         }
         if matches!(self.running.site.place, Place::Machine { .. }) {
             // The rest of the cluster goes on, and should not have to wait for elections.
-            let security = self.running.site.security()?;
-            join_all(self.children.keys().map(|node| restart::stop(&self.topology, *node, &security))).await;
+            let access = self.running.site.access()?;
+            join_all(self.children.keys().map(|node| restart::stop(&self.topology, *node, &access))).await;
         }
         for process in self.children.values_mut().filter_map(|child| child.process.as_mut()) {
             let _ = process.kill();

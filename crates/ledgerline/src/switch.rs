@@ -29,10 +29,10 @@ pub struct Arguments {
 pub fn run(Arguments { supervisor, directory }: Arguments) -> Result<()> {
     supervisor::depend_on(supervisor)?;
     let (cluster, site) = (directory.topology()?.cluster, directory.running()?.site);
-    let (address, security) = (site.switch().context("this site has no switch")?, site.security()?);
+    let (address, access) = (site.switch().context("this site has no switch")?, site.access()?);
     let switch = after_handover(|| {
         let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-        Switch::new(cluster, address.clone(), listener, security.clone(), PACKETS_PER_SECOND)
+        Switch::new(cluster, address.clone(), listener, access.clone(), PACKETS_PER_SECOND)
     });
     let Err(error) = runtime::block_on(switch.context("the switch cannot start")?.run());
     Err(error).context("the switch has failed")

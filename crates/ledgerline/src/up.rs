@@ -58,7 +58,7 @@ pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> R
     machine::supervise(&directory, site, port, console, async |monitor| {
         machine::await_health(monitor).await;
         if is_reopened && counts != Counts::default() {
-            scale::resize(monitor, &directory.running()?.site.security()?, counts).await?;
+            scale::resize(monitor, &directory.running()?.site.access()?, counts).await?;
         }
         when_ready(&directory).await
     })

@@ -8,7 +8,7 @@ use runtime::Endpoint;
 use storage::Verifier;
 
 pub fn run(directory: &Directory) -> Result<()> {
-    let endpoint = Endpoint::visitor(directory.running()?.site.security()?);
+    let endpoint = Endpoint::visitor(directory.running()?.site.access()?);
     let verdict = status::observe(directory, async |monitor| {
         status::ensure_running(monitor).await?;
         let (sender, verdict) = tokio::sync::oneshot::channel();

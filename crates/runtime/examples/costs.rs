@@ -4,7 +4,7 @@
 
 use protocol::message::read::{Answer, ReadReply};
 use protocol::{Context, Fatal, Message, Node, NodeId, NodeSpec, Report, Role, Time, Topology};
-use runtime::{Endpoint, Security};
+use runtime::{Access, Endpoint};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -71,11 +71,11 @@ fn main() {
         draining: false,
     });
     let topology = Arc::new(topology);
-    let (seed, server) = (topology.clone(), Endpoint::member(SERVER, listener, Security::default()));
+    let (seed, server) = (topology.clone(), Endpoint::member(SERVER, listener, Access::default()));
     std::thread::spawn(|| drop(run(seed, server, 0, RUN_TIME, RUN_TIME * 100)));
 
     let visit = |unsent, period| {
-        run(topology.clone(), Endpoint::visitor(Security::default()), unsent, period, RUN_TIME)
+        run(topology.clone(), Endpoint::visitor(Access::default()), unsent, period, RUN_TIME)
     };
     for in_flight in [1, 16, 256] {
         let (started, cpu) = (Instant::now(), thread_time());

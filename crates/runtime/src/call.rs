@@ -1,7 +1,7 @@
 //! A tool's conversation with one node, for code that would rather await than be a state machine.
 
 use crate::connection::{Connection, Hello};
-use crate::{Security, frame};
+use crate::{Access, frame};
 use protocol::{Message, NodeId, Topology};
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -14,19 +14,19 @@ pub struct Call {
 }
 
 impl Call {
-    pub async fn dial(topology: &Topology, node: NodeId, security: &Security) -> io::Result<Call> {
+    pub async fn dial(topology: &Topology, node: NodeId, access: &Access) -> io::Result<Call> {
         let spec = topology.nodes.get(&node).ok_or_else(|| io::Error::other("not in the topology"))?;
-        Call::open(topology.cluster, node, &spec.address, security).await
+        Call::open(topology.cluster, node, &spec.address, access).await
     }
 
     /// Calls whichever node of `cluster` listens at `address`.
-    pub async fn dial_address(cluster: u64, address: &str, security: &Security) -> io::Result<Call> {
-        Call::open(cluster, Hello::ANYONE, address, security).await
+    pub async fn dial_address(cluster: u64, address: &str, access: &Access) -> io::Result<Call> {
+        Call::open(cluster, Hello::ANYONE, address, access).await
     }
 
-    async fn open(cluster: u64, node: NodeId, address: &str, security: &Security) -> io::Result<Call> {
+    async fn open(cluster: u64, node: NodeId, address: &str, access: &Access) -> io::Result<Call> {
         let hello = Hello::new(cluster, NodeId::visitor(rand::random()), node);
-        Ok(Call { connection: Connection::dial(address, security, hello).await?, received: VecDeque::new() })
+        Ok(Call { connection: Connection::dial(address, access, hello).await?, received: VecDeque::new() })
     }
 
     pub async fn send(&mut self, message: impl Into<Message>) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! What crosses a line to or from a switch: pieces of many circuits, one after another.
 //!
 //! A circuit is a stream of bytes between two nodes. It has a number on each line that it crosses.
-//! Whoever dialled the line gives out the even numbers, and the other end the odd ones.
+//! A node, or the switch with the smaller id, gives out the even numbers, and the other end the odd ones.
 
 use crate::frame::invalid;
 use std::io;
@@ -11,7 +11,7 @@ pub const MAX_DATA_BYTES: usize = u16::MAX as usize;
 
 #[derive(Clone, Copy)]
 pub enum Cell<'a> {
-    /// The dialler is the node at this `host:port`, or the switch of this host.
+    /// The sender is the node at this `host:port`.
     Name(&'a str),
     /// The sender would like at least this many microseconds between packets.
     Pace(u64),
@@ -21,8 +21,6 @@ pub enum Cell<'a> {
     /// The reader has made room for one more instalment.
     Credit(u64),
     Close(u64),
-    /// One of a switch's metrics, for a node to report with its own.
-    Metric(u64, &'a str),
 }
 
 impl<'a> Cell<'a> {
@@ -34,7 +32,6 @@ impl<'a> Cell<'a> {
             Cell::Data(circuit, bytes) => (3, circuit, bytes),
             Cell::Credit(circuit) => (4, circuit, &[]),
             Cell::Close(circuit) => (5, circuit, &[]),
-            Cell::Metric(value, name) => (6, value, name.as_bytes()),
         };
         out.push(kind);
         out.extend_from_slice(&number.to_le_bytes());
@@ -57,7 +54,6 @@ impl<'a> Cell<'a> {
             3 => Cell::Data(number, body),
             4 => Cell::Credit(number),
             5 => Cell::Close(number),
-            6 => Cell::Metric(number, text()?),
             _ => return Err(invalid(format!("there is no cell of kind {kind}"))),
         }))
     }

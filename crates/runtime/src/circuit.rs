@@ -6,10 +6,10 @@
 use crate::cell::{Cell, MAX_DATA_BYTES};
 use crate::connection::{Connection, KEPT_BUFFER_BYTES};
 use crate::frame::invalid;
-use crate::security::Socket;
+use crate::transport::Transport;
 use protocol::HashMap;
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -30,7 +30,6 @@ struct Shared {
     task: Option<Waker>,
     ends: HashMap<u64, End>,
     last_number: u64,
-    metrics: BTreeMap<String, u64>,
 }
 
 #[derive(Default)]
@@ -113,15 +112,9 @@ impl Line {
                 update(number, &|end| end.spent_bytes = end.spent_bytes.saturating_sub(INSTALMENT_BYTES));
             }
             Cell::Close(number) => update(number, &|end| end.is_closed = true),
-            Cell::Metric(value, name) => drop(self.0.borrow_mut().metrics.insert(name.to_owned(), value)),
             Cell::Name(_) | Cell::Pace(_) => return Err(invalid("the switch takes us for another switch")),
         }
         Ok(())
-    }
-
-    /// The switch's, as it last told them.
-    pub fn metrics(&self) -> BTreeMap<String, u64> {
-        self.0.borrow().metrics.clone()
     }
 
     /// The connection has failed, and every circuit with it.
@@ -186,7 +179,11 @@ impl AsyncWrite for Circuit {
     }
 }
 
-impl Socket for Circuit {}
+impl Transport for Circuit {
+    fn has_hung_up(&self) -> bool {
+        self.line.0.borrow().ends[&self.number].is_closed
+    }
+}
 
 impl Drop for Circuit {
     fn drop(&mut self) {

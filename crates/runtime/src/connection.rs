@@ -3,11 +3,11 @@
 //! Invariant: no message crosses before both ends have agreed on the format, the cluster and who
 //! they are. Until then a stranger can make us hold one [`Hello`], for [`GREETING_TIME`].
 
-use crate::Security;
 use crate::cell::Cell;
 use crate::frame::{self, invalid};
 use crate::metrics::PageRequest;
-use crate::security::Stream;
+use crate::transport::Stream;
+use crate::{Access, Security};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::codec::FORMAT_VERSION;
 use protocol::{Message, NodeId};
@@ -51,6 +51,7 @@ impl Hello {
     const MAGIC: [u8; 6] = *b"LEDGER";
     /// Whom a tool calls when it has an address and no topology yet.
     pub const ANYONE: NodeId = NodeId(u64::MAX);
+    /// Whom a switch calls. It gives an id of its own as the caller's.
     pub const SWITCH: NodeId = NodeId(u64::MAX - 1);
 
     pub fn new(cluster: u64, from: NodeId, to: NodeId) -> Hello {
@@ -112,7 +113,7 @@ impl Caller {
         socket.peek(&mut start[..1]).await?;
         let (mut stream, trusted): (Stream, _) = match start[0] {
             b'G' => (Box::new(socket), !security.uses_tls()),
-            _ => (security.as_callee(socket).await?, true),
+            _ => (security.as_callee(Box::new(socket)).await?, true),
         };
         stream.read_exact(&mut start).await?;
         if start == *b"GET " {
@@ -184,10 +185,10 @@ impl Connection {
         }
     }
 
-    pub async fn dial(address: &str, security: &Security, hello: Hello) -> io::Result<Connection> {
-        let socket = timeout(CONNECT_TIME, connect(&security.locate(address))).await??;
+    pub async fn dial(address: &str, access: &Access, hello: Hello) -> io::Result<Connection> {
+        let socket = timeout(CONNECT_TIME, connect(&access.route.locate(address))).await??;
         tune(&socket)?;
-        let stream = timeout(GREETING_TIME, security.as_caller(socket)).await??;
+        let stream = timeout(GREETING_TIME, access.security.as_caller(Box::new(socket))).await??;
         Connection::greet(stream, hello).await
     }
 

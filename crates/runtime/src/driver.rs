@@ -4,7 +4,7 @@ use crate::alarm::Alarm;
 use crate::connection::{Caller, GREETING_TIME, Offer};
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
-use crate::{Security, SwitchAddress, metrics};
+use crate::{Access, Route, SwitchAddress, metrics};
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time};
 use std::convert::Infallible;
@@ -31,18 +31,18 @@ const RECOVERY_TIME: Duration = Duration::from_millis(2);
 pub struct Endpoint {
     me: NodeId,
     listener: Option<std::net::TcpListener>,
-    security: Security,
+    access: Access,
 }
 
 impl Endpoint {
     /// A member of the topology, which others dial.
-    pub fn member(me: NodeId, listener: std::net::TcpListener, security: Security) -> Endpoint {
-        Endpoint { me, listener: Some(listener), security }
+    pub fn member(me: NodeId, listener: std::net::TcpListener, access: Access) -> Endpoint {
+        Endpoint { me, listener: Some(listener), access }
     }
 
     /// A visitor with a fresh id.
-    pub fn visitor(security: Security) -> Endpoint {
-        Endpoint { me: NodeId::visitor(rand::random()), listener: None, security }
+    pub fn visitor(access: Access) -> Endpoint {
+        Endpoint { me: NodeId::visitor(rand::random()), listener: None, access }
     }
 
     pub fn id(&self) -> NodeId {
@@ -60,12 +60,12 @@ pub async fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
 
 async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fatal> {
     let (listener, mut alarm) = (endpoint.listener.map(register).transpose()?, Alarm::new()?);
-    let network = Network::new(endpoint.me, endpoint.security, node.topology());
+    let network = Network::new(endpoint.me, endpoint.access, node.topology());
     if let Some(listener) = listener {
         let host = network.clone();
         network.spawn(listen(listener, move |socket| greet(socket, host.clone())));
     }
-    if let Some(switch) = network.security.switch.clone() {
+    if let Route::Switch(switch) = network.access.route.clone() {
         network.spawn(tend_line(switch, network.clone()));
     }
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
@@ -129,8 +129,7 @@ impl<N: Node> Driver<N> {
             match event {
                 Event::Received(from, Message::Admin(Admin::Inspect)) => {
                     let (pid, topology_version) = (std::process::id(), node.topology().version);
-                    context
-                        .send(from, Admin::Report { report: report(node, network), pid, topology_version });
+                    context.send(from, Admin::Report { report: report(node), pid, topology_version });
                 }
                 Event::Received(from, Message::Admin(Admin::GetTopology)) => {
                     context.send(from, Admin::Topology(node.topology()));
@@ -142,7 +141,7 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, message) if !message.may_come_from(from) => {}
                 Event::Received(from, message) => node.receive(from, message, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
-                Event::WantsReport(asker) => drop(asker.send(report(node, network))),
+                Event::WantsReport(asker) => drop(asker.send(report(node))),
             }
         }
         let wanted = node.tick(context)?;
@@ -207,7 +206,7 @@ async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
 
 async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
     let (topology, me) = (network.topology.borrow().clone(), network.me);
-    match Caller::hear(socket, &network.security, topology.cluster, me).await? {
+    match Caller::hear(socket, &network.access.security, topology.cluster, me).await? {
         Caller::Node(offer) => network.offer(offer),
         Caller::Monitoring(request) => {
             let (sender, report) = oneshot::channel();
@@ -220,8 +219,8 @@ async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
     Ok(())
 }
 
-fn report(node: &impl Node, network: &Network) -> Report {
+fn report(node: &impl Node) -> Report {
     let mut report = node.report();
-    report.metrics.extend(metrics::of_process().chain(network.line.borrow().metrics()));
+    report.metrics.extend(metrics::of_process());
     report
 }

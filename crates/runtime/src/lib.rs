@@ -4,6 +4,7 @@
 //! events and its queue into writes, and [`drive`] gives the node one turn for all the events that
 //! have gathered. Other tasks, such as a gateway's client sessions, may share the thread.
 
+mod access;
 mod alarm;
 mod call;
 mod cell;
@@ -17,13 +18,16 @@ mod metrics;
 mod pace;
 mod security;
 mod switch;
+mod transport;
 
+pub use access::{Access, Loopback, Route};
 pub use call::Call;
 pub use driver::{Endpoint, drive};
 pub use listener::register;
 pub use metrics::{is_counter, prometheus};
-pub use security::{Loopback, Security, tls_for_clients};
+pub use security::{Security, tls_for_clients};
 pub use switch::{Switch, SwitchAddress};
+pub use transport::Transport;
 
 use std::time::{Duration, Instant};
 

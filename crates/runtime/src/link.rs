@@ -5,7 +5,7 @@
 
 use crate::circuit::Line;
 use crate::connection::{Connection, Hello, Offer};
-use crate::{Security, frame};
+use crate::{Access, Route, frame};
 use protocol::{HashMap, Message, NodeId, Report, Topology};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -32,7 +32,7 @@ pub enum Event {
 /// What the driver shares with the tasks that tend its links.
 pub struct Network {
     pub me: NodeId,
-    pub security: Security,
+    pub access: Access,
     pub topology: RefCell<Arc<Topology>>,
     /// Emptied by every turn. A link that has read for a while must let the turn happen.
     pub events: RefCell<Vec<Event>>,
@@ -79,10 +79,10 @@ impl Link {
 }
 
 impl Network {
-    pub fn new(me: NodeId, security: Security, topology: Arc<Topology>) -> Rc<Network> {
+    pub fn new(me: NodeId, access: Access, topology: Arc<Topology>) -> Rc<Network> {
         Rc::new(Network {
             me,
-            security,
+            access,
             topology: RefCell::new(topology),
             events: RefCell::default(),
             driver: Cell::default(),
@@ -210,12 +210,12 @@ impl Tender {
         let topology = self.network.topology.borrow().clone();
         let spec = topology.nodes.get(&self.peer).ok_or_else(|| io::Error::other("not in the topology"))?;
         let hello = Hello::new(topology.cluster, self.network.me, self.peer);
-        match &self.network.security.switch {
-            Some(switch) if !switch.is_beside(&spec.address) => {
+        match &self.network.access.route {
+            Route::Switch(switch) if !switch.is_beside(&spec.address) => {
                 let circuit = self.network.line.borrow().open(&spec.address);
                 Connection::greet(Box::new(circuit), hello).await
             }
-            _ => Connection::dial(&spec.address, &self.network.security, hello).await,
+            _ => Connection::dial(&spec.address, &self.network.access, hello).await,
         }
     }
 

@@ -1,6 +1,6 @@
 //! Reports in Prometheus's text format, and the two pages that every node serves on its own port.
 
-use crate::security::Stream;
+use crate::transport::Stream;
 use protocol::Report;
 use std::collections::BTreeMap;
 use std::fmt::Write;

@@ -1,75 +1,22 @@
 //! Mutual TLS between nodes. Whoever holds a certificate from the cluster's authority is trusted.
 
-use crate::SwitchAddress;
+use crate::transport::Stream;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use std::error::Error;
 use std::io;
-use std::net::SocketAddrV4;
 use std::sync::Arc;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-pub(crate) type Stream = Box<dyn Socket>;
-
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin {
-    fn tcp(&self) -> Option<&TcpStream> {
-        None
-    }
-}
-
-impl Socket for local::Stream {}
-
-impl Socket for TcpStream {
-    fn tcp(&self) -> Option<&TcpStream> {
-        Some(self)
-    }
-}
-
-impl Socket for TlsStream<TcpStream> {
-    fn tcp(&self) -> Option<&TcpStream> {
-        Some(self.get_ref().0)
-    }
-}
 
 /// How connections between nodes are protected. By default they are not.
 #[derive(Clone, Default)]
 pub struct Security {
     tls: Option<(TlsConnector, TlsAcceptor)>,
-    loopback: Option<Loopback>,
-    pub(crate) switch: Option<SwitchAddress>,
-}
-
-/// Where a cluster that lives on one host is for now. Its topology says `127.0.x.y:port`, and each
-/// run moves all that to a free corner of the loopback network, so that clusters never collide.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Loopback {
-    pub second_octet: u8,
-    pub port_offset: u16,
 }
 
 impl Security {
-    pub fn on_loopback(self, loopback: Loopback) -> Security {
-        Security { loopback: Some(loopback), ..self }
-    }
-
-    /// Has a driven node reach other machines through its own machine's switch.
-    pub fn through(self, switch: SwitchAddress) -> Security {
-        Security { switch: Some(switch), ..self }
-    }
-
-    /// Where to find the node that has `address` in the topology.
-    pub fn locate(&self, address: &str) -> String {
-        let (Some(loopback), Ok(address)) = (self.loopback, address.parse::<SocketAddrV4>()) else {
-            return address.to_owned();
-        };
-        let [first, _, third, fourth] = address.ip().octets();
-        let port = address.port().wrapping_add(loopback.port_offset);
-        format!("{first}.{}.{third}.{fourth}:{port}", loopback.second_octet)
-    }
-
     /// The name that a node's certificate must carry, whatever its host is called.
     pub const NODE_NAME: &str = "node.ledgerline.invalid";
 
@@ -93,21 +40,21 @@ impl Security {
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(chain, key)?;
-        Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())), ..Security::default() })
+        Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())) })
     }
 
     pub(crate) fn uses_tls(&self) -> bool {
         self.tls.is_some()
     }
 
-    pub(crate) async fn as_caller(&self, socket: TcpStream) -> io::Result<Stream> {
-        let Some((connector, _)) = &self.tls else { return Ok(Box::new(socket)) };
+    pub(crate) async fn as_caller(&self, socket: Stream) -> io::Result<Stream> {
+        let Some((connector, _)) = &self.tls else { return Ok(socket) };
         let name = ServerName::try_from(Self::NODE_NAME).expect("a valid host name");
         Ok(Box::new(TlsStream::from(connector.connect(name, socket).await?)))
     }
 
-    pub(crate) async fn as_callee(&self, socket: TcpStream) -> io::Result<Stream> {
-        let Some((_, acceptor)) = &self.tls else { return Ok(Box::new(socket)) };
+    pub(crate) async fn as_callee(&self, socket: Stream) -> io::Result<Stream> {
+        let Some((_, acceptor)) = &self.tls else { return Ok(socket) };
         Ok(Box::new(TlsStream::from(acceptor.accept(socket).await?)))
     }
 }

@@ -9,12 +9,12 @@
 
 use crate::alarm::Alarm;
 use crate::cell::Cell;
-use crate::connection::{Caller, Connection, Hello};
+use crate::connection::{Caller, Connection, Hello, Offer};
 use crate::frame::invalid;
 use crate::listener::listen;
 use crate::pace::{Pace, WIDEST_GAP};
-use crate::{Security, register};
-use protocol::{HashMap, Report, Time};
+use crate::{Access, register};
+use protocol::{HashMap, NodeId, Report, Time};
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -27,6 +27,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 
 /// Circuits' windows keep a queue far below this. A line that passes it is dropped.
@@ -37,7 +38,6 @@ const FULL_BYTES: usize = 32 << 10;
 const LOCAL_WRITES_PER_SECOND: u32 = 30_000;
 /// Lines that are due this soon share one ring of the alarm.
 const ALARM_SLACK: Duration = Duration::from_micros(150);
-const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a switch is. All the switches of a cluster have the same port.
 #[derive(Clone, Debug)]
@@ -66,6 +66,11 @@ fn host_of(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
+/// A switch is in no topology, so its id comes from its host's name.
+fn id_of(host: &str) -> NodeId {
+    NodeId(xxhash_rust::xxh3::xxh3_64(host.as_bytes()))
+}
+
 /// A line within a machine has no TLS, so no other user may be at its far end.
 fn between_our_own(socket: UnixStream) -> io::Result<Connection> {
     match socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
@@ -84,7 +89,7 @@ pub struct Switch {
 struct Setting {
     cluster: u64,
     address: SwitchAddress,
-    security: Security,
+    access: Access,
 }
 
 impl Switch {
@@ -93,13 +98,13 @@ impl Switch {
         cluster: u64,
         address: SwitchAddress,
         for_switches: std::net::TcpListener,
-        security: Security,
+        access: Access,
         packets_per_second: u32,
     ) -> io::Result<Switch> {
         let for_nodes = std::os::unix::net::UnixListener::bind_addr(&address.local()?)?;
         for_nodes.set_nonblocking(true)?;
         Ok(Switch {
-            setting: Setting { cluster, address, security },
+            setting: Setting { cluster, address, access },
             for_switches,
             for_nodes,
             packets_per_second,
@@ -113,7 +118,6 @@ impl Switch {
             started: Instant::now(),
             state: RefCell::new(State {
                 lines: HashMap::default(),
-                named: HashMap::default(),
                 last_line: 0,
                 trunk_pace: Pace::new(self.packets_per_second),
                 local_pace: Pace::new(LOCAL_WRITES_PER_SECOND),
@@ -125,7 +129,6 @@ impl Switch {
         let answerer = board.clone();
         spawn_local(listen(register(self.for_switches)?, move |socket| answerer.clone().answer(socket)));
         spawn_local(board.clone().answer_nodes(UnixListener::from_std(self.for_nodes)?));
-        spawn_local(board.clone().tell_metrics());
         let mut alarm = Alarm::new()?;
         poll_fn(|context| {
             board.keep_time(&mut alarm, context)?;
@@ -146,8 +149,6 @@ struct Board {
 
 struct State {
     lines: HashMap<LineId, Line>,
-    /// The newest line to each node of this machine, and to each other machine.
-    named: HashMap<String, LineId>,
     last_line: LineId,
     trunk_pace: Pace,
     local_pace: Pace,
@@ -160,7 +161,12 @@ struct State {
 
 #[derive(Default)]
 struct Line {
-    is_trunk: bool,
+    /// The address of the node or the switch at the other end, once it is known.
+    name: String,
+    /// The switch at the other end of a trunk.
+    peer: Option<NodeId>,
+    /// While we dial, this takes the peer's own call.
+    rival: Option<oneshot::Sender<Offer>>,
     queue: Vec<u8>,
     /// Where each circuit on it goes on: another line, and its number there.
     circuits: HashMap<u64, (LineId, u64)>,
@@ -176,6 +182,14 @@ struct Line {
 }
 
 impl Line {
+    fn trunk(name: String, me: NodeId, peer: NodeId) -> Line {
+        Line { name, peer: Some(peer), last_number: u64::from(me > peer), ..Line::default() }
+    }
+
+    fn is_trunk(&self) -> bool {
+        self.peer.is_some()
+    }
+
     fn send(&mut self, cell: Cell) {
         cell.put(&mut self.queue);
         self.has_credit |= matches!(cell, Cell::Credit(_));
@@ -197,7 +211,12 @@ impl State {
     }
 
     fn line(&mut self, id: LineId) -> &mut Line {
-        self.lines.get_mut(&id).expect("a line takes its circuits and names with it")
+        self.lines.get_mut(&id).expect("a line takes its circuits with it")
+    }
+
+    /// The other end has given up on any older line, though we may not have noticed yet.
+    fn newest(&self, is_wanted: impl Fn(&Line) -> bool) -> Option<LineId> {
+        self.lines.iter().filter(|(_, line)| is_wanted(line)).map(|(id, _)| *id).max()
     }
 
     fn close(&mut self, (line, number): (LineId, u64)) {
@@ -209,14 +228,13 @@ impl State {
     fn remove(&mut self, id: LineId) {
         let circuits = std::mem::take(&mut self.line(id).circuits);
         circuits.into_values().for_each(|onward| self.close(onward));
-        self.trunks_lost += u64::from(self.lines.remove(&id).is_some_and(|line| line.is_trunk));
-        self.named.retain(|_, line| *line != id);
+        self.trunks_lost += u64::from(self.lines.remove(&id).is_some_and(|line| line.is_trunk()));
     }
 
     /// Whether the line may write now. If not, it is woken when it may.
     fn take_turn(&mut self, id: LineId, now: Time) -> bool {
         let line = self.lines.get_mut(&id).expect("its task is asking");
-        let pace = if line.is_trunk { &mut self.trunk_pace } else { &mut self.local_pace };
+        let pace = if line.is_trunk() { &mut self.trunk_pace } else { &mut self.local_pace };
         if line.queue.is_empty() {
             return false;
         }
@@ -229,7 +247,7 @@ impl State {
             }
             return false;
         }
-        if line.is_trunk && std::mem::replace(&mut line.our_gap, pace.gap) != pace.gap {
+        if line.is_trunk() && std::mem::replace(&mut line.our_gap, pace.gap) != pace.gap {
             Cell::Pace(pace.gap.as_micros() as u64).put(&mut line.queue);
         }
         pace.writes += 1;
@@ -246,7 +264,7 @@ impl State {
             ("gap_microseconds", self.trunk_pace.gap.as_micros() as u64),
             ("local_writes_total", self.local_pace.all_writes),
             ("local_gap_microseconds", self.local_pace.gap.as_micros() as u64),
-            ("trunks", self.lines.values().filter(|line| line.is_trunk).count() as u64),
+            ("trunks", self.lines.values().filter(|line| line.is_trunk()).count() as u64),
             ("trunks_lost_total", self.trunks_lost),
             ("queued_bytes", self.lines.values().map(|line| line.queue.len() as u64).sum()),
         ];
@@ -277,22 +295,12 @@ impl Board {
         Ok(())
     }
 
-    /// The switch is in no topology, so the machine's nodes report for it. One that is frozen is skipped.
-    async fn tell_metrics(self: Rc<Self>) {
-        loop {
-            tokio::time::sleep(METRICS_INTERVAL).await;
-            let state = &mut *self.state.borrow_mut();
-            let metrics = state.metrics(self.now());
-            for line in state.lines.values_mut().filter(|it| !it.is_trunk && it.queue.len() < FULL_BYTES) {
-                metrics.iter().for_each(|(name, value)| line.send(Cell::Metric(*value, name)));
-            }
-        }
-    }
-
     async fn answer_nodes(self: Rc<Self>, listener: UnixListener) {
         loop {
             match listener.accept().await.map(|(socket, _)| between_our_own(socket)) {
-                Ok(Ok(connection)) => self.adopt(connection, false),
+                Ok(Ok(connection)) => {
+                    self.adopt(Line { last_number: 1, ..Line::default() }, async { Ok(connection) })
+                }
                 // Any user may knock, so a refusal must cost the next caller nothing.
                 Ok(Err(error)) => crate::complain(&error, format_args!("the switch refused a line")),
                 Err(error) => {
@@ -304,9 +312,10 @@ impl Board {
     }
 
     async fn answer(self: Rc<Self>, socket: tokio::net::TcpStream) -> io::Result<()> {
-        let Setting { cluster, security, .. } = &self.setting;
-        match Caller::hear(socket, security, *cluster, Hello::SWITCH).await? {
-            Caller::Node(offer) => self.adopt(offer.accept().await?, true),
+        let Setting { cluster, access, .. } = &self.setting;
+        let name = socket.peer_addr()?.to_string();
+        match Caller::hear(socket, &access.security, *cluster, Hello::SWITCH).await? {
+            Caller::Node(offer) => self.take_call(name, offer),
             Caller::Monitoring(request) => {
                 let metrics = self.state.borrow_mut().metrics(self.now());
                 let report = Report { ready: true, metrics, ..Report::default() };
@@ -316,21 +325,48 @@ impl Board {
         Ok(())
     }
 
-    fn adopt(self: &Rc<Self>, connection: Connection, is_trunk: bool) {
-        let id = self.state.borrow_mut().add(Line { is_trunk, last_number: 1, ..Line::default() });
-        spawn_local(self.clone().tend(id, async { Ok(connection) }));
+    fn adopt(
+        self: &Rc<Self>,
+        line: Line,
+        connecting: impl Future<Output = io::Result<Connection>> + 'static,
+    ) {
+        let id = self.state.borrow_mut().add(line);
+        spawn_local(self.clone().tend(id, connecting));
     }
 
-    /// Cells wait in the new trunk's queue meanwhile. Two switches that dial at once keep both trunks.
+    fn take_call(self: &Rc<Self>, name: String, offer: Offer) {
+        let (me, peer) = (id_of(&self.setting.address.host), offer.caller());
+        let mut state = self.state.borrow_mut();
+        let rival = state.newest(|line| line.peer == Some(peer)).and_then(|id| state.line(id).rival.take());
+        drop(state);
+        let unwanted = match rival {
+            Some(rival) => rival.send(offer).err(),
+            None => Some(offer),
+        };
+        if let Some(offer) = unwanted {
+            self.adopt(Line::trunk(name, me, peer), offer.accept());
+        }
+    }
+
+    /// Cells wait in the new trunk's queue meanwhile. When two switches dial each other at once, the
+    /// smaller id's connection is the one kept, so that each side's packets acknowledge the other's.
     fn dial(self: &Rc<Self>, host: &str, state: &mut State) -> LineId {
-        let mut trunk = Line { is_trunk: true, ..Line::default() };
-        trunk.send(Cell::Name(&self.setting.address.host));
-        let (id, board) = (state.add(trunk), self.clone());
-        state.named.insert(host.to_owned(), id);
+        let (me, peer) = (id_of(&self.setting.address.host), id_of(host));
         let address = format!("{host}:{}", self.setting.address.port);
+        let (rival, mut offered) = oneshot::channel();
+        let id = state.add(Line { rival: Some(rival), ..Line::trunk(address.clone(), me, peer) });
+        let board = self.clone();
         spawn_local(self.clone().tend(id, async move {
-            let hello = Hello::new(board.setting.cluster, Hello::SWITCH, Hello::SWITCH);
-            Connection::dial(&address, &board.setting.security, hello).await
+            let hello = Hello::new(board.setting.cluster, me, Hello::SWITCH);
+            let offer = tokio::select! {
+                biased;
+                Ok(offer) = &mut offered, if peer < me => offer,
+                dialled = Connection::dial(&address, &board.setting.access, hello) => match dialled {
+                    Ok(connection) => return Ok(connection),
+                    Err(error) => offered.try_recv().map_err(|_| error)?,
+                }
+            };
+            offer.accept().await
         }));
         id
     }
@@ -341,7 +377,7 @@ impl Board {
             Err(error) => Err(error),
         };
         let mut state = self.state.borrow_mut();
-        let name = state.named.iter().find(|(_, line)| **line == id).map_or("a caller", |(name, _)| name);
+        let name = &state.line(id).name;
         crate::complain(&error, format_args!("the switch lost its line to {name}"));
         state.remove(id);
     }
@@ -363,7 +399,7 @@ impl Board {
             return Poll::Ready(Err(io::Error::other("the other end has stopped reading")));
         }
         line.task.get_or_insert_with(|| context.waker().clone());
-        let is_trunk = line.is_trunk;
+        let is_trunk = line.is_trunk();
         loop {
             ready!(connection.poll_receive_cells(context, |cell| self.forward(cell, id, state)))?;
             state.trunk_pace.reads += u32::from(is_trunk);
@@ -373,7 +409,7 @@ impl Board {
     fn forward(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State) -> io::Result<()> {
         let line = state.line(from);
         match cell {
-            Cell::Name(name) => drop(state.named.insert(name.to_owned(), from)),
+            Cell::Name(name) => line.name = name.to_owned(),
             Cell::Pace(micros) => line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP),
             Cell::Open(number, _)
                 if number % 2 == line.last_number % 2 || line.circuits.contains_key(&number) =>
@@ -394,18 +430,18 @@ impl Board {
             Cell::Close(number) => {
                 line.circuits.remove(&number).into_iter().for_each(|onward| state.close(onward))
             }
-            Cell::Metric(..) => return Err(invalid("the peer takes us for a node")),
         }
         Ok(())
     }
 
     fn open(self: &Rc<Self>, (from, number): (LineId, u64), address: &str, state: &mut State) {
-        let is_inbound = state.line(from).is_trunk;
-        let name = if is_inbound { address } else { host_of(address) };
-        let to = match state.named.get(name) {
-            Some(&line) => line,
-            None if is_inbound => return state.line(from).send(Cell::Close(number)),
-            None => self.dial(name, state),
+        let to = if state.line(from).is_trunk() {
+            let node = state.newest(|line| !line.is_trunk() && line.name == address);
+            let Some(node) = node else { return state.line(from).send(Cell::Close(number)) };
+            node
+        } else {
+            let (host, peer) = (host_of(address), id_of(host_of(address)));
+            state.newest(|line| line.peer == Some(peer)).unwrap_or_else(|| self.dial(host, state))
         };
         let line = state.line(to);
         line.last_number += 2;

@@ -7,7 +7,7 @@ use protocol::*;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use runtime::{Call, Endpoint, Security, Switch, SwitchAddress};
+use runtime::{Access, Call, Endpoint, Route, Switch, SwitchAddress};
 use std::cell::RefCell;
 use std::net::{Ipv4Addr, TcpListener};
 use std::pin::pin;
@@ -74,7 +74,7 @@ impl Node for Puppet {
 
 impl Puppet {
     fn start(topology: &Arc<Topology>, me: NodeId, listener: &TcpListener) -> (Puppet, JoinHandle<Fatal>) {
-        Puppet::start_at(topology, Endpoint::member(me, listener.try_clone().unwrap(), Security::default()))
+        Puppet::start_at(topology, Endpoint::member(me, listener.try_clone().unwrap(), Access::default()))
     }
 
     fn start_at(topology: &Arc<Topology>, endpoint: Endpoint) -> (Puppet, JoinHandle<Fatal>) {
@@ -131,7 +131,7 @@ impl Machine {
     /// Its budget is so small that every write has to wait its turn.
     fn switch_on(&mut self) {
         let listener = TcpListener::bind((&self.address.host[..], self.address.port)).unwrap();
-        let switch = Switch::new(7, self.address.clone(), listener, Security::default(), 10).unwrap();
+        let switch = Switch::new(7, self.address.clone(), listener, Access::default(), 10).unwrap();
         let (power, cut) = oneshot::channel();
         let run = move || runtime::block_on(async { drop(select(pin!(switch.run()), cut).await) });
         self.switch = Some((power, std::thread::spawn(run)));
@@ -143,13 +143,25 @@ impl Machine {
         thread.join().unwrap();
     }
 
+    async fn metrics(&self) -> String {
+        let mut socket = TcpStream::connect((&self.address.host[..], self.address.port)).await.unwrap();
+        socket.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut page = String::new();
+        socket.read_to_string(&mut page).await.unwrap();
+        page
+    }
+
     fn local_address(&self) -> String {
         format!("\0ledgerline {}:{}", self.address.host, self.address.port)
     }
 
     fn endpoint(&self, me: NodeId) -> Endpoint {
         let unknown_to_all = TcpListener::bind("127.0.0.1:0").unwrap();
-        Endpoint::member(me, unknown_to_all, Security::default().through(self.address.clone()))
+        Endpoint::member(
+            me,
+            unknown_to_all,
+            Access { route: Route::Switch(self.address.clone()), ..Access::default() },
+        )
     }
 }
 
@@ -190,6 +202,26 @@ fn switches_lose_nothing_large_or_small() {
             puppet.until(|memory| memory.numbered() == messages).await;
         }
     });
+}
+
+#[test]
+fn switches_that_dial_each_other_at_once_keep_one_trunk_and_lose_nothing() {
+    for _ in 0..20 {
+        runtime::block_on(async {
+            let (topology, [near, far]) = Machine::pair();
+            let [a, b] = [near.endpoint(A), far.endpoint(B)].map(|it| Puppet::start_at(&topology, it).0);
+            let c = Puppet::start_at(&topology, far.endpoint(C)).0;
+            a.send(B, 0, 0);
+            c.send(A, 0, 0);
+            reach(&a, &b, B).await;
+            reach(&c, &a, A).await;
+            for machine in [&near, &far] {
+                let page = machine.metrics().await;
+                assert!(page.contains("switch_trunks{role=\"switch\"} 1\n"), "{page}");
+                assert!(page.contains("switch_trunks_lost_total{role=\"switch\"} 0\n"), "{page}");
+            }
+        });
+    }
 }
 
 #[test]
@@ -316,7 +348,7 @@ fn bad_bytes_close_the_connection_and_the_node_carries_on() {
                 "only the greeting comes back"
             );
         }
-        let mut call = Call::dial(&topology, A, &Security::default()).await.unwrap();
+        let mut call = Call::dial(&topology, A, &Access::default()).await.unwrap();
         let answer = call.ask(Admin::Inspect).await.unwrap();
         assert!(matches!(answer, Message::Admin(Admin::Report { report, .. }) if report.ready));
     });
@@ -328,7 +360,7 @@ fn a_node_of_another_cluster_is_told_so() {
         let (topology, [first, _]) = two_nodes();
         Puppet::start(&topology, A, &first);
         let other = Topology { cluster: 8, ..Topology::clone(&topology) };
-        let refusal = Call::dial(&other, A, &Security::default()).await.err().unwrap();
+        let refusal = Call::dial(&other, A, &Access::default()).await.err().unwrap();
         assert_eq!(refusal.to_string(), "the peer belongs to another cluster");
     });
 }
@@ -338,7 +370,7 @@ fn after_a_stall_a_node_hears_what_arrived_before_it_looks_at_the_clock() {
     runtime::block_on(async {
         let (topology, [first, _]) = two_nodes();
         let (a, _) = Puppet::start(&topology, A, &first);
-        let mut call = Call::dial(&topology, A, &Security::default()).await.unwrap();
+        let mut call = Call::dial(&topology, A, &Access::default()).await.unwrap();
         a.1.borrow_mut().period = Some(Duration::from_millis(5));
         call.ask(Admin::Inspect).await.unwrap();
 
@@ -354,9 +386,9 @@ fn after_a_stall_a_node_hears_what_arrived_before_it_looks_at_the_clock() {
 fn nonsense_cells(random: &mut SmallRng, names: &[String], number: impl Fn(u64) -> u64) -> Vec<u8> {
     let mut bytes = Vec::new();
     for _ in 0..random.random_range(1..12) {
-        let kind = *[0, 1, 2, 2, 2, 2, 3, 3, 3, 3, 4, 5, 6].choose(random).unwrap();
+        let kind = *[0, 1, 2, 2, 2, 2, 3, 3, 3, 3, 4, 5].choose(random).unwrap();
         let body = match (kind, random.random_range(0..4)) {
-            (0 | 2 | 6, _) => names.choose(random).unwrap().clone().into_bytes(),
+            (0 | 2, _) => names.choose(random).unwrap().clone().into_bytes(),
             (3, 0) => vec![random.random(); u16::MAX.into()],
             (3, _) => hello(7, codec::FORMAT_VERSION, NodeId::visitor(random.random_range(1..3)), B),
             _ => Vec::new(),

@@ -125,9 +125,9 @@ fn a_switch_is_restarted_and_needs_nothing_more_of_its_supervisor() {
     }
     fleet.verify_from(1);
     query(&fleet.url(1), TABLE);
-    eventually("the switch's metrics", || {
-        fleet.command("status --json", 1).succeeds().contains("switch_packets_sent_total").then_some(())
-    });
+    let page = http_get(&format!("{}:{}", fleet.host(1), fleet.port + 2), "/metrics");
+    let sent = page.lines().find(|line| line.starts_with("ledgerline_switch_packets_sent_total"));
+    assert!(sent.is_some_and(|line| !line.ends_with(" 0")), "{page}");
 }
 
 fn switch_of(supervisor: u32) -> Option<u32> {

@@ -1,0 +1,40 @@
+//! How a process reaches the nodes of a topology: by which way, and with what protection.
+
+use crate::{Security, SwitchAddress};
+use std::net::SocketAddrV4;
+
+#[derive(Clone, Default)]
+pub struct Access {
+    pub route: Route,
+    pub security: Security,
+}
+
+#[derive(Clone, Default)]
+pub enum Route {
+    /// Each node is dialled at its address.
+    #[default]
+    Direct,
+    Loopback(Loopback),
+    /// A driven node reaches other machines through its own machine's switch. A [`crate::Call`] is still direct.
+    Switch(SwitchAddress),
+}
+
+/// Where a cluster that lives on one host is for now. Its topology says `127.0.x.y:port`, and each
+/// run moves all that to a free corner of the loopback network, so that clusters never collide.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Loopback {
+    pub second_octet: u8,
+    pub port_offset: u16,
+}
+
+impl Route {
+    /// Where to find the node that has `address` in the topology.
+    pub fn locate(&self, address: &str) -> String {
+        let (Route::Loopback(loopback), Ok(address)) = (self, address.parse::<SocketAddrV4>()) else {
+            return address.to_owned();
+        };
+        let [first, _, third, fourth] = address.ip().octets();
+        let port = address.port().wrapping_add(loopback.port_offset);
+        format!("{first}.{}.{third}.{fourth}:{port}", loopback.second_octet)
+    }
+}
