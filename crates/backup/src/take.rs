@@ -58,7 +58,7 @@ async fn hold(
 pub(crate) fn scan_of(bucket: u8, limit: u32) -> Scan {
     let start = Key::new(bucket, TableId::FIRST_FOR_SQL, &[]);
     let range = KeyRange { start, end: Key::new(bucket, TableId(u32::MAX), &[]) };
-    Scan { range, reverse: false, limit, filters: Vec::new() }
+    Scan { limit, ..Scan::whole(range) }
 }
 
 async fn copy_bucket(database: &Database, store: &Store<'_>, epoch: Epoch, bucket: u8) -> Result<Vec<Part>> {

@@ -2,13 +2,12 @@
 
 use crate::Monitor;
 use crate::monitor::{State, Word};
-use protocol::{Epoch, NodeId, Role, Topology};
+use protocol::{Epoch, NodeId, REPLICAS, Role, Topology};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
 /// A node further than this behind the sequencer has not caught up.
 const MAX_LAG_MS: u64 = 2000;
-const REPLICAS: usize = 3;
 const MAX_NAMED: usize = 4;
 
 #[derive(Serialize)]

@@ -5,18 +5,13 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use protocol::{
-    Epoch, JournalId, JournalSpec, NodeId, NodeSpec, RangeId, RangeMap, RangeSpec, Role, Topology,
+    BUCKETS, Epoch, JournalId, JournalSpec, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeId, RangeMap,
+    RangeSpec, Role, Topology,
 };
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-
-/// Of the sequencer, of each journal and of each range.
-pub const REPLICAS: usize = 3;
-pub const ROUTERS_PER_SHARD: usize = 2;
-/// The key space starts out divided by bucket, and has this many.
-const MAX_PIECES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -124,7 +119,7 @@ impl ClusterFile {
         let journal = |(id, replicas)| (JournalId(id), JournalSpec { replicas, open: true, founding: false });
         let range =
             |(id, replicas)| RangeSpec { id: RangeId(id), since: Epoch(0), replicas, joining: Vec::new() };
-        let ranges = (0..).zip(groups(Role::Storage, REPLICAS)?).map(range).take(MAX_PIECES);
+        let ranges = (0..).zip(groups(Role::Storage, REPLICAS)?).map(range).take(BUCKETS);
         Ok(Topology {
             sequencer: groups(Role::Sequencer, REPLICAS)?.concat(),
             journals: (0..).zip(groups(Role::Journal, REPLICAS)?).map(journal).collect(),
@@ -152,7 +147,7 @@ impl ClusterFile {
             ensure!(hosts.insert(host), "the machine {host} is listed twice");
             ensure!(
                 machine.count(Role::Gateway) <= 1,
-                "{host} can run only one gateway, which uses all its cores"
+                "{host} can run only one gateway, which has a thread for every two cores"
             );
             let processes = machine.run.values().fold(0usize, |sum, count| sum.saturating_add(*count));
             ensure!(processes > 0, "the machine {host} runs nothing");
@@ -174,7 +169,7 @@ impl ClusterFile {
                 "{role} processes come in groups of {size}, but there are {total}"
             );
         }
-        ensure!(total(Role::Router) <= MAX_PIECES * ROUTERS_PER_SHARD, "there are too many routers");
+        ensure!(total(Role::Router) <= BUCKETS * ROUTERS_PER_SHARD, "there are too many routers");
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 //! `ledgerline plan`: spreads processes over hosts, and prints the cluster file.
 
-use crate::cluster_file::{ClusterFile, Machine, Ports, REPLICAS, ROUTERS_PER_SHARD};
+use crate::cluster_file::{ClusterFile, Machine, Ports};
 use anyhow::{Context, Result, bail};
-use protocol::Role;
+use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::str::FromStr;
@@ -35,10 +35,10 @@ pub struct Counts {
     #[arg(long, value_parser = between(3, 10_000))]
     pub subscribers: Option<usize>,
     /// Checkers, which decide conflicts. One more is run, to stand by
-    #[arg(long, value_parser = between(1, 256))]
+    #[arg(long, value_parser = between(1, BUCKETS as u64))]
     pub checkers: Option<usize>,
     /// Router shards, of two processes each
-    #[arg(long, value_parser = between(1, 256))]
+    #[arg(long, value_parser = between(1, BUCKETS as u64))]
     pub shards: Option<usize>,
 }
 
@@ -66,7 +66,7 @@ impl Counts {
             gateways: self.gateways.or(Some(1)),
             journals: self.journals.or(Some((cores / 16).max(1))),
             subscribers: Some(subscribers),
-            checkers: self.checkers.or(Some((cores / 32).clamp(1, 256))),
+            checkers: self.checkers.or(Some((cores / 32).clamp(1, BUCKETS))),
             shards: self.shards.or(Some(subscribers.div_ceil(75))),
         };
         complete.processes().into_iter().chain([(Role::Sequencer, REPLICAS)]).collect()
@@ -132,7 +132,7 @@ fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Resul
     counts.gateways.get_or_insert(if for_gateways > 0 { for_gateways } else { hosts.len().div_ceil(3) });
     let cores = hosts.iter().map(|host| host.cores).sum();
     // Across a network, a router's packets to its subscribers are what limits it.
-    counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(40).min(256));
+    counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(40).min(BUCKETS));
     for (role, total) in counts.processes_for(cores) {
         let is_named = naming(&hosts, role) > 0;
         for _ in 0..total {

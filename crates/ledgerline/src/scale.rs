@@ -1,14 +1,14 @@
 //! `ledgerline scale`: adds nodes to a running cluster, or marks them as draining, and waits while
 //! placement does the rest.
 
-use crate::cluster_file::{self, ClusterFile, Machine, Ports, REPLICAS, ROUTERS_PER_SHARD};
+use crate::cluster_file::{self, ClusterFile, Machine, Ports};
 use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{status, up};
 use anyhow::{Context, Result, bail, ensure};
 use console::Monitor;
 use protocol::message::stream::ToRouter;
-use protocol::{Node, NodeId, NodeSpec, Role, Topology};
+use protocol::{Node, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, Role, Topology};
 use rand::seq::IteratorRandom;
 use runtime::{Access, Call};
 use std::collections::BTreeMap;
@@ -168,12 +168,12 @@ fn reconcile(topology: &Topology, machines: &[Machine], ports: Ports) -> Result<
             let unwanted =
                 |group: &Vec<NodeId>| group.iter().filter(|it| surplus(&next, &next.nodes[it]) > 0).count();
             let group = groups(&next, role).into_iter().max_by_key(unwanted).expect("there are too many");
-            group.iter().for_each(|node| drain(&mut next, *node));
+            group.iter().for_each(|node| next.drain(*node));
         }
     }
     for (node, spec) in staying(topology).rev() {
         if surplus(&next, spec) > 0 {
-            drain(&mut next, node);
+            next.drain(node);
         }
     }
     let mut added = BTreeMap::new();
@@ -224,13 +224,9 @@ fn make_room_for_journals(
         };
         let mut spec = topology.nodes[&leaver].clone();
         spec.address = format!("{}:{}", spec.machine, free_port(topology, &spec.machine, ports)?);
-        drain(topology, leaver);
+        topology.drain(leaver);
         added.insert(topology.add_node(spec.clone()), spec);
     }
-}
-
-fn drain(topology: &mut Topology, node: NodeId) {
-    topology.nodes.entry(node).and_modify(|spec| spec.draining = true);
 }
 
 fn free_port(topology: &Topology, host: &str, ports: Ports) -> Result<u16> {

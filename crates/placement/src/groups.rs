@@ -7,11 +7,7 @@ use crate::Config;
 use crate::node::Steps;
 use crate::sites::{crowding, recruit};
 use crate::survey::Survey;
-use protocol::{HashSet, NodeId, RangeMap, Role, Topology};
-
-pub const ROUTERS_PER_SHARD: usize = 2;
-/// Shards and seats are whole buckets.
-const MOST_PIECES: usize = 256;
+use protocol::{BUCKETS, HashSet, NodeId, RangeMap, Role, Topology};
 
 pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &mut Steps) {
     let mut planner = Planner { topology, survey, steps };
@@ -46,7 +42,7 @@ pub fn spares(topology: &Topology, role: Role) -> impl Iterator<Item = NodeId> {
 
 /// One checker stands by, so that losing any one neither stops commits nor doubles another's work.
 pub fn seats_for(checkers: usize) -> usize {
-    checkers.saturating_sub(1).clamp(1, MOST_PIECES)
+    checkers.saturating_sub(1).clamp(1, BUCKETS)
 }
 
 pub fn wanted_seats(topology: &Topology) -> usize {
@@ -62,10 +58,6 @@ struct Planner<'a> {
 impl Planner<'_> {
     fn is_draining(&self, node: NodeId) -> bool {
         self.topology.nodes[&node].draining
-    }
-
-    fn drain(&mut self, node: NodeId) {
-        self.topology.nodes.entry(node).and_modify(|spec| spec.draining = true);
     }
 
     fn remove_drained(&mut self, config: &Config) {
@@ -98,7 +90,7 @@ impl Planner<'_> {
             } else if journal.founding && replicas.clone().any(|node| self.survey.is_dead(node)) {
                 // A replacement would found a second group of the same name, so this one is given up.
                 journal.founding = false;
-                replicas.for_each(|node| self.drain(node));
+                replicas.for_each(|node| self.topology.drain(node));
                 self.steps.count("journals_closed");
             } else if journal.open
                 && replicas.all(|node| self.is_draining(node))
@@ -131,7 +123,7 @@ impl Planner<'_> {
             let others: Vec<_> = self.topology.nodes_in(Role::Checker).collect();
             let mut recruit = |others| recruit(self.topology, self.survey, checker, others);
             if recruit(&others).or_else(|| recruit(&[])).is_some() {
-                self.drain(checker);
+                self.topology.drain(checker);
                 self.steps.count("members_replaced");
             }
         }
@@ -158,7 +150,7 @@ impl Planner<'_> {
         };
         let successor = may_go.then(|| self.successor(role, &group, leaver)).flatten();
         if successor.is_some() {
-            self.drain(leaver);
+            self.topology.drain(leaver);
             self.steps.count("members_replaced");
         }
         group.insert(place, successor.unwrap_or(leaver));
@@ -196,7 +188,7 @@ impl Planner<'_> {
         }
         let mut shards: Vec<_> =
             self.topology.shards.values().filter(|it| !self.is_retiring(it)).cloned().collect();
-        while let Some(first) = spares.pop().filter(|_| shards.len() < MOST_PIECES) {
+        while let Some(first) = spares.pop().filter(|_| shards.len() < BUCKETS) {
             let crowding = |node: &NodeId| crowding(self.topology, &self.topology.nodes[node], &[first]);
             let twin =
                 spares.iter().enumerate().filter_map(|(place, node)| Some((crowding(node)?, place))).min();

@@ -19,10 +19,8 @@ mod survey;
 pub use groups::seats_for;
 pub use node::Placement;
 
-use protocol::{NodeId, Role, Topology};
+use protocol::{BUCKETS, NodeId, ROUTERS_PER_SHARD, Role, Topology};
 use std::time::Duration;
-
-const REPLICAS: usize = 3;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -67,11 +65,11 @@ impl Default for Config {
 pub fn is_settled(topology: &Topology, is_up: impl Fn(NodeId) -> bool) -> bool {
     let idle = |role| groups::spares(topology, role).filter(|node| is_up(*node)).count();
     // A bucket is not divided until it is large or hot.
-    let every_bucket_is_apart = topology.ranges.pieces().len() >= 256;
+    let every_bucket_is_apart = topology.ranges.pieces().len() >= BUCKETS;
     topology.nodes.values().all(|node| !node.draining)
         && topology.journals.values().all(|journal| journal.open)
         && topology.ranges.values().all(|range| range.joining.is_empty())
         && (idle(Role::Storage) == 0 || every_bucket_is_apart)
-        && idle(Role::Router) < groups::ROUTERS_PER_SHARD
+        && idle(Role::Router) < ROUTERS_PER_SHARD
         && topology.checkers.pieces().len() == groups::wanted_seats(topology)
 }

@@ -111,12 +111,19 @@ impl Changes {
 
     /// The changes to `range`, without copying.
     pub fn slice(&self, range: &KeyRange) -> Changes {
+        self.slicer()(range)
+    }
+
+    /// As [`Self::slice`], for many ranges in one pass. They must come in order.
+    pub fn slicer(&self) -> impl FnMut(&KeyRange) -> Changes {
         let mut keys = self.with_offsets().map(|(offset, change)| (offset, change.key)).peekable();
-        let mut seek = |bound: &[u8]| {
-            while keys.next_if(|(_, key)| *key < bound).is_some() {}
-            keys.peek().map_or(self.0.len(), |(offset, _)| *offset)
-        };
-        self.between(seek(&range.start)..seek(&range.end))
+        move |range| {
+            let mut seek = |bound: &[u8]| {
+                while keys.next_if(|(_, key)| *key < bound).is_some() {}
+                keys.peek().map_or(self.0.len(), |(offset, _)| *offset)
+            };
+            self.between(seek(&range.start)..seek(&range.end))
+        }
     }
 }
 

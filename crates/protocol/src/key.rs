@@ -14,6 +14,9 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 
+/// Shards and seats are whole buckets, so there are no more of them than this.
+pub const BUCKETS: usize = 256;
+
 /// A table or an index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u32);
@@ -204,6 +207,20 @@ impl KeyRange {
         self.start <= other.start && other.end <= self.end
     }
 
+    /// The same keys, in ranges that are in order and neither empty, overlapping nor adjacent.
+    pub fn coalesce(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort();
+        ranges.dedup_by(|next, run| {
+            let joins = next.start <= run.end;
+            if joins && run.end < next.end {
+                run.end = next.end.clone();
+            }
+            joins
+        });
+        ranges
+    }
+
     pub fn intersection(&self, other: &KeyRange) -> Option<KeyRange> {
         let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
         (start < end).then(|| KeyRange { start: start.clone(), end: end.clone() })
@@ -222,7 +239,7 @@ mod tests {
 
     #[test]
     fn rising_ids_fill_the_buckets_evenly() {
-        let mut counts = [0u32; 256];
+        let mut counts = [0u32; BUCKETS];
         for id in 0..256_000u64 {
             counts[usize::from(Key::bucket_for(&id.to_be_bytes()))] += 1;
         }

@@ -17,11 +17,13 @@ mod topology;
 pub use change::{Change, Changes, ChangesBuilder, Operation};
 pub use detours::{Detours, Scout};
 pub use id::{AttemptId, Epoch, Generation, JournalId, NodeId, Position, RangeId, TransactionId};
-pub use key::{Key, KeyRange, TableId};
+pub use key::{BUCKETS, Key, KeyRange, TableId};
 pub use message::Message;
 pub use node::{Context, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
-pub use topology::{CheckerSeat, Join, JournalSpec, NodeSpec, RangeSpec, Role, Topology};
+pub use topology::{
+    CheckerSeat, Join, JournalSpec, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeSpec, Role, Topology,
+};
 
 /// A hash map that iterates in the same order in every run, so that a simulation replays.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

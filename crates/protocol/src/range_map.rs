@@ -1,6 +1,6 @@
 //! Invariant: the pieces of a [`RangeMap`] cover the whole key space, without overlap.
 
-use crate::{Key, KeyRange};
+use crate::{BUCKETS, Key, KeyRange};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 pub struct RangeMap<T>(Vec<(KeyRange, T)>);
 
 impl<T> RangeMap<T> {
-    /// Divides the buckets as evenly as they go among 1 to 256 values.
+    /// Divides the buckets as evenly as they go among the values.
     pub fn even(values: Vec<T>) -> RangeMap<T> {
         let count = values.len();
-        assert!((1..=256).contains(&count), "cannot divide 256 buckets into {count} ranges");
+        assert!((1..=BUCKETS).contains(&count), "cannot divide {BUCKETS} buckets into {count} ranges");
         let boundary = |index: usize| match index {
             0 => Key::start(),
             _ if index == count => Key::end(),
-            _ => Key::from(&[(index * 256 / count) as u8][..]),
+            _ => Key::from(&[(index * BUCKETS / count) as u8][..]),
         };
         let ranges = (0..count).map(|index| KeyRange { start: boundary(index), end: boundary(index + 1) });
         RangeMap(ranges.zip(values).collect())

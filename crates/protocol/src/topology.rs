@@ -6,6 +6,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+/// Of the sequencer, of each journal and, unless it is hot, of each range.
+pub const REPLICAS: usize = 3;
+pub const ROUTERS_PER_SHARD: usize = 2;
+
 /// A cluster is born with version 0, which every process is given as a seed from which to find the
 /// current one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +146,11 @@ impl Topology {
         let id = NodeId(self.highest_ids().0.0 + 1);
         self.nodes.insert(id, spec);
         id
+    }
+
+    /// Has placement relieve a node of its work, and then remove it.
+    pub fn drain(&mut self, node: NodeId) {
+        self.nodes.entry(node).and_modify(|spec| spec.draining = true);
     }
 
     /// Adds a journal, which placement opens once it is ready. Its replicas must be new in this

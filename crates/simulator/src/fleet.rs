@@ -138,7 +138,7 @@ impl Run {
             if listed.is_empty() {
                 return self.recover();
             }
-            listed.into_iter().for_each(|id| drain(&mut next, id));
+            listed.into_iter().for_each(|id| next.drain(id));
             self.propose(next);
             self.pass(Duration::from_millis(250));
         }
@@ -170,7 +170,7 @@ fn drain_group(topology: &mut Topology, dice: &mut Dice) {
     };
     groups.retain(|group| group.iter().all(|id| !topology.nodes[id].draining));
     if groups.len() > 1 {
-        dice.pick(&groups).into_iter().for_each(|id| drain(topology, id));
+        dice.pick(&groups).into_iter().for_each(|id| topology.drain(id));
     }
 }
 
@@ -179,11 +179,7 @@ fn replace_one(topology: &mut Topology, dice: &mut Dice) {
     let staying = topology.nodes.iter().filter(|(_, spec)| !spec.draining).map(|(id, _)| *id);
     let id = dice.pick(&staying.collect::<Vec<_>>());
     topology.add_node(topology.nodes[&id].clone());
-    drain(topology, id);
-}
-
-fn drain(topology: &mut Topology, id: NodeId) {
-    topology.nodes.entry(id).and_modify(|spec| spec.draining = true);
+    topology.drain(id);
 }
 
 /// The replicas of each range, of each journal and of the sequencer.

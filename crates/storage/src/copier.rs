@@ -175,7 +175,7 @@ fn next_want<E: Engine>(
         if context.random.random() { incomplete.next() } else { incomplete.choose(&mut context.random) }?;
     Some(match store.held().first_gap(&replica.keys) {
         Some(keys) => {
-            let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, ..scan::whole(keys.clone()) });
+            let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, ..Scan::whole(keys.clone()) });
             (keys, Read { id, snapshot, lookup }.into())
         }
         None => {

@@ -2,7 +2,7 @@
 
 use crate::engine::{Error, Result};
 use bytes::Bytes;
-use protocol::{Changes, Key, KeyRange, Operation};
+use protocol::{Changes, Key, Operation};
 use smallvec::{SmallVec, smallvec};
 use std::borrow::Cow;
 
@@ -48,17 +48,4 @@ pub fn fold<'a>(
             Ok(Outcome::Row(sum.ok_or_else(misfit)?.into()))
         }
     })
-}
-
-/// A function that returns the changes to each range that it is given, in one pass. The ranges must
-/// come in order.
-pub fn divide(changes: &Changes) -> impl FnMut(&KeyRange) -> Changes {
-    let mut rest = changes.with_offsets().peekable();
-    move |keys| {
-        let mut seek = |bound: &[u8]| {
-            while rest.next_if(|(_, change)| change.key < bound).is_some() {}
-            rest.peek().map_or(changes.as_bytes().len(), |(offset, _)| *offset)
-        };
-        changes.between(seek(&keys.start)..seek(&keys.end))
-    }
 }

@@ -47,16 +47,7 @@ impl KeySet {
 
 impl FromIterator<KeyRange> for KeySet {
     fn from_iter<I: IntoIterator<Item = KeyRange>>(ranges: I) -> KeySet {
-        let mut ranges: Vec<_> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
-        ranges.sort();
-        ranges.dedup_by(|next, run| {
-            let joins = next.start <= run.end;
-            if joins && run.end < next.end {
-                run.end = next.end.clone();
-            }
-            joins
-        });
-        KeySet(ranges)
+        KeySet(KeyRange::coalesce(ranges.into_iter().collect()))
     }
 }
 

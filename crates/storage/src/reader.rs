@@ -6,10 +6,10 @@
 
 use crate::Config;
 use crate::engine::{Engine, Result, Snapshot};
-use crate::scan::{self, Cursor, Sink};
+use crate::scan::{Cursor, Sink};
 use crate::store::Store;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
-use protocol::message::read::{Answer, Lookup, Page, ReadReply};
+use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
 use protocol::{Context, Epoch, Key, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -143,7 +143,7 @@ impl Reader {
             }
             (Subject::Read(_), _) => self.refuse(asker, store.applied(), context),
             (Subject::Probe(Question::Contents(keys)), Some(_)) => {
-                let cursor = Cursor::new(scan::whole(keys), Sink::Checksum(Contents::default()));
+                let cursor = Cursor::new(Scan::whole(keys), Sink::Checksum(Contents::default()));
                 self.start_scan(asker, cursor, store, context)?;
             }
             (Subject::Probe(Question::Digest { keys, since }), Some(version)) => {

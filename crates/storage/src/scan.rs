@@ -122,11 +122,6 @@ impl Cursor {
     }
 }
 
-/// Asks for every row of `range`, in order.
-pub fn whole(range: KeyRange) -> Scan {
-    Scan { range, reverse: false, limit: u32::MAX, filters: Vec::new() }
-}
-
 /// The keys that a page covers, given those that a forward scan asked for.
 pub fn covered(asked: KeyRange, page: &Page) -> KeyRange {
     let end = page.rest.as_ref().map_or(&asked.end, |rest| (&rest.start).min(&asked.end)).clone();

@@ -12,7 +12,7 @@ use crate::Config;
 use crate::barren::Barren;
 use crate::cache::{Cache, Cached};
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
-use crate::fold::{Outcome, by_key, divide, fold};
+use crate::fold::{Outcome, by_key, fold};
 use crate::key_set::KeySet;
 use bytes::Bytes;
 use protocol::{Changes, Epoch, Key, KeyRange, NodeId, Topology, codec};
@@ -351,9 +351,9 @@ impl<E: Engine> Store<E> {
             }
             written += 1;
         }
-        let mut take = divide(changes);
+        let mut slice = changes.slicer();
         for replica in &mut self.replicas {
-            if replica.absorb(epoch, &take(&replica.keys)) {
+            if replica.absorb(epoch, &slice(&replica.keys)) {
                 replica.save(&mut self.engine);
             }
         }

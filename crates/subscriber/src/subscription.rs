@@ -23,7 +23,7 @@ pub struct Subscription {
 impl Subscription {
     pub fn awaiting(ranges: Vec<KeyRange>, ticket: u64) -> Subscription {
         let state = State::AwaitingSnapshot { ticket };
-        Subscription { ranges: normalize(ranges), state, feeds: Vec::new() }
+        Subscription { ranges: KeyRange::coalesce(ranges), state, feeds: Vec::new() }
     }
 
     pub fn after(ranges: Vec<KeyRange>, after: Epoch, topology: &Topology) -> Subscription {
@@ -105,18 +105,4 @@ impl Subscription {
 /// Puts together the parts of one epoch, which are in key order.
 fn join(parts: &[(Epoch, Changes)]) -> (Epoch, Changes) {
     (parts[0].0, Changes::concatenate(parts.iter().map(|(_, changes)| changes.clone())))
-}
-
-/// In order, with no overlap and none empty.
-fn normalize(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
-    ranges.retain(|range| !range.is_empty());
-    ranges.sort();
-    ranges.dedup_by(|next, kept| {
-        let touches = next.start <= kept.end;
-        if touches && next.end > kept.end {
-            kept.end = next.end.clone();
-        }
-        touches
-    });
-    ranges
 }

@@ -5,7 +5,9 @@
 use crate::Config;
 use crate::node::Steps;
 use crate::survey::Survey;
-use protocol::{HashMap, Join, Key, KeyRange, NodeId, RangeId, RangeMap, RangeSpec, Role, Topology};
+use protocol::{
+    BUCKETS, HashMap, Join, Key, KeyRange, NodeId, REPLICAS, RangeId, RangeMap, RangeSpec, Role, Topology,
+};
 use std::collections::BTreeMap;
 
 /// No node is sent more ranges than this at once, nor more bytes than this many of the largest. With
@@ -92,11 +94,11 @@ impl<'a> Draft<'a> {
     ) -> Draft<'a> {
         let (pieces, keepers) = (measure(topology, survey), keepers(topology, survey));
         let staying = keepers.values().filter(|keeper| !keeper.is_leaving).count().max(1) as f64;
-        let least_bytes = config.least_node_bytes as f64 * staying / crate::REPLICAS as f64;
+        let least_bytes = config.least_node_bytes as f64 * staying / REPLICAS as f64;
         let size_bytes: f64 = pieces.iter().map(|piece| piece.size_bytes).sum();
         let mut draft = Draft {
             fit: topology.nodes_in(Role::Storage).filter(|node| keepers[node].is_fit).collect(),
-            bucket_bytes: (least_bytes - size_bytes).max(0.0) / 256.0,
+            bucket_bytes: (least_bytes - size_bytes).max(0.0) / BUCKETS as f64,
             last_id: pieces.iter().map(|piece| piece.spec.id).max().unwrap_or_default(),
             mean_reads: pieces.iter().map(|piece| piece.reads).sum::<f64>() / staying,
             mean_bulk: 0.0,

@@ -6,8 +6,7 @@
 
 use super::History;
 use super::draft::{Draft, Piece};
-use crate::REPLICAS;
-use protocol::{Join, Key, NodeId};
+use protocol::{Join, Key, NodeId, REPLICAS};
 
 /// A node is hot above this many times the mean, and is then relieved until it is below…
 const HOT: f64 = 1.5;

@@ -3,9 +3,9 @@
 use super::bulk;
 use super::draft::Draft;
 use crate::node::Steps;
+use crate::sites;
 use crate::survey::Survey;
-use crate::{REPLICAS, sites};
-use protocol::{Join, NodeId, Topology};
+use protocol::{Join, NodeId, REPLICAS, Topology};
 
 /// Promotes the joiners that are safe, and gives up on those that never will be.
 pub fn finish_copies(draft: &mut Draft) {
@@ -104,7 +104,7 @@ fn best_join(draft: &Draft, index: usize, leaver: NodeId) -> Option<NodeId> {
 /// Starts a storage node on another machine, to take the place of one that is leaving.
 pub fn recruit_for(stranded: Stranded, topology: &mut Topology, survey: &Survey, steps: &mut Steps) {
     if sites::recruit(topology, survey, stranded.leaver, &stranded.others).is_some() {
-        topology.nodes.entry(stranded.leaver).and_modify(|spec| spec.draining = true);
+        topology.drain(stranded.leaver);
         steps.count("members_replaced");
     }
 }

@@ -3,8 +3,7 @@
 
 use super::draft::Draft;
 use super::{History, bulk, heat};
-use crate::REPLICAS;
-use protocol::{Join, NodeId};
+use protocol::{Join, NodeId, REPLICAS};
 
 /// Only a piece under this share of a node's bulk is moved just to be merged.
 const SLIVER_BULK: f64 = 1.0 / 32.0;

@@ -29,6 +29,13 @@ pub struct Scan {
     pub filters: Vec<Filter>,
 }
 
+impl Scan {
+    /// Asks for every row of `range`, in order.
+    pub fn whole(range: KeyRange) -> Scan {
+        Scan { range, reverse: false, limit: u32::MAX, filters: Vec::new() }
+    }
+}
+
 /// The beginning of a scan. Storage stops at the limit, at the edge of what it keeps, or when it has
 /// done enough work for one turn, so a page may be short or even empty and still have a rest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -66,10 +66,6 @@ fn table_in(bucket: u8, table: TableId) -> KeyRange {
     KeyRange::with_prefix(Key::new(bucket, table, &[]))
 }
 
-fn whole(range: KeyRange) -> Scan {
-    Scan { range, reverse: false, limit: u32::MAX, filters: Vec::new() }
-}
-
 fn first_of(row: &[u8]) -> i64 {
     number(row, FIRST) as i64
 }
@@ -117,7 +113,7 @@ impl Client {
     /// Audits the books, writes all over the key space, and settles every outcome.
     pub(super) async fn close_shop(&self) -> Result<()> {
         let transaction = Audited::begin(self, Isolation::Snapshot).await?;
-        let rows = transaction.scan(whole(KeyRange::all()), Reading::Untracked).await?;
+        let rows = transaction.scan(Scan::whole(KeyRange::all()), Reading::Untracked).await?;
         let sum = |table| {
             rows.iter()
                 .filter(|(key, _)| key.table() == Some(table))
@@ -195,7 +191,7 @@ impl Client {
     async fn best_available(&self, transaction: &Audited<'_>) -> Result<()> {
         let (from, to) = if self.percent(60) { (0, 1) } else { (1, 0) };
         let filters = vec![Filter { column: FIRST, test: Test::Between { low: from, high: from, scale: 0 } }];
-        let scan = Scan { filters, ..whole(table_in(seat(0).bucket(), SEATS)) };
+        let scan = Scan { filters, ..Scan::whole(table_in(seat(0).bucket(), SEATS)) };
         let taken = transaction.statement(async || {
             let seats = transaction.scan(scan.clone(), Reading::Untracked).await?.into_iter();
             let candidates: Vec<Key> =
