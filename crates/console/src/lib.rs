@@ -7,4 +7,4 @@ mod status;
 
 pub use monitor::{Monitor, Scope};
 pub use server::{Guard, serve};
-pub use status::{Process, Status};
+pub use status::{Condition, Process, Status};

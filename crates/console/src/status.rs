@@ -5,6 +5,7 @@ use crate::monitor::{State, Word};
 use protocol::{Epoch, NodeId, REPLICAS, Role, Topology};
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::fmt;
 
 /// A node further than this behind the sequencer has not caught up.
 const MAX_LAG_MS: u64 = 2000;
@@ -29,7 +30,7 @@ pub struct Process {
     pub group: Option<String>,
     pub leader: bool,
     pub ready: bool,
-    pub state: &'static str,
+    pub state: Condition,
     pub draining: bool,
     pub machine: String,
     pub address: String,
@@ -42,6 +43,38 @@ pub struct Process {
     /// Where a gateway's clients connect.
     pub url: Option<String>,
     pub metrics: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    CatchingUp,
+    Down,
+    Lagging,
+    NotAnswering,
+    NotHeardFromYet,
+    Ready,
+    /// A restarted Raft replica, which does not vote until it has heard from its peers.
+    Rejoining,
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Condition::CatchingUp => "catching up",
+            Condition::Down => "down",
+            Condition::Lagging => "lagging",
+            Condition::NotAnswering => "not answering",
+            Condition::NotHeardFromYet => "not heard from yet",
+            Condition::Ready => "ready",
+            Condition::Rejoining => "rejoining",
+        })
+    }
+}
+
+impl Serialize for Condition {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
 }
 
 impl Monitor {
@@ -128,20 +161,22 @@ fn process(state: &State, node: NodeId) -> Process {
     let report = state.report(node).cloned().unwrap_or_default();
     let is_rejoining = report.metrics.iter().any(|(name, value)| name == "raft_recovering" && *value > 0);
     let (condition, pid, lag_ms) = match *word {
-        Word::Awaited => ("not heard from yet", None, None),
-        Word::Unreachable => ("down", None, None),
-        Word::Silent => ("not answering", None, None),
-        Word::Heard { pid, lag_ms, .. } if is_rejoining => ("rejoining", Some(pid), lag_ms),
-        Word::Heard { pid, lag_ms, .. } if !report.ready => ("catching up", Some(pid), lag_ms),
-        Word::Heard { pid, lag_ms, .. } if lag_ms > Some(MAX_LAG_MS) => ("lagging", Some(pid), lag_ms),
-        Word::Heard { pid, lag_ms, .. } => ("ready", Some(pid), lag_ms),
+        Word::Awaited => (Condition::NotHeardFromYet, None, None),
+        Word::Unreachable => (Condition::Down, None, None),
+        Word::Silent => (Condition::NotAnswering, None, None),
+        Word::Heard { pid, lag_ms, .. } if is_rejoining => (Condition::Rejoining, Some(pid), lag_ms),
+        Word::Heard { pid, lag_ms, .. } if !report.ready => (Condition::CatchingUp, Some(pid), lag_ms),
+        Word::Heard { pid, lag_ms, .. } if lag_ms > Some(MAX_LAG_MS) => {
+            (Condition::Lagging, Some(pid), lag_ms)
+        }
+        Word::Heard { pid, lag_ms, .. } => (Condition::Ready, Some(pid), lag_ms),
     };
     Process {
         node,
         role: spec.role,
         group: None,
         leader: report.leader,
-        ready: condition == "ready",
+        ready: condition == Condition::Ready,
         state: condition,
         draining: spec.draining,
         machine: spec.machine.clone(),

@@ -1,4 +1,4 @@
-//! The gateway process: PostgreSQL's wire protocol on a thread for each core.
+//! The gateway process: PostgreSQL's wire protocol on several threads.
 //!
 //! Workers share nothing. Each has its own sessions, plans and connections to the cluster, which sees
 //! it as a visitor of its own, so a statement runs from socket to socket without a lock. The first

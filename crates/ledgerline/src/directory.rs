@@ -1,11 +1,12 @@
 //! The directory of one supervisor: a machine's, or that of a whole cluster on one host.
 //!
 //! ```text
-//! lock            held by the supervisor
-//! topology        the newest that was seen, from which every process starts
-//! running.json    what the supervisor runs, for its children and for the other commands
-//! .s.PGSQL.5432   a gateway's Unix socket
-//! journal-7/ …    one directory for each node
+//! lock                 held by the supervisor
+//! topology             the newest that was seen, from which every process starts
+//! running.json         what the supervisor runs, for its children and for the other commands
+//! unfinished-restore   only while a backup is being loaded
+//! .s.PGSQL.5432        a gateway's Unix socket
+//! journal-7/ …         one directory for each node
 //! ```
 //!
 //! Invariant: `topology` is written last when a cluster is created, and replaced atomically. A

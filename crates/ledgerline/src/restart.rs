@@ -6,7 +6,7 @@
 use crate::directory::Directory;
 use crate::{machine, status};
 use anyhow::{Context, Result, ensure};
-use console::Monitor;
+use console::{Condition, Monitor};
 use protocol::message::admin::Admin;
 use protocol::{Node, NodeId, Role, Topology};
 use runtime::{Access, Call};
@@ -85,7 +85,7 @@ pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()>
             let state = process.with_context(|| format!("there is no node {node}"))?.state;
             let mut call =
                 Call::dial(&topology, node, &access).await.with_context(|| format!("cannot reach {node}"))?;
-            if state != "rejoining" {
+            if state != Condition::Rejoining {
                 println!("{node} is {state}, not rejoining, and is left alone.");
                 continue;
             }

@@ -6,7 +6,7 @@ use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{status, up};
 use anyhow::{Context, Result, bail, ensure};
-use console::Monitor;
+use console::{Condition, Monitor};
 use protocol::message::stream::ToRouter;
 use protocol::{Node, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, Role, Topology};
 use rand::seq::IteratorRandom;
@@ -101,7 +101,7 @@ fn unfinished(monitor: &Monitor) -> Option<String> {
     let status = monitor.status();
     let is_up = |node| {
         status.processes.iter().any(|process| {
-            process.node == node && process.state != "down" && process.state != "not answering"
+            process.node == node && !matches!(process.state, Condition::Down | Condition::NotAnswering)
         })
     };
     let moving = (!placement::is_settled(&topology, is_up))

@@ -3,7 +3,7 @@
 use crate::directory::{Directory, Place};
 use crate::machine;
 use anyhow::{Result, ensure};
-use console::{Monitor, Process, Scope, Status};
+use console::{Condition, Monitor, Process, Scope, Status};
 use protocol::Role;
 use runtime::Endpoint;
 use std::collections::{BTreeMap, BTreeSet};
@@ -117,7 +117,7 @@ fn summary(status: &Status) -> Vec<String> {
     }
     lines.push(String::new());
     // In full, unlike the problems, because `force-rejoin` may need them all.
-    let rejoining = status.processes.iter().filter(|process| process.state == "rejoining");
+    let rejoining = status.processes.iter().filter(|process| process.state == Condition::Rejoining);
     let rejoining: Vec<_> = rejoining.map(|process| process.node.to_string()).collect();
     lines.extend((!rejoining.is_empty()).then(|| format!("rejoining  {}", rejoining.join(" "))));
     lines.extend(

@@ -12,8 +12,7 @@ pub fn run(directory: &Directory) -> Result<()> {
     let verdict = status::observe(directory, async |monitor| {
         status::ensure_running(monitor).await?;
         let (sender, verdict) = tokio::sync::oneshot::channel();
-        let verifier =
-            Verifier::new(monitor.topology()).on_verdict(|verdict| drop(sender.send(verdict.clone())));
+        let verifier = Verifier::new(monitor.topology(), |verdict| drop(sender.send(verdict)));
         tokio::select! {
             verdict = verdict => Ok(verdict?),
             fatal = runtime::drive(verifier, endpoint) => Err(fatal.into()),

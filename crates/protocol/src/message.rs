@@ -65,7 +65,7 @@ impl Message {
     /// Drivers drop the rest. What members say is believed, so a visitor must not speak as one.
     pub fn may_come_from(&self, sender: crate::NodeId) -> bool {
         use Message::*;
-        let is_a_members = matches!(
+        let is_for_members_only = matches!(
             self,
             Replication(_)
                 | ToJournal(_)
@@ -78,6 +78,6 @@ impl Message {
                 | ReadReply(_)
                 | ProbeReply(_)
         );
-        !(is_a_members && sender.is_visitor())
+        !(is_for_members_only && sender.is_visitor())
     }
 }

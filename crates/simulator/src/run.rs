@@ -240,7 +240,7 @@ impl Run {
         self.note(format_args!("the audit begins"));
         let verdict = Arc::new(OnceLock::new());
         let told = verdict.clone();
-        let verifier = storage::Verifier::new(self.cluster.topology()).on_verdict(move |it| _ = told.set(it));
+        let verifier = storage::Verifier::new(self.cluster.topology(), move |it| _ = told.set(it));
         let inspector = Inspector::thorough(self.cluster.oracle.clone(), self.dice.fork());
         let auditors = [self.visit(Box::new(verifier)), self.visit(Box::new(inspector))];
         let is_done = |run: &Run, id| run.cluster.world.report(id).is_some_and(|report| report.ready);

@@ -31,7 +31,7 @@ const MISSES_PER_FILL: u64 = 8;
 const MISSES_PER_FILL_WHEN_FULL: u64 = 64;
 const FILL_ROWS: usize = 32;
 /// A scan that finds more rows than this to be newer than its snapshot leaves the rest to the engine.
-const MOST_DETOURS: usize = 16;
+const MOST_NEWER_ROWS: usize = 16;
 
 pub struct Cache {
     /// By first key. They never overlap.
@@ -224,10 +224,10 @@ impl<S: Snapshot> Cached<'_, S> {
         walk: Walk,
         visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>> {
-        let mut detours = 0;
+        let mut newer_rows = 0;
         for (start, block) in blocks {
             let is_next = if walk.reverse { block.end >= rest.end } else { *start <= rest.start };
-            if !is_next || block.since > self.epoch || detours > MOST_DETOURS {
+            if !is_next || block.since > self.epoch || newer_rows > MOST_NEWER_ROWS {
                 break;
             }
             block.was_read.update(|was_read| was_read || !walk.bulk);
@@ -239,7 +239,7 @@ impl<S: Snapshot> Cached<'_, S> {
             }
             for Entry { key, since, row } in entries {
                 let older = if since > self.epoch { Some(self.rows.get(key)?) } else { None };
-                detours += usize::from(older.is_some());
+                newer_rows += usize::from(older.is_some());
                 if older.as_ref().map_or(row, Option::as_deref).is_some_and(|row| visit(key, row).is_break())
                 {
                     return Ok(ControlFlow::Break(()));

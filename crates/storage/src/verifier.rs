@@ -158,40 +158,37 @@ impl Round {
     }
 }
 
-/// A visitor that is driven until it has a [`Verifier::verdict`].
+/// A visitor that is driven until it has given its verdict.
 pub struct Verifier {
     subscriber: Subscriber,
     round: Option<Round>,
     rounds: u32,
     last_progress: Option<Time>,
-    verdict: Option<Verdict>,
+    /// `None` once it has been called.
     on_verdict: Option<Box<dyn FnOnce(Verdict) + Send>>,
 }
 
 impl Verifier {
-    pub fn new(seed: Arc<Topology>) -> Verifier {
+    pub fn new(seed: Arc<Topology>, on_verdict: impl FnOnce(Verdict) + Send + 'static) -> Verifier {
         let mut subscriber = Subscriber::new(seed, subscriber::Config::default());
         subscriber.subscribe(Vec::new(), None);
-        Verifier { subscriber, round: None, rounds: 0, last_progress: None, verdict: None, on_verdict: None }
-    }
-
-    /// For a driver that takes the node over.
-    pub fn on_verdict(self, call: impl FnOnce(Verdict) + Send + 'static) -> Verifier {
-        Verifier { on_verdict: Some(Box::new(call)), ..self }
-    }
-
-    pub fn verdict(&self) -> Option<&Verdict> {
-        self.verdict.as_ref()
+        Verifier {
+            subscriber,
+            round: None,
+            rounds: 0,
+            last_progress: None,
+            on_verdict: Some(Box::new(on_verdict)),
+        }
     }
 
     fn end_round(&mut self, now: Time) {
         let verdict = self.round.take().map(|round| round.verdict).unwrap_or_default();
         self.rounds += 1;
         self.last_progress = Some(now);
-        if verdict.agrees() || verdict.ranges.iter().any(RangeVerdict::differs) || self.rounds == MOST_ROUNDS
-        {
-            self.on_verdict.take().into_iter().for_each(|call| call(verdict.clone()));
-            self.verdict = Some(verdict);
+        let differs = verdict.ranges.iter().any(RangeVerdict::differs);
+        let is_final = verdict.agrees() || differs || self.rounds == MOST_ROUNDS;
+        if let Some(call) = self.on_verdict.take_if(|_| is_final) {
+            call(verdict);
         }
     }
 }
@@ -209,7 +206,7 @@ impl Node for Verifier {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
-        if self.verdict.is_some() {
+        if self.on_verdict.is_none() {
             return Ok(Time::NEVER);
         }
         while let Some(event) = self.subscriber.poll() {
@@ -241,6 +238,6 @@ impl Node for Verifier {
     }
 
     fn report(&self) -> Report {
-        Report { ready: self.verdict.is_some(), ..Report::default() }
+        Report { ready: self.on_verdict.is_none(), ..Report::default() }
     }
 }

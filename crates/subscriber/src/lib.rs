@@ -1,4 +1,4 @@
-//! The receiving end of a stream, which storage, checkers, gateways and placement embed.
+//! The receiving end of a stream, which storage, checkers and gateways embed.
 //!
 //! Invariant: a subscription yields every committed change to its ranges exactly once, in whole
 //! epochs and in order, whichever routers it came from. Memory is bounded by credit: an owner that
@@ -63,7 +63,7 @@ pub enum Event {
     /// Starts where the last one ended, and lists only the epochs that have changes. It comes
     /// after an [`Event::Topology`] at least as new as the one in force at `through`.
     Batch { subscription: SubscriptionId, after: Epoch, through: Epoch, epochs: Vec<(Epoch, Changes)> },
-    /// The history is gone, and the subscription has ended: copy a checkpoint, or start over.
+    /// The history is gone, and the subscription has ended. The owner has to start over from the present.
     Trimmed { subscription: SubscriptionId },
     /// Answers every ticket up to this one.
     Snapshot { ticket: u64, epoch: Epoch },

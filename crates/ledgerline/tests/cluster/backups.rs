@@ -1,3 +1,5 @@
+//! Backups and restores, of real clusters.
+
 use crate::harness::*;
 use std::collections::HashMap;
 use std::fs;

@@ -1,3 +1,5 @@
+//! What the commands say to mistaken arguments, files and directories.
+
 use crate::harness::*;
 use rustix::process::Signal;
 use std::io::{Read, Write};

@@ -1,3 +1,5 @@
+//! The console, in a real browser.
+
 use crate::harness::*;
 use rustix::process::Signal;
 use std::process::{Command, Stdio};

@@ -1,3 +1,5 @@
+//! A sale, through a real cluster.
+
 use crate::harness::*;
 use rustix::process::Signal;
 use std::process::Command;

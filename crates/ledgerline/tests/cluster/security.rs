@@ -1,3 +1,5 @@
+//! TLS and passwords.
+
 use crate::harness::*;
 use std::fs;
 use std::process::Command;

@@ -66,7 +66,7 @@ pub struct Trim {
     /// Nobody is expected to ask for the entries up to here.
     pub unwanted: u64,
     /// Two replicas of every range have made the entries up to here durable. A journal that is
-    /// short of disk trims this far, and a laggard must then copy a checkpoint.
+    /// short of disk trims this far, and a laggard must then copy a sister.
     pub unneeded: u64,
 }
 

@@ -331,8 +331,7 @@ impl World {
 
     pub fn verify(&mut self) -> Verdict {
         let (sender, receiver) = std::sync::mpsc::channel();
-        let verifier =
-            Verifier::new(self.seed.clone()).on_verdict(move |verdict| sender.send(verdict).unwrap());
+        let verifier = Verifier::new(self.seed.clone(), move |verdict| sender.send(verdict).unwrap());
         self.host(NodeId::visitor(1), verifier);
         let verdict = std::iter::repeat_with(|| self.turn()).find_map(|()| receiver.try_recv().ok());
         self.stop(NodeId::visitor(1).0);
