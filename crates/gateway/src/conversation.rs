@@ -13,7 +13,7 @@ use sql::{Formats, Session, Status};
 use crate::backend::Signal;
 use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
 use crate::metrics::Shape;
-use crate::socket::{CONNECTION_FAILURE, Caller, Socket};
+use crate::socket::{Caller, Socket};
 use crate::startup::{self, STARTUP_TIME};
 use crate::worker::{Seat, Worker};
 
@@ -53,11 +53,17 @@ impl Conversation<'_> {
                 Some(limit) => Box::pin(tokio::time::timeout(limit, self.socket.receive(MAX_MESSAGE_BYTES)))
                     .await
                     .map_err(|_| {
-                        Error::new("25P03", "terminating connection due to idle-in-transaction timeout")
+                        Error::new(
+                            code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                            "terminating connection due to idle-in-transaction timeout",
+                        )
                     })??,
             };
             if !self.is_busy && self.worker.crew.is_stopping() {
-                return Err(Error::new("57P01", "terminating connection because the gateway is restarting"));
+                return Err(Error::new(
+                    code::ADMIN_SHUTDOWN,
+                    "terminating connection because the gateway is restarting",
+                ));
             }
             self.set_busy(true);
             match tag {
@@ -144,7 +150,7 @@ impl Conversation<'_> {
 
     fn fail(&mut self, error: Error) -> Result<()> {
         let counter = match error.code {
-            CONNECTION_FAILURE => return Err(error),
+            code::CONNECTION_FAILURE => return Err(error),
             code::SERIALIZATION_FAILURE | code::DEADLOCK_DETECTED => &self.worker.counters.retries,
             _ => &self.worker.counters.errors,
         };

@@ -19,7 +19,6 @@ use tokio_rustls::TlsStream;
 
 use crate::TlsAcceptor;
 
-pub const CONNECTION_FAILURE: &str = "08006";
 /// What an idle connection keeps for each direction.
 const RESTING_BYTES: usize = 4 << 10;
 /// Once this much output is waiting, the session stops until the client has taken it.
@@ -56,7 +55,7 @@ pub struct Socket {
 }
 
 fn lost(error: io::Error) -> Error {
-    Error::new(CONNECTION_FAILURE, format!("connection to client lost: {error}"))
+    Error::new(code::CONNECTION_FAILURE, format!("connection to client lost: {error}"))
 }
 
 impl Socket {

@@ -120,7 +120,7 @@ pub async fn call(
         }
         Request::Unlock if count(&key) > 0 => (vec![(key, -1)], true.into()),
         Request::Unlock => {
-            context.warn("01000", "you don't own a lock of type ExclusiveLock");
+            context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
             (Vec::new(), false.into())
         }
         Request::UnlockAll => {

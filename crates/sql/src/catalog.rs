@@ -41,7 +41,6 @@ pub const PUBLIC_SCHEMA: Oid = 2200;
 const FIRST_OID: Oid = 16_384;
 /// The row that holds the next oid.
 const COUNTER: Oid = 0;
-const INVALID_CATALOG_NAME: &str = "3D000";
 
 #[derive(Debug)]
 pub struct Catalog {
@@ -86,7 +85,8 @@ impl Catalog {
 
     pub fn database_oid(&self, name: &str) -> Result<Oid> {
         let first = FIRST_DATABASE_NAMES.contains(&name).then_some(FIRST_DATABASE);
-        let missing = || Error::new(INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
+        let missing =
+            || Error::new(code::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
         first.or_else(|| self.named(DATABASES, name).map(Object::oid)).ok_or_else(missing)
     }
 
@@ -223,7 +223,8 @@ impl Catalog {
         own.into_iter().for_each(|object| catalog.put(object));
         catalog.elsewhere = Rc::new(others.iter().map(Object::oid).collect());
         let catalog = if catalog.next_oid == FIRST_OID { Catalog::default() } else { catalog };
-        let dropped = || Error::new(INVALID_CATALOG_NAME, "this session's database has been dropped").into();
+        let dropped =
+            || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped").into();
         catalog.exists(database).then_some(catalog).ok_or_else(dropped)
     }
 

@@ -193,7 +193,7 @@ impl Context {
 
     pub fn notice(&self, message: String) {
         if self.settings().shows_notices {
-            self.notices.borrow_mut().push(("NOTICE", Error::new("00000", message)));
+            self.notices.borrow_mut().push(("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, message)));
         }
     }
 

@@ -171,7 +171,7 @@ impl<'a> Editor<'a> {
     fn is_free(&self, schema: Oid, name: &str, if_not_exists: bool) -> Result<bool> {
         let (code, kind) = match self.catalog.named(schema, name) {
             None => return Ok(true),
-            Some(Object::Schema(_)) => ("42P06", "schema"),
+            Some(Object::Schema(_)) => (code::DUPLICATE_SCHEMA, "schema"),
             Some(Object::Enum(_)) => (code::DUPLICATE_OBJECT, "type"),
             Some(_) => (code::DUPLICATE_TABLE, "relation"),
         };

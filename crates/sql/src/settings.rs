@@ -199,7 +199,10 @@ impl Settings {
             None => return Err(unrecognized(&name)),
             Some((.., Kind::ReadOnly)) if self.get(&name)? == value => return Ok(()),
             Some((.., Kind::ReadOnly)) => {
-                return Err(Error::new("55P02", format!("parameter \"{name}\" cannot be changed")));
+                return Err(Error::new(
+                    code::CANT_CHANGE_RUNTIME_PARAM,
+                    format!("parameter \"{name}\" cannot be changed"),
+                ));
             }
             Some((_, default, Kind::Only(spellings))) if is(default) || spellings.iter().any(is) => {
                 (*default).to_owned()

@@ -103,7 +103,7 @@ fn building(table: &mut Table) {
     table.scalar("array_fill(anynonarray, _int4) anyarray lax", |all, _| {
         let lengths = all[1].non_null().map_or(vec![Value::Null], Value::elements);
         if all[1].non_null().is_some_and(|lengths| matches!(lengths.array().first(), Some(Value::Array(_)))) {
-            return Err(Error::new("2202E", "wrong number of array subscripts"));
+            return Err(Error::new(code::ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts"));
         }
         let mut size = all[0].size_bytes();
         lengths

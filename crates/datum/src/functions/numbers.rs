@@ -6,7 +6,7 @@ use super::{first, series};
 use crate::cast::{float, float_to_integer, integer};
 use crate::function::{Call, Table};
 use crate::numeric::domain;
-use crate::{Error, Numeric, Result, Type, Value};
+use crate::{Error, Numeric, Result, Type, Value, code};
 
 pub(super) fn define(table: &mut Table) {
     integers(table);
@@ -178,7 +178,7 @@ fn width_bucket(arguments: &[Value], _: &Call) -> Result<Value> {
         ([0, 1, 2].map(|index| arguments[index].float()), arguments[3].int() as f64);
     if buckets <= 0.0 || low == high || x.is_nan() || !low.is_finite() || !high.is_finite() {
         return Err(Error::new(
-            "2201G",
+            code::INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
             "width_bucket needs a positive count and two different, finite bounds",
         ));
     }

@@ -148,7 +148,7 @@ impl Binder<'_> {
         }
         if level.is_recursive {
             let message = "aggregate functions are not allowed in a recursive query's recursive term";
-            return Err(Error::new(super::cte::INVALID_RECURSION, message));
+            return Err(Error::new(code::INVALID_RECURSION, message));
         }
         let ty = aggregate.function.result;
         for known in &self.level().aggregates {

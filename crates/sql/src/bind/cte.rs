@@ -8,8 +8,6 @@ use crate::expression::{Expr, Slot};
 use crate::parse::{Name, Syntax, ast, refuse, required, unpack};
 use crate::plan::{Cte, Node, Plan};
 
-pub const INVALID_RECURSION: &str = "42P19";
-
 pub struct CteName {
     name: Text,
     cte: usize,
@@ -118,7 +116,7 @@ impl Binder<'_> {
                     "recursive reference to query \"{}\" must not appear more than once",
                     definition.ctename
                 );
-                return Err(Error::new(INVALID_RECURSION, message));
+                return Err(Error::new(code::INVALID_RECURSION, message));
             }
         }
         let is_limited =
@@ -151,7 +149,7 @@ impl Binder<'_> {
         let before: usize = reads(self);
         let bound = bind(self)?;
         let misplaced = |part| {
-            Error::new(INVALID_RECURSION, format!("recursive reference must not appear within {part}"))
+            Error::new(code::INVALID_RECURSION, format!("recursive reference must not appear within {part}"))
         };
         part.filter(|_| reads(self) > before).map_or(Ok(bound), |part| Err(misplaced(part)))
     }

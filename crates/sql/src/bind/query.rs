@@ -129,7 +129,7 @@ impl Binder<'_> {
             outputs.push(Output { name: name.into(), value: self.expression(node)? });
         }
         if outputs.len() > 1664 {
-            return Err(Error::new("54011", "target lists can have at most 1664 entries"));
+            return Err(Error::new(code::TOO_MANY_COLUMNS, "target lists can have at most 1664 entries"));
         }
         Ok(outputs)
     }

@@ -16,8 +16,6 @@ use crate::catalog::{
 use crate::expression::{Effect, Expr, Op};
 use crate::parse::{Syntax, ast, parse_expression, refuse};
 
-const INVALID_OBJECT_DEFINITION: &str = "42P17";
-
 impl Binder<'_> {
     fn for_stored(&self, table: &Table) -> Self {
         let search_path = self.catalog.path_for_stored(table.schema);
@@ -114,7 +112,10 @@ impl Binder<'_> {
             let value =
                 self.immutable("generation expression", column.default.as_deref().unwrap_or("NULL"))?;
             if value.reads(|slot| table.columns[slot].generated == Generated::Stored) {
-                return Err(Error::new(INVALID_OBJECT_DEFINITION, "a generated column cannot use another"));
+                return Err(Error::new(
+                    code::INVALID_OBJECT_DEFINITION,
+                    "a generated column cannot use another",
+                ));
             }
             generated.push((place, self.assign(value, column)?));
         }
@@ -136,7 +137,7 @@ impl Binder<'_> {
         let value = self.row_expression(clause, &parse_expression(text)?)?;
         if value.volatility() != Volatility::Immutable {
             return Err(Error::new(
-                INVALID_OBJECT_DEFINITION,
+                code::INVALID_OBJECT_DEFINITION,
                 format!("functions in {clause} must be marked IMMUTABLE"),
             ));
         }

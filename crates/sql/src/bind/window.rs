@@ -9,8 +9,6 @@ use crate::expression::{Expr, Op};
 use crate::parse::{ast, refuse, required, unpack};
 use crate::plan::{Frame, FrameEdge, FrameUnit, Node, Plan, SortKey, Window, WindowFunction};
 
-const WINDOWING_ERROR: &str = "42P20";
-
 /// The bits of `WindowDef::frame_options`. Each for the start has its twin for the end one bit up.
 mod option {
     pub const NOT_DEFAULT: i32 = 0x1;
@@ -44,7 +42,7 @@ impl Binder<'_> {
         let level = self.level();
         if level.allows < Allows::Everything {
             return Err(Error::new(
-                WINDOWING_ERROR,
+                code::WINDOWING_ERROR,
                 format!("window functions are not allowed in {}", level.clause),
             ));
         }
@@ -98,7 +96,10 @@ impl Binder<'_> {
                 || overrides_order
                 || base.frame_options & option::NOT_DEFAULT != 0
             {
-                return Err(Error::new(WINDOWING_ERROR, format!("cannot override window \"{}\"", base.name)));
+                return Err(Error::new(
+                    code::WINDOWING_ERROR,
+                    format!("cannot override window \"{}\"", base.name),
+                ));
             }
             definition.partition_clause = base.partition_clause;
             definition.order_clause.extend(base.order_clause);
@@ -177,7 +178,7 @@ impl Binder<'_> {
                 (FrameUnit::Range, _) => {
                     let message =
                         "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column";
-                    return Err(Error::new(WINDOWING_ERROR, message));
+                    return Err(Error::new(code::WINDOWING_ERROR, message));
                 }
                 _ => self.coerce_argument(offset, Type::INT8, "ROWS")?,
             };

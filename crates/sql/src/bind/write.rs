@@ -15,8 +15,6 @@ use crate::parse::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use crate::plan::{Action, Node, OnConflict, Plan, Update, Write};
 use crate::system;
 
-const GENERATED_ALWAYS: &str = "428C9";
-
 impl Binder<'_> {
     pub fn table_for(&self, purpose: Privileges, written: &ast::RangeVar) -> Result<Rc<Layout>> {
         let name = Name::of(written);
@@ -329,7 +327,7 @@ impl Binder<'_> {
 fn check_assignable(column: &Column, overrides: bool) -> Result<()> {
     if column.generated == Generated::Stored || column.generated == Generated::IdentityAlways && !overrides {
         let message = format!("cannot give column \"{}\" a value other than DEFAULT", column.name);
-        return Err(Error::new(GENERATED_ALWAYS, message));
+        return Err(Error::new(code::GENERATED_ALWAYS, message));
     }
     Ok(())
 }

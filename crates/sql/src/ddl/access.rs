@@ -241,7 +241,10 @@ impl Editor<'_> {
             let group = self.role_named(&unpack!(group, AccessPriv)?.priv_name)?;
             for member in self.role_oids(&grant.grantee_roles)? {
                 if grant.is_grant && self.catalog.memberships(group).contains(&member) {
-                    return Err(Error::new("0LP01", "a role cannot be a member of itself"));
+                    return Err(Error::new(
+                        code::INVALID_GRANT_OPERATION,
+                        "a role cannot be a member of itself",
+                    ));
                 }
                 self.edit_role(member, |role| {
                     _ = if grant.is_grant {
@@ -267,7 +270,10 @@ impl Editor<'_> {
             before.require_ownership(actor, &object)?;
             let privileges = named.unwrap_or(Privileges::on(&object));
             if !Privileges::on(&object).contains(privileges) {
-                return Err(Error::new("0LP01", format!("invalid privilege type for {}", object.kind())));
+                return Err(Error::new(
+                    code::INVALID_GRANT_OPERATION,
+                    format!("invalid privilege type for {}", object.kind()),
+                ));
             }
             for grantee in self.role_oids(&grant.grantees)? {
                 self.edit_role(grantee, |role| {

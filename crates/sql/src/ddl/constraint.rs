@@ -9,8 +9,6 @@ use crate::catalog::{Check, ForeignKey, Index, IndexKey, IndexKind, KeySource, R
 use crate::parse::{Name, Syntax, ast, parse_expression, refuse, required, strings, unpack, unsupported};
 use crate::plan::Slots;
 
-const INVALID_FOREIGN_KEY: &str = "42830";
-
 fn places(table: &Table, names: &[ast::Node]) -> Result<Vec<usize>> {
     strings(names)?.into_iter().map(|name| table.place_of(name)).collect()
 }
@@ -187,7 +185,7 @@ impl Editor<'_> {
         }
         if columns.len() != parent_columns.len() {
             return Err(Error::new(
-                INVALID_FOREIGN_KEY,
+                code::INVALID_FOREIGN_KEY,
                 "number of referencing and referenced columns for foreign key disagree",
             ));
         }
@@ -206,7 +204,7 @@ impl Editor<'_> {
             .indexes
             .iter()
             .find(is_exact)
-            .ok_or_else(|| Error::new(INVALID_FOREIGN_KEY, message()))?
+            .ok_or_else(|| Error::new(code::INVALID_FOREIGN_KEY, message()))?
             .oid;
         let action = |letter: &str| match letter {
             "r" => ReferentialAction::Restrict,

@@ -1,6 +1,6 @@
 //! CREATE DATABASE and DROP DATABASE. A database is a set of schemas, which only its own sessions see.
 
-use datum::{Error, Result};
+use datum::{Error, Result, code};
 
 use super::{Editor, require_alone};
 use crate::catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Privileges, Schema, denied};
@@ -28,7 +28,9 @@ impl Editor<'_> {
         }
         let name = create.dbname.clone();
         if self.catalog.database_oid(&name).is_ok() {
-            return Err(Error::new("42P04", format!("database \"{name}\" already exists")).into());
+            return Err(
+                Error::new(code::DUPLICATE_DATABASE, format!("database \"{name}\" already exists")).into()
+            );
         }
         let (oid, public) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
         self.catalog.put(Database { oid, name });
@@ -57,7 +59,11 @@ impl Editor<'_> {
         let (actor, before) = self.actor();
         before.get(oid).into_iter().try_for_each(|database| before.require_ownership(actor, database))?;
         if oid == FIRST_DATABASE || oid == before.database {
-            return Err(Error::new("55006", "cannot drop the first database, or the one that is open").into());
+            return Err(Error::new(
+                code::OBJECT_IN_USE,
+                "cannot drop the first database, or the one that is open",
+            )
+            .into());
         }
         let contents = Catalog::load(self.transaction, oid).await?;
         let mut emptied = Catalog::empty(oid);

@@ -44,7 +44,10 @@ impl Editor<'_> {
                     ));
                 }
                 if sources.iter().any(|source| self.reads_view(source.oid, old.oid)) {
-                    return Err(Error::new("42P17", format!("view \"{}\" would read itself", old.name)));
+                    return Err(Error::new(
+                        code::INVALID_OBJECT_DEFINITION,
+                        format!("view \"{}\" would read itself", old.name),
+                    ));
                 }
                 old.oid
             }
@@ -193,7 +196,7 @@ impl Editor<'_> {
 pub fn check_schema_name(name: &str) -> Result<()> {
     let is_reserved = name.starts_with("pg_") || name == "information_schema";
     if is_reserved {
-        Err(Error::new("42939", format!("unacceptable schema name \"{name}\"")))
+        Err(Error::new(code::RESERVED_NAME, format!("unacceptable schema name \"{name}\"")))
     } else {
         Ok(())
     }

@@ -182,7 +182,10 @@ fn push_column(table: &mut Table, column: Column) -> Result<usize> {
     check_column_is_new(table, &column.name)?;
     check_column_type(&column.name, column.ty)?;
     if table.columns.len() >= MOST_COLUMNS {
-        return Err(Error::new("54011", format!("tables can have at most {MOST_COLUMNS} columns")));
+        return Err(Error::new(
+            code::TOO_MANY_COLUMNS,
+            format!("tables can have at most {MOST_COLUMNS} columns"),
+        ));
     }
     table.columns.push(column);
     Ok(table.columns.len() - 1)

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use datum::{Error, Kind, Value};
+use datum::{Error, Kind, Value, code};
 use protocol::{HashMap, HashSet};
 
 use super::Execution;
@@ -178,8 +178,18 @@ impl Execution<'_> {
                 .map_err(|_| Error::new(code, format!("{clause} must not be negative"))),
             _ => Ok(absent),
         };
-        let offset = number(self.evaluate(&limit.offset).await?, "OFFSET", "2201X", 0)?;
-        let count = number(self.evaluate(&limit.count).await?, "LIMIT", "2201W", usize::MAX)?;
+        let offset = number(
+            self.evaluate(&limit.offset).await?,
+            "OFFSET",
+            code::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
+            0,
+        )?;
+        let count = number(
+            self.evaluate(&limit.count).await?,
+            "LIMIT",
+            code::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+            usize::MAX,
+        )?;
         Ok((offset, if count == 0 { 0 } else { offset.saturating_add(count) }))
     }
 

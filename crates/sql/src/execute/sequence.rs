@@ -171,7 +171,7 @@ fn take(sequence: &Sequence, position: Position, size: i64) -> Result<(i64, i64)
     let first = next.filter(|next| (minimum..=maximum).contains(next)).or(sequence.cycle.then_some(origin));
     let first = first.ok_or_else(|| {
         Error::new(
-            "2200H",
+            code::SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
             format!("nextval: reached {word} value of sequence \"{}\" ({limit})", sequence.name),
         )
     })?;

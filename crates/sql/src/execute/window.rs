@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use datum::{Accumulator, Error, Result, Value};
+use datum::{Accumulator, Error, Result, Value, code};
 
 use super::Execution;
 use super::memory::Spool;
@@ -108,7 +108,7 @@ impl Partition<'_> {
             (WindowFunction::Ntile, _) => {
                 let tiles = positive(
                     self.rows[0].arguments[0].non_null().unwrap_or(&arguments[0]).int(),
-                    "22014",
+                    code::INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
                     "ntile",
                 )?;
                 let (size, larger) = (length / tiles, length % tiles);
@@ -130,9 +130,9 @@ impl Partition<'_> {
             }
             (WindowFunction::FirstValue, _) => value_at(self.frame(place)?.next()),
             (WindowFunction::LastValue, _) => value_at(self.frame(place)?.next_back()),
-            (WindowFunction::NthValue, _) => {
-                value_at(self.frame(place)?.nth(positive(arguments[1].int(), "22016", "nth_value")? - 1))
-            }
+            (WindowFunction::NthValue, _) => value_at(self.frame(place)?.nth(
+                positive(arguments[1].int(), code::INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION, "nth_value")? - 1,
+            )),
             (WindowFunction::Aggregate(_), _) => unreachable!("the caller keeps an aggregate's state"),
         })
     }
@@ -145,7 +145,12 @@ impl Partition<'_> {
     /// The first row in the frame if `side` is 0, and the first after it if `side` is 1.
     fn edge(&self, place: usize, edge: &FrameEdge, side: usize) -> Result<usize> {
         let (row, unit) = (&self.rows[place], self.window.frame.unit);
-        let invalid = || Error::new("22013", "invalid preceding or following size in window function");
+        let invalid = || {
+            Error::new(
+                code::INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                "invalid preceding or following size in window function",
+            )
+        };
         let distance = match (edge, &row.offsets[side]) {
             (FrameEdge::Unbounded, _) => return Ok(side * self.rows.len()),
             (FrameEdge::Current, _) => 0,

@@ -258,8 +258,9 @@ impl Session {
             return Ok("SAVEPOINT");
         }
         let place = savepoints.iter().rposition(|savepoint| savepoint.0 == name);
-        let place =
-            place.ok_or_else(|| Error::new("3B001", format!("savepoint \"{name}\" does not exist")))?;
+        let place = place.ok_or_else(|| {
+            Error::new(code::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
+        })?;
         if kind == ast::TransactionStmtKind::TransStmtRelease {
             let read_only = savepoints[place].2.read_only;
             savepoints.truncate(place);
