@@ -44,6 +44,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 ## Processes
 
 - [The driver](driver.md): one write for each peer, and a timer of its own
+- [The switch](the-switch.md): one connection for each pair of machines
+- [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
 - [Processor time](processor-time.md): a flat profile, and the turns that were too long
 
@@ -51,8 +53,6 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 - [The simulator](the-simulator.md): and what it found
 - [The fault test](the-fault-test.md): holding real processes to the promises
-- [The switch](the-switch.md): one connection for each pair of machines
-- [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
 - [The load generator](the-load-generator.md): figures that do not flatter the database
 - [The standard suites](standard-suites.md): workloads that we did not design
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found

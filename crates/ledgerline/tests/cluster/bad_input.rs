@@ -1,4 +1,4 @@
-//! What the commands say to mistaken arguments, files and directories.
+//! Bad statements, bytes and commands get errors, and nothing dies.
 
 use crate::harness::*;
 use rustix::process::Signal;

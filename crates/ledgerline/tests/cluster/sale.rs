@@ -1,4 +1,4 @@
-//! A sale, through a real cluster.
+//! The on-sale through real processes, while they are killed, restarted, added and drained.
 
 use crate::harness::*;
 use rustix::process::Signal;
