@@ -13,6 +13,9 @@ present in ea7927f, and is the only difference between the two builds.
 
 ![p99s under each kind of pause](figures/paused-journals.svg)
 
+The data: [waiting for all](figures/paused-journals-wait-for-all.csv), and the [first](figures/paused-journals-cuts-first.csv) and
+[second](figures/paused-journals-cuts.csv) runs of cuts.
+
 | paused | wait for all: commits/s | commit p99 | cuts: commits/s | commit p99 | read p99 | void attempts |
 |---|---|---|---|---|---|---|
 | nothing (three sales in each run) | 4,391 to 4,430 | 23, 28, 47 | 4,387 to 4,413 | 24, 26, 50 / 22, 25, 25 | 8.5, 8.6, 13 / 7.9, 8.9, 9.6 | 0, 2, 232 / 0 |
@@ -32,7 +35,7 @@ Short pauses cost more than long ones, because it is the *start* of a pause that
 
 ## Against the model
 
-`merge_stall.py`, the sampling model from the design, has 48 journals paused for 40 or 1,000 ms. It puts the p99.9 of a
+A sampling model from the design has 48 journals paused for 40 or 1,000 ms. It puts the p99.9 of a
 checkout at 53 and 1,009 ms when waiting for all, and at 58 and 104 ms with cuts. The running system has the same shape:
 waiting costs about the length of the pause, and cuts cost one deadline and a retry, whatever the length.
 
