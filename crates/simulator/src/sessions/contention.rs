@@ -11,6 +11,7 @@ use crate::dice::Dice;
 use crate::plan::Plan;
 use datum::Result;
 use futures_util::FutureExt;
+use protocol::message::check::{FromChecker, Question, Reply, ToChecker};
 use protocol::{Message, NodeId, Time};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -41,9 +42,12 @@ pub struct Contention {
     round_trip_micros: u64,
     #[arg(long, default_value_t = 300)]
     client_round_trip_micros: u64,
-    /// The share of its time for which each process is frozen, for 20 to 40 ms at once
+    /// The share of its time for which each process is frozen
     #[arg(long, default_value_t = 0.0)]
     frozen_percent: f64,
+    /// The mean length of a freeze. Each is up to a third more or less
+    #[arg(long, default_value_t = 30)]
+    freeze_millis: u64,
     /// What a checker of the real cluster spends on each message to or from a gateway
     #[arg(long, default_value_t = 0.0)]
     message_micros: f64,
@@ -66,8 +70,9 @@ enum Request {
 struct Tally {
     latencies: BTreeMap<&'static str, Vec<Duration>>,
     counts: BTreeMap<&'static str, u64>,
-    /// The messages that each checker received and sent.
-    checkers: BTreeMap<NodeId, [u64; 2]>,
+    errors: BTreeMap<String, u64>,
+    /// The messages that each checker received and sent, by kind.
+    checkers: BTreeMap<NodeId, [BTreeMap<&'static str, u64>; 2]>,
 }
 
 impl Contention {
@@ -131,13 +136,14 @@ impl Contention {
 
     fn freeze_until(&self, end: Time, cluster: &mut Cluster, dice: &mut Dice) {
         let mut thaws: BTreeMap<NodeId, Time> = BTreeMap::new();
-        let chance_per_million = (self.frozen_percent / 100.0 / 30.0 * 1e6) as u32;
+        let chance_per_million = (self.frozen_percent / 100.0 / self.freeze_millis as f64 * 1e6) as u32;
+        let lengths = self.freeze_millis * 2 / 3..=self.freeze_millis * 4 / 3;
         while cluster.world.now() < end || !thaws.is_empty() {
             let now = cluster.world.now();
             thaws.extract_if(.., |_, thaw| *thaw <= now).for_each(|(id, _)| cluster.world.pause(id, false));
             for id in cluster.world.running() {
                 if now < end && dice.between(1..=1_000_000) <= chance_per_million {
-                    thaws.insert(id, now + Duration::from_millis(dice.between(20..=40)));
+                    thaws.insert(id, now + Duration::from_millis(dice.between(lengths.clone())));
                     cluster.world.pause(id, true);
                 }
             }
@@ -175,11 +181,12 @@ impl Fan {
         while let Some((arrival, request)) = std::iter::from_fn(|| requests.borrow_mut().pop()).next() {
             self.clock.sleep(start + arrival - self.clock.now()).await;
             let committed = loop {
-                match self.send(request).await {
+                let error = match self.send(request).await {
                     Ok(committed) => break committed,
-                    Err(error) => assert!(error.code.starts_with("40"), "{error:?}"),
-                }
-                *tally.borrow_mut().counts.entry("retries").or_default() += 1;
+                    Err(error) => error,
+                };
+                assert!(error.code.starts_with("40"), "{error:?}");
+                *tally.borrow_mut().errors.entry(error.message.to_string()).or_default() += 1;
                 self.ask("ROLLBACK", &[]).await.expect("a rollback cannot fail");
             };
             let kinds = match (request, committed) {
@@ -249,12 +256,27 @@ impl Fan {
 impl Tally {
     fn hear(&mut self, from: NodeId, to: NodeId, message: &Message) {
         let kind = match message {
-            Message::ToChecker(_) => {
-                self.checkers.entry(to).or_default()[0] += 1;
+            Message::ToChecker(message) => {
+                let kind = match message {
+                    ToChecker::Check(_) => "checks",
+                    ToChecker::Abandon(_) => "abandons",
+                    ToChecker::Ask { question: Question::Claim { .. }, .. } => "claims",
+                    ToChecker::Ask { .. } => "other questions",
+                    ToChecker::Release { .. } => "releases",
+                    ToChecker::Renew(_) => "renewals",
+                };
+                *self.checkers.entry(to).or_default()[0].entry(kind).or_default() += 1;
                 "messages to checkers"
             }
-            Message::FromChecker(_) => {
-                self.checkers.entry(from).or_default()[1] += 1;
+            Message::FromChecker(message) => {
+                let kind = match message {
+                    FromChecker::Checked { result: Ok(()), .. } => "grants",
+                    FromChecker::Checked { .. } => "refusals",
+                    FromChecker::Reply { reply: Reply::Turn, .. } => "turns",
+                    FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
+                    FromChecker::Reply { .. } => "other replies",
+                };
+                *self.checkers.entry(from).or_default()[1].entry(kind).or_default() += 1;
                 "messages from checkers"
             }
             Message::Read(_) => "lookups",
@@ -268,7 +290,11 @@ impl Tally {
         let rate = |count: u64| (count as f64 * SCALE / seconds as f64).round();
         let count = |kind| rate(self.latencies.get(kind).map_or(0, Vec::len) as u64);
         let contested = count("commits: contested checkouts") + count("commits: refunds");
-        let [received, sent] = self.checkers.values().max().copied().unwrap_or_default().map(rate);
+        let busiest = self.checkers.values().max_by_key(|[received, _]| received.values().sum::<u64>());
+        let [received, sent] = busiest.cloned().unwrap_or_default().map(|kinds| {
+            let each: Vec<_> = kinds.iter().map(|(kind, count)| format!("{} {kind}", rate(*count))).collect();
+            format!("{} ({})", rate(kinds.values().sum()), each.join(", "))
+        });
         format!(
             "each second: {} commits, {contested} contested; the busiest checker gets {received} and sends {sent}",
             count("commits")
@@ -289,6 +315,7 @@ impl Tally {
                 .iter()
                 .map(|(kind, count)| format!("{:.3} {kind} for each commit", *count as f64 / commits)),
         );
+        lines.extend(self.errors.iter().map(|(message, count)| format!("{count} errors: {message}")));
         lines.join("\n")
     }
 }
