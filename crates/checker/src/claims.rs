@@ -14,8 +14,8 @@ use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
-/// A deadlock of more transactions than this goes unnoticed.
-const LONGEST_CHAIN: usize = 64;
+/// A deadlock of more than half as many transactions goes unnoticed.
+const LONGEST_CHAIN: usize = 128;
 
 /// The most rows that are sent with the news of a change.
 const MOST_ROWS: usize = 8;

@@ -203,7 +203,7 @@ impl Checker {
     fn judge(&self, intent: &mut Intent) -> Result<bool, Refusal> {
         let (footprint, position) = (&intent.footprint, self.history.position());
         if position >= intent.deadline {
-            return Err(Refusal::NotNow);
+            return Err(Refusal::Late);
         }
         let caught_up = self.can_judge(footprint, footprint.snapshot)?;
         self.keys.sort_for(footprint)?;
@@ -336,6 +336,9 @@ impl Node for Checker {
                 let picks =
                     self.claims.pick(Claim::look_up(claim, &mut self.keys), eligible, want, context.now);
                 context.send(from, FromChecker::Reply { id, reply: Reply::Picked(picks) });
+            }
+            ToChecker::Ask { id, question: Question::Ping } => {
+                context.send(from, FromChecker::Reply { id, reply: Reply::Pong });
             }
             ToChecker::Release { transaction, keys } => self.claims.release(transaction, keys),
             ToChecker::Renew(leases) => self.claims.renew(leases, context.now),

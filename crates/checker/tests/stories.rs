@@ -386,6 +386,7 @@ fn describe(message: FromChecker) -> String {
                 Err(Refusal::Pending(key)) => format!("pending {}", key.columns().escape_ascii()),
                 Err(Refusal::Claimed(key)) => format!("claimed {}", key.columns().escape_ascii()),
                 Err(Refusal::TooOld) => "too old".into(),
+                Err(Refusal::Late) => "late".into(),
                 Err(Refusal::NotNow) => "not now".into(),
             },
         ),

@@ -1,7 +1,7 @@
 //! What claims save, which no promise depends on and so no oracle would miss.
 
 use bytes::Bytes;
-use futures_util::future::{join, join_all, select};
+use futures_util::future::{join, join_all, select, try_join_all};
 use protocol::message::check::ToChecker;
 use protocol::row::Columns;
 use protocol::{Key, Message, Node, Role, TableId};
@@ -10,10 +10,17 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
-use transaction::{Error, Isolation, LockMode, Wait};
+use transaction::{Error, Isolation, LockMode, Transaction, Wait};
 
 fn key(number: u8) -> Key {
     Key::new(number, TableId::FIRST_FOR_SQL, &[])
+}
+
+/// As a statement does.
+async fn write(transaction: &Transaction, number: u8) -> Result<(), Error> {
+    transaction.claim_ahead(&[key(number)], LockMode::Write);
+    transaction.lock(&[key(number)], LockMode::Write, Wait::Forever).await?;
+    transaction.put(key(number), Bytes::new())
 }
 
 #[test]
@@ -62,6 +69,90 @@ fn a_checker_that_is_behind_is_heard_all_the_same() {
     cluster.block_on(transaction.snapshot()).unwrap();
     cluster.world.checker_message_cost = Duration::from_millis(55);
     assert_eq!(cluster.block_on(transaction.lock(&[key(1)], LockMode::Write, Wait::Forever)), Ok(()));
+}
+
+#[test]
+fn so_is_its_reply_to_a_refresh() {
+    let mut cluster = Cluster::start();
+    let (database, keys) = (cluster.add_gateway(), [key(1)]);
+    let [writer, reader] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(reader.get(&[key(2)], Columns::ALL)).unwrap();
+    reader.begin_statement();
+    writer.put(key(1), Bytes::new()).unwrap();
+    cluster.block_on(writer.commit()).unwrap();
+    cluster.world.checker_message_cost = Duration::from_millis(55);
+    assert_eq!(cluster.block_on(reader.lock(&keys, LockMode::Write, Wait::Forever)), Err(Error::Rerun));
+}
+
+#[test]
+fn a_crowd_waits_in_its_gateway_for_a_checker_that_is_behind() {
+    let mut cluster = Cluster::start();
+    let database = cluster.add_gateway();
+    cluster.world.checker_message_cost = Duration::from_millis(1);
+    let buy = async |number: u16| {
+        let keys = [Key::new(0, TableId::FIRST_FOR_SQL, &number.to_be_bytes())];
+        let transaction = database.begin_errand();
+        transaction.lock(&keys, LockMode::Write, Wait::Forever).await?;
+        transaction.put(keys[0].clone(), Bytes::new())?;
+        transaction.commit().await
+    };
+    cluster.block_on(buy(0)).unwrap();
+    let generation = database.topology().generation;
+    cluster.block_on(try_join_all((1..1000).map(buy))).unwrap();
+    assert_eq!(database.topology().generation, generation, "the checker fell silent");
+}
+
+#[test]
+fn a_lost_claim_is_a_conflict_and_no_deadlock() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let [sleeper, rival] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(async {
+        write(&sleeper, 1).await.unwrap();
+        clock.sleep(Duration::from_secs(6)).await;
+        write(&rival, 1).await.unwrap();
+        write(&sleeper, 2).await.unwrap();
+        let commit = async move { sleeper.commit().await };
+        assert_eq!(join(commit, write(&rival, 2)).await, (Err(Error::Conflict(key(1))), Ok(())));
+    });
+}
+
+#[test]
+fn to_queue_behind_one_who_waited_for_us_is_no_deadlock() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let [older, younger] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(async {
+        write(&older, 1).await.unwrap();
+        write(&younger, 2).await.unwrap();
+        let savepoint = younger.savepoint();
+        write(&younger, 3).await.unwrap();
+        let wait = async {
+            write(&older, 3).await.unwrap();
+            clock.sleep(Duration::from_secs(1)).await;
+            drop(older);
+        };
+        let come_back = async {
+            clock.sleep(Duration::from_secs(1)).await;
+            younger.rollback_to(savepoint);
+            write(&younger, 3).await
+        };
+        assert_eq!(join(wait, come_back).await.1, Ok(()));
+    });
+}
+
+#[test]
+fn a_deadlock_of_three_ends_the_youngest() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let transactions = [0, 100, 200].map(|own| (own, database.begin(Isolation::Snapshot)));
+    transactions.iter().for_each(|(own, transaction)| cluster.block_on(write(transaction, *own)).unwrap());
+    let began = clock.now();
+    let take_next =
+        async |(own, transaction)| write(&transaction, if own == 200 { 0 } else { own + 100 }).await;
+    let results = cluster.block_on(join_all(transactions.map(take_next)));
+    assert_eq!(results, [Ok(()), Ok(()), Err(Error::Deadlock(key(0)))]);
+    assert!(clock.now() - began < Duration::from_secs(2), "{:?}", clock.now() - began);
 }
 
 #[test]

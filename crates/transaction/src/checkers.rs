@@ -3,31 +3,28 @@
 use crate::Config;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
+use crate::window::{self, Window};
 use protocol::message::check::{Question, Reply, ToChecker};
-use protocol::{Context, HashMap, Key, NodeId, Time, TransactionId};
+use protocol::{Context, Generation, HashMap, Key, NodeId, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-/// Everything here belongs to a live transaction, which bounds it.
+/// Everything here belongs to a checker or to a transaction that lives or has just ended, which bounds it.
 #[derive(Default)]
 pub struct Checkers {
     outbox: Vec<(NodeId, ToChecker)>,
-    asked: HashMap<u64, Asked>,
-    unstamped: Vec<(u64, Duration, Sender<Option<Reply>>)>,
-    timeouts: BTreeSet<(Time, u64)>,
-    last_id: u64,
+    windows: BTreeMap<NodeId, Window>,
+    /// Each with the time at which it was sent. It is kept for as long as anybody wants the reply.
+    asked: HashMap<(NodeId, u64), (Time, Sender<Reply>)>,
+    unstamped: Vec<((NodeId, u64), Sender<Reply>)>,
+    generation: Generation,
+    next_review: Time,
     leases: HashMap<TransactionId, Lease>,
     next_renewal: Time,
     pub stopwatch: Stopwatch,
-}
-
-struct Asked {
-    sent: Time,
-    timeout: Time,
-    sender: Sender<Option<Reply>>,
 }
 
 struct Lease {
@@ -39,23 +36,23 @@ struct Lease {
 }
 
 impl Checkers {
-    pub fn ask(
-        &mut self,
-        checker: NodeId,
-        question: Question,
-        timeout: Duration,
-        sender: Sender<Option<Reply>>,
-    ) {
-        self.last_id += 1;
-        self.outbox.push((checker, ToChecker::Ask { id: self.last_id, question }));
-        self.unstamped.push((self.last_id, timeout, sender));
+    pub fn window(&mut self, checker: NodeId) -> &mut Window {
+        self.windows.entry(checker).or_default()
     }
 
-    pub fn receive(&mut self, id: u64, reply: Reply, now: Time) {
-        if let Some(Asked { sent, timeout, sender }) = self.asked.remove(&id) {
+    /// Returns the question's number.
+    pub fn ask(&mut self, checker: NodeId, question: Question, sender: Sender<Reply>) -> u64 {
+        let id = self.window(checker).next_question();
+        self.outbox.push((checker, ToChecker::Ask { id, question }));
+        self.unstamped.push(((checker, id), sender));
+        id
+    }
+
+    pub fn receive(&mut self, from: NodeId, id: u64, reply: Reply, now: Time) {
+        self.windows.get_mut(&from).into_iter().for_each(|window| window.note_reply(id));
+        if let Some((sent, sender)) = self.asked.remove(&(from, id)) {
             self.stopwatch.add(now - sent);
-            self.timeouts.remove(&(timeout, id));
-            sender.send(Some(reply));
+            sender.send(reply);
         }
     }
 
@@ -86,18 +83,32 @@ impl Checkers {
         }
     }
 
-    pub fn tick(&mut self, config: &Config, context: &mut Context) -> Time {
+    pub fn tick(
+        &mut self,
+        generation: Generation,
+        usual_lookup: Duration,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
+        let now = context.now;
         self.outbox.drain(..).for_each(|(checker, message)| context.send(checker, message));
-        for (id, timeout, sender) in self.unstamped.drain(..) {
-            let (sent, timeout) = (context.now, context.now + timeout);
-            self.asked.insert(id, Asked { sent, timeout, sender });
-            self.timeouts.insert((timeout, id));
+        self.asked.extend(self.unstamped.drain(..).map(|(question, sender)| (question, (now, sender))));
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            self.windows.values_mut().for_each(Window::turn_out);
         }
-        while let Some(&(_, id)) = self.timeouts.first().filter(|(time, _)| *time <= context.now) {
-            self.timeouts.pop_first();
-            self.asked.remove(&id).expect("every timeout has its question").sender.send(None);
+        if now >= self.next_review {
+            self.next_review = now + window::PERIOD;
+            self.asked.retain(|_, (_, sender)| !sender.is_abandoned());
+            self.windows.values_mut().for_each(|window| window.review(usual_lookup, config.read_patience));
         }
-        self.timeouts.first().map_or(Time::NEVER, |(time, _)| *time).min(self.renew(config, context))
+        let mut next = self.renew(config, context);
+        for (&checker, window) in self.windows.iter_mut().filter(|(_, window)| window.has_waiters()) {
+            if let Some(id) = window.admit() {
+                context.send(checker, ToChecker::Ask { id, question: Question::Ping });
+            }
+            next = next.min(self.next_review);
+        }
+        next
     }
 
     fn renew(&mut self, config: &Config, context: &mut Context) -> Time {

@@ -2,20 +2,16 @@
 //!
 //! A checker holds back its reply until there is something to tell. Silence is therefore a long queue
 //! or a lost message, and every so often an impatient claim asks which.
-//!
-//! Or the checker is behind with its work, and then asking again only puts it further behind. So the
-//! longer a claim has waited the less often it asks, and a late reply is as good as a prompt one.
 
-use crate::oneshot::Receiver;
-use crate::{Config, Error, Result, Transaction, Wait};
-use futures_util::FutureExt;
-use futures_util::future::{Either, OptionFuture, select};
+use crate::admission::Pass;
+use crate::inquiry::{self, Inquiry};
+use crate::window::{Opening, Window};
+use crate::{Config, Database, Error, Result, Transaction, Wait};
+use futures_util::future::select;
 use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
-use protocol::{Key, Node, TransactionId};
-use smallvec::SmallVec;
-use std::future::poll_fn;
+use protocol::{Key, TransactionId};
+use std::future::pending;
 use std::pin::pin;
-use std::task::Poll;
 use std::time::Duration;
 
 /// How long a claim has waited, and how long it may.
@@ -25,10 +21,12 @@ struct Vigil<'a> {
     waited: Duration,
     /// Since the checker last spoke.
     unanswered: Duration,
-    /// It is known to be in a queue and holds nothing, so silence is no sign of a loss or a deadlock.
-    is_at_ease: bool,
-    /// All that have been asked since then.
-    questions: SmallVec<[Receiver<Option<Reply>>; 2]>,
+    /// Then nobody waits for it but in this queue, and it can be in no deadlock that others will not find.
+    holds_nothing: bool,
+    is_known_to_queue: bool,
+    /// It has met itself in its chain, which may be a deadlock.
+    is_suspicious: bool,
+    inquiry: Inquiry,
 }
 
 impl Vigil<'_> {
@@ -39,26 +37,16 @@ impl Vigil<'_> {
         }
     }
 
-    /// How long to wait before the next question. Deadlocks and losses are found only by asking.
-    fn gap(&self) -> Duration {
-        let shortest = self.config.ask_again_after;
-        if self.is_at_ease && self.unanswered.is_zero() {
-            8 * shortest
-        } else {
-            (2 * self.waited).clamp(shortest, 4 * shortest)
+    /// How long to leave a question that was asked after waiting for `waited`. Deadlocks and losses are
+    /// found only by asking.
+    fn gap(&self, waited: Duration, is_at_ease: bool, database: &Database) -> Duration {
+        match (self.is_suspicious, is_at_ease) {
+            (true, _) => self.config.ask_again_after,
+            // Still within the time after which an idle transaction's claims lapse.
+            (false, true) if self.inquiry.is_one_of_a_crowd(database) => 32 * self.config.ask_again_after,
+            (false, true) => 8 * self.config.ask_again_after,
+            (false, false) => inquiry::gap(waited, self.config),
         }
-    }
-
-    /// Prefers the reply to the latest question.
-    async fn any_reply(&mut self) -> Reply {
-        let reply = poll_fn(|task| {
-            let mut replies = self.questions.iter_mut().rev().map(|question| question.poll_unpin(task));
-            let reply = replies.find_map(|reply| if let Poll::Ready(reply) = reply { reply } else { None });
-            reply.map_or(Poll::Pending, Poll::Ready)
-        });
-        let reply = reply.await;
-        self.questions.clear();
-        reply
     }
 
     fn is_over(&self) -> bool {
@@ -78,7 +66,7 @@ impl Vigil<'_> {
 impl Transaction {
     /// Queues for keys of one checker. Returns the news if the rows changed meanwhile.
     pub(crate) async fn claim(&self, keys: &[&Key], mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
-        let result = self.await_reply(keys, mode, wait).await;
+        let result = self.await_turn(keys, mode, wait).await;
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
         match &result {
@@ -97,61 +85,122 @@ impl Transaction {
         result
     }
 
-    async fn await_reply(&self, keys: &[&Key], mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
+    /// Makes what use it can of a claim that was sent ahead.
+    async fn await_turn(&self, keys: &[&Key], mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
+        let ahead = self.state().places.ahead.take().filter(|ahead| ahead.covers(keys, mode));
+        let mut ahead = match ahead {
+            Some(ahead) if wait == Wait::No || !ahead.is_only_for(keys) => ahead.inquiry,
+            _ => {
+                return self
+                    .keep_vigil(keys, mode, wait, ahead.map(|it| it.inquiry).unwrap_or_default())
+                    .await;
+            }
+        };
+        // Its reply may be held back, and trouble with a row that is not wanted is none of our business.
+        let turn = async { if ahead.reply().await == Reply::Turn { Ok(None) } else { pending().await } };
+        let afresh = Box::pin(self.keep_vigil(keys, mode, wait, Inquiry::default()));
+        select(pin!(turn), afresh).await.factor_first().0
+    }
+
+    async fn keep_vigil(
+        &self,
+        keys: &[&Key],
+        mode: ClaimMode,
+        wait: Wait,
+        inquiry: Inquiry,
+    ) -> Result<Option<News>> {
+        if wait == Wait::Forever && self.state().places.is_empty() {
+            self.await_window(keys[0]).await?;
+        }
         // One that saw a change and came back wants the row whatever it holds.
         let came_back = self.state().places.saw_change(keys[0]);
         let wants_any = mode == ClaimMode::Add || came_back;
         let patient = if wants_any { Patience::UntilTurn } else { Patience::UntilChanged };
-        let (waited, unanswered, questions) = Default::default();
-        let holds_nothing = self.state().places.held() == 0;
-        let is_at_ease = holds_nothing && came_back;
-        let mut vigil =
-            Vigil { config: self.database.config(), wait, waited, unanswered, is_at_ease, questions };
-        let ahead = self.state().places.ahead.take().map(|ahead| ahead.reply_for(keys, mode));
-        let mut reply = OptionFuture::from(ahead).await.flatten();
-        if reply.is_none() {
-            let patience = if wait == Wait::No { Patience::None } else { patient };
-            reply = self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
+        let mut vigil = Vigil {
+            config: self.database.config(),
+            wait,
+            waited: Duration::ZERO,
+            unanswered: Duration::ZERO,
+            holds_nothing: self.state().places.held() == 0,
+            is_known_to_queue: came_back,
+            is_suspicious: false,
+            inquiry,
+        };
+        let mut patience = if wait == Wait::No { Patience::None } else { patient };
+        if !vigil.inquiry.is_open() {
+            self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
         }
         loop {
-            let patience = match reply {
+            patience = match self.listen(patience, &mut vigil).await? {
                 Some(Reply::Turn) => return Ok(None),
                 Some(Reply::Changed(news)) => return Ok(Some(news)),
                 Some(Reply::Blocked { key, .. }) if vigil.is_over() => {
                     return Err(Error::LockNotAvailable(key));
                 }
                 Some(Reply::Blocked { key, chain }) => {
+                    (vigil.unanswered, vigil.is_known_to_queue) = (Duration::ZERO, true);
+                    vigil.is_suspicious = chain.contains(&self.id());
                     self.wait_behind(key, chain)?;
-                    (vigil.unanswered, vigil.is_at_ease) = (Duration::ZERO, holds_nothing);
                     patient
                 }
                 _ => Patience::None,
             };
-            reply = self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
+            self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
         }
     }
 
-    /// `None` when it is time to ask again.
+    async fn await_window(&self, key: &Key) -> Result<()> {
+        loop {
+            let checker = self.database.checker_of(key).await?;
+            if self.database.window(checker, Window::is_open) {
+                return Ok(());
+            }
+            self.stand_aside();
+            match self.database.await_window(checker).await {
+                Opening::Room => return Ok(()),
+                Opening::Moved => {}
+                Opening::Silent => return Err(Error::Unavailable("a checker")),
+            }
+        }
+    }
+
+    /// Stops counting at the gate for new transactions, most of which want nothing that we wait for.
+    fn stand_aside(&self) {
+        self.state().pass = Some(Pass::default());
+    }
+
     async fn ask_for_turn(
         &self,
         keys: &[&Key],
         mode: ClaimMode,
         wait: Patience,
         vigil: &mut Vigil<'_>,
-    ) -> Result<Option<Reply>> {
+    ) -> Result<()> {
         let checker = self.database.checker_of(keys[0]).await?;
         let question = Question::Claim { claim: self.enter_queues(checker, keys, mode), wait };
-        vigil.questions.push(self.database.ask(checker, question, vigil.config.read_patience));
-        let (generation, due) = (self.database.topology().generation, vigil.waited + vigil.gap());
+        vigil.inquiry.ask(&self.database, checker, question);
+        Ok(())
+    }
+
+    /// `None` when it is time to ask again.
+    async fn listen(&self, asked_with: Patience, vigil: &mut Vigil<'_>) -> Result<Option<Reply>> {
+        let (database, asked_after, is_patient) =
+            (&self.database, vigil.waited, asked_with != Patience::None);
         loop {
-            let silence = self.database.sleep(vigil.timeout());
-            if let Either::Left((reply, _)) = select(pin!(vigil.any_reply()), pin!(silence)).await {
+            let timeout = vigil.timeout();
+            if let Some(reply) = vigil.inquiry.reply_within(database, timeout).await {
                 return Ok(Some(reply));
             }
             vigil.note_silence()?;
-            // A new checker has not heard the question.
-            let has_moved = self.database.topology().generation != generation;
-            if vigil.waited >= due || has_moved || vigil.is_over() && wait != Patience::None {
+            let is_queued = is_patient && (vigil.is_known_to_queue || vigil.inquiry.was_heard(database));
+            let is_at_ease = is_queued && vigil.holds_nothing;
+            if is_at_ease {
+                // Silence is what it expects.
+                vigil.unanswered = Duration::ZERO;
+                self.stand_aside();
+            }
+            let is_due = vigil.waited >= asked_after + vigil.gap(asked_after, is_at_ease, database);
+            if is_due || vigil.inquiry.has_moved(database) || vigil.is_over() && is_patient {
                 return Ok(None);
             }
         }
@@ -172,6 +221,13 @@ impl Transaction {
 }
 
 /// Everyone in a cycle finds it. Only the youngest gives up.
+///
+/// Chains are hearsay, so to be in one's own proves nothing: those ahead may have waited for us before we
+/// lost our place. But only a real cycle can pass on that chain in turn, and bring it round again.
 fn is_victim(me: TransactionId, chain: &[TransactionId]) -> bool {
-    chain.iter().find(|&&other| other >= me) == Some(&me)
+    let Some(length) = chain.iter().position(|&other| other >= me).map(|place| place + 1) else {
+        return false;
+    };
+    let (cycle, beyond) = chain.split_at(length);
+    cycle.last() == Some(&me) && beyond.starts_with(cycle)
 }

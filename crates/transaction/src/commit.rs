@@ -11,7 +11,7 @@ use protocol::row::{Columns, Delta};
 use protocol::{
     AttemptId, Change, Changes, ChangesBuilder, Epoch, Key, Node, NodeId, Operation, TableId, Topology,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 /// How many large commits each checker's seat lets be under way at once.
@@ -41,7 +41,6 @@ impl Transaction {
         let mut validated = serializable || can_validate && self.state().writes.has_deltas();
         let mut must_validate = serializable;
         let (mut voids, mut pause, mut give_up) = (0, config.retry_after, None);
-        let mut queued_for = BTreeSet::new();
         let lane = self.lane();
         loop {
             let mut obstacle = Error::Unavailable("a journal");
@@ -62,7 +61,7 @@ impl Transaction {
             match fate {
                 Fate::Committed(epoch) => return Ok(Some(epoch)),
                 Fate::Unknown => return Err(Error::OutcomeUnknown),
-                Fate::Void => voids += 1,
+                Fate::Void | Fate::Refused(Refusal::Late) => voids += 1,
                 Fate::Refused(Refusal::Changed(key)) if can_validate && self.only_adds_to(&key) => {
                     // The row was replaced. Its place in the queue keeps that from happening again.
                     let changed = self.claim(&[&key], ClaimMode::Add, Wait::Forever).await?;
@@ -82,11 +81,8 @@ impl Transaction {
                 Fate::Refused(Refusal::Changed(_) | Refusal::TooOld) => validated = false,
                 Fate::Refused(Refusal::Claimed(key)) => {
                     self.queue_for(key.clone(), validated).await?;
-                    // A turn may be any time in coming. But two that keep losing theirs to each other
-                    // would go round for ever, so only the first wait for a key is free.
-                    if queued_for.insert(key.clone()) {
-                        give_up = None;
-                    }
+                    // A turn may be any time in coming.
+                    give_up = None;
                     obstacle = Error::Conflict(key);
                 }
                 Fate::Refused(refusal) => {
@@ -153,8 +149,16 @@ impl Transaction {
     async fn queue_for(&self, key: Key, validated: bool) -> Result<()> {
         let adds = self.state().writes.get(&key).is_some_and(|write| !write.access(validated).exclusive);
         let mode = if adds { ClaimMode::Add } else { ClaimMode::Exclusive };
+        // It has had its turn and lost it, and the rival may be waiting for its other rows. To queue again
+        // would make a deadlock that is no fault of either.
+        if self.state().places.holds(&key, mode) {
+            return Err(Error::Conflict(key));
+        }
         // If the row changed, the next attempt finds out whether that matters.
-        self.claim(&[&key], mode, Wait::Forever).await.map(drop)
+        if self.claim(&[&key], mode, Wait::Forever).await?.is_some_and(|news| news.has_turn) {
+            self.state().places.hold(&key, mode);
+        }
+        Ok(())
     }
 }
 

@@ -10,9 +10,10 @@ use crate::journals::Journals;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::reads::Reads;
 use crate::stream::Stream;
+use crate::window::{Opening, Window};
 use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::{Either, select};
-use protocol::message::check::{FromChecker, Question, Reply};
+use protocol::message::check::FromChecker;
 use protocol::message::read::{Answer, Lookup};
 use protocol::{
     AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Scout, Time, Topology,
@@ -104,6 +105,7 @@ struct Parts {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub refreshes: u64,
+    window_waits: u64,
     /// Since they were last taken. Beyond [`MAX_CONTENDED_KEYS`], further keys go uncounted.
     contended: HashMap<Key, u64>,
 }
@@ -256,18 +258,19 @@ impl Database {
         self.request(|parts, sender| parts.reads.start(snapshot, lookup, patience, sender))
     }
 
-    /// `None` if there is no reply in time.
-    pub(crate) fn ask(
-        &self,
-        checker: NodeId,
-        question: Question,
-        timeout: Duration,
-    ) -> Receiver<Option<Reply>> {
-        self.request(|parts, sender| parts.checkers.ask(checker, question, timeout, sender))
+    pub(crate) fn checkers<T>(&self, change: impl FnOnce(&mut Checkers) -> T) -> T {
+        change(&mut self.parts_to_send().checkers)
     }
 
-    pub(crate) fn checkers(&self, change: impl FnOnce(&mut Checkers)) {
-        change(&mut self.parts_to_send().checkers);
+    pub(crate) fn window<T>(&self, checker: NodeId, look: impl FnOnce(&Window) -> T) -> T {
+        look(self.parts().checkers.window(checker))
+    }
+
+    pub(crate) fn await_window(&self, checker: NodeId) -> Receiver<Opening> {
+        self.request(|parts, sender| {
+            parts.counters.window_waits += 1;
+            parts.checkers.window(checker).wait(sender);
+        })
     }
 
     /// It goes out with the next renewal, so no turn is asked for.
@@ -331,7 +334,7 @@ impl Node for Database {
                 parts.journals.receive(from, reply, parts.stream.topology(), context)
             }
             Message::FromChecker(FromChecker::Reply { id, reply }) => {
-                parts.checkers.receive(id, reply, context.now)
+                parts.checkers.receive(from, id, reply, context.now)
             }
             Message::FromChecker(FromChecker::Checked { attempt, result }) => {
                 parts.attempts.checked(from, attempt, result, context);
@@ -347,7 +350,7 @@ impl Node for Database {
         parts.stream.advance(&mut parts.attempts, context);
         let next = [
             parts.admission.tick(&config.admission, context.now),
-            parts.checkers.tick(config, context),
+            parts.checkers.tick(parts.stream.topology().generation, parts.reads.usual, config, context),
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), config, context),
             parts.wake_sleepers(),
@@ -374,6 +377,7 @@ impl Node for Database {
         let parts = self.parts();
         let own = [
             ("gateway_refreshes_total", parts.counters.refreshes),
+            ("gateway_checker_window_waits_total", parts.counters.window_waits),
             ("gateway_detours_total", parts.scout.detours_taken),
         ];
         let metrics = own

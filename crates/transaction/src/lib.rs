@@ -12,6 +12,7 @@ mod claim;
 mod commit;
 mod database;
 mod homes;
+mod inquiry;
 mod journals;
 mod lock;
 mod nearby;
@@ -24,6 +25,7 @@ mod stopwatch;
 mod stream;
 mod suspects;
 mod transaction;
+mod window;
 
 pub use buffer::Addition;
 pub use database::{Config, Database};

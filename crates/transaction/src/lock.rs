@@ -4,8 +4,10 @@
 //! at commit.
 
 use crate::buffer::Target;
+use crate::inquiry::Inquiry;
 use crate::places::Ahead;
-use crate::{Error, Reading, Result, Transaction, oneshot};
+use crate::window::Window;
+use crate::{Error, Reading, Result, Transaction};
 use futures_util::future::try_join_all;
 use protocol::message::check::{Claim, ClaimMode, News, Patience, Pick, Question, Reply};
 use protocol::row::Columns;
@@ -44,12 +46,19 @@ impl Transaction {
         let wanted = self.state().places.still_to_claim(keys, mode);
         let Some(keys) = by_seat(&wanted, &topology).next() else { return };
         let is_known = self.state().places.ahead.as_ref().is_some_and(|ahead| ahead.covers(keys, mode));
-        if let Some(seat) = topology.checkers.get(keys[0]).1.filter(|_| self.has_snapshot() && !is_known) {
-            let question =
-                Question::Claim { claim: self.enter_queues(seat.node, keys, mode), wait: Patience::None };
-            let reply = self.database.ask(seat.node, question, self.database.config().ask_again_after);
-            self.state().places.ahead = Some(Ahead::new(keys, mode, reply));
+        let Some(seat) = topology.checkers.get(keys[0]).1.filter(|_| self.has_snapshot() && !is_known) else {
+            return;
+        };
+        let is_newcomer = self.state().places.is_empty();
+        // A checker that is behind hears only of the rows that turn out to be wanted.
+        if is_newcomer && !self.database.window(seat.node, Window::is_open) {
+            return;
         }
+        // Any other could be in a deadlock, and must hear at once whom it waits for.
+        let wait = if is_newcomer { Patience::UntilChanged } else { Patience::None };
+        let (claim, mut inquiry) = (self.enter_queues(seat.node, keys, mode), Inquiry::default());
+        inquiry.ask(&self.database, seat.node, Question::Claim { claim, wait });
+        self.state().places.ahead = Some(Ahead::new(keys, mode, inquiry));
     }
 
     /// Waits its turn for rows that the statement has read. Fails with [`Error::Rerun`] if one has
@@ -75,8 +84,8 @@ impl Transaction {
         self.refresh(keys[0].clone(), news.epoch).await?;
         let mut state = self.state();
         news.rows.into_iter().for_each(|(key, row)| state.nearby.keep(key, row));
-        let reply = oneshot::ready(news.has_turn.then_some(Reply::Turn));
-        state.places.ahead = Some(Ahead::new(keys, mode, reply));
+        let inquiry = if news.has_turn { Inquiry::answered(Reply::Turn) } else { Inquiry::default() };
+        state.places.ahead = Some(Ahead::new(keys, mode, inquiry));
         Ok(())
     }
 
@@ -130,7 +139,10 @@ impl Transaction {
             let claim = Claim { keys, ..self.enter_queues(checker, &[], mode) };
             let eligible = indexes.partition_point(|&index| index <= last_eligible) as u32;
             let question = Question::Pick { claim, eligible, want: want.try_into().unwrap_or(u32::MAX) };
-            let picks = match self.database.ask(checker, question, self.database.config().read_patience).await
+            // Asked twice, it could take twice as many.
+            let mut inquiry = Inquiry::default();
+            inquiry.ask(&self.database, checker, question);
+            let picks = match inquiry.reply_within(&self.database, self.database.config().read_patience).await
             {
                 Some(Reply::Picked(picks)) if picks.len() == indexes.len() => picks,
                 _ => return Err(Error::Unavailable("a checker")),

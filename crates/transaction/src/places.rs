@@ -1,9 +1,9 @@
 //! The queues in which a transaction stands, and leaving them.
 
 use crate::Transaction;
-use crate::oneshot::Receiver;
+use crate::inquiry::Inquiry;
 use crate::transaction::State;
-use protocol::message::check::{Claim, ClaimMode, Reply};
+use protocol::message::check::{Claim, ClaimMode};
 use protocol::{Key, NodeId, TransactionId};
 use smallvec::SmallVec;
 use std::cell::Cell;
@@ -29,23 +29,21 @@ pub struct Ahead {
     /// In order.
     keys: SmallVec<[Key; 2]>,
     mode: ClaimMode,
-    reply: Receiver<Option<Reply>>,
+    pub inquiry: Inquiry,
 }
 
 impl Ahead {
-    pub fn new(keys: &[&Key], mode: ClaimMode, reply: Receiver<Option<Reply>>) -> Ahead {
-        Ahead { keys: keys.iter().copied().cloned().collect(), mode, reply }
+    pub fn new(keys: &[&Key], mode: ClaimMode, inquiry: Inquiry) -> Ahead {
+        Ahead { keys: keys.iter().copied().cloned().collect(), mode, inquiry }
     }
 
     pub fn covers(&self, keys: &[&Key], mode: ClaimMode) -> bool {
         self.mode == mode && keys.iter().all(|key| self.keys.binary_search(key).is_ok())
     }
 
-    /// The reply, if it settles a claim of these keys.
-    pub async fn reply_for(self, keys: &[&Key], mode: ClaimMode) -> Option<Reply> {
-        let reply = self.covers(keys, mode).then_some(self.reply)?.await?;
-        // Trouble with a row that the statement turned out not to want is none of its business.
-        (reply == Reply::Turn || self.keys.len() == keys.len()).then_some(reply)
+    /// Given that it covers them.
+    pub fn is_only_for(&self, keys: &[&Key]) -> bool {
+        self.keys.len() == keys.len()
     }
 }
 
@@ -72,6 +70,10 @@ impl Places {
         keys
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
     pub fn held(&self) -> usize {
         self.places.len() - self.queued
     }
@@ -84,7 +86,7 @@ impl Places {
         self.places.get_mut(key).into_iter().for_each(|place| place.saw_change = true);
     }
 
-    fn holds(&self, key: &Key, mode: ClaimMode) -> bool {
+    pub fn holds(&self, key: &Key, mode: ClaimMode) -> bool {
         let held = self.places.get(key).and_then(|place| place.held);
         held == Some(mode) || held == Some(ClaimMode::Exclusive)
     }

@@ -7,6 +7,7 @@
 use crate::buffer::{Target, Write};
 use crate::transaction::State;
 use crate::{Error, Result, Transaction};
+use futures_util::future::try_join_all;
 use protocol::message::check::{Counter, Question, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::row::{self, Cell, Columns};
@@ -63,18 +64,16 @@ impl Transaction {
             footprint.keys.retain(|(key, _)| !except.contains_key(key));
             footprint.counters.retain(|(key, _)| !except.contains_key(key));
         }
-        let timeout = self.database.config().ask_again_after;
-        let ask =
-            |(checker, footprint)| self.database.ask(checker, Question::Refresh { footprint, to }, timeout);
-        let mut confirmed = Ok(());
-        for reply in footprints.into_iter().map(ask).collect::<Vec<_>>() {
-            match reply.await {
-                Some(Reply::Refreshed(Ok(()))) => {}
-                Some(Reply::Refreshed(last @ Err(Refusal::Changed(_) | Refusal::TooOld))) => return Ok(last),
-                _ => confirmed = Err(Refusal::NotNow),
-            }
-        }
-        Ok(confirmed)
+        let confirm = async |(checker, footprint)| match self
+            .database
+            .inquire(checker, Question::Refresh { footprint, to })
+            .await
+        {
+            Some(Reply::Refreshed(Err(last @ (Refusal::Changed(_) | Refusal::TooOld)))) => Err(last),
+            reply => Ok(reply == Some(Reply::Refreshed(Ok(())))),
+        };
+        let confirmed = try_join_all(footprints.into_iter().map(confirm)).await;
+        Ok(confirmed.and_then(|each| if each.contains(&false) { Err(Refusal::NotNow) } else { Ok(()) }))
     }
 
     /// The row's counters as of `to`, or `None` if its change matters.

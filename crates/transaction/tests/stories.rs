@@ -74,9 +74,9 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
 }
 
 #[test]
-fn a_commit_that_keeps_losing_its_turn_for_the_same_rows_gives_up() {
-    let (error, _) = commit(Duration::from_millis(50), |attempt| Refusal::Claimed(key(attempt as u8 % 2)));
-    assert!(matches!(error, Error::Conflict(_)), "{error:?}");
+fn a_commit_that_loses_a_turn_gives_up() {
+    let outcome = commit(Duration::from_millis(50), |attempt| Refusal::Claimed(key(attempt as u8 % 2)));
+    assert_eq!(outcome, (Error::Conflict(key(1)), 3));
 }
 
 #[test]

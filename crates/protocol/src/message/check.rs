@@ -109,8 +109,10 @@ pub enum Refusal {
     Pending(Key),
     /// Others queue for the key. Claim it, then try again.
     Claimed(Key),
-    /// The generation or the deadline has passed, or the checker is full. Try again soon.
+    /// The generation has passed, or the checker is full. Try again soon.
     NotNow,
+    /// The deadline has passed. Try again with more time.
+    Late,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,6 +123,8 @@ pub enum Question {
     Claim { claim: Claim, wait: Patience },
     /// Claims up to `want` of the first `eligible` keys that are free and unchanged.
     Pick { claim: Claim, eligible: u32, want: u32 },
+    /// Its reply shows that every earlier question has been read.
+    Ping,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -167,6 +171,7 @@ pub enum Reply {
     },
     /// What became of each key.
     Picked(Vec<Pick>),
+    Pong,
 }
 
 /// What a transaction needs to run its statement again without asking anyone.

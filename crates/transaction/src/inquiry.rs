@@ -1,0 +1,100 @@
+//! One question to a checker, however often it has to be asked.
+//!
+//! Silence may be a lost message, or a checker that is behind with its work, and then asking again
+//! only puts it further behind. So the longer a question has waited the less often it is repeated,
+//! and a late reply is as good as a prompt one.
+
+use crate::oneshot::{self, Receiver};
+use crate::window::Window;
+use crate::{Config, Database};
+use futures_util::FutureExt;
+use futures_util::future::{Either, select};
+use protocol::message::check::{Question, Reply};
+use protocol::{Generation, Node, NodeId};
+use smallvec::{SmallVec, smallvec};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+#[derive(Default)]
+pub struct Inquiry {
+    /// One for each time that it has been asked since the last reply.
+    replies: SmallVec<[Receiver<Reply>; 2]>,
+    /// Who was asked last, in which generation, and the number of that question.
+    latest: Option<(NodeId, Generation, u64)>,
+}
+
+impl Inquiry {
+    pub fn answered(reply: Reply) -> Inquiry {
+        Inquiry { replies: smallvec![oneshot::ready(reply)], latest: None }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
+    pub fn ask(&mut self, database: &Database, checker: NodeId, question: Question) {
+        let (sender, receiver) = oneshot::channel();
+        let number = database.checkers(|checkers| checkers.ask(checker, question, sender));
+        self.latest = Some((checker, database.topology().generation, number));
+        self.replies.push(receiver);
+    }
+
+    /// Prefers the reply to the latest asking.
+    pub async fn reply(&mut self) -> Reply {
+        let reply = poll_fn(|task| {
+            let mut replies = self.replies.iter_mut().rev().map(|reply| reply.poll_unpin(task));
+            replies.find(Poll::is_ready).unwrap_or(Poll::Pending)
+        });
+        let reply = reply.await;
+        self.replies.clear();
+        reply
+    }
+
+    pub async fn reply_within(&mut self, database: &Database, timeout: Duration) -> Option<Reply> {
+        match select(pin!(self.reply()), pin!(async { database.sleep(timeout).await })).await {
+            Either::Left((reply, _)) => Some(reply),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// The checker has answered a later question, so this one has all but surely arrived.
+    pub fn was_heard(&self, database: &Database) -> bool {
+        self.latest.is_some_and(|(checker, _, number)| database.window(checker, |it| it.has_read(number)))
+    }
+
+    pub fn is_one_of_a_crowd(&self, database: &Database) -> bool {
+        self.latest.is_some_and(|(checker, ..)| database.window(checker, Window::is_crowded))
+    }
+
+    /// The keys may have a new checker, which has not heard the question.
+    pub fn has_moved(&self, database: &Database) -> bool {
+        self.latest.is_some_and(|(_, generation, _)| generation != database.topology().generation)
+    }
+}
+
+/// How long a question that has `waited` is left before it is asked again.
+pub fn gap(waited: Duration, config: &Config) -> Duration {
+    (2 * waited).clamp(config.ask_again_after, 4 * config.ask_again_after)
+}
+
+impl Database {
+    /// For a question that does no harm if it is heard twice. `None` if the checker stays silent, or
+    /// may have lost its seat.
+    pub(crate) async fn inquire(&self, checker: NodeId, question: Question) -> Option<Reply> {
+        let (config, mut inquiry) = (self.config(), Inquiry::default());
+        let (mut waited, mut due) = (Duration::ZERO, Duration::ZERO);
+        while waited < config.read_patience && !inquiry.has_moved(self) {
+            if waited >= due {
+                inquiry.ask(self, checker, question.clone());
+                due = waited + gap(waited, config);
+            }
+            if let Some(reply) = inquiry.reply_within(self, config.ask_again_after).await {
+                return Some(reply);
+            }
+            waited += config.ask_again_after;
+        }
+        None
+    }
+}

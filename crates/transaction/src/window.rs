@@ -1,0 +1,114 @@
+//! Keeps new work away from a checker that is behind.
+//!
+//! Invariant: a transaction that has a place in any queue never waits here. So a checker's backlog
+//! stays short, its attempts meet their deadlines, and it hears its stream. The excess waits in the
+//! gateways, where it holds nothing and sends nothing.
+//!
+//! A checker reads in order, so a reply shows that it has read every earlier question too, even those
+//! whose replies it holds back. The window is as many questions as it has lately read in the time that a
+//! lookup takes and a little more. By Little's law, that is in nobody's way while it answers sooner.
+
+use crate::oneshot::Sender;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// So many questions may always be unread.
+const NARROWEST: u64 = 8;
+/// How much slower than storage a checker may be. Each turn at a contested row takes so much longer.
+const TOLERABLE_LAG: Duration = Duration::from_millis(15);
+pub const PERIOD: Duration = Duration::from_millis(100);
+
+pub enum Opening {
+    Room,
+    /// There is a new generation, in which the waiter may have another checker.
+    Moved,
+    Silent,
+}
+
+/// The questions to one checker, which are numbered from 1.
+#[derive(Default)]
+pub struct Window {
+    asked: u64,
+    read: u64,
+    /// In this period, and in the one before.
+    read_lately: [u64; 2],
+    tolerable_latency: Duration,
+    /// For how many more periods it counts as having been crowded.
+    crowded: u8,
+    /// The latest question that was asked only to hear how far the checker has got.
+    ping: u64,
+    /// Counted in reviews, so that our own pauses are not held against the checker.
+    silent_for: Duration,
+    /// At most one for each transaction.
+    waiting: VecDeque<Sender<Opening>>,
+}
+
+impl Window {
+    pub fn next_question(&mut self) -> u64 {
+        self.asked += 1;
+        self.asked
+    }
+
+    pub fn note_reply(&mut self, question: u64) {
+        let newly_read = question.min(self.asked).saturating_sub(self.read);
+        self.read += newly_read;
+        self.read_lately[0] += newly_read;
+        self.silent_for = Duration::ZERO;
+    }
+
+    pub fn has_read(&self, question: u64) -> bool {
+        question <= self.read
+    }
+
+    fn room(&self) -> u64 {
+        let share = self.tolerable_latency.max(TOLERABLE_LAG).div_duration_f64(PERIOD);
+        let width = NARROWEST + (self.read_lately[0].max(self.read_lately[1]) as f64 * share) as u64;
+        width.saturating_sub(self.asked - self.read)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.waiting.is_empty() && self.room() > 0
+    }
+
+    pub fn wait(&mut self, sender: Sender<Opening>) {
+        self.waiting.push_back(sender);
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.crowded > 0
+    }
+
+    /// Lets in as many as there is room for. Returns the number of a ping, if one is to be sent.
+    pub fn admit(&mut self) -> Option<u64> {
+        let room = self.room() as usize;
+        let live = std::iter::from_fn(|| self.waiting.pop_front()).filter(|sender| !sender.is_abandoned());
+        live.take(room).for_each(|sender| sender.send(Opening::Room));
+        (room == 0 && self.has_waiters() && self.has_read(self.ping)).then(|| {
+            self.ping = self.next_question();
+            self.ping
+        })
+    }
+
+    /// Called once in each period.
+    pub fn review(&mut self, usual_lookup: Duration, patience: Duration) {
+        self.tolerable_latency = usual_lookup + TOLERABLE_LAG;
+        self.crowded = if self.has_waiters() { 10 } else { self.crowded.saturating_sub(1) };
+        if self.has_waiters() && self.read_lately[0] == 0 {
+            // The ping may have been lost.
+            (self.ping, self.silent_for) = (0, self.silent_for + PERIOD);
+        }
+        self.read_lately = [0, self.read_lately[0]];
+        if self.silent_for + PERIOD >= patience {
+            self.waiting.drain(..).for_each(|sender| sender.send(Opening::Silent));
+            self.silent_for = Duration::ZERO;
+        }
+    }
+
+    pub fn turn_out(&mut self) {
+        self.waiting.drain(..).for_each(|sender| sender.send(Opening::Moved));
+    }
+}
