@@ -50,6 +50,8 @@ use crate::plan::{JoinMethod, Node, Plan, Program, Scan};
 /// After this many rows of work, the thread's other sessions get a turn.
 const ROWS_BETWEEN_TURNS: u32 = 4096;
 
+pub type Lookout<'a> = &'a dyn Fn(&[Value]);
+
 /// One run of one statement.
 pub struct Execution<'a> {
     context: &'a Context,
@@ -72,6 +74,9 @@ pub struct Execution<'a> {
     /// The keys of rows that the statement has changed, where it could meet one again.
     changed: RefCell<HashSet<Key>>,
     lock_tally: crate::advisory::Tally,
+    /// Is shown the first row that any scan finds.
+    pub lookout: Option<Lookout<'a>>,
+    has_found_a_row: Cell<bool>,
     /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
     pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
 }
@@ -123,6 +128,8 @@ impl<'a> Execution<'a> {
             changes: RefCell::default(),
             changed: RefCell::default(),
             lock_tally: RefCell::default(),
+            lookout: None,
+            has_found_a_row: Cell::new(false),
             counts: None,
         }
     }

@@ -68,6 +68,9 @@ impl Execution<'_> {
                 self.pace().await;
                 self.decode(scan, &stored)?;
                 if self.passes(&scan.filter).await? {
+                    if let Some(lookout) = self.lookout.filter(|_| !self.has_found_a_row.replace(true)) {
+                        lookout(&self.frame.borrow()[scan.layout.slots(scan.first)]);
+                    }
                     return Ok(true);
                 }
             }

@@ -14,7 +14,7 @@ use super::sink::Sink;
 use super::{Call, Prepared, Session, Status};
 use crate::context::Context;
 use crate::engine::Statement;
-use crate::execute::Execution;
+use crate::execute::{Execution, Lookout};
 use crate::failure::{Failure, Outcome};
 use crate::parse::{Syntax, ast};
 use crate::plan::Program;
@@ -112,15 +112,18 @@ impl Session {
         if program.writes && !self.portals.is_empty() {
             Box::pin(self.run_portals_ahead()).await?;
         }
-        let context = &self.context;
         let rows = Some(match sink.wanted {
             Some(most) if !program.writes => {
                 Box::pin(self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
             }
             _ => {
+                let open = self.open.as_ref().filter(|_| !is_alone);
+                let lookout = |row: &[Value]| {
+                    open.inspect(|open| open.foresight.found(call.statement, row, &transaction));
+                };
                 self.as_statement(&transaction, &program, async |program| {
                     sink.retract();
-                    stream(context, &transaction, program, call.parameters, sink).await
+                    stream(&self.context, &transaction, program, call.parameters, &lookout, sink).await
                 })
                 .await?
             }
@@ -273,9 +276,11 @@ async fn stream(
     transaction: &Transaction,
     program: &Program,
     parameters: &[Value],
+    lookout: Lookout<'_>,
     sink: &mut Sink<'_>,
 ) -> Outcome<u64> {
-    let execution = Execution::new(context, transaction, program, parameters);
+    let mut execution = Execution::new(context, transaction, program, parameters);
+    execution.lookout = Some(lookout);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
     // The rows of a write stay unsent, since it may yet fail or be run again.
     let (holds_rows, mut memory) = (program.writes || sink.kept.is_some(), execution.reservation());
