@@ -60,7 +60,7 @@ impl Cast {
 
     pub fn volatility(&self) -> Volatility {
         let consults_environment = |ty: Type| {
-            let ty = ty.element().unwrap_or(ty);
+            let ty = ty.element_or_self();
             let through_text = [self.from, self.to].iter().any(|ty| ty.category() != Category::DateTime);
             ty == Type::TIMESTAMPTZ
                 || ty.is_object_name()
@@ -108,7 +108,7 @@ impl Cast {
         let (kept, dropped) =
             text.split_at(text.char_indices().nth(characters).map_or(text.len(), |at| at.0));
         if self.coercion != Coercion::Explicit && !unpadded(dropped).is_empty() {
-            let ty = self.to.element().unwrap_or(self.to).format(self.modifier);
+            let ty = self.to.element_or_self().format(self.modifier);
             return Err(Error::new(
                 code::STRING_DATA_RIGHT_TRUNCATION,
                 format!("value too long for type {ty}"),

@@ -2,7 +2,7 @@
 //!
 //! Invariant: within a type, encodings order bytewise as their values do, equal values encode alike,
 //! and no encoding is a prefix of another, so parts can follow one another. All integer types are one
-//! type here. NULL is last, and so first when descending.
+//! type here. NULL is last.
 
 use crate::value::{float_order, unpadded};
 use crate::{Error, Interval, Json, Numeric, Result, Type, Value, array, calendar, code};
@@ -15,8 +15,7 @@ const END: u8 = 0;
 /// An integer's first byte is this, plus or minus the number of bytes that follow.
 const ZERO: u8 = 0x80;
 
-pub fn encode(value: &Value, descending: bool, out: &mut Vec<u8>) {
-    let start = out.len();
+pub fn encode(value: &Value, out: &mut Vec<u8>) {
     match value {
         Value::Null => out.push(NULL),
         Value::Int(number) => encode_integer(*number, out),
@@ -51,9 +50,6 @@ pub fn encode(value: &Value, descending: bool, out: &mut Vec<u8>) {
             lengths.into_iter().for_each(|length| encode_integer(length as i64, out));
         }
         Value::Record(fields) => encode_list(fields.iter().map(|field| &field.value), out),
-    }
-    if descending {
-        invert(&mut out[start..]);
     }
 }
 
@@ -111,19 +107,20 @@ fn encode_json(json: &Json, out: &mut Vec<u8>) {
 fn encode_list<'a>(elements: impl Iterator<Item = &'a Value>, out: &mut Vec<u8>) {
     for element in elements {
         out.push(PRESENT);
-        encode(element, false, out);
+        encode(element, out);
     }
     out.push(END);
 }
 
 /// Takes one value from the front of `input`. It may be only equal to the one encoded: 1.0 for 1.00.
-pub fn decode(ty: Type, descending: bool, input: &mut &[u8]) -> Result<Value> {
-    let mut reader = Reader { input, mask: if descending { 0xff } else { 0 } };
+pub fn decode(ty: Type, input: &mut &[u8]) -> Result<Value> {
+    let mut reader = Reader { input, mask: 0 };
     reader.value(ty).ok_or_else(|| Error::new(code::DATA_CORRUPTED, format!("a key holds no valid {ty}")))
 }
 
 struct Reader<'a, 'b> {
     input: &'a mut &'b [u8],
+    /// Inverts the bytes of a negative numeric.
     mask: u8,
 }
 
@@ -165,7 +162,7 @@ impl Reader<'_, '_> {
         if class.abs() != 1.0 {
             return Some(Numeric::from_outline(class));
         }
-        let (sign, mask) = if class < 0.0 { ("-", !self.mask) } else { ("", self.mask) };
+        let (sign, mask) = if class < 0.0 { ("-", 0xff) } else { ("", 0) };
         let mut magnitude = Reader { input: self.input, mask };
         let (exponent, digits) = (magnitude.integer()?, magnitude.text()?);
         format!("{sign}0.{digits}e{exponent}").parse().ok()
@@ -199,7 +196,7 @@ impl Reader<'_, '_> {
     }
 
     fn value(&mut self, ty: Type) -> Option<Value> {
-        if self.input.first()? ^ self.mask == NULL {
+        if *self.input.first()? == NULL {
             return self.byte().map(|_| Value::Null);
         }
         Some(match ty {

@@ -168,6 +168,10 @@ impl Type {
         }
     }
 
+    pub fn element_or_self(self) -> Type {
+        self.element().unwrap_or(self)
+    }
+
     /// `pg_type.typlen`.
     pub fn length(self) -> i16 {
         self.builtin().map_or(if self.enumeration_id().is_some() { 4 } else { -1 }, |builtin| builtin.length)
@@ -204,13 +208,13 @@ impl Type {
 
     /// Whether values of this type may be compared, grouped and indexed.
     pub fn is_comparable(self) -> bool {
-        !matches!(self.element().unwrap_or(self), Type::JSON | Type::VOID)
+        !matches!(self.element_or_self(), Type::JSON | Type::VOID)
     }
 
     /// Packs the numbers of `numeric(10, 2)` or `varchar(5)` as PostgreSQL does.
     pub fn modifier(self, numbers: &[i32]) -> Result<i32> {
         let invalid = |message: String| Err(Error::invalid_parameter(message));
-        match (self.element().unwrap_or(self), numbers) {
+        match (self.element_or_self(), numbers) {
             (_, []) => Ok(NO_MODIFIER),
             (Type::VARCHAR | Type::BPCHAR, &[length @ 1..=10_485_760]) => Ok(length + MODIFIER_BIAS),
             (Type::VARCHAR | Type::BPCHAR, _) => {
@@ -238,7 +242,7 @@ impl Type {
     /// The inverse of [`Self::modifier`]: a length, a precision, or a precision and a scale.
     pub fn unpack(self, modifier: i32) -> (Option<i32>, Option<i32>) {
         let unbiased = modifier.saturating_sub(MODIFIER_BIAS);
-        match self.element().unwrap_or(self) {
+        match self.element_or_self() {
             _ if modifier < 0 => (None, None),
             Type::VARCHAR | Type::BPCHAR => (Some(unbiased), None),
             Type::NUMERIC => (Some(unbiased >> 16), Some(unbiased << 21 >> 21)),

@@ -66,7 +66,7 @@ enum Holder {
 
 fn lock_key(database: Oid, arguments: &[Value]) -> Key {
     let mut name = [&database.to_be_bytes()[..], &[arguments.len() as u8]].concat();
-    arguments.iter().for_each(|argument| datum::key::encode(argument, false, &mut name));
+    arguments.iter().for_each(|argument| datum::key::encode(argument, &mut name));
     Key::new(Key::bucket_for(&name), ADVISORY_LOCKS, &name)
 }
 

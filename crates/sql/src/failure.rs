@@ -88,7 +88,7 @@ pub fn describe(
     for key in index.keys.iter().filter(|_| index.kind != IndexKind::RowId) {
         let KeySource::Column(place) = key.source else { break };
         let column = &table.columns[place];
-        let Ok(value) = datum::key::decode(column.ty, false, &mut rest) else { break };
+        let Ok(value) = datum::key::decode(column.ty, &mut rest) else { break };
         names.push(column.name.as_str());
         values.push(show(&value, column.ty, environment));
     }

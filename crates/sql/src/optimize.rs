@@ -147,7 +147,7 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
 
 impl Optimized {
     fn filter(self, conjuncts: Vec<Expr>) -> Optimized {
-        let rows = if conjuncts.is_empty() { self.rows } else { (self.rows / 10.0).max(self.rows.min(2.0)) };
+        let rows = if conjuncts.is_empty() { self.rows } else { thinned(self.rows) };
         Optimized { plan: self.plan.filter(conjuncts), rows, ..self }
     }
 }
@@ -240,12 +240,17 @@ fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
     }
 }
 
+/// A guess at how many rows are left by a condition, or by grouping.
+fn thinned(rows: f64) -> f64 {
+    (rows / 10.0).max(rows.min(2.0))
+}
+
 fn guess_rows(node: &Node, input_rows: f64) -> f64 {
     match node {
         Node::Unit => 1.0,
         Node::Values { rows, .. } => rows.len() as f64,
         Node::Aggregate { keys, .. } if keys.is_empty() => 1.0,
-        Node::Aggregate { .. } | Node::Distinct(_) => (input_rows / 10.0).max(input_rows.min(2.0)),
+        Node::Aggregate { .. } | Node::Distinct(_) => thinned(input_rows),
         Node::Limit(limit) => match limit.count.as_constant() {
             Some(&Value::Int(count)) => input_rows.min(count as f64),
             _ => input_rows.min(100.0),

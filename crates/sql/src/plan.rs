@@ -143,6 +143,12 @@ pub struct SortKey {
     pub nulls_first: bool,
 }
 
+impl SortKey {
+    pub fn ascending(slot: Slot) -> SortKey {
+        SortKey { slot, descending: false, nulls_first: false }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Scan {
     pub layout: Rc<Layout>,

@@ -173,7 +173,7 @@ fn render(value: &Value, ty: Type, call: &Call) -> Result<String> {
         Value::Bool(truth) => truth.to_string(),
         Value::Array(elements) => {
             let inner = |element: &Value| {
-                if matches!(element, Value::Array(_)) { ty } else { ty.element().unwrap_or(ty) }
+                if matches!(element, Value::Array(_)) { ty } else { ty.element_or_self() }
             };
             let elements = elements.iter().map(|element| render(element, inner(element), call));
             format!("[{}]", elements.collect::<Result<Vec<_>>>()?.join(","))

@@ -9,9 +9,9 @@ use std::hash::{BuildHasher, RandomState};
 use calls::{Case, NewYork, values};
 use datum::*;
 
-fn key(value: &Value, descending: bool) -> Vec<u8> {
+fn key(value: &Value) -> Vec<u8> {
     let mut key = Vec::new();
-    key::encode(value, descending, &mut key);
+    key::encode(value, &mut key);
     key
 }
 
@@ -20,9 +20,8 @@ fn keys_and_hashes_agree_with_the_order_of_values() {
     let hasher = RandomState::new();
     for values in samples::types().into_iter().map(values) {
         for (left, right) in values.iter().flat_map(|left| values.iter().map(move |right| (left, right))) {
-            assert_eq!(key(left, false).cmp(&key(right, false)), left.cmp(right), "{left:?} {right:?}");
-            assert_eq!(key(left, true).cmp(&key(right, true)), right.cmp(left), "{left:?} {right:?}");
-            assert_eq!(key(left, false).starts_with(&key(right, false)), left == right, "{left:?} {right:?}");
+            assert_eq!(key(left).cmp(&key(right)), left.cmp(right), "{left:?} {right:?}");
+            assert_eq!(key(left).starts_with(&key(right)), left == right, "{left:?} {right:?}");
             assert!(left != right || hasher.hash_one(left) == hasher.hash_one(right), "{left:?} {right:?}");
         }
     }
@@ -44,7 +43,7 @@ fn every_result_survives_every_encoding() {
                 "{sql}"
             );
             if ty != Type::INTERVAL {
-                assert_eq!(key::decode(ty, true, &mut &key(value, true)[..]).as_ref(), Ok(value), "{sql}");
+                assert_eq!(key::decode(ty, &mut &key(value)[..]).as_ref(), Ok(value), "{sql}");
             }
         }
     }

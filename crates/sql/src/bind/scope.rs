@@ -167,7 +167,7 @@ impl Binder<'_> {
 
     /// A table's whole row is a `record` here, so its type must not show.
     pub(super) fn check_shown_type(&self, ty: Type) -> Result<()> {
-        if self.uses_row_type && ty.element().unwrap_or(ty) == Type::RECORD {
+        if self.uses_row_type && ty.element_or_self() == Type::RECORD {
             return Err(
                 Error::unsupported("the type of a table's row").with_hint("Cast it to text, or use to_json.")
             );

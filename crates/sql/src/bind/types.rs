@@ -94,9 +94,8 @@ impl Binder<'_> {
                     let text = text.to_ascii_lowercase();
                     ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
                 };
-                let is_moment = cast.to.element().unwrap_or(cast.to).category() == Category::DateTime;
-                let depends =
-                    is_moment && (is_relative() || cast.to.element().unwrap_or(cast.to) == Type::TIMESTAMPTZ);
+                let is_moment = cast.to.element_or_self().category() == Category::DateTime;
+                let depends = is_moment && (is_relative() || cast.to.element_or_self() == Type::TIMESTAMPTZ);
                 if let (Some(moments), Ok(value), true) = (self.moments, &value, depends) {
                     moments
                         .borrow_mut()

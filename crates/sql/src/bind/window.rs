@@ -213,8 +213,7 @@ impl Binder<'_> {
             plan = plan.project(projected[known..].to_vec());
             window.partition.iter_mut().for_each(|place| *place = slots[*place]);
             window.order.iter_mut().for_each(|key| key.slot = slots[key.slot]);
-            let partition =
-                window.partition.iter().map(|&slot| SortKey { slot, descending: false, nulls_first: false });
+            let partition = window.partition.iter().copied().map(SortKey::ascending);
             let keys: Vec<_> = partition.chain(window.order.iter().copied()).collect();
             if !sorted_by.starts_with(&keys) {
                 sorted_by.clone_from(&keys);

@@ -54,7 +54,7 @@ impl IndexLayout {
         scratch.clear();
         let mut bucket = None;
         for value in values {
-            datum::key::encode(value, false, scratch);
+            datum::key::encode(value, scratch);
             bucket.get_or_insert_with(|| Key::bucket_for(scratch));
         }
         Key::new(bucket.expect("a key has a column"), self.storage, scratch)

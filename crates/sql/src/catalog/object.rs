@@ -327,6 +327,10 @@ impl Column {
             comment: None,
         }
     }
+
+    pub fn is_identity(&self) -> bool {
+        matches!(self.generated, Generated::IdentityAlways | Generated::IdentityByDefault)
+    }
 }
 
 impl Index {

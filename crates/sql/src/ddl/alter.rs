@@ -169,8 +169,7 @@ impl Editor<'_> {
         let is_key = table.indexes[0].kind == IndexKind::PrimaryKey
             && table.indexes[0].columns().is_some_and(|key| key.contains(&place));
         let column = &mut table.columns[place];
-        let is_identity =
-            matches!(column.generated, Generated::IdentityAlways | Generated::IdentityByDefault);
+        let is_identity = column.is_identity();
         let unfit = |why: &str| {
             Err(Error::new(
                 code::OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -270,7 +269,7 @@ impl Editor<'_> {
             && matches!(value.op, crate::expression::Op::Cast(_))
             && [old.ty, ty] == [datum::Type::VARCHAR; 2]
             && (0..=modifier).contains(&old.modifier);
-        if matches!(old.generated, Generated::IdentityAlways | Generated::IdentityByDefault) {
+        if old.is_identity() {
             self.retype_sequences(table, place)?;
         }
         let is_unchanged = value.as_slot() == Some(place) || is_wider_text;

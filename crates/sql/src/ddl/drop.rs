@@ -107,8 +107,7 @@ impl Editor<'_> {
             }
             Object::Sequence(sequence) => self.drop_defaults(&what, sequence, cascade)?,
             Object::Enum(enumeration) => {
-                let is_of_type =
-                    |column: &Column| column.ty.element().unwrap_or(column.ty) == enumeration.ty();
+                let is_of_type = |column: &Column| column.ty.element_or_self() == enumeration.ty();
                 dependants.extend(
                     self.catalog
                         .views()

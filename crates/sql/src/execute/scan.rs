@@ -35,7 +35,7 @@ impl Prefixes<'_> {
         let leading = std::mem::take(&mut self.keys);
         for value in values {
             self.scratch.clear();
-            datum::key::encode(value, false, self.scratch);
+            datum::key::encode(value, self.scratch);
             if self.columns == 0 {
                 self.keys.push(Key::new(Key::bucket_for(self.scratch), self.storage, self.scratch));
             }
@@ -216,7 +216,7 @@ fn few_integers(lower: &Bound<Value>, upper: &Bound<Value>, most: i64) -> Option
 fn range_within(prefix: &Key, lower: &Bound<Value>, upper: &Bound<Value>, scratch: &mut Vec<u8>) -> KeyRange {
     let mut at = |value: &Value| {
         scratch.clear();
-        datum::key::encode(value, false, scratch);
+        datum::key::encode(value, scratch);
         extended(prefix, scratch)
     };
     let start = match lower {

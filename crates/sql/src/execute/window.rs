@@ -28,8 +28,8 @@ struct Row {
 impl Execution<'_> {
     pub(super) async fn window(&self, window: &Window, input: &Plan) -> Outcome<()> {
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
-        let ascending = |&slot| SortKey { slot, descending: false, nulls_first: false };
-        let keys = in_spool(&window.partition.iter().map(ascending).collect::<Vec<_>>(), &rows);
+        let keys =
+            in_spool(&window.partition.iter().copied().map(SortKey::ascending).collect::<Vec<_>>(), &rows);
         while cursor.next().await? {
             rows.push()?;
             let last = rows.len() - 1;

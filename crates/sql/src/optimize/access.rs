@@ -2,7 +2,7 @@
 //!
 //! Invariant: the ranges hold every row that passes the filter. They may hold more.
 
-use super::{Optimized, TABLE_ROWS, Wish};
+use super::{Optimized, TABLE_ROWS, Wish, thinned};
 use crate::expression::{Comparison, Expr, Op};
 use crate::plan::{Access, KeyBounds, KeyValues, Node, Plan, Pushed, Scan, SortKey};
 
@@ -51,7 +51,7 @@ fn is_ensured(scan: &Scan, access: &Access, conjunct: &Expr) -> bool {
 /// How many of the `rows` that are read will pass the conditions that did not narrow the ranges.
 pub fn passing(access: &Access, rows: f64, conjuncts: &[Expr]) -> f64 {
     let used = access.ranges.first().map_or(0, |range| range.prefix.len() + range.limits.len());
-    if conjuncts.len() > used { (rows / 10.0).max(rows.min(2.0)) } else { rows }
+    if conjuncts.len() > used { thinned(rows) } else { rows }
 }
 
 pub fn choose(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> Choice {

@@ -1,6 +1,6 @@
 //! Orders joins greedily, from the input that is pinned down best, and picks a method for each.
 
-use super::{Optimized, Wish, access, optimize};
+use super::{Optimized, Wish, access, optimize, thinned};
 use crate::expression::{Comparison, Expr, Op};
 use crate::plan::{Join, JoinKind, JoinMethod, Node, Plan, Slots};
 
@@ -93,7 +93,7 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
 
 /// Roughly how many rows an input gives, without the cost of optimizing it.
 fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool) -> f64 {
-    let narrowed = |rows: f64| if conjuncts.is_empty() { rows } else { (rows / 10.0).max(rows.min(2.0)) };
+    let narrowed = |rows: f64| if conjuncts.is_empty() { rows } else { thinned(rows) };
     match &plan.node {
         Node::Scan(scan) => {
             let choice = access::choose(scan, conjuncts, wish);

@@ -94,9 +94,9 @@ impl Known {
     fn push(&mut self, value: &Value) {
         let start = self.bytes.len();
         match value {
-            Value::Int(_) => datum::key::encode(value, false, &mut self.bytes),
-            Value::Text(text) if text.len() <= 64 => datum::key::encode(value, false, &mut self.bytes),
-            Value::Bytes(bytes) if bytes.len() <= 64 => datum::key::encode(value, false, &mut self.bytes),
+            Value::Int(_) => datum::key::encode(value, &mut self.bytes),
+            Value::Text(text) if text.len() <= 64 => datum::key::encode(value, &mut self.bytes),
+            Value::Bytes(bytes) if bytes.len() <= 64 => datum::key::encode(value, &mut self.bytes),
             _ => {}
         }
         self.places.push(start..self.bytes.len());

@@ -9,7 +9,7 @@ use datum::{Category, Error, NO_MODIFIER, Result, Type, quote_identifier, quote_
 use pg_query::protobuf::Token;
 use serde_json::Value as Tree;
 
-use super::outline::{Constraint, Rule, action_names, is_identity};
+use super::outline::{Constraint, Rule, action_names};
 use super::{Sight, relation_oid};
 use crate::catalog::*;
 use crate::parse::{Name, parse};
@@ -206,7 +206,7 @@ impl Sight<'_> {
         let text = column
             .default
             .as_ref()
-            .filter(|_| column.state == ColumnState::Visible && !is_identity(column))?;
+            .filter(|_| column.state == ColumnState::Visible && !column.is_identity())?;
         let is_lone_string = text.ends_with('\'') && span_at(text, 0).end == text.len();
         Some(match column.ty {
             _ if !is_lone_string => self.respell(text, table.schema, &[]),

@@ -2,7 +2,7 @@
 
 use datum::{Type, Value};
 
-use super::outline::{Constraint, Relation, Rule, action_names, array_element, is_identity};
+use super::outline::{Constraint, Relation, Rule, action_names, array_element};
 use super::{INFORMATION_SCHEMA, PG_CATALOG, Rows, Sight, row};
 use crate::catalog::*;
 
@@ -136,7 +136,7 @@ impl Sight<'_> {
         self.name(rows, "udt", schema, &type_name);
         let default =
             if let Relation::Table(table) = relation { self.default_definition(table, column) } else { None };
-        row!(rows + is_nullable: yes(!column.not_null), is_identity: yes(is_identity(column)), is_generated: "NEVER",
+        row!(rows + is_nullable: yes(!column.not_null), is_identity: yes(column.is_identity()), is_generated: "NEVER",
             data_type: ty.to_string());
         match column.generated {
             Generated::No => row!(rows + column_default: default),

@@ -68,7 +68,7 @@ impl Sight<'_> {
                 .map(|(_, schema, name)| self.is_visible(schema, name))
                 .into(),
             "pg_type_is_visible" => {
-                let identity = Type::from_oid(oid()).map(|ty| self.type_identity(ty.element().unwrap_or(ty)));
+                let identity = Type::from_oid(oid()).map(|ty| self.type_identity(ty.element_or_self()));
                 identity.map(|(schema, name)| self.is_visible(schema, &name)).into()
             }
             "obj_description" => {

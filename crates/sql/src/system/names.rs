@@ -51,7 +51,7 @@ impl Sight<'_> {
 
     /// `character` alone would be read back as `character(1)`.
     pub fn name_for_cast(&self, ty: Type) -> String {
-        match ty.element().unwrap_or(ty) {
+        match ty.element_or_self() {
             Type::BPCHAR => self.format_type(ty, NO_MODIFIER).replace("character", "bpchar"),
             _ => self.format_type(ty, NO_MODIFIER),
         }

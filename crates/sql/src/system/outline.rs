@@ -122,10 +122,6 @@ pub fn action_names(action: ReferentialAction) -> (&'static str, &'static str) {
     }
 }
 
-pub fn is_identity(column: &Column) -> bool {
-    matches!(column.generated, Generated::IdentityAlways | Generated::IdentityByDefault)
-}
-
 impl Sight<'_> {
     pub(super) fn schemas(&self) -> impl Iterator<Item = (Oid, &str)> {
         let ours = self.catalog.objects().filter(|object| matches!(object, Object::Schema(_)));

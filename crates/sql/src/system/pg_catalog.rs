@@ -6,7 +6,7 @@ use datum::{Category, Type, Value};
 
 use super::definitions::mentions;
 use super::names::PROCEDURES;
-use super::outline::{Relation, Rule, action_names, array_element, is_identity};
+use super::outline::{Relation, Rule, action_names, array_element};
 use super::{PG_CATALOG, Rows, Sight, relation_oid, row};
 use crate::catalog::*;
 
@@ -31,7 +31,7 @@ const OPERATOR_CLASSES: [(Oid, &str); 4] = [
 const FIRST_COUNTED: Oid = 1 << 31;
 
 fn collation(ty: Type) -> Oid {
-    if ty.element().unwrap_or(ty).category() == Category::String { DEFAULT_COLLATION } else { 0 }
+    if ty.element_or_self().category() == Category::String { DEFAULT_COLLATION } else { 0 }
 }
 
 fn storage(ty: Type) -> &'static str {
@@ -128,7 +128,7 @@ impl Sight<'_> {
             }
             row!(rows + attname: column.name.as_str(), atttypid: column.ty.oid(), atttypmod: column.modifier,
                 attndims: i64::from(column.ty.element().is_some()), attnotnull: column.not_null,
-                atthasdef: column.default.is_some() && !is_identity(&column), attcollation: collation(column.ty));
+                atthasdef: column.default.is_some() && !column.is_identity(), attcollation: collation(column.ty));
             match column.generated {
                 Generated::No => {}
                 Generated::IdentityByDefault => row!(rows + attidentity: "d"),
@@ -142,7 +142,7 @@ impl Sight<'_> {
         let columns =
             self.catalog.tables().flat_map(|table| table.visible().map(move |column| (table, column)));
         let with_default =
-            columns.filter(|(_, (_, column))| column.default.is_some() && !is_identity(column));
+            columns.filter(|(_, (_, column))| column.default.is_some() && !column.is_identity());
         (FIRST_COUNTED..).zip(with_default).map(|(oid, (table, (place, _)))| (oid, &**table, place))
     }
 
@@ -174,7 +174,7 @@ impl Sight<'_> {
             if let Some((table, place)) =
                 sequence.owner.map(|(table, place)| (self.catalog.table(table), place))
             {
-                let kind = if is_identity(&table.columns[place]) { "i" } else { "a" };
+                let kind = if table.columns[place].is_identity() { "i" } else { "a" };
                 depend(PG_CLASS, sequence.oid, table.oid, table.attribute_number(place), kind);
             }
         }
