@@ -280,6 +280,10 @@ impl Tally {
                 "messages from checkers"
             }
             Message::Read(_) => "lookups",
+            Message::Replication(_) => "messages between replicas",
+            Message::FromJournal(_) => "messages from journals to routers",
+            Message::ToSequencer(_) => "messages to the sequencer",
+            Message::FromSequencer(_) => "messages from the sequencer",
             _ => return,
         };
         *self.counts.entry(kind).or_default() += 1;
