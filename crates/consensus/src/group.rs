@@ -10,6 +10,7 @@ mod library;
 mod membership;
 mod peer;
 mod recovery;
+mod tally;
 
 use crate::log::{Ballot, Log};
 use crate::{Config, Disk};
@@ -50,6 +51,8 @@ pub struct Group {
     /// Each waits until the log is synced up to its mark.
     held: VecDeque<(u64, NodeId, Body)>,
     has_unsent_entries: bool,
+    /// How far we have told the followers that our log is synced.
+    announced: Position,
     /// The end of the run of indexes that the owner has reserved, with its term.
     reserved: Position,
     applied: Position,
@@ -96,6 +99,7 @@ impl Group {
             adopted,
             held: VecDeque::new(),
             has_unsent_entries: false,
+            announced: Position::default(),
             reserved: Position::default(),
             applied: Position::default(),
             unapplied: VecDeque::new(),
@@ -142,6 +146,7 @@ impl Group {
             Body::Raft { term, message } => self.step(from, term, message, context),
             Body::Resign { term } if term == self.term() => self.disconnected(from, context),
             Body::Resign { .. } => {}
+            Body::Synced(last) => self.peer(from).synced = last,
         }
     }
 
@@ -160,6 +165,7 @@ impl Group {
     /// Drops all that rests on what `peer` held in another life.
     fn forget(&mut self, peer: NodeId, context: &mut Context) {
         self.disconnected(peer, context);
+        self.peer(peer).synced = Position::default();
         self.raft.msgs.retain(|message| message.to != raft_id(peer));
         self.held.retain(|(_, to, _)| *to != peer);
         let next_index = self.last().index + 1;
@@ -212,13 +218,15 @@ impl Group {
         }
     }
 
-    /// Notices a finished sync.
+    /// Notices a finished sync, and what that commits.
     pub fn poll(&mut self, context: &mut Context) -> Result<(), Fatal> {
         if let Some(last) = self.raft.mut_store().poll()? {
             self.timers.beats_without_sync = 0;
             self.raft.on_persist_entries(last.index, last.term);
             self.settle(None);
+            self.announce_sync(last, context);
         }
+        self.count_syncs();
         self.recover(context);
         Ok(())
     }
@@ -372,10 +380,9 @@ impl Group {
         self.raft.term
     }
 
-    /// A term no earlier than any that this replica has voted in, even with a disk that it has lost.
-    /// A leader is up to date if a majority of its voters, asked afterwards, name no later term.
-    pub fn trusted_term(&self) -> Option<u64> {
-        self.recovery.is_none().then(|| self.term())
+    /// Whether its term and its log are no older than any that it has vouched for, even on a lost disk.
+    pub fn has_rejoined(&self) -> bool {
+        self.recovery.is_none()
     }
 
     /// Whether this is a voter that has caught up with a leader, in a group with the wanted members.

@@ -142,6 +142,7 @@ impl Router {
 
     fn add_cut(&mut self, from: NodeId, cut: Arc<Cut>, context: &mut Context) {
         cut.topology.iter().for_each(|topology| self.learn(topology));
+        self.snapshots.note_cut(cut.epoch);
         let Some(live) = &mut self.live else { return };
         if let Err(TooFarBehind) = live.add_cut(from, cut, &self.config, context) {
             self.restart();
@@ -278,7 +279,7 @@ impl Node for Router {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
-        self.snapshots.answer(self.live.as_ref().map(|live| live.merger.newest().epoch), context);
+        self.snapshots.answer(context);
         let snapshots = self.snapshots.tick(&self.topology, &self.config, context);
         let streaming = self.stream(context).unwrap_or_else(|TooFarBehind| {
             self.restart();

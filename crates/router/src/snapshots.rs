@@ -3,9 +3,9 @@
 //! Invariant: nobody is answered by a request that left before theirs arrived, or with an epoch
 //! older than one that had been published by then.
 //!
-//! This is Raft's read index, with the router collecting the confirmations. It asks all replicas at
-//! once, which saves the round trip in which the leader would ask its followers. And if the leader
-//! is paused between two cuts, the followers' word is enough, so reads go on.
+//! A published cut is in the logs of a majority. So we ask all replicas how far their logs go, and
+//! answer once we know of a committed cut that is as new as those of any majority. It does not matter
+//! who leads, so reads go on while the leader is paused.
 
 use crate::Config;
 use protocol::message::cut::{Testimony, ToSequencer};
@@ -34,13 +34,6 @@ impl Request {
             > voters.len()
     }
 
-    /// A later leader would have needed the votes of a majority, one of whom would have told us.
-    fn leaders_epoch(&self) -> Option<Epoch> {
-        self.testimonies.values().find_map(|leader| {
-            leader.published.filter(|_| self.has_majority(&leader.voters, |said| said.term <= leader.term))
-        })
-    }
-
     /// A later cut, or a change of voters, would have to be in the logs of a majority.
     fn rules_out_cuts_after(&self, epoch: Epoch) -> bool {
         self.testimonies.values().any(|Testimony { voters, .. }| {
@@ -53,6 +46,8 @@ impl Request {
 pub struct Snapshots {
     waiting: Vec<(NodeId, u64)>,
     in_flight: VecDeque<Request>,
+    /// The newest cut that we know to be committed.
+    committed: Epoch,
     /// How long an answer usually takes.
     usual: Duration,
     pub requests: u64,
@@ -65,19 +60,24 @@ impl Snapshots {
         }
     }
 
+    pub fn note_cut(&mut self, epoch: Epoch) {
+        self.committed = self.committed.max(epoch);
+    }
+
     pub fn hear(&mut self, from: NodeId, number: u64, testimony: Testimony) {
+        self.note_cut(testimony.committed);
         if let Some(request) = self.in_flight.iter_mut().find(|request| request.number == number) {
             request.testimonies.insert(from, testimony);
         }
     }
 
-    /// `newest` is the newest cut that we have. An answer is also good for all who were sent earlier.
-    pub fn answer(&mut self, newest: Option<Epoch>, context: &mut Context) {
-        let settled = self.in_flight.iter().enumerate().rev().find_map(|(index, request)| {
-            let own = || newest.filter(|newest| request.rules_out_cuts_after(*newest));
-            Some((index, request.leaders_epoch().or_else(own)?))
-        });
-        let Some((last, epoch)) = settled else { return };
+    /// An answer is also good for all who were sent earlier.
+    pub fn answer(&mut self, context: &mut Context) {
+        let epoch = self.committed;
+        let Some(last) = self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(epoch))
+        else {
+            return;
+        };
         let took = (context.now - self.in_flight[last].sent).min(4 * self.usual + Duration::from_millis(1));
         self.usual = (7 * self.usual + took) / 8;
         for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
@@ -85,7 +85,7 @@ impl Snapshots {
         }
     }
 
-    /// The sequencer has a new leader, who did not lead when what is in flight reached it.
+    /// The sequencer has a new leader. What is in flight may have met replicas that could not answer.
     pub fn ask_again(&mut self) {
         self.waiting.extend(self.in_flight.drain(..).flat_map(|request| request.askers));
     }

@@ -21,6 +21,8 @@ pub struct Uplink {
     /// The latest from each member, so it cannot outgrow the topology.
     progress: BTreeMap<NodeId, Progress>,
     next_search: Time,
+    /// When to remind all replicas that we want their cuts.
+    listen_at: Time,
 }
 
 impl Uplink {
@@ -73,6 +75,10 @@ impl Uplink {
         });
         if let Some(leader) = self.leader {
             context.send(leader, message);
+        }
+        if context.now >= self.listen_at {
+            self.listen_at = context.now + config.heartbeat_interval * 5;
+            topology.sequencer.iter().for_each(|replica| context.send(*replica, ToSequencer::Listen));
         }
         if self.leader.is_none() || self.is_silent(config, context.now) {
             self.search(topology, config, context);

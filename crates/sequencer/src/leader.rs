@@ -17,9 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// With this many cuts uncommitted, the next waits, and the clock with it.
-const MOST_CUTS_IN_FLIGHT: u64 = 3;
-/// A router that has been silent for longer is sent no cuts, so that none pile up for it.
-const PUSH_TIME: Duration = Duration::from_secs(1);
+pub const MOST_CUTS_IN_FLIGHT: u64 = 3;
 /// The longest sleep while commits are flowing, which is how much of a pause can go unnoticed.
 const BUSY_SLEEP: Duration = Duration::from_millis(10);
 
@@ -106,10 +104,7 @@ impl Leader {
         }
     }
 
-    pub fn publish(&mut self, cut: &Arc<Cut>, context: &mut Context) {
-        for router in self.watermark.heard_within(PUSH_TIME, self.clock.now) {
-            context.send(router, FromSequencer::Cut(cut.clone()));
-        }
+    pub fn note_commit(&mut self, cut: &Cut) {
         if cut.topology.is_some() {
             self.notify_at = Time::ZERO;
         }

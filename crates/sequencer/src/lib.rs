@@ -4,8 +4,12 @@
 //! back, and a snapshot is the epoch of a cut no older than any that was committed before it was
 //! asked for. The topology changes only with a cut, so everyone sees it change at the same epoch.
 //!
+//! Every replica pushes each cut to the routers, and a follower usually knows first that it is
+//! committed. So the leader's word alone says nothing about what clients may have seen.
+//!
 //! It talks only to routers, so its load does not grow with journals, gateways or storage.
 
+mod audience;
 mod clock;
 mod config;
 mod history;
@@ -17,9 +21,10 @@ mod watermark;
 
 pub use config::Config;
 
+use audience::Audience;
 use consensus::{Disk, Event, Group};
 use history::{History, State, decode};
-use leader::Leader;
+use leader::{Leader, MOST_CUTS_IN_FLIGHT};
 use protocol::message::admin::Admin;
 use protocol::message::cut::{Cut, FromSequencer, Testimony, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
@@ -54,6 +59,7 @@ pub struct Sequencer {
     /// `None` until the log has been read or copied.
     history: Option<History>,
     leader: Option<Leader>,
+    audience: Audience,
     /// Requests for old cuts. One is answered in each turn, so that they hold up no new cut.
     questions: VecDeque<(NodeId, u64, Epoch)>,
     /// Requests for snapshots, all answered at the end of the turn.
@@ -72,8 +78,9 @@ impl Sequencer {
         config: Config,
     ) -> Result<Sequencer, Fatal> {
         let defaults = consensus::Config::new(seed.cluster, me, config.timing);
-        let mut group =
-            Group::open(consensus::Config { segment_bytes: config.segment_bytes, ..defaults }, disk)?;
+        let own =
+            consensus::Config { segment_bytes: config.segment_bytes, followers_count: true, ..defaults };
+        let mut group = Group::open(own, disk)?;
         group.want(seed.version, &seed.sequencer);
         let questions = VecDeque::new();
         Ok(Sequencer {
@@ -82,6 +89,7 @@ impl Sequencer {
             topology: seed,
             history: None,
             leader: None,
+            audience: Audience::default(),
             questions,
             askers: Vec::new(),
             detours: Detours::default(),
@@ -92,7 +100,11 @@ impl Sequencer {
     }
 
     fn hear_router(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
+        if self.topology.nodes.contains_key(&from) {
+            self.audience.hear(from, context.now);
+        }
         match message {
+            ToSequencer::Listen => {}
             ToSequencer::GetSnapshot { request } => self.askers.push((from, request)),
             ToSequencer::GetCuts { .. } if self.questions.len() == MOST_QUESTIONS => {}
             ToSequencer::GetCuts { request, after } => self.questions.push_back((from, request, after)),
@@ -103,15 +115,13 @@ impl Sequencer {
     /// To be called once all that is committed has been applied.
     fn testify(&mut self, context: &mut Context) -> Result<(), Fatal> {
         let askers = std::mem::take(&mut self.askers);
-        let (Some(term), Some(history), false) =
-            (self.group.trusted_term(), &self.history, askers.is_empty())
+        let (true, Some(history), false) = (self.group.has_rejoined(), &self.history, askers.is_empty())
         else {
             return Ok(());
         };
         let testimony = Testimony {
-            term,
             voters: self.group.voters().to_vec(),
-            published: self.group.leading().map(|_| history.newest.cut.epoch),
+            committed: history.newest.cut.epoch,
             logged: history.logged(&self.group)?,
         };
         for (router, request) in askers {
@@ -132,7 +142,7 @@ impl Sequencer {
             ToSequencer::Join => leader.join(from, &history.newest, context),
             ToSequencer::Holdings(holdings) => leader.hear(from, holdings),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
-            ToSequencer::GetSnapshot { .. } | ToSequencer::GetCuts { .. } => {}
+            ToSequencer::Listen | ToSequencer::GetSnapshot { .. } | ToSequencer::GetCuts { .. } => {}
         }
     }
 
@@ -156,8 +166,12 @@ impl Sequencer {
             self.history = Some(History::beginning_with(State { cut, topology }));
             return;
         };
+        // A replica that is catching up has no news.
+        if index + MOST_CUTS_IN_FLIGHT >= self.group.committed() {
+            self.audience.publish(&cut, context);
+        }
         if let Some(leader) = &mut self.leader {
-            leader.publish(&cut, context);
+            leader.note_commit(&cut);
             self.cuts += 1;
             if cut.generation != history.newest.cut.generation {
                 tracing::info!(generation = %cut.generation, "the checkers' seats have changed");

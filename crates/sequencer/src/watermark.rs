@@ -35,7 +35,7 @@ impl Watermark {
         Watermark { routers: routers.collect(), patience }
     }
 
-    /// A router that has just joined holds nothing yet, but is to be sent cuts.
+    /// A router that has just joined holds nothing yet, but is alive.
     pub fn joined(&mut self, router: NodeId, topology: &Topology, now: Time) {
         if topology.shards.values().any(|routers| routers.contains(&router)) {
             self.routers.entry(router).or_default().heard = now;
@@ -57,12 +57,8 @@ impl Watermark {
         self.routers.values_mut().for_each(|router| router.positions.clear());
     }
 
-    pub fn heard_within(&self, time: Duration, now: Time) -> impl Iterator<Item = NodeId> {
-        self.routers.iter().filter(move |(_, router)| now - router.heard <= time).map(|(id, _)| *id)
-    }
-
     pub fn live_routers(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        self.heard_within(self.patience, now)
+        self.routers.iter().filter(move |(_, router)| now - router.heard <= self.patience).map(|(id, _)| *id)
     }
 
     /// The live routers of each shard.

@@ -33,8 +33,9 @@ pub struct Oracle {
     pub history: History,
     /// The newest epoch that a client has been given, as a snapshot or as its commit's.
     pub seen_by_clients: Epoch,
-    /// Entries that were just acknowledged, for whoever has the disks to look for.
-    pub to_find: Vec<(JournalId, Position)>,
+    /// Entries that were just acknowledged, and cuts that were just published, for whoever has the
+    /// disks to look for. The sequencer's log is that of no journal.
+    pub to_find: Vec<(Option<JournalId>, Position)>,
     order: Order,
     trace: Trace,
     /// The committed changes of each epoch that has any, as a stream of all keys would have them.
@@ -76,8 +77,9 @@ impl Oracle {
         self.order.newest_epoch()
     }
 
-    /// Every node that is or was a replica of the journal.
-    pub fn replicas_ever(&self, journal: JournalId) -> Vec<NodeId> {
+    /// Every node that is or was a replica of the journal, or of the sequencer.
+    pub fn replicas_ever(&self, journal: Option<JournalId>) -> Vec<NodeId> {
+        let Some(journal) = journal else { return self.order.sequencers.iter().copied().collect() };
         self.order.journal_of.iter().filter(|(_, of)| **of == journal).map(|(node, _)| *node).collect()
     }
 
@@ -85,7 +87,7 @@ impl Oracle {
         match message {
             Message::Replication(replication) => self.order.hear_replica(from, replication),
             Message::FromSequencer(message) => {
-                self.order.hear_sequencer(message);
+                self.to_find.extend(self.order.hear_sequencer(message).map(|position| (None, position)));
                 while let Some((epoch, entries)) = self.order.next_epoch(&self.trace) {
                     self.apply(epoch, &entries);
                 }
@@ -220,7 +222,7 @@ impl Oracle {
             self.commits.get(&id).unwrap_or_else(|| panic!("acknowledged, not committed: {id:?}"));
         assert!(claimed.is_none_or(|claimed| claimed == epoch), "wrong epoch: {id:?} committed at {epoch}");
         self.acknowledged.insert(id);
-        self.to_find.push((journal, position));
+        self.to_find.push((Some(journal), position));
         self.show(epoch);
     }
 

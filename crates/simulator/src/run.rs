@@ -282,7 +282,7 @@ impl Run {
 
     /// The first promise. Reading three logs is slow, so most acknowledgements are taken on trust
     /// here, and left for a loss of power to expose.
-    fn find_on_disks(&mut self, journal: JournalId, position: Position) {
+    fn find_on_disks(&mut self, journal: Option<JournalId>, position: Position) {
         if !self.dice.percent(if self.now() < self.watch_disks_until { 30 } else { 1 }) {
             return;
         }
@@ -304,7 +304,7 @@ impl Run {
         let holders: Vec<_> = replicas.iter().filter(|it| self.damage.afflicts(**it) || holds(it)).collect();
         assert!(
             holders.len() >= 2,
-            "not durable: {journal} {position:?} is acknowledged, and synced on {holders:?}"
+            "not durable: {journal:?} {position:?} is relied on, and synced on {holders:?}"
         );
         self.stage.count("acknowledgements_found_on_disks_total");
     }

@@ -7,6 +7,7 @@
 //! Lives are random and so have no order. Instead, we change our own stamp whenever the peer's life
 //! changes, and believe only messages that repeat our current stamp. A dead life cannot learn it.
 
+use protocol::Position;
 use protocol::message::replication::Stamp;
 
 #[derive(Default)]
@@ -15,6 +16,8 @@ pub struct Peer {
     pub stamp: Option<Stamp>,
     /// Our half of our own stamp: how often we have seen its life change.
     pub changes: u64,
+    /// For a follower: how far it says that its log is synced, in this life.
+    pub synced: Position,
     /// For a leader: the heartbeats sent since it last answered as a follower. Counting them, and
     /// not time, means that the leader's own stalls are not held against it.
     pub unanswered: u32,

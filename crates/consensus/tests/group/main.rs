@@ -1,6 +1,7 @@
 //! Stories of one group, told in simulated time.
 
 mod storm;
+mod tally;
 mod world;
 
 use bytes::Bytes;
@@ -92,7 +93,7 @@ fn a_replica_does_not_vote_in_a_term_in_which_it_may_have_voted() {
     world.process(0).paused = false;
     world.restart_on(2, old);
     let mut from_the_old_leader = None;
-    while world.group(2).trusted_term().is_none() {
+    while !world.group(2).has_rejoined() {
         world.step();
         let stamped = world.network.iter().rfind(|packet| (packet.from, packet.to) == (0, 2));
         from_the_old_leader = stamped.map(|packet| packet.message.clone()).or(from_the_old_leader);

@@ -88,8 +88,8 @@ impl Storm {
     }
 }
 
-fn check(seed: u64) {
-    let mut storm = Storm { world: World::new(seed), old_disks: Vec::new(), damaged: None };
+fn check(seed: u64, followers_count: bool) {
+    let mut storm = Storm { world: World::with(seed, followers_count), old_disks: Vec::new(), damaged: None };
     storm.world.mischief = *[0.0, 0.01, 0.1].choose(&mut storm.world.random).unwrap();
     storm.world.disk_speed = *[1.0, 0.3, 0.03].choose(&mut storm.world.random).unwrap();
     let fault_chance = *[0.003, 0.01, 0.03].choose(&mut storm.world.random).unwrap();
@@ -117,9 +117,18 @@ fn check(seed: u64) {
 
 #[test]
 fn no_storm_loses_a_commit_and_the_group_recovers_from_each() {
+    check_all(false);
+}
+
+#[test]
+fn nor_does_one_in_which_followers_count() {
+    check_all(true);
+}
+
+fn check_all(followers_count: bool) {
     let seeds = std::env::var("STORM_SEEDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let failed = |seed: &u64| std::panic::catch_unwind(|| check(*seed)).is_err();
+    let failed = |seed: &u64| std::panic::catch_unwind(|| check(*seed, followers_count)).is_err();
     let failures: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).filter(failed).take(10).collect();
     assert_eq!(failures, [], "these seeds failed");
 }

@@ -44,6 +44,7 @@ pub struct World {
     pub wanted: (u64, Vec<NodeId>),
     pub committed: BTreeMap<u64, (Position, Bytes)>,
     leaders: BTreeMap<u64, usize>,
+    followers_count: bool,
 }
 
 pub fn ids(nodes: &[usize]) -> Vec<NodeId> {
@@ -63,6 +64,10 @@ pub fn tiny(node: usize) -> Config {
 impl World {
     /// Replicas 0, 1 and 2, formatted and running.
     pub fn new(seed: u64) -> World {
+        World::with(seed, false)
+    }
+
+    pub fn with(seed: u64, followers_count: bool) -> World {
         let mut world = World {
             random: SmallRng::seed_from_u64(seed),
             millis: 0,
@@ -76,6 +81,7 @@ impl World {
             wanted: (0, ids(&[0, 1, 2])),
             committed: BTreeMap::new(),
             leaders: BTreeMap::new(),
+            followers_count,
         };
         for _ in 0..3 {
             let node = world.add_machine();
@@ -100,7 +106,8 @@ impl World {
 
     pub fn start(&mut self, node: usize) {
         self.disks[node].hold_syncs(true);
-        let group = Group::open(tiny(node), Box::new(self.disks[node].clone())).unwrap();
+        let config = Config { followers_count: self.followers_count, ..tiny(node) };
+        let group = Group::open(config, Box::new(self.disks[node].clone())).unwrap();
         let context = Context::new(NodeId(node as u64), self.random.random(), Waker::noop().clone());
         self.processes[node] = Some(Process { group, context, paused: false });
     }
@@ -151,8 +158,19 @@ impl World {
     pub fn is_confirmed(&self, node: usize) -> bool {
         let group = |node: usize| self.processes[node].as_ref().map(|process| &process.group);
         let Some(leader) = group(node).filter(|group| group.leading().is_some()) else { return false };
-        let terms = leader.voters().iter().filter_map(|voter| group(voter.0 as usize)?.trusted_term());
+        let voters = leader.voters().iter().filter_map(|voter| group(voter.0 as usize));
+        let terms = voters.filter(|voter| voter.has_rejoined()).map(Group::term);
         2 * terms.filter(|term| *term <= leader.term()).count() > leader.voters().len()
+    }
+
+    /// Whether a majority of this replica's voters would tell a reader that they have not logged `entry`.
+    fn is_denied(&self, node: usize, entry: Position) -> bool {
+        let group = |node: usize| self.processes[node].as_ref().map(|process| &process.group);
+        let Some(voters) = group(node).map(Group::voters) else { return false };
+        let lacks = |it: &Group| it.base().index < entry.index && it.term_at(entry.index) != Some(entry.term);
+        let witnesses = voters.iter().filter_map(|voter| group(voter.0 as usize));
+        2 * witnesses.filter(|it| it.has_rejoined() && it.voters() == voters && lacks(it)).count()
+            > voters.len()
     }
 
     pub fn run(&mut self, millis: u64) {
@@ -194,10 +212,15 @@ impl World {
     pub fn step(&mut self) {
         self.millis += 1;
         (0..self.processes.len()).for_each(|node| self.turn(node));
-        let newest = self.committed.last_key_value().map_or(0, |(index, _)| *index);
+        let newest =
+            self.committed.last_key_value().map_or(Position::default(), |(_, (position, _))| *position);
         for node in 0..self.processes.len() {
+            assert!(!self.is_denied(node, newest), "the voters of {node} would deny {newest:?}");
+            // Where followers count, they may know more than their leader.
             assert!(
-                !self.is_confirmed(node) || self.group(node).applied().index >= newest,
+                self.followers_count
+                    || !self.is_confirmed(node)
+                    || self.group(node).applied().index >= newest.index,
                 "{node} would read stale"
             );
         }

@@ -45,10 +45,9 @@ pub struct Holdings {
 /// What one replica knows. A router puts a snapshot together from a majority of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Testimony {
-    pub term: u64,
     pub voters: Vec<NodeId>,
-    /// If it leads, the newest epoch that it has published.
-    pub published: Option<Epoch>,
+    /// The newest epoch that it knows to be committed.
+    pub committed: Epoch,
     /// The newest epoch in its log, committed or not.
     pub logged: Epoch,
 }
@@ -68,6 +67,8 @@ pub enum ToSequencer {
         after: Epoch,
     },
     Propose(Arc<Topology>),
+    /// Sent to every replica a few times a second, so that each goes on pushing cuts.
+    Listen,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,7 +83,7 @@ pub enum FromSequencer {
         cut: Arc<Cut>,
         topology: Arc<Topology>,
     },
-    /// Pushed as soon as it is committed.
+    /// Pushed by each replica, as soon as it knows that the cut is committed.
     Cut(Arc<Cut>),
     Testimony {
         request: u64,

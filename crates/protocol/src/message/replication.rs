@@ -39,6 +39,8 @@ pub enum Body {
         status: Status,
         copy: Option<Transfer>,
     },
+    /// The sender synced its log through this entry, during the entry's own term.
+    Synced(Position),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -107,6 +107,23 @@ fn snapshots_go_on_while_the_sequencers_leader_is_paused_between_cuts() {
 }
 
 #[test]
+fn snapshots_go_on_at_whatever_moment_the_sequencers_leader_is_paused() {
+    for steps in 0..20 {
+        let mut cluster = Cluster::start();
+        cluster.sell_for(20);
+        cluster.write(0, &[b"in flight"]);
+        let mut waited = 0..steps;
+        cluster.run_until(|_| waited.next().is_none());
+        cluster.frozen.insert(cluster.leader(&SEQUENCERS));
+        cluster.run_for(2);
+        let streamed = cluster.listener(STORAGE[0]).through;
+        cluster.listener(GATEWAY).subscriber.request_snapshot();
+        assert!(cluster.run_until(|cluster| cluster.listener(GATEWAY).snapshot.is_some()) < 3);
+        assert!(cluster.listener(GATEWAY).snapshot.unwrap().1 >= streamed);
+    }
+}
+
+#[test]
 fn a_gateway_whose_only_router_is_cut_off_from_the_sequencers_leader_is_still_served() {
     let mut cluster = Cluster::start();
     let leader = cluster.leader(&SEQUENCERS);

@@ -7,7 +7,7 @@ use protocol::message::append::Entry;
 use protocol::message::cut::{Cut, FromSequencer};
 use protocol::message::replication::{Body, Content, Raft, Replication, Transfer};
 use protocol::{Changes, Epoch, HashMap, JournalId, NodeId, Position, Topology, codec};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Every log is born with this many entries, which no replica needs to be sent.
@@ -23,6 +23,7 @@ pub struct Ordered {
 pub struct Order {
     pub topology: Arc<Topology>,
     pub journal_of: HashMap<NodeId, JournalId>,
+    pub sequencers: BTreeSet<NodeId>,
     /// Every entry that any replica has sent another, with the position before it. Those of
     /// deposed leaders branch off, so this is a tree, in which a cut picks a path.
     logs: HashMap<(Option<JournalId>, Position), (Position, Content)>,
@@ -39,6 +40,7 @@ impl Order {
         let mut order = Order {
             topology: seed.clone(),
             journal_of: HashMap::default(),
+            sequencers: BTreeSet::new(),
             logs: HashMap::default(),
             proposed: HashMap::default(),
             cuts: BTreeMap::new(),
@@ -57,6 +59,7 @@ impl Order {
         for (journal, spec) in &topology.journals {
             self.journal_of.extend(spec.replicas.iter().map(|replica| (*replica, *journal)));
         }
+        self.sequencers.extend(&topology.sequencer);
         self.topology = topology;
     }
 
@@ -86,29 +89,32 @@ impl Order {
         }
     }
 
-    pub fn hear_sequencer(&mut self, message: &FromSequencer) {
+    /// Returns where the newest cut that this makes public is in the sequencer's log.
+    pub fn hear_sequencer(&mut self, message: &FromSequencer) -> Option<Position> {
         match message {
             FromSequencer::Cut(cut) | FromSequencer::Start { cut, .. } => self.publish(cut),
-            FromSequencer::Cuts { cuts, .. } => cuts.iter().for_each(|cut| self.publish(cut)),
-            _ => {}
+            FromSequencer::Cuts { cuts, .. } => cuts.iter().filter_map(|cut| self.publish(cut)).max(),
+            _ => None,
         }
     }
 
     /// A cut that is told to a router is committed, and so is all that leads up to it in the log.
-    fn publish(&mut self, cut: &Arc<Cut>) {
+    fn publish(&mut self, cut: &Arc<Cut>) -> Option<Position> {
         if cut.epoch == Epoch(0) || self.record(cut) {
-            return;
+            return None;
         }
         let mut candidates = self.proposed.get(&cut.epoch).into_iter().flatten();
         let found = candidates.rfind(|(_, candidate)| candidate == cut);
-        let mut position = found.unwrap_or_else(|| panic!("unreplicated cut: {cut:?}")).0;
+        let own = found.unwrap_or_else(|| panic!("unreplicated cut: {cut:?}")).0;
+        let mut position = own;
         while let Some((previous, _)) = self.logs.get(&(None, position)) {
             position = *previous;
             let earlier = self.logs.get(&(None, position)).and_then(|(_, content)| cut_in(content));
             if earlier.is_some_and(|cut| cut.epoch == Epoch(0) || self.record(&cut)) {
-                return;
+                break;
             }
         }
+        Some(own)
     }
 
     /// Says whether it was known already.

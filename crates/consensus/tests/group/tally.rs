@@ -1,0 +1,74 @@
+//! What followers may conclude from each other's syncs.
+
+use crate::world::{World, ids};
+use consensus::MemoryDisk;
+
+/// Replica 0 leads.
+fn running() -> World {
+    let mut world = World::with(0, true);
+    world.commit("first");
+    world.run(50);
+    assert_eq!(world.leader(), Some(0));
+    world
+}
+
+#[test]
+fn a_follower_knows_before_its_leader() {
+    let mut world = running();
+    world.isolate(2);
+    let paid = world.commit("paid");
+    assert_eq!([0, 1].map(|node| world.group(node).committed()), [paid.index - 1, paid.index]);
+}
+
+#[test]
+fn followers_commit_what_their_leader_sent_just_before_it_froze() {
+    let mut world = running();
+    let paid = world.group(0).propose("paid".into()).unwrap();
+    world.step();
+    world.process(0).paused = true;
+    world.run(5);
+    assert_eq!([1, 2].map(|node| world.group(node).applied()), [paid, paid]);
+}
+
+#[test]
+fn a_follower_counts_only_what_is_synced() {
+    for hung in [0, 1] {
+        let mut world = running();
+        world.isolate(2);
+        world.hung_disk = Some(hung);
+        let proposed = world.group(0).propose("unsafe".into()).unwrap();
+        world.run(100);
+        assert!(world.group(1).committed() < proposed.index, "only one disk has the entry");
+    }
+}
+
+#[test]
+fn a_follower_stops_counting_what_a_restarted_peer_had() {
+    let mut world = running();
+    world.isolate(2);
+    world.hung_disk = Some(1);
+    let proposed = world.group(0).propose("unsafe".into()).unwrap();
+    world.run(10);
+    world.restart_on(0, MemoryDisk::default());
+    world.run(10);
+    world.hung_disk = None;
+    world.run(10);
+    assert!(world.group(1).committed() < proposed.index, "only one disk has the entry");
+}
+
+#[test]
+fn two_of_three_are_not_enough_once_a_fourth_voter_may_have_joined() {
+    let mut world = running();
+    let newcomer = world.add_machine();
+    world.start(newcomer);
+    world.wanted = (1, ids(&[0, 1, 2, newcomer]));
+    let is_promotion =
+        |world: &mut World| world.group(0).metrics().contains(&("raft_member_changes_total".into(), 2));
+    world.run_until(is_promotion);
+    // Replica 1 gets the promotion and what follows it, and nobody else does.
+    world.cut.extend([(0, 2), (0, newcomer)]);
+    let proposed = world.group(0).propose("unsafe".into()).unwrap();
+    world.run(100);
+    assert_eq!((world.group(1).last(), world.group(0).voters().len()), (proposed, 4));
+    assert!(world.group(1).committed() < proposed.index, "only two of four disks have the entry");
+}
