@@ -16,7 +16,7 @@ pub struct Uplink {
     heard_at: Time,
     reported_at: Time,
     has_news: bool,
-    /// The least time between reports.
+    /// The least time between reports that travel alone.
     spacing: Duration,
     /// The latest from each member, so it cannot outgrow the topology.
     progress: BTreeMap<NodeId, Progress>,
@@ -61,7 +61,13 @@ impl Uplink {
         config: &Config,
         context: &mut Context,
     ) -> Time {
-        let spacing = if self.has_news { self.spacing } else { config.heartbeat_interval };
+        // Beside a request for a snapshot, a report costs no packet.
+        let has_company = || context.outbox.iter().any(|(to, _)| Some(*to) == self.leader);
+        let spacing = match self.has_news {
+            true if has_company() => Duration::ZERO,
+            true => self.spacing,
+            false => config.heartbeat_interval,
+        };
         if context.now < self.reported_at + spacing {
             return self.reported_at + spacing;
         }
