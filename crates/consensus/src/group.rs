@@ -417,6 +417,11 @@ impl Group {
         self.log().last()
     }
 
+    /// No entry past this has been counted as ours towards a commit.
+    pub fn synced(&self) -> u64 {
+        self.log().synced_index()
+    }
+
     pub fn term_at(&self, index: u64) -> Option<u64> {
         self.log().term_at(index)
     }

@@ -127,6 +127,12 @@ impl Log {
         self.synced
     }
 
+    /// The entries up to here are durable, or have been trimmed.
+    pub fn synced_index(&self) -> u64 {
+        let unsynced = self.cache.iter().rev().take_while(|(_, written)| *written > self.synced);
+        self.last().index - unsynced.count() as u64
+    }
+
     pub fn unsynced_bytes(&self) -> u64 {
         self.written - self.synced
     }

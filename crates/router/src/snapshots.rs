@@ -3,7 +3,7 @@
 //! Invariant: nobody is answered by a request that left before theirs arrived, or with an epoch
 //! older than one that had been published by then.
 //!
-//! A published cut is in the logs of a majority. So we ask all replicas how far their logs go, and
+//! A published cut is on the disks of a majority. So we ask all replicas what they have synced, and
 //! answer once we know of a committed cut that is as new as those of any majority. It does not matter
 //! who leads, so reads go on while the leader is paused.
 
@@ -34,10 +34,10 @@ impl Request {
             > voters.len()
     }
 
-    /// A later cut, or a change of voters, would have to be in the logs of a majority.
+    /// A later cut, or a change of voters, would have to be on the disks of a majority.
     fn rules_out_cuts_after(&self, epoch: Epoch) -> bool {
         self.testimonies.values().any(|Testimony { voters, .. }| {
-            self.has_majority(voters, |said| said.logged <= epoch && said.voters == *voters)
+            self.has_majority(voters, |said| said.synced <= epoch && said.voters == *voters)
         })
     }
 }

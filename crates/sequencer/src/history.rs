@@ -78,9 +78,9 @@ impl History {
         Ok(cuts)
     }
 
-    /// The epoch of the last cut in the log, committed or not.
-    pub fn logged(&self, group: &Group) -> Result<Epoch, Fatal> {
-        for index in (group.applied().index + 1..=group.last().index).rev() {
+    /// The epoch of the last cut that is synced here, or known to be committed.
+    pub fn synced(&self, group: &Group) -> Result<Epoch, Fatal> {
+        for index in (group.applied().index + 1..=group.synced()).rev() {
             if let Some((_, data)) = group.read(index, 0)?.first().filter(|(_, data)| !data.is_empty()) {
                 return Ok(decode::<Cut>(data)?.epoch);
             }

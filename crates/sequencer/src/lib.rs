@@ -122,7 +122,7 @@ impl Sequencer {
         let testimony = Testimony {
             voters: self.group.voters().to_vec(),
             committed: history.newest.cut.epoch,
-            logged: history.logged(&self.group)?,
+            synced: history.synced(&self.group)?,
         };
         for (router, request) in askers {
             context.send(router, FromSequencer::Testimony { request, testimony: testimony.clone() });

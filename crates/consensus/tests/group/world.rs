@@ -163,11 +163,12 @@ impl World {
         2 * terms.filter(|term| *term <= leader.term()).count() > leader.voters().len()
     }
 
-    /// Whether a majority of this replica's voters would tell a reader that they have not logged `entry`.
+    /// Whether a majority of this replica's voters would tell a reader that they have not synced `entry`.
     fn is_denied(&self, node: usize, entry: Position) -> bool {
         let group = |node: usize| self.processes[node].as_ref().map(|process| &process.group);
         let Some(voters) = group(node).map(Group::voters) else { return false };
-        let lacks = |it: &Group| it.base().index < entry.index && it.term_at(entry.index) != Some(entry.term);
+        let holds = |it: &Group| it.synced() >= entry.index && it.term_at(entry.index) == Some(entry.term);
+        let lacks = |it: &Group| it.committed() < entry.index && !holds(it);
         let witnesses = voters.iter().filter_map(|voter| group(voter.0 as usize));
         2 * witnesses.filter(|it| it.has_rejoined() && it.voters() == voters && lacks(it)).count()
             > voters.len()

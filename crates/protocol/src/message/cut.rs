@@ -48,8 +48,8 @@ pub struct Testimony {
     pub voters: Vec<NodeId>,
     /// The newest epoch that it knows to be committed.
     pub committed: Epoch,
-    /// The newest epoch in its log, committed or not.
-    pub logged: Epoch,
+    /// The newest epoch on its disk, committed or not. Never less than `committed`.
+    pub synced: Epoch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
