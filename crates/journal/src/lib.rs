@@ -48,11 +48,7 @@ impl Default for Config {
     fn default() -> Config {
         let group = consensus::Config::new(0, NodeId::default(), Timing::RELAXED);
         Config {
-            group: consensus::Config {
-                return_leadership_after: Some(Duration::from_secs(5)),
-                followers_count: true,
-                ..group
-            },
+            group: consensus::Config { return_leadership_after: Some(Duration::from_secs(5)), ..group },
             disk_budget_bytes: 2 << 30,
             backlog_bytes: 32 << 20,
             batches_in_flight: 2,
@@ -88,7 +84,6 @@ pub struct Journal {
     outlet: Outlet,
     detours: Detours,
     trim: Trim,
-    finished: u64,
 }
 
 impl Journal {
@@ -113,7 +108,6 @@ impl Journal {
             outlet: Outlet::new(&config),
             detours: Detours::default(),
             trim: Trim::default(),
-            finished: 0,
             config,
         };
         journal.adopt(me, seed);
@@ -132,7 +126,14 @@ impl Journal {
 
     fn receive_from_router(&mut self, router: NodeId, message: ToJournal, context: &mut Context) {
         match (message, self.id) {
-            (ToJournal::Tail(tail), Some(_)) => self.outlet.tail(router, tail, context.now),
+            (ToJournal::Tail(tail), Some(_)) if self.leading.is_some() => {
+                self.outlet.tail(router, tail, context.now)
+            }
+            (ToJournal::Tail(_), Some(journal)) => {
+                // A leader that is not ready yet will announce itself when it is.
+                let leader = self.group.leader().filter(|leader| *leader != context.me);
+                context.send(router, FromJournal::Leader { journal, leader, term: self.group.term() });
+            }
             (ToJournal::Tail(_), None) => context.send(router, FromJournal::GetTopology),
             (ToJournal::Fetch(fetch), id) => self.outlet.fetch(router, fetch, id, context),
             (ToJournal::Notice { topology_version, trim, epoch }, _) => {
@@ -159,6 +160,7 @@ impl Journal {
         }
         self.leading = leading;
         self.intake.reset(&self.group, context);
+        self.outlet.drop_tails();
         if let (Some(term), Some(journal)) = (leading, self.id) {
             for router in self.topology.nodes_in(Role::Router) {
                 context.send(router, FromJournal::Leader { journal, leader: Some(context.me), term });
@@ -211,13 +213,7 @@ impl Node for Journal {
         let next_batch = self.intake.propose(self.batch_spacing(), &mut self.group, context);
         let next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {
-            if self.finished < self.group.committed() {
-                let last = self.group.read(self.group.committed(), 0)?;
-                if !batch::unpack(&last, |_| true)?.unfinished {
-                    self.finished = self.group.committed();
-                }
-            }
-            self.outlet.serve(id, self.finished, &self.group, context)?;
+            self.outlet.serve(id, self.intake.finished(&self.group), &self.group, context)?;
         }
         self.detours.reroute(context);
         Ok(next)

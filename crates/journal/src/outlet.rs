@@ -152,14 +152,11 @@ impl Outlet {
                 context.send(*router, FromJournal::Trimmed { journal, session: tail.session });
             }
             // A router that is ahead of a leader's commit index has heard from a newer leader.
-            !is_trimmed && context.now < *expires
+            !is_trimmed && tail.after <= finished && context.now < *expires
         });
         let mut shared: Option<Stretch> = None;
         for (router, cursor) in &mut self.cursors {
             let after = cursor.tail.after;
-            if after > finished {
-                continue;
-            }
             let through = if cursor.has_credit() { finished } else { after };
             if !std::mem::take(&mut cursor.is_owed_answer) && through == after {
                 continue;

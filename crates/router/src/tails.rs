@@ -10,9 +10,6 @@ use protocol::{Context, JournalId, NodeId, Time, Topology};
 use rand::Rng;
 use std::collections::BTreeMap;
 
-/// Otherwise each twin tails a follower of its own. The first replica is taken to lead.
-const BOTH_FOLLOWERS: bool = true;
-
 struct Session {
     replica: NodeId,
     number: u64,
@@ -33,7 +30,7 @@ impl Session {
 
 #[derive(Default)]
 pub struct Tails {
-    sessions: BTreeMap<(JournalId, NodeId), Session>,
+    sessions: BTreeMap<JournalId, Session>,
     /// The newest leader heard of for each journal, with its term.
     leaders: BTreeMap<JournalId, (u64, NodeId)>,
     /// Nothing needs doing before this, unless a message or a merge says otherwise.
@@ -46,7 +43,7 @@ impl Tails {
     }
 
     pub fn has_session(&self, journal: JournalId, number: u64) -> bool {
-        self.sessions.iter().any(|(k, session)| k.0 == journal && session.number == number)
+        self.sessions.get(&journal).is_some_and(|session| session.number == number)
     }
 
     pub fn close_all(&mut self) {
@@ -60,7 +57,7 @@ impl Tails {
     }
 
     pub fn receive(&mut self, number: u64, slice: Slice, merger: &mut Merger, context: &mut Context) {
-        let session = self.sessions.values_mut().find(|session| session.number == number);
+        let session = self.sessions.get_mut(&slice.journal).filter(|session| session.number == number);
         let Some(session) = session else { return };
         session.received_bytes += slice.cost_bytes();
         session.give_up_at = Time::NEVER;
@@ -76,10 +73,13 @@ impl Tails {
 
     pub fn redirect(&mut self, journal: JournalId, leader: NodeId, term: u64, context: &mut Context) {
         let known = self.leaders.get(&journal).map_or(0, |(term, _)| *term);
-        if term >= known {
-            self.leaders.insert(journal, (term, leader));
+        let Some(session) = self.sessions.get_mut(&journal).filter(|_| term >= known) else { return };
+        self.leaders.insert(journal, (term, leader));
+        // A leader that was asked before it could serve has forgotten the question.
+        if term > known || session.replica != leader || session.received_bytes == 0 {
+            *session = Session::open(leader, context);
+            self.review();
         }
-        _ = context;
     }
 
     pub fn lost(&mut self, replica: NodeId, config: &Config, now: Time) {
@@ -100,19 +100,15 @@ impl Tails {
             return self.due;
         }
         self.due = Time::NEVER;
-        self.sessions.retain(|(journal, _), _| topology.journals.contains_key(journal));
+        self.sessions.retain(|journal, _| topology.journals.contains_key(journal));
         let window_bytes = config.tail_window_bytes(topology.journals.len());
-        let twin = (context.me.0 % 2) as usize;
-        let which = if BOTH_FOLLOWERS { 1..3 } else { 1 + twin..2 + twin };
-        for (journal, replica) in topology
-            .journals
-            .iter()
-            .flat_map(|(j, spec)| spec.replicas[which.clone()].iter().map(|r| (*j, *r)))
-        {
-            let session =
-                self.sessions.entry((journal, replica)).or_insert_with(|| Session::open(replica, context));
+        for (&journal, spec) in &topology.journals {
+            let Some(&first) = spec.replicas.first() else { continue };
+            let leader = self.leader(journal).unwrap_or(first);
+            let session = self.sessions.entry(journal).or_insert_with(|| Session::open(leader, context));
             if context.now >= session.give_up_at {
-                *session = Session::open(replica, context);
+                let next = spec.replicas.iter().skip_while(|replica| **replica != session.replica).nth(1);
+                *session = Session::open(next.copied().unwrap_or(first), context);
             }
             let unmerged_bytes = merger.unmerged_bytes(journal);
             let consumed_bytes = session.received_bytes.saturating_sub(unmerged_bytes);
