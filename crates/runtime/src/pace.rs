@@ -52,6 +52,33 @@ impl Pace {
     }
 }
 
+/// How much longer a trunk's packets take than the quickest of the last 10 to 20 s.
+#[derive(Default)]
+pub struct Lateness {
+    period: u64,
+    quickest: [i64; 2],
+    mean_micros: f64,
+}
+
+impl Lateness {
+    /// The two clocks need not agree, since only differences count.
+    pub fn observe(&mut self, sent_micros: i64, now: Time) {
+        let now = now - Time::ZERO;
+        let (took, period) = (now.as_micros() as i64 - sent_micros, 1 + now.as_secs() / 10);
+        if period != self.period {
+            self.quickest = [took, if self.period == 0 { took } else { self.quickest[0] }];
+            self.period = period;
+        }
+        self.quickest[0] = self.quickest[0].min(took);
+        let excess = (took - self.quickest[0].min(self.quickest[1])).min(5000);
+        self.mean_micros += (excess as f64 - self.mean_micros) / 32.0;
+    }
+
+    pub fn gap(&self) -> Duration {
+        Duration::from_micros(self.mean_micros as u64).min(WIDEST_GAP)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

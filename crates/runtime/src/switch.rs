@@ -12,7 +12,7 @@ use crate::cell::Cell;
 use crate::connection::{Caller, Connection, Hello, Offer};
 use crate::frame::invalid;
 use crate::listener::listen;
-use crate::pace::{Pace, WIDEST_GAP};
+use crate::pace::{Lateness, Pace, WIDEST_GAP};
 use crate::{Access, register};
 use protocol::{HashMap, NodeId, Report, Time};
 use std::cell::RefCell;
@@ -177,7 +177,7 @@ struct Line {
     has_credit: bool,
     /// The gaps that the other switch has asked of us, and we of it.
     their_gap: Duration,
-    our_gap: Duration,
+    lateness: Lateness,
     task: Option<Waker>,
 }
 
@@ -239,7 +239,8 @@ impl State {
             return false;
         }
         pace.review(now);
-        let due = line.written + pace.gap.max(line.their_gap);
+        let our_gap = if line.is_trunk() { line.lateness.gap() } else { pace.gap };
+        let due = line.written + our_gap.max(line.their_gap);
         if now + ALARM_SLACK < due && !line.is_urgent() {
             if !std::mem::replace(&mut line.is_resting, true) {
                 self.resting.push(Reverse((due, id)));
@@ -247,8 +248,9 @@ impl State {
             }
             return false;
         }
-        if line.is_trunk() && std::mem::replace(&mut line.our_gap, pace.gap) != pace.gap {
-            Cell::Pace(pace.gap.as_micros() as u64).put(&mut line.queue);
+        if line.is_trunk() {
+            Cell::Pace(((now - Time::ZERO).as_micros() as u64) << 12 | our_gap.as_micros() as u64)
+                .put(&mut line.queue);
         }
         pace.writes += 1;
         (line.written, line.has_credit) = (now, false);
@@ -410,7 +412,10 @@ impl Board {
         let line = state.line(from);
         match cell {
             Cell::Name(name) => line.name = name.to_owned(),
-            Cell::Pace(micros) => line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP),
+            Cell::Pace(stamp) => {
+                line.their_gap = Duration::from_micros(stamp & 0xfff).min(WIDEST_GAP);
+                line.lateness.observe((stamp >> 12) as i64, self.now());
+            }
             Cell::Open(number, _)
                 if number % 2 == line.last_number % 2 || line.circuits.contains_key(&number) =>
             {
