@@ -18,6 +18,7 @@ The leading host is the first that has a gateway. It prints the results, and the
   FLEET_OUT          where results go, for report.py (default: out)
   FLEET_HOST         this host's name in the plan (default: its host name)
   FLEET_CREDENTIALS  what `ledgerline certificates` made. Without it anyone can connect
+  FLEET_RUN          more options for `ledgerline run`
   FLEET_TCP          if set, the benchmark calls its gateway by TCP and not by its Unix socket
   LEDGERLINE         the binary (default: target/release/ledgerline)
 """
@@ -65,7 +66,7 @@ def start(*arguments):
         time.sleep(INIT_GRACE_S)
     is_new = not (DATA / "running.json").exists()
     if not started("supervisor"):
-        launch("supervisor", BINARY, "run", *SITE)
+        launch("supervisor", BINARY, "run", *SITE, *os.environ.get("FLEET_RUN", "").split())
     if not started("sampler"):
         launch("sampler", sys.executable, Path(__file__).with_name("sample.py"))
     time.sleep(1)

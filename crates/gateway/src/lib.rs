@@ -35,6 +35,8 @@ pub struct Config {
     /// For clients on this machine, which need no TLS.
     pub local_listener: Option<UnixListener>,
     pub workers: usize,
+    /// If set, each worker keeps to a core, from this one up.
+    pub first_core: Option<usize>,
     pub access: Access,
     pub transactions: transaction::Config,
     /// If set, clients must use TLS and give a password.

@@ -97,8 +97,12 @@ impl Crew {
             let endpoint = Endpoint::visitor(config.access.clone());
             let thread =
                 std::thread::Builder::new().name(format!("worker {index}")).stack_size(sql::STACK_BYTES);
+            let core = config.first_core.map(|first| first + index);
             thread.spawn(move || {
                 let _span = span.entered();
+                if let Some(Err(error)) = core.map(runtime::keep_to_core) {
+                    tracing::warn!(%error, "a worker cannot keep to its core");
+                }
                 let worker = Worker::new(crew, index, Database::new(endpoint.id(), seed, transactions));
                 let _ = failed.try_send(runtime::block_on(worker.run(inbox, endpoint)));
             })?;

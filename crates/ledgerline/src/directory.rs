@@ -40,6 +40,26 @@ pub struct Directory {
 pub struct Site {
     pub place: Place,
     pub credentials: Option<Credentials>,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// What only the operator knows about a machine.
+#[derive(Clone, Serialize, Deserialize, clap::Args)]
+pub struct Tuning {
+    /// How many packets a second, in and out together, this machine can take before they queue
+    #[arg(long, value_name = "N", default_value_t = Tuning::default().packets, value_parser = clap::value_parser!(u32).range(1..))]
+    pub packets: u32,
+    /// Keep the switch and each of a gateway's threads to a core. Only for a machine that runs little else
+    #[arg(long)]
+    pub pin: bool,
+}
+
+impl Default for Tuning {
+    /// For a small virtual machine.
+    fn default() -> Tuning {
+        Tuning { packets: 42_000, pin: false }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

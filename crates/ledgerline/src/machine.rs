@@ -5,7 +5,7 @@
 
 use crate::cluster_file::ClusterFile;
 use crate::credentials::Credentials;
-use crate::directory::{Directory, Place, Site};
+use crate::directory::{Directory, Place, Site, Tuning};
 use crate::supervisor::Supervisor;
 use crate::{node, ports, switch};
 use anyhow::{Result, bail, ensure};
@@ -58,7 +58,7 @@ impl Arguments {
             client_port: file.ports.clients,
             switch_port: file.ports.switch(),
         };
-        let site = Site { place, credentials: self.credentials.clone() };
+        let site = Site { place, credentials: self.credentials.clone(), tuning: Tuning::default() };
         site.access()?;
         Ok((file, host, site))
     }
@@ -74,8 +74,9 @@ pub fn init(arguments: Arguments) -> Result<()> {
     node::bootstrap(&arguments.directory, &file.first_topology()?, |machine| machine == host)
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments, tuning: Tuning) -> Result<()> {
     let (file, host, site) = arguments.open()?;
+    let site = Site { tuning, ..site };
     let directory = &arguments.directory;
     let _lock = directory.lock()?;
     let console = ports::listen(&format!("{host}:{}", file.ports.console))?;

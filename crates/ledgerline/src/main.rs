@@ -57,7 +57,12 @@ enum Command {
     /// Prepare this machine's disk for a cluster that has never run. Needed once on each machine
     Init(machine::Arguments),
     /// Run and supervise this machine's processes, in the foreground
-    Run(machine::Arguments),
+    Run {
+        #[command(flatten)]
+        arguments: machine::Arguments,
+        #[command(flatten)]
+        tuning: directory::Tuning,
+    },
     /// Load, run and audit the on-sale benchmark, on any server that speaks PostgreSQL's protocol
     Bench(Box<bench::Arguments>),
     /// Check the promises, from what clients send and get back while nodes fail
@@ -86,7 +91,7 @@ fn main() -> ExitCode {
         Command::Plan(arguments) => plan::run(arguments),
         Command::Certificates(arguments) => credentials::run(arguments),
         Command::Init(arguments) => machine::init(arguments),
-        Command::Run(arguments) => machine::run(arguments),
+        Command::Run { arguments, tuning } => machine::run(arguments, tuning),
         Command::Bench(arguments) => bench::run(*arguments),
         Command::Faults(arguments) => faults::run(*arguments),
         Command::Node(arguments) => node::run(arguments),

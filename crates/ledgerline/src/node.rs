@@ -55,6 +55,8 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 client_listener,
                 local_listener: local_listener.inspect_err(|error| tracing::info!("{error:#}")).ok(),
                 workers: share.gateway_workers,
+                // The switch has the first.
+                first_core: site.tuning.pin.then_some(1),
                 access,
                 transactions: transaction::Config { machine: switch.map(|it| it.host), ..Default::default() },
             })

@@ -12,8 +12,6 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::process::Stdio;
 use std::time::Duration;
 
-/// About what a small virtual machine can send before its packets queue.
-const PACKETS_PER_SECOND: u32 = 32_000;
 const RESTART_PAUSE: Duration = Duration::from_millis(50);
 /// After an exit that it chose itself, since the cause is likely to be there still.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
@@ -30,9 +28,12 @@ pub fn run(Arguments { supervisor, directory }: Arguments) -> Result<()> {
     supervisor::depend_on(supervisor)?;
     let (cluster, site) = (directory.topology()?.cluster, directory.running()?.site);
     let (address, access) = (site.switch().context("this site has no switch")?, site.access()?);
+    if site.tuning.pin {
+        runtime::keep_to_core(0)?;
+    }
     let switch = after_handover(|| {
         let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-        Switch::new(cluster, address.clone(), listener, access.clone(), PACKETS_PER_SECOND)
+        Switch::new(cluster, address.clone(), listener, access.clone(), site.tuning.packets)
     });
     let Err(error) = runtime::block_on(switch.context("the switch cannot start")?.run());
     Err(error).context("the switch has failed")

@@ -51,7 +51,7 @@ pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> R
         node::bootstrap(&directory, &first_topology(counts)?, |_| true)?;
     }
     let loopback = ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?;
-    let site = Site { place: Place::Loopback(loopback), credentials };
+    let site = Site { place: Place::Loopback(loopback), credentials, tuning: Default::default() };
     let usual_console = (port == Ports::DEFAULT.clients)
         .then(|| TcpListener::bind((Ipv4Addr::LOCALHOST, Ports::DEFAULT.console)).ok());
     let console = usual_console.flatten().map_or_else(|| ports::listen_on_spare(port), Ok)?;

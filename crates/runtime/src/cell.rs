@@ -13,7 +13,8 @@ pub const MAX_DATA_BYTES: usize = u16::MAX as usize;
 pub enum Cell<'a> {
     /// The sender is the node at this `host:port`.
     Name(&'a str),
-    /// The sender would like at least this many microseconds between packets.
+    /// The sender would like at least this many microseconds between packets. Each packet ends with one,
+    /// so that they can be counted. Counting reads will not do: the longer packets queue, the more one read gets.
     Pace(u64),
     /// A new circuit, to the node at this address.
     Open(u64, &'a str),

@@ -62,3 +62,12 @@ fn complain(error: &std::io::Error, what: std::fmt::Arguments) {
         tracing::debug!(%error, "{what}");
     }
 }
+
+/// Keeps this thread to the `nth` of the cores that it may use, counting round.
+pub fn keep_to_core(nth: usize) -> std::io::Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+    let (allowed, mut only) = (sched_getaffinity(None)?, CpuSet::new());
+    let core = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).cycle().nth(nth);
+    only.set(core.expect("it is running on one"));
+    Ok(sched_setaffinity(None, &only)?)
+}

@@ -17,11 +17,11 @@ pub struct Pace {
     pub gap: Duration,
     reviewed: Time,
     /// Since the review.
-    pub writes: u32,
-    pub reads: u32,
+    pub sent: u32,
+    pub received: u32,
     /// Up to the review.
-    pub all_writes: u64,
-    pub all_reads: u64,
+    pub all_sent: u64,
+    pub all_received: u64,
 }
 
 impl Pace {
@@ -30,10 +30,10 @@ impl Pace {
             per_second,
             gap: Duration::ZERO,
             reviewed: Time::ZERO,
-            writes: 0,
-            reads: 0,
-            all_writes: 0,
-            all_reads: 0,
+            sent: 0,
+            received: 0,
+            all_sent: 0,
+            all_received: 0,
         }
     }
 
@@ -42,40 +42,12 @@ impl Pace {
         if elapsed < REVIEW_INTERVAL {
             return;
         }
-        let used =
-            f64::from(self.writes.max(self.reads)) / f64::from(self.per_second) / elapsed.as_secs_f64();
+        let used = f64::from(self.sent + self.received) / f64::from(self.per_second) / elapsed.as_secs_f64();
         let gap = self.gap.max(LEAST_GAP).mul_f64(used.min(1.5)).min(WIDEST_GAP);
         self.gap = if gap > LEAST_GAP { gap } else { Duration::ZERO };
-        self.all_writes += u64::from(self.writes);
-        self.all_reads += u64::from(self.reads);
-        (self.reviewed, self.writes, self.reads) = (now, 0, 0);
-    }
-}
-
-/// How much longer a trunk's packets take than the quickest of the last 10 to 20 s.
-#[derive(Default)]
-pub struct Lateness {
-    period: u64,
-    quickest: [i64; 2],
-    mean_micros: f64,
-}
-
-impl Lateness {
-    /// The two clocks need not agree, since only differences count.
-    pub fn observe(&mut self, sent_micros: i64, now: Time) {
-        let now = now - Time::ZERO;
-        let (took, period) = (now.as_micros() as i64 - sent_micros, 1 + now.as_secs() / 10);
-        if period != self.period {
-            self.quickest = [took, if self.period == 0 { took } else { self.quickest[0] }];
-            self.period = period;
-        }
-        self.quickest[0] = self.quickest[0].min(took);
-        let excess = (took - self.quickest[0].min(self.quickest[1])).min(5000);
-        self.mean_micros += (excess as f64 - self.mean_micros) / 32.0;
-    }
-
-    pub fn gap(&self) -> Duration {
-        Duration::from_micros(self.mean_micros as u64).min(WIDEST_GAP)
+        self.all_sent += u64::from(self.sent);
+        self.all_received += u64::from(self.received);
+        (self.reviewed, self.sent, self.received) = (now, 0, 0);
     }
 }
 
@@ -86,7 +58,7 @@ mod tests {
     /// The gap after a second in which each of `lines` has something to say every 50 µs.
     fn settle(pace: &mut Pace, lines: u32) -> Duration {
         for _ in 0..50 {
-            pace.writes = lines * (REVIEW_INTERVAL.as_micros() / pace.gap.as_micros().max(50)) as u32;
+            pace.sent = lines * (REVIEW_INTERVAL.as_micros() / pace.gap.as_micros().max(50)) as u32;
             pace.review(pace.reviewed + REVIEW_INTERVAL);
         }
         pace.gap

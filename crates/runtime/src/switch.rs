@@ -12,7 +12,7 @@ use crate::cell::Cell;
 use crate::connection::{Caller, Connection, Hello, Offer};
 use crate::frame::invalid;
 use crate::listener::listen;
-use crate::pace::{Lateness, Pace, WIDEST_GAP};
+use crate::pace::{Pace, WIDEST_GAP};
 use crate::{Access, register};
 use protocol::{HashMap, NodeId, Report, Time};
 use std::cell::RefCell;
@@ -93,7 +93,7 @@ struct Setting {
 }
 
 impl Switch {
-    /// Nodes may dial it from now on. It keeps to `packets_per_second` each way by making them fuller.
+    /// Nodes may dial it from now on. It keeps to `packets_per_second`, in and out together, by making them fuller.
     pub fn new(
         cluster: u64,
         address: SwitchAddress,
@@ -175,9 +175,8 @@ struct Line {
     is_resting: bool,
     /// The queue holds a credit. Were that to wait, a circuit would carry only one window for each gap.
     has_credit: bool,
-    /// The gaps that the other switch has asked of us, and we of it.
+    /// What the other switch has asked of us.
     their_gap: Duration,
-    lateness: Lateness,
     task: Option<Waker>,
 }
 
@@ -239,8 +238,7 @@ impl State {
             return false;
         }
         pace.review(now);
-        let our_gap = if line.is_trunk() { line.lateness.gap() } else { pace.gap };
-        let due = line.written + our_gap.max(line.their_gap);
+        let due = line.written + pace.gap.max(line.their_gap);
         if now + ALARM_SLACK < due && !line.is_urgent() {
             if !std::mem::replace(&mut line.is_resting, true) {
                 self.resting.push(Reverse((due, id)));
@@ -249,10 +247,9 @@ impl State {
             return false;
         }
         if line.is_trunk() {
-            Cell::Pace(((now - Time::ZERO).as_micros() as u64) << 12 | our_gap.as_micros() as u64)
-                .put(&mut line.queue);
+            Cell::Pace(pace.gap.as_micros() as u64).put(&mut line.queue);
         }
-        pace.writes += 1;
+        pace.sent += 1;
         (line.written, line.has_credit) = (now, false);
         true
     }
@@ -261,10 +258,10 @@ impl State {
         self.trunk_pace.review(now);
         self.local_pace.review(now);
         let own = [
-            ("packets_sent_total", self.trunk_pace.all_writes),
-            ("packets_received_total", self.trunk_pace.all_reads),
+            ("packets_sent_total", self.trunk_pace.all_sent),
+            ("packets_received_total", self.trunk_pace.all_received),
             ("gap_microseconds", self.trunk_pace.gap.as_micros() as u64),
-            ("local_writes_total", self.local_pace.all_writes),
+            ("local_writes_total", self.local_pace.all_sent),
             ("local_gap_microseconds", self.local_pace.gap.as_micros() as u64),
             ("trunks", self.lines.values().filter(|line| line.is_trunk()).count() as u64),
             ("trunks_lost_total", self.trunks_lost),
@@ -401,10 +398,8 @@ impl Board {
             return Poll::Ready(Err(io::Error::other("the other end has stopped reading")));
         }
         line.task.get_or_insert_with(|| context.waker().clone());
-        let is_trunk = line.is_trunk();
         loop {
             ready!(connection.poll_receive_cells(context, |cell| self.forward(cell, id, state)))?;
-            state.trunk_pace.reads += u32::from(is_trunk);
         }
     }
 
@@ -412,9 +407,9 @@ impl Board {
         let line = state.line(from);
         match cell {
             Cell::Name(name) => line.name = name.to_owned(),
-            Cell::Pace(stamp) => {
-                line.their_gap = Duration::from_micros(stamp & 0xfff).min(WIDEST_GAP);
-                line.lateness.observe((stamp >> 12) as i64, self.now());
+            Cell::Pace(micros) => {
+                line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP);
+                state.trunk_pace.received += 1;
             }
             Cell::Open(number, _)
                 if number % 2 == line.last_number % 2 || line.circuits.contains_key(&number) =>
