@@ -17,7 +17,7 @@ packets queue, the more of them one read gets. The signal vanished just when it 
 | by reads, within 32,000 (as it was) | 82,000 | 9.8 | 19.2 | 106 / 268 | 3 |
 | always 1 ms | 59,000 | 8.8 | 17.0 | 103 / 326 | 4 |
 | always 2 ms | 44,000 | 6.6 | 14.3 | 103 / 245 | 3 |
-| as long as its packets are late (`LATE`) | 47,000 | 5.9 | 14.1 | 95 / 237 | 3 |
+| as long as its packets are late (`db09250`) | 47,000 | 5.9 | 14.1 | 95 / 237 | 3 |
 | two or four times that | 43,000 to 49,000 | 5.6, 5.2 | 17.0, 14.7 | 106 / 218, 96 / 229 | 3, 3 |
 
 The echo is the mean over all six checker machines, starved ones included. Of the calm ones, three that an earlier round had happened to
