@@ -57,7 +57,7 @@ fn a_follower_stops_counting_what_a_restarted_peer_had() {
 }
 
 #[test]
-fn two_of_three_are_not_enough_once_a_fourth_voter_may_have_joined() {
+fn a_follower_waits_for_its_leaders_word_while_the_voters_are_changing() {
     let mut world = running();
     let newcomer = world.add_machine();
     world.start(newcomer);
@@ -65,10 +65,17 @@ fn two_of_three_are_not_enough_once_a_fourth_voter_may_have_joined() {
     let is_promotion =
         |world: &mut World| world.group(0).metrics().contains(&("raft_member_changes_total".into(), 2));
     world.run_until(is_promotion);
-    // Replica 1 gets the promotion and what follows it, and nobody else does.
+    // Only replica 1 is sent what follows the promotion.
+    (1..3).for_each(|node| world.process(node).paused = true);
     world.cut.extend([(0, 2), (0, newcomer)]);
     let proposed = world.group(0).propose("unsafe".into()).unwrap();
-    world.run(100);
+    world.run(5);
+    // It does not hear that replica 2 has made the promotion count.
+    world.cut.extend([(0, 1), (2, 1)]);
+    world.process(2).paused = false;
+    world.run(5);
+    world.process(1).paused = false;
+    world.run(5);
     assert_eq!((world.group(1).last(), world.group(0).voters().len()), (proposed, 4));
     assert!(world.group(1).committed() < proposed.index, "only two of four disks have the entry");
 }
