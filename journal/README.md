@@ -16,6 +16,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Hand-overs](hand-overs.md): the queue for a pair of seats at the target, in simulated time, and the collapse when it cannot keep up
 - [The hot checker](the-hot-checker.md): one slot for each key, and three checkers in place of five
 - [Round trips](round-trips.md): what a checkout waits for on separate machines
+- [Fewer hops](fewer-hops.md): followers that see for themselves what is committed, and the waits between hops
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
 - [Admission](admission.md): waiting is free, and refusing is not

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// With this many cuts uncommitted, the next waits, and the clock with it.
-pub const MOST_CUTS_IN_FLIGHT: u64 = 3;
+pub const MOST_CUTS_IN_FLIGHT: u64 = 5;
 /// The longest sleep while commits are flowing, which is how much of a pause can go unnoticed.
 const BUSY_SLEEP: Duration = Duration::from_millis(10);
 

@@ -61,7 +61,7 @@ impl Plan {
             Shape { machines: 32, journals: 6, shards: 4, seats: 1, checkers, ranges: 1, storage: 12 };
         let mut settings = Settings::default();
         // The waits of a cluster of five hundred nodes.
-        let tick = Duration::from_millis(4);
+        let tick = Duration::from_micros(2_500);
         settings.sequencer.tick = Some(tick);
         (settings.journal.batch_spacing, settings.router.report_spacing) = (Some(tick / 2), Some(tick / 2));
         let mut plan = Plan::new(&shape, &mut Dice::new(0), (latency_micros, 400), settings);
