@@ -119,6 +119,11 @@ impl Group {
         self.timers.retiring = true;
     }
 
+    /// Has a leader try once to pass the leadership to `heir`, if that is fit for it just now.
+    pub fn hand_over_to(&mut self, heir: NodeId) {
+        self.timers.heir = Some(heir);
+    }
+
     /// An operator's override, for a restarted replica whose peer is gone for good: it rejoins on
     /// the word of those who answer. If its own disk is empty or old, that may lose commits.
     pub fn stop_waiting_for_peers(&mut self) {

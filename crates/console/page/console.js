@@ -2,7 +2,7 @@
 
 const LAGGING_MS = 500;
 const SATURATED = 0.9;
-const STARVED = 0.25;
+const QUEUED = 0.25;
 const HOT_PER_S = 5;
 const MAX_FINDINGS = 6;
 
@@ -61,7 +61,7 @@ function chart({ title, series }, moments) {
 
 // The share of its threads' time that a process spends working.
 const load = (process) => (process.rates.process_cpu_microseconds_total ?? 0) / 1e6 / (process.metrics.gateway_workers ?? 1);
-const starvation = (process) => (process.rates.process_cpu_wait_microseconds_total ?? 0) / 1e6;
+const queueing = (process) => (process.rates.process_cpu_wait_microseconds_total ?? 0) / 1e6;
 const name = (process) => `${process.role} n${process.node} on ${process.machine}`;
 
 function condition(process) {
@@ -112,7 +112,7 @@ function waits(means) {
 }
 
 // Why the cluster is slow, worst first.
-function findings({ problems, processes }, { hottest_rows: [hottest] }) {
+function findings({ problems, starved, processes }, { hottest_rows: [hottest] }) {
   const ready = processes.filter((process) => process.ready);
   const worst = (score, limit, say) => {
     const [first, ...others] = ready.filter((it) => score(it) > limit).sort((a, b) => score(b) - score(a));
@@ -121,7 +121,8 @@ function findings({ problems, processes }, { hottest_rows: [hottest] }) {
   const warnings = [
     ...worst((it) => it.lag_ms ?? 0, LAGGING_MS, (it) => `is ${show(it.lag_ms)} ms behind`),
     ...worst(load, SATURATED, () => "has no processor time to spare"),
-    ...worst(starvation, STARVED, (it) => `waits for a processor ${Math.round(100 * Math.min(1, starvation(it)))}% of the time`),
+    ...worst(queueing, QUEUED, (it) => `waits for a processor ${Math.round(100 * Math.min(1, queueing(it)))}% of the time`),
+    ...starved,
   ];
   const turnedAway = ready.reduce((sum, it) => sum + (it.rates.gateway_admission_refusals_total ?? 0), 0);
   if (turnedAway > 0) warnings.unshift(`The cluster is overloaded: gateways turn away ${show(turnedAway)} transactions a second`);

@@ -2,9 +2,10 @@
 
 use crate::Monitor;
 use crate::monitor::{State, Word};
-use protocol::{Epoch, NodeId, REPLICAS, Role, Topology};
+use protocol::{Epoch, NodeId, REPLICAS, Report, Role, Topology};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 /// A node further than this behind the sequencer has not caught up.
@@ -16,6 +17,8 @@ pub struct Status {
     /// Every group and range has all its replicas, caught up.
     pub healthy: bool,
     pub problems: Vec<String>,
+    /// The machines that their hosts starve, the worst first. They are slow, but not unhealthy.
+    pub starved: Vec<String>,
     pub console: Option<String>,
     pub topology_version: u64,
     pub epoch: Option<Epoch>,
@@ -113,6 +116,7 @@ impl Monitor {
         Status {
             healthy: problems.is_empty(),
             problems,
+            starved: starved(&state),
             console: None,
             topology_version: topology.version,
             epoch: processes.values().filter_map(|process| process.epoch).max(),
@@ -147,6 +151,26 @@ fn describe(alike: &[&Process]) -> String {
         count @ ..=MAX_NAMED => format!("{count} {role} processes are {state}: {names}"),
         count => format!("{count} {role} processes are {state}: {names}, …"),
     }
+}
+
+/// One line for each starved machine, with what it runs.
+fn starved(state: &State) -> Vec<String> {
+    let mut machines = BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new();
+    for (node, spec) in &state.topology.nodes {
+        let (roles, readings) = machines.entry(&spec.machine).or_default();
+        roles.insert(spec.role.to_string());
+        readings.extend(state.report(*node).and_then(Report::lateness));
+    }
+    let line = |(machine, (roles, readings))| {
+        let lateness = Report::machine_lateness(readings).filter(|it| *it >= Report::STARVED)?;
+        let (roles, ms) = (Vec::from_iter(roles).join(", "), lateness.as_secs_f64() * 1000.0);
+        Some((
+            Reverse(lateness),
+            format!("{machine} ({roles}) is starved by its host, and wakes {ms:.1} ms late"),
+        ))
+    };
+    let lines: BTreeSet<_> = machines.into_iter().filter_map(line).collect();
+    lines.into_iter().map(|(_, line)| line).collect()
 }
 
 /// The Raft groups, by name.

@@ -34,7 +34,7 @@ pub struct Counts {
     /// Storage processes, three to a range
     #[arg(long, value_parser = between(3, 10_000))]
     pub subscribers: Option<usize>,
-    /// Checkers, which decide conflicts. One more is run, to stand by
+    /// Checkers, which decide conflicts. Half as many again are run, to stand by
     #[arg(long, value_parser = between(1, BUCKETS as u64))]
     pub checkers: Option<usize>,
     /// Router shards, of two processes each
@@ -51,7 +51,7 @@ impl Counts {
     pub fn processes(self) -> BTreeMap<Role, usize> {
         let counts = [
             (Role::Gateway, self.gateways),
-            (Role::Checker, self.checkers.map(|checkers| checkers + 1)),
+            (Role::Checker, self.checkers.map(placement::checkers_for)),
             (Role::Journal, self.journals.map(|journals| journals * REPLICAS)),
             (Role::Router, self.shards.map(|shards| shards * ROUTERS_PER_SHARD)),
             (Role::Storage, self.subscribers),

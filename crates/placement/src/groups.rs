@@ -40,9 +40,14 @@ pub fn spares(topology: &Topology, role: Role) -> impl Iterator<Item = NodeId> {
     topology.nodes_in(role).filter(move |node| !members.contains(node) && !topology.nodes[node].draining)
 }
 
-/// One checker stands by, so that losing any one neither stops commits nor doubles another's work.
+/// A third of the checkers stand by, and at least one. So losing any one neither stops commits nor
+/// doubles another's work, and a third of their machines can be relieved at once.
+pub fn checkers_for(seats: usize) -> usize {
+    seats + (seats / 2).max(1)
+}
+
 pub fn seats_for(checkers: usize) -> usize {
-    checkers.saturating_sub(1).clamp(1, BUCKETS)
+    (1..=BUCKETS).take_while(|seats| checkers_for(*seats) <= checkers).last().unwrap_or(1)
 }
 
 pub fn wanted_seats(topology: &Topology) -> usize {

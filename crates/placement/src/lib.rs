@@ -14,9 +14,10 @@ mod groups;
 mod node;
 mod ranges;
 mod sites;
+mod starvation;
 mod survey;
 
-pub use groups::seats_for;
+pub use groups::{checkers_for, seats_for};
 pub use node::Placement;
 
 use protocol::{BUCKETS, NodeId, ROUTERS_PER_SHARD, Role, Topology};
@@ -29,8 +30,13 @@ pub struct Config {
     pub rounds_until_dead: u32,
     /// A node must be hot for this many rounds in a row before anything is done about it.
     pub rounds_until_hot: u32,
-    /// A range must be cool for this many before it gives back replicas or is merged.
+    /// A range must be cool for this many before it gives back replicas or is merged. A machine that was
+    /// starved must be calm for as long before it is given seats just to even them out.
     pub rounds_until_cool: u32,
+    /// A machine must be starved for this many rounds in a row before anything leaves it.
+    pub rounds_until_starved: u32,
+    /// Seats and the sequencer's leadership move at most once in this many, since each move holds up commits.
+    pub rounds_between_moves: u32,
     /// A draining gateway has this many in which to finish its transactions.
     pub rounds_of_grace: u32,
     /// A storage node that is further behind than this is not counted on.
@@ -51,6 +57,8 @@ impl Default for Config {
             rounds_until_dead: 30,
             rounds_until_hot: 2,
             rounds_until_cool: 60,
+            rounds_until_starved: 5,
+            rounds_between_moves: 10,
             rounds_of_grace: 5,
             most_lag: Duration::from_secs(2),
             most_range_bytes: 512 << 20,

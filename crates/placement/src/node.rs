@@ -1,5 +1,6 @@
 //! The rounds: ask, wait for the answers, plan, propose.
 
+use crate::starvation::{Move, Starvation};
 use crate::survey::Survey;
 use crate::{Config, groups, ranges};
 use protocol::message::admin::Admin;
@@ -27,6 +28,7 @@ pub struct Placement {
     /// `None` while the host does not lead.
     survey: Option<Survey>,
     history: ranges::History,
+    starvation: Starvation,
     next_round: Time,
     /// When to stop waiting for this round's answers.
     plan_at: Time,
@@ -35,8 +37,18 @@ pub struct Placement {
 
 impl Placement {
     pub fn new(host: NodeId, seed: Arc<Topology>, config: Config) -> Placement {
-        let (survey, history, next_round, steps) = Default::default();
-        Placement { config, host, topology: seed, survey, history, next_round, plan_at: Time::NEVER, steps }
+        let (survey, history, starvation, next_round, steps) = Default::default();
+        Placement {
+            config,
+            host,
+            topology: seed,
+            survey,
+            history,
+            starvation,
+            next_round,
+            plan_at: Time::NEVER,
+            steps,
+        }
     }
 
     fn ask(&mut self, context: &mut Context) {
@@ -55,7 +67,7 @@ impl Placement {
 
     fn hear_host(&mut self, report: &Report, topology_version: u64, context: &mut Context) {
         if !report.leader {
-            (self.survey, self.history) = Default::default();
+            (self.survey, self.history, self.starvation) = Default::default();
         } else if self.survey.is_none() {
             self.survey = Some(Survey::new(&self.config));
         }
@@ -72,6 +84,15 @@ impl Placement {
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());
         groups::plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
+        match self.starvation.plan(&mut next, self.host, survey, &self.config) {
+            Some(Move::Leader(heir)) => {
+                tracing::info!(%heir, "asking the sequencer's leader to leave its starved machine");
+                context.send(self.host, Admin::HandOver(heir));
+                steps.count("leader_moves");
+            }
+            Some(Move::Seats) => steps.count("seat_moves"),
+            None => {}
+        }
         if next == *self.topology {
             // Only the sequencer knows whether it is time, so this must not hold up anything else.
             groups::remove_closed_journals(&mut next);

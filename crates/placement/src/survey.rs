@@ -13,7 +13,7 @@ use std::time::Duration;
 const MOST_UNFLUSHED: Duration = Duration::from_secs(120);
 
 enum Word {
-    Report { ready: bool, leader: bool, epoch: Option<Epoch> },
+    Report { ready: bool, leader: bool, epoch: Option<Epoch>, lateness: Option<Duration> },
     Load(Load),
 }
 
@@ -54,10 +54,11 @@ impl Survey {
         self.contacts.values_mut().for_each(|contact| contact.word = None);
     }
 
-    pub fn hear_report(&mut self, node: NodeId, &Report { ready, leader, epoch, .. }: &Report) {
+    pub fn hear_report(&mut self, node: NodeId, report: &Report) {
+        let (&Report { ready, leader, epoch, .. }, lateness) = (report, report.lateness());
         self.contacts
             .entry(node)
-            .and_modify(|contact| contact.word = Some(Word::Report { ready, leader, epoch }));
+            .and_modify(|contact| contact.word = Some(Word::Report { ready, leader, epoch, lateness }));
     }
 
     pub fn hear_load(&mut self, node: NodeId, load: Load) {
@@ -104,6 +105,11 @@ impl Survey {
 
     pub fn is_ready(&self, node: NodeId) -> bool {
         matches!(self.word(node), Some(Word::Report { ready: true, .. }))
+    }
+
+    pub fn lateness(&self, node: NodeId) -> Option<Duration> {
+        let Some(Word::Report { lateness, .. }) = self.word(node) else { return None };
+        *lateness
     }
 
     pub fn draining_rounds(&self, node: NodeId) -> u32 {

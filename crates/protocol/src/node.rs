@@ -108,3 +108,21 @@ pub struct Report {
     /// Named as Prometheus would have them: counters end in `_total`, the rest are gauges.
     pub metrics: Vec<(String, u64)>,
 }
+
+impl Report {
+    /// The metric that says how late the machine's host has lately woken a sleeping thread, on average.
+    pub const LATENESS: &str = "machine_lateness_microseconds";
+    /// A machine that is this late is *starved*: its host has too little processor time for it.
+    pub const STARVED: Duration = Duration::from_micros(500);
+
+    pub fn lateness(&self) -> Option<Duration> {
+        let (_, micros) = self.metrics.iter().find(|(name, _)| name == Report::LATENESS)?;
+        // It is multiplied and added up, and may be nonsense.
+        Some(Duration::from_micros(*micros).min(Duration::from_secs(1)))
+    }
+
+    /// A machine's lateness, from that of each of its processes.
+    pub fn machine_lateness(processes: Vec<Duration>) -> Option<Duration> {
+        processes.iter().sum::<Duration>().checked_div(processes.len() as u32)
+    }
+}

@@ -4,7 +4,7 @@ use crate::alarm::Alarm;
 use crate::connection::{Caller, GREETING_TIME, Offer};
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
-use crate::{Access, Route, SwitchAddress, metrics};
+use crate::{Access, Route, SwitchAddress, lateness, metrics};
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time};
 use std::convert::Infallible;
@@ -62,6 +62,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
     let (listener, mut alarm) = (endpoint.listener.map(register).transpose()?, Alarm::new()?);
     let network = Network::new(endpoint.me, endpoint.access, node.topology());
     if let Some(listener) = listener {
+        lateness::start_watching();
         let host = network.clone();
         network.spawn(listen(listener, move |socket| greet(socket, host.clone())));
     }

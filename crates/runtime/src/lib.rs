@@ -12,6 +12,7 @@ mod circuit;
 mod connection;
 mod driver;
 mod frame;
+mod lateness;
 mod link;
 mod listener;
 mod metrics;

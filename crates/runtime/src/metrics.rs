@@ -60,6 +60,7 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
             "process_cpu_wait_microseconds_total",
             second_field("/proc/thread-self/schedstat").unwrap_or(0) / 1000,
         ),
+        (Report::LATENESS, crate::lateness::micros()),
         (
             "process_resident_bytes",
             second_field("/proc/self/statm").unwrap_or(0) * rustix::param::page_size() as u64,

@@ -99,7 +99,11 @@ impl Leader {
 
     pub fn consider(&mut self, topology: Arc<Topology>, oldest: &Cut) {
         match proposal::check(&topology, &self.proposed.topology, oldest, &self.proposed.cut) {
-            Ok(()) => _ = self.next_topology.get_or_insert_with(|| Arc::unwrap_or_clone(topology)),
+            Ok(()) => {
+                self.next_topology.get_or_insert_with(|| Arc::unwrap_or_clone(topology));
+                // Its seats are put right before it is cut, or that would take a second generation.
+                self.review_at = Time::ZERO;
+            }
             Err(reason) => tracing::debug!(version = topology.version, "refused a topology: {reason}"),
         }
     }

@@ -187,6 +187,7 @@ impl Node for Sequencer {
         let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         match message {
             Message::Admin(Admin::Stop) => self.group.hand_over(),
+            Message::Admin(Admin::HandOver(heir)) => self.group.hand_over_to(heir),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Replication(message) => self.group.receive(from, message, context),
             Message::ToSequencer(message) => self.hear_router(from, message, context),

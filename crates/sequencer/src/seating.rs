@@ -2,6 +2,8 @@
 //!
 //! Any change here starts a generation, which voids every attempt in flight. That is always safe,
 //! so a wrong suspicion costs only time. Still, a seat is left alone unless there is a reason.
+//!
+//! Placement may name a seat's next checker. It gets the seat if it is fit, like any that has one.
 
 use crate::Config;
 use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Time, Topology};
@@ -97,13 +99,13 @@ impl Seating {
 
         for owner in &mut owners {
             if owner.is_none_or(|owner| !loads.contains_key(&owner))
-                && let Some((idlest, load)) = loads.iter_mut().min_by_key(|(_, load)| **load)
+                && let Some(idlest) = idlest(loads.keys().copied(), &loads, topology)
             {
-                *load += 1;
-                *owner = Some(*idlest);
+                loads.entry(idlest).and_modify(|load| *load += 1);
+                *owner = Some(idlest);
             }
         }
-        while let Some((busiest, idlest)) = self.imbalance(&loads, now) {
+        while let Some((busiest, idlest)) = self.imbalance(&loads, topology, now) {
             *owners.iter_mut().rfind(|owner| **owner == Some(busiest))? = Some(idlest);
             loads.entry(busiest).and_modify(|load| *load -= 1);
             loads.entry(idlest).and_modify(|load| *load += 1);
@@ -118,10 +120,27 @@ impl Seating {
         (seats != topology.checkers).then_some(seats)
     }
 
-    fn imbalance(&self, loads: &BTreeMap<NodeId, usize>, now: Time) -> Option<(NodeId, NodeId)> {
-        let (busiest, most) = loads.iter().max_by_key(|(_, load)| **load)?;
-        let trusted = loads.iter().filter(|(node, _)| now >= self.checkers[*node].trusted_at);
-        let (idlest, least) = trusted.min_by_key(|(_, load)| **load)?;
-        (*most > least + 1).then_some((*busiest, *idlest))
+    fn imbalance(
+        &self,
+        loads: &BTreeMap<NodeId, usize>,
+        topology: &Topology,
+        now: Time,
+    ) -> Option<(NodeId, NodeId)> {
+        let (busiest, most) = loads.iter().max_by_key(|(_, load)| **load).filter(|(_, most)| **most > 1)?;
+        let trusted = loads.keys().copied().filter(|node| now >= self.checkers[node].trusted_at);
+        let idlest = idlest(trusted, loads, topology)?;
+        (*most > loads[&idlest] + 1).then_some((*busiest, idlest))
     }
+}
+
+/// The candidate with the fewest seats, and of those, the one whose machine has the fewest.
+fn idlest(
+    candidates: impl Iterator<Item = NodeId>,
+    loads: &BTreeMap<NodeId, usize>,
+    topology: &Topology,
+) -> Option<NodeId> {
+    let machine = |node: &NodeId| &topology.nodes[node].machine;
+    let mut machines = BTreeMap::<_, usize>::new();
+    loads.iter().for_each(|(node, load)| *machines.entry(machine(node)).or_default() += load);
+    candidates.min_by_key(|node| (loads[node], machines[machine(node)]))
 }

@@ -11,7 +11,7 @@ use crate::trace::Trace;
 use crate::world::{Device, World};
 use futures_util::future::LocalBoxFuture;
 use protocol::{Fatal, Node, NodeId, Report, Role, Time, Topology};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
@@ -38,6 +38,8 @@ pub struct Cluster {
     pub(crate) planners: BTreeMap<NodeId, NodeId>,
     /// Nothing starts on this machine any more.
     pub(crate) destroyed: Option<String>,
+    /// How late each machine says that it is.
+    pub(crate) lateness: BTreeMap<String, Rc<Cell<Duration>>>,
     visitors: u64,
 }
 
@@ -116,6 +118,7 @@ impl Cluster {
             disks: BTreeMap::new(),
             planners: BTreeMap::new(),
             destroyed: None,
+            lateness: BTreeMap::new(),
             dice,
             visitors: 0,
         };
@@ -151,7 +154,8 @@ impl Cluster {
             Ok(node) => {
                 let log = self.disks.get(&id).and_then(Disk::log);
                 let device = log.map(|disk| Rc::new(disk.clone()) as Rc<dyn Device>);
-                self.world.start(id, Box::new(Inspectable(node)), device);
+                let lateness = self.lateness.entry(seed.nodes[&id].machine.clone()).or_default().clone();
+                self.world.start(id, Box::new(Inspectable { node, lateness }), device);
                 self.start_planner(id, seed);
             }
             Err(fatal) => self.world.stopped.push((id, fatal.0)),

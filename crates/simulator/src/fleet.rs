@@ -8,40 +8,47 @@ use crate::run::Run;
 use protocol::message::admin::Admin;
 use protocol::message::stream::ToRouter;
 use protocol::{Context, Fatal, Message, Node, NodeId, NodeSpec, Report, Role, Time, Topology};
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Answers an operator's questions for a node, as the runtime does.
-pub struct Inspectable(pub Box<dyn Node>);
+pub struct Inspectable {
+    pub node: Box<dyn Node>,
+    /// That of its machine.
+    pub lateness: Rc<Cell<Duration>>,
+}
 
 impl Node for Inspectable {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
             Message::Admin(Admin::Inspect) => {
-                let report = Report { metrics: Vec::new(), ..self.0.report() };
+                let metrics = vec![(Report::LATENESS.to_owned(), self.lateness.get().as_micros() as u64)];
+                let report = Report { metrics, ..self.node.report() };
                 context
                     .send(from, Admin::Report { report, pid: 0, topology_version: self.topology().version });
             }
             Message::Admin(Admin::GetTopology) => context.send(from, Admin::Topology(self.topology())),
-            message => self.0.receive(from, message, context),
+            message => self.node.receive(from, message, context),
         }
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
-        self.0.tick(context)
+        self.node.tick(context)
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
-        self.0.disconnected(peer, context);
+        self.node.disconnected(peer, context);
     }
 
     fn topology(&self) -> Arc<Topology> {
-        self.0.topology()
+        self.node.topology()
     }
 
     fn report(&self) -> Report {
-        self.0.report()
+        self.node.report()
     }
 }
 

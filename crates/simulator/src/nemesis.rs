@@ -60,6 +60,9 @@ pub enum Repair {
     MendDisk(NodeId),
     MendClock(NodeId),
     Resume(NodeId),
+    Calm {
+        machine: String,
+    },
     /// Only brings on a rush, so that clients are busy when a fault ends by itself.
     Rush,
 }
@@ -109,6 +112,9 @@ impl Run {
             self.rush();
             if self.cluster.plan.settings.placement.is_some() && self.dice.percent(50) {
                 self.rearrange();
+            }
+            if self.cluster.plan.settings.placement.is_some() && self.dice.percent(40) {
+                self.starve();
             }
             self.pass(lead);
             let fault = self.dice.pick(&faults);
@@ -262,6 +268,18 @@ impl Run {
             self.disturb(victims.clone(), self.everyone(), effect, until);
             self.disturb(self.everyone(), victims.clone(), effect, until);
         }
+    }
+
+    /// Slows a machine down and has it say so, so that placement moves roles among the other faults.
+    fn starve(&mut self) {
+        let machine = self.dice.pick(&self.cluster.plan.machines);
+        let (lateness, until) = (self.dice.micros(500..=3_000), self.now() + self.dice.millis(200..=3_000));
+        self.note(format_args!("FAULT {machine} is starved until {} ms", until.micros / 1000));
+        self.cluster.lateness.entry(machine.clone()).or_default().set(lateness);
+        let (victims, effect) = (self.on_machine(&machine), Effect::Slow { by: lateness * 2 });
+        self.disturb(victims.clone(), self.everyone(), effect, until);
+        self.disturb(self.everyone(), victims, effect, until);
+        self.repairs.push((until, Repair::Calm { machine }));
     }
 
     fn disturb(&mut self, from: Vec<NodeId>, to: Vec<NodeId>, effect: Effect, until: Time) {
@@ -449,6 +467,7 @@ impl Run {
             Repair::MendDisk(id) => self.cluster.disks[&id].mend(),
             Repair::MendClock(id) => self.cluster.world.adjust_clock(id, Duration::ZERO, 100),
             Repair::Resume(id) => self.cluster.world.pause(id, false),
+            Repair::Calm { machine } => self.cluster.lateness[&machine].set(Duration::ZERO),
             Repair::Rush => self.rush(),
         }
     }

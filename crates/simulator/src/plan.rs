@@ -331,6 +331,8 @@ impl Shrinker {
             most_range_bytes: dice.spread(500..=50_000),
             least_node_bytes: dice.spread(500..=50_000),
             least_excess_reads: dice.spread(2..=500),
+            rounds_until_starved: dice.between(1..=3),
+            rounds_between_moves: dice.between(3..=10),
         }
     }
 

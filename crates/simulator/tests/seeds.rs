@@ -17,6 +17,19 @@ fn the_fixed_seeds_keep_every_promise() {
     check(Scenario::Storm, 0..300);
 }
 
+#[test]
+fn roles_leave_starved_machines_among_the_other_faults() {
+    let mut awaited = vec!["placement_seat_moves_total", "placement_leader_moves_total"];
+    for seed in 0..300 {
+        let counters = simulate(Scenario::Storm, seed, Verbosity::Silent).unwrap().counters;
+        awaited.retain(|name| !counters.contains_key(*name));
+        if awaited.is_empty() {
+            return;
+        }
+    }
+    panic!("no seed has {awaited:?}");
+}
+
 /// A failure here is a bug that nobody has seen before. Add its seed to the test below.
 #[test]
 fn fresh_seeds_keep_every_promise() {

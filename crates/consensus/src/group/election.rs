@@ -31,6 +31,8 @@ pub struct Timers {
     pub beats_without_sync: u32,
     /// This process is about to stop, and must not lead.
     pub retiring: bool,
+    /// Who the leader has been asked to hand over to, in this turn.
+    pub heir: Option<NodeId>,
 }
 
 fn up_to(limit: Duration, context: &mut Context) -> Duration {
@@ -86,6 +88,7 @@ impl Group {
     }
 
     pub(super) fn run_timers(&mut self, context: &mut Context) {
+        let heir = self.timers.heir.take();
         if self.raft.state != StateRole::Leader {
             if context.now >= self.timers.next {
                 self.campaign(context);
@@ -102,7 +105,7 @@ impl Group {
             self.beat(context);
         }
         if self.raft.state == StateRole::Leader && !self.is_handing_over() && !self.has_reservation() {
-            self.consider_handing_over(context);
+            self.consider_handing_over(heir, context);
         }
     }
 
@@ -181,12 +184,12 @@ impl Group {
         self.raft.prs().iter().filter_map(|(id, _)| node_id(*id)).filter(|id| *id != self.config.me).collect()
     }
 
-    fn consider_handing_over(&mut self, context: &mut Context) {
+    fn consider_handing_over(&mut self, heir: Option<NodeId>, context: &mut Context) {
         // After one that failed, take proposals for at least as long as it held them up.
         if context.now < self.timers.hand_over_until + self.config.timing.election && !self.timers.retiring {
             return;
         }
-        let Some(successor) = self.successor() else { return };
+        let Some(successor) = self.successor(heir) else { return };
         tracing::info!(%successor, "handing over leadership");
         self.timers.hand_over_until = context.now + self.config.timing.election / 2;
         let msg_type = MessageType::MsgTransferLeader;
@@ -195,7 +198,7 @@ impl Group {
         self.counters.hand_overs += 1;
     }
 
-    fn successor(&self) -> Option<NodeId> {
+    fn successor(&self, heir: Option<NodeId>) -> Option<NodeId> {
         let (me, members) = (self.config.me, self.log().members());
         let is_fit =
             |replica: &NodeId| *replica != me && members.voters.contains(replica) && self.keeps_up(*replica);
@@ -205,6 +208,9 @@ impl Group {
             self.timers.beats_without_sync > self.heartbeats_in(10 * self.config.timing.election);
         if self.timers.retiring || disk_hangs || !wanted.contains(&me) {
             return wanted.iter().copied().find(is_fit);
+        }
+        if heir.is_some() {
+            return heir.filter(is_fit).filter(|heir| wanted.contains(heir));
         }
         let heartbeats = self.heartbeats_in(self.config.return_leadership_after?);
         let is_steady = |first: &NodeId| self.peers.get(first).is_some_and(|peer| peer.steady >= heartbeats);

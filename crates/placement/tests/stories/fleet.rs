@@ -40,6 +40,10 @@ pub struct Fleet {
     pub unready: Vec<NodeId>,
     /// The others all say that they lead.
     pub followers: Vec<NodeId>,
+    /// How late each machine wakes, in microseconds. The others do not say.
+    pub lateness: BTreeMap<String, u64>,
+    /// To whom the sequencer's leader has been asked to hand over.
+    pub heirs: Vec<NodeId>,
     /// A node that serves more reads than this answers only after the plan has been made.
     pub overload: Option<f64>,
     /// What each storage node served in the last second.
@@ -195,13 +199,18 @@ impl Fleet {
             Message::GetLoad(_) => loads.remove(&node).map(Message::Load),
             Message::Admin(Admin::GetTopology) => Some(Admin::Topology(self.topology().clone()).into()),
             Message::Admin(Admin::Inspect) => {
+                let lateness = self.lateness.get(&self.topology().nodes[&node].machine);
                 let report = Report {
                     ready: !self.unready.contains(&node),
                     leader: !self.followers.contains(&node),
                     epoch: Some(self.epoch()),
-                    metrics: Vec::new(),
+                    metrics: Vec::from_iter(lateness.map(|micros| (Report::LATENESS.to_owned(), *micros))),
                 };
                 Some(Admin::Report { report, pid: 0, topology_version: self.topology().version }.into())
+            }
+            Message::Admin(Admin::HandOver(heir)) => {
+                self.heirs.push(heir);
+                None
             }
             Message::ToSequencer(ToSequencer::Propose(next))
                 if next.version == self.topology().version + 1 =>

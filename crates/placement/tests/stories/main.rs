@@ -1,6 +1,7 @@
 //! What placement promises, on a model of a fleet. Run with `--nocapture` for the figures.
 
 mod fleet;
+mod starvation;
 
 use fleet::{Fleet, spec};
 use protocol::{Join, JournalId, NodeId, NodeSpec, Role, Topology};

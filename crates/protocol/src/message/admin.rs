@@ -1,6 +1,6 @@
 //! Between an operator's tools and any node. The driver answers the questions, not the node.
 
-use crate::{Report, Topology};
+use crate::{NodeId, Report, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -18,4 +18,6 @@ pub enum Admin {
     Stop,
     /// A restarted Raft replica is to rejoin although one of its peers is gone for good.
     StopWaitingForPeers,
+    /// The sequencer's leader is to pass the leadership to this replica, if that keeps up, and stay on.
+    HandOver(NodeId),
 }
