@@ -205,6 +205,29 @@ fn a_leader_that_is_about_to_stop_hands_over() {
 }
 
 #[test]
+fn a_leader_hands_over_to_the_heir_that_it_is_given_and_may_lead_again() {
+    let mut world = running();
+    for (leader, heir) in [(0, 2), (2, 0)] {
+        world.run(1000);
+        world.group(leader).hand_over_to(ids(&[heir])[0]);
+        assert!(world.run_until(|world| world.leader() == Some(heir)) < 10);
+    }
+}
+
+#[test]
+fn an_heir_that_is_cut_off_is_forgotten() {
+    let mut world = running();
+    world.isolate(2);
+    world.run(1000);
+    world.group(0).hand_over_to(ids(&[2])[0]);
+    world.run(1);
+    assert!(!world.group(0).is_handing_over());
+    world.cut.clear();
+    world.run(1000);
+    assert_eq!(world.leader(), Some(0));
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_goes_on_committing_and_then_hands_over() {
     let mut world = running();
     world.hung_disk = Some(0);
