@@ -52,7 +52,7 @@ fn all_seats_leave_in_one_move_and_some_return_after_a_calm_minute() {
     fleet.run(55);
     assert_eq!(moves(&fleet), 1);
     fleet.run(200);
-    assert_eq!((seats(&fleet), moves(&fleet)), ([2, 2, 3, 3, 3, 3], 2));
+    assert_eq!((seats(&fleet), moves(&fleet)), ([3, 3, 3, 3, 2, 2], 2));
 }
 
 #[test]
