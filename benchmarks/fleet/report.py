@@ -14,6 +14,7 @@ P99_MS_MAX = 100
 CALM_SECONDS = 3
 SHOWN = 4
 LATENCIES = ("commit", "refusal", "read")
+MEASURES = {"busy": "busy %", "steal": "steal %", "lateness": "lateness, us", "packets": "packets/s", "gap": "switch's gap, us"}
 
 
 def read(directories, pattern):
@@ -68,6 +69,7 @@ def usage(samples, window, commits_per_s):
         hosts[host] = {name: mean(line[name] for line in lines) / cores for name in ("busy", "steal")}
         hosts[host] |= {"packets": mean(line["packets"] for line in lines), "cores": cores}
         hosts[host]["gap"] = mean(line.get("gap", 0) for line in lines)
+        hosts[host]["lateness"] = mean([line["lateness"] for line in lines if "lateness" in line] or [0])
         hosts[host]["roles"] = sorted({role for line in lines for role in line["messages"]})
         for role in {role for line in lines for role in line["processes"]}:
             seconds = [line["processes"].get(role, [[0, 0]]) for line in lines]
@@ -107,7 +109,7 @@ def describe(run, figures, used, faults, pauses):
         for role, it in used["roles"].items():
             total = f"{role:10}{it['processes']:6.0f}{it['cores']:8.1f}{it['us_per_commit']:10.0f}{it['messages']:11.0f}"
             yield f"{total} |{it['most_mib']:10.0f}{it['most_messages']:11.0f}{it['most_cores']:6.2f} {it['busiest']}"
-        for name, label in (("busy", "busy %"), ("steal", "steal %"), ("packets", "packets/s"), ("gap", "switch's gap, us")):
+        for name, label in MEASURES.items():
             worst = sorted(hosts, key=lambda host: -hosts[host][name])[:SHOWN]
             worst = ", ".join(f"{host} {hosts[host][name]:.0f} ({'+'.join(hosts[host]['roles'])})" for host in worst)
             yield f"{label}: median {median(host[name] for host in hosts.values()):.0f}; {worst}"

@@ -57,6 +57,8 @@ def sample(metrics, rates):
         for name, stage in page:
             if name == "messages_sent_total":
                 line["messages"].setdefault(role, []).append(rates.of(("port", port), page[name, stage]))
+            elif name == "machine_lateness_microseconds":
+                line["lateness"] = page[name, stage]
             elif name == "gateway_waits_total":
                 keys = [(name, stage), ("gateway_wait_microseconds_total", stage)]
                 line["waits"][stage] = [rates.of(key, page[key]) for key in keys]
