@@ -198,6 +198,9 @@ impl Group {
 
     /// Moves whatever the library has changed into the log. `base` is the one it was just offered.
     fn settle(&mut self, base: Option<Base>) {
+        if let Some(change) = self.log().pending_change().filter(|_| self.raft.state == StateRole::Leader) {
+            self.limit_commit(change);
+        }
         let ballot = Ballot { term: self.raft.term, vote: node_id(self.raft.vote) };
         let raft_log = &mut self.raft.r.raft_log;
         raft_log.store.set_state(ballot, raft_log.store.commit());

@@ -103,8 +103,9 @@ impl Log {
         self.members_at(self.commit())
     }
 
-    pub fn is_changing_members(&self) -> bool {
-        self.index.last_change() > self.commit()
+    /// The index of a change of membership that is not known to be committed.
+    pub fn pending_change(&self) -> Option<u64> {
+        Some(self.index.last_change()).filter(|index| *index > self.commit())
     }
 
     pub fn bytes_after(&self, index: u64) -> u64 {

@@ -1,7 +1,8 @@
 //! Moves the membership towards a wanted list of replicas.
 //!
 //! Invariant: each change adds or removes at most one voter, and is proposed only when the one
-//! before it and an entry of the leader's own term are committed.
+//! before it and an entry of the leader's own term are committed. What follows a change is committed
+//! by the new voters alone, since those are all that a replica which comes back will ask.
 
 use super::Group;
 use super::library::{node_id, raft_id};
@@ -27,7 +28,7 @@ impl Group {
     pub(super) fn change_members(&mut self) {
         if self.leading().is_some()
             && !self.has_reservation()
-            && !self.log().is_changing_members()
+            && self.log().pending_change().is_none()
             && let Some(members) = self.next_members()
             && let Some(position) = self.append(Content::Members(members.clone()))
         {
@@ -65,6 +66,12 @@ impl Group {
         (next.voters != *voters || next.learners != *learners).then_some(next)
     }
 
+    /// Takes back what the library has just committed past `index`, before anyone hears of it.
+    pub(super) fn limit_commit(&mut self, index: u64) {
+        self.raft.raft_log.committed = self.raft.raft_log.committed.min(index);
+        self.raft.msgs.iter_mut().for_each(|message| message.commit = message.commit.min(index));
+    }
+
     /// Tells the library the membership that is in force in the log.
     pub(super) fn adopt_members(&mut self) {
         let members = self.log().members().clone();
@@ -74,16 +81,20 @@ impl Group {
             .chain(members.learners.iter().map(|id| (ConfChangeType::AddLearnerNode, *id)))
             .chain(gone.map(|id| (ConfChangeType::RemoveNode, id)))
             .collect();
-        // Only a follower ever skips a change, so the steps in between are never used to count.
         for (change_type, id) in changes {
             let change =
                 ConfChangeSingle { change_type, node_id: raft_id(id), ..ConfChangeSingle::default() };
             let change = ConfChangeV2 { changes: vec![change].into(), ..ConfChangeV2::default() };
             self.raft.apply_conf_change(&change).expect("each step changes at most one voter");
         }
+        // The library counts after each step, when the voters may still be the old ones.
+        self.limit_commit(self.committed());
         // A leader may have inherited its own removal, and the library would lead on and panic.
         if !self.raft.promotable() && self.raft.state != StateRole::Follower {
             self.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
+        if self.raft.state == StateRole::Leader {
+            self.raft.maybe_commit();
         }
         self.adopted = members;
     }

@@ -30,7 +30,7 @@ impl Group {
     pub(super) fn count_syncs(&mut self) {
         let term = self.term();
         let counts = self.config.followers_count && self.raft.state == StateRole::Follower;
-        if !counts || self.recovery.is_some() || self.log().is_changing_members() {
+        if !counts || self.recovery.is_some() || self.log().pending_change().is_some() {
             return;
         }
         let synced = |voter: &NodeId| match self.peers.get(voter) {

@@ -1,5 +1,6 @@
 //! Stories of one group, told in simulated time.
 
+mod reader;
 mod storm;
 mod tally;
 mod world;
@@ -158,6 +159,45 @@ fn a_dead_replica_is_replaced_and_then_another_may_die() {
     world.kill(0);
     world.commit("later");
     assert_eq!(world.group(new).voters(), ids(&[0, 1, new]));
+}
+
+#[test]
+fn what_a_leaver_helped_to_commit_survives_one_lost_disk() {
+    let mut world = running();
+    // Replica 2 falls silent, so its replacement begins with its removal.
+    world.process(2).paused = true;
+    world.run(400);
+    let newcomer = world.add_machine();
+    world.wanted = (1, ids(&[0, 1, newcomer]));
+    // Replica 1 syncs the removal, and its answer is slow.
+    let mut slow = Vec::new();
+    for _ in 0..5 {
+        world.step();
+        slow.extend(world.network.extract_if(.., |packet| (packet.from, packet.to) == (1, 0)));
+    }
+    // Replica 2 wakes, and accepts the removal and the next entry with one answer.
+    world.cut.extend([(0, 1), (1, 0)]);
+    let paid = world.group(0).propose("paid".into()).unwrap();
+    world.run(3);
+    world.process(2).paused = false;
+    world.run(2);
+    let is_partial = |body: &Body| matches!(body, Body::Raft { message: Raft::Accepted { index, .. }, .. } if *index < paid.index);
+    for _ in 0..60 {
+        world.network.retain(|packet| !is_partial(&packet.message.body));
+        world.step();
+    }
+    let was_committed = world.committed.contains_key(&paid.index);
+    // A heartbeat tells replica 1 that the removal is committed.
+    world.cut.clear();
+    world.network.extend(slow);
+    while world.group(1).voters().len() == 3 {
+        world.network.retain(|it| !matches!(it.message.body, Body::Raft { message: Raft::Transfer(_), .. }));
+        world.step();
+    }
+    world.network.clear();
+    world.restart_on(0, MemoryDisk::default());
+    world.run(1000);
+    assert!(!was_committed || world.group(1).term_at(paid.index) == Some(paid.term));
 }
 
 #[test]

@@ -1,16 +1,24 @@
 //! Every fault at once, from a seed. `STORM_SEEDS=1000..2000` runs others than the usual ones.
 
+use crate::reader::Reader;
 use crate::world::World;
 use consensus::MemoryDisk;
 use protocol::NodeId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+#[derive(Clone, Copy)]
+struct Kind {
+    followers_count: bool,
+    drags: bool,
+}
+
 struct Storm {
     world: World,
     old_disks: Vec<(usize, MemoryDisk)>,
     /// The one replica whose disk may have lost something, until it is ready again.
     damaged: Option<usize>,
+    readers: Vec<Reader>,
 }
 
 impl Storm {
@@ -33,6 +41,29 @@ impl Storm {
             }
         }
         self.damaged.take_if(|node| world.is_ready(*node));
+    }
+
+    /// Slow links, hung disks, members that come back, and readers that are answered late.
+    fn drag(&mut self) {
+        let world = &mut self.world;
+        let count = world.processes.len();
+        if world.random.random_bool(0.02) {
+            let link = (world.random.random_range(0..count), world.random.random_range(0..count));
+            world.lags.insert(link, *[0, 0, 0, 4, 20, 80, 400].choose(&mut world.random).unwrap());
+        }
+        if world.random.random_bool(0.001) && self.damaged.is_none() {
+            let all: Vec<_> = (0..count as u64).map(NodeId).collect();
+            world.wanted = (world.wanted.0 + 1, all.choose_multiple(&mut world.random, 3).copied().collect());
+        }
+        if world.random.random_bool(0.005) {
+            world.hung_disk = Some(world.random.random_range(0..2 * count));
+        }
+        if world.random.random_bool(0.05) {
+            let haste = *[0.9, 0.1, 0.01].choose(&mut world.random).unwrap();
+            self.readers.push(Reader::ask(world, haste));
+            self.readers.drain(..self.readers.len().saturating_sub(16));
+        }
+        self.readers.iter_mut().for_each(|reader| reader.listen(world));
     }
 
     fn fault(&mut self) {
@@ -88,20 +119,29 @@ impl Storm {
     }
 }
 
-fn check(seed: u64, followers_count: bool) {
-    let mut storm = Storm { world: World::with(seed, followers_count), old_disks: Vec::new(), damaged: None };
+fn check(seed: u64, Kind { followers_count, drags }: Kind) {
+    let mut storm = Storm {
+        world: World::with(seed, followers_count),
+        old_disks: Vec::new(),
+        damaged: None,
+        readers: Vec::new(),
+    };
     storm.world.mischief = *[0.0, 0.01, 0.1].choose(&mut storm.world.random).unwrap();
     storm.world.disk_speed = *[1.0, 0.3, 0.03].choose(&mut storm.world.random).unwrap();
     let fault_chance = *[0.003, 0.01, 0.03].choose(&mut storm.world.random).unwrap();
     for _ in 0..10_000 {
         storm.work();
+        if drags {
+            storm.drag();
+        }
         if storm.world.random.random_bool(fault_chance) {
             storm.fault();
         }
         storm.world.step();
     }
 
-    storm.world.mischief = 0.0;
+    (storm.world.mischief, storm.world.hung_disk) = (0.0, None);
+    storm.world.lags.clear();
     // Healing goes on, because a sync that is yet to fail stops its process once more.
     let mut is_serving = || {
         storm.heal();
@@ -117,18 +157,28 @@ fn check(seed: u64, followers_count: bool) {
 
 #[test]
 fn no_storm_loses_a_commit_and_the_group_recovers_from_each() {
-    check_all(false);
+    check_all(Kind { followers_count: false, drags: false });
 }
 
 #[test]
 fn nor_does_one_in_which_followers_count() {
-    check_all(true);
+    check_all(Kind { followers_count: true, drags: false });
 }
 
-fn check_all(followers_count: bool) {
+#[test]
+fn nor_does_one_in_which_links_and_disks_drag() {
+    for followers_count in [false, true] {
+        let kind = Kind { followers_count, drags: true };
+        // It lost a commit that the old voters had made after a change of members.
+        check(301_730, kind);
+        check_all(kind);
+    }
+}
+
+fn check_all(kind: Kind) {
     let seeds = std::env::var("STORM_SEEDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let failed = |seed: &u64| std::panic::catch_unwind(|| check(*seed, followers_count)).is_err();
+    let failed = |seed: &u64| std::panic::catch_unwind(|| check(*seed, kind)).is_err();
     let failures: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).filter(failed).take(10).collect();
     assert_eq!(failures, [], "these seeds failed");
 }

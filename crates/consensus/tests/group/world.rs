@@ -41,6 +41,8 @@ pub struct World {
     /// The chance that a sync finishes in a step.
     pub disk_speed: f64,
     pub hung_disk: Option<usize>,
+    /// Directed links on which a message takes up to this many milliseconds longer.
+    pub lags: BTreeMap<(usize, usize), u64>,
     pub wanted: (u64, Vec<NodeId>),
     pub committed: BTreeMap<u64, (Position, Bytes)>,
     leaders: BTreeMap<u64, usize>,
@@ -78,6 +80,7 @@ impl World {
             mischief: 0.0,
             disk_speed: 1.0,
             hung_disk: None,
+            lags: BTreeMap::new(),
             wanted: (0, ids(&[0, 1, 2])),
             committed: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -283,7 +286,8 @@ impl World {
             let due = self.millis + self.random.random_range(1..1500);
             self.network.push(Packet { due, from, to, message: message.clone() });
         }
-        self.network.push(Packet { due: self.millis + 1, from, to, message });
+        let lag = self.lags.get(&(from, to)).map_or(0, |lag| self.random.random_range(lag / 2..=*lag));
+        self.network.push(Packet { due: self.millis + 1 + lag, from, to, message });
     }
 
     pub fn describe(&self) -> String {
