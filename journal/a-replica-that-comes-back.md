@@ -65,6 +65,15 @@ that has caught up holds again what the leader remembers, and the stamps drop th
 term guards against. Each of the last four needs a second precise coincidence to do harm, so each has a
 story that sets it up by hand. The other 15 bugs were all caught by a storm or a story.
 
+## A leaver that helps to commit
+
+A later review added slow links and hung disks to the storms, and 1 seed in 24,000 lost a commit with one lost disk. A silent voter is being
+removed. It wakes, and accepts its own removal and the next entry in one answer. The library commits both by the old voters, so the entry is
+on the leader and the leaver only. The third replica learns that the removal is in force. If the leader now loses its disk, it asks that
+replica alone, and rejoins without the entry.
+
+So a leader's commit index now stops at a change of members, and the new voters commit what follows.
+
 ## Timeouts
 
 A follower replaces a silent sequencer after 200 ms and a silent journal after 250 ms, and starts at once

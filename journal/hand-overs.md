@@ -57,7 +57,8 @@ contention the p99 there would be 60 ms, or 88 with freezes.
   trip out of a refund's hold. The first turns waits into 40001, and the second can deadlock transactions that would not.
 - **Claiming before the snapshot has come.** It saves a round trip of latency and adds more than one to every hold.
 
-More than half of a hold is the way from the journal to the stream. That is where the next round trip has to come from.
+More than half of a hold is the way from the journal to the stream. That is where the next round trip has to come from, and
+[half of one has](fewer-hops.md).
 
 ## When the queues cannot keep up
 
