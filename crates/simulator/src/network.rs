@@ -42,6 +42,8 @@ pub enum Effect {
 }
 
 pub struct Network {
+    /// Their hosts are short of processors, so whatever passes through them takes 3 to 8 ms longer.
+    pub starved: Vec<NodeId>,
     dice: Dice,
     latency_micros: u64,
     disturbances: Vec<Disturbance>,
@@ -50,7 +52,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(dice: Dice, latency_micros: u64) -> Network {
-        Network { dice, latency_micros, disturbances: Vec::new(), last_arrival: HashMap::default() }
+        let (starved, disturbances) = Default::default();
+        Network { starved, dice, latency_micros, disturbances, last_arrival: HashMap::default() }
     }
 
     pub fn disturb(&mut self, disturbance: Disturbance) {
@@ -72,6 +75,9 @@ impl Network {
         let dice = &mut self.dice;
         let mut arrival =
             now + Duration::from_micros(dice.between(self.latency_micros..=2 * self.latency_micros));
+        for _ in self.starved.iter().filter(|node| [from, to].contains(node)) {
+            arrival = arrival + Duration::from_micros(dice.between(1_500..=4_000));
+        }
         let (mut arrivals, mut in_order) = (smallvec![], true);
         for disturbance in self.disturbances.iter().filter(|it| it.until > now && it.afflicts(from, to)) {
             let mut delay = |within: Duration| dice.micros(100..=within.as_micros() as u64);

@@ -12,7 +12,8 @@ use crate::plan::Plan;
 use datum::Result;
 use futures_util::FutureExt;
 use protocol::message::check::{FromChecker, Question, Reply, ToChecker};
-use protocol::{Message, NodeId, Time};
+use protocol::message::stream::{FromRouter, ToRouter};
+use protocol::{Message, NodeId, Role, Time};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -35,6 +36,9 @@ pub struct Contention {
     /// The commits a second whose contention is to be felt
     #[arg(long, default_value_t = 150_000)]
     rate: u32,
+    /// Reads of one row each second, beside the commits
+    #[arg(long, default_value_t = 0)]
+    reads: u32,
     #[arg(long, default_value_t = 16)]
     checkers: usize,
     /// The mean between two nodes. Each is up to a third more or less
@@ -48,6 +52,12 @@ pub struct Contention {
     /// The mean length of a freeze. Each is up to a third more or less
     #[arg(long, default_value_t = 30)]
     freeze_millis: u64,
+    /// How many of the eight routers are starved: what passes through them takes 3 to 8 ms longer
+    #[arg(long, default_value_t = 0)]
+    starved_routers: usize,
+    /// The share of the other servers that is starved
+    #[arg(long, default_value_t = 0)]
+    starved_percent: u32,
     /// What a checker of the real cluster spends on each message to or from a gateway
     #[arg(long, default_value_t = 0.0)]
     message_micros: f64,
@@ -64,6 +74,7 @@ pub struct Contention {
 enum Request {
     Checkout { order: i64, account: i64, event: i64, seat: i64 },
     Refund { seat: i64 },
+    Read { account: i64 },
 }
 
 #[derive(Default)]
@@ -87,6 +98,7 @@ impl Contention {
 
         let start = clock.now() + Duration::from_millis(100);
         cluster.world.checker_message_cost = Duration::from_secs_f64(self.message_micros * SCALE / 1e6);
+        self.starve(&mut cluster, &mut dice);
         requests.reverse();
         for gateway in 0..GATEWAYS {
             let share: Vec<_> = requests.iter().skip(gateway).step_by(GATEWAYS).copied().collect();
@@ -130,8 +142,22 @@ impl Contention {
             };
             requests.push((dice.between(Duration::ZERO..=length), request));
         }
+        for _ in 0..(f64::from(self.reads) / SCALE * length.as_secs_f64()) as u64 {
+            let request = Request::Read { account: dice.between(0..=ACCOUNTS - 1) };
+            requests.push((dice.between(Duration::ZERO..=length), request));
+        }
         requests.sort_by_key(|(arrival, _)| *arrival);
         (requests, sold)
+    }
+
+    fn starve(&self, cluster: &mut Cluster, dice: &mut Dice) {
+        let topology = cluster.topology();
+        let (mut routers, mut others): (Vec<NodeId>, Vec<_>) =
+            topology.nodes.keys().partition(|node| topology.nodes[node].role == Role::Router);
+        dice.shuffle(&mut routers);
+        routers.truncate(self.starved_routers);
+        others.retain(|_| dice.percent(self.starved_percent));
+        cluster.world.network.starved = [routers, others].concat();
     }
 
     fn freeze_until(&self, end: Time, cluster: &mut Cluster, dice: &mut Dice) {
@@ -189,14 +215,15 @@ impl Fan {
                 *tally.borrow_mut().errors.entry(error.message.to_string()).or_default() += 1;
                 self.ask("ROLLBACK", &[]).await.expect("a rollback cannot fail");
             };
-            let kinds = match (request, committed) {
-                (Request::Checkout { event: 0, .. }, true) => ["commits", "commits: contested checkouts"],
-                (Request::Checkout { .. }, true) => ["commits", "commits: other checkouts"],
-                (Request::Refund { .. }, true) => ["commits", "commits: refunds"],
-                (Request::Checkout { .. }, false) => ["refusals", "refusals: checkouts"],
-                (Request::Refund { .. }, false) => ["refusals", "refusals: refunds"],
+            let kinds: &[_] = match (request, committed) {
+                (Request::Checkout { event: 0, .. }, true) => &["commits", "commits: contested checkouts"],
+                (Request::Checkout { .. }, true) => &["commits", "commits: other checkouts"],
+                (Request::Refund { .. }, true) => &["commits", "commits: refunds"],
+                (Request::Checkout { .. }, false) => &["refusals", "refusals: checkouts"],
+                (Request::Refund { .. }, false) => &["refusals", "refusals: refunds"],
+                (Request::Read { .. }, _) => &["reads"],
             };
-            for kind in kinds.into_iter().filter(|_| arrival >= WARM_UP) {
+            for &kind in kinds.iter().filter(|_| arrival >= WARM_UP) {
                 let latency = self.clock.now() - (start + arrival);
                 tally.borrow_mut().latencies.entry(kind).or_default().push(latency);
             }
@@ -205,18 +232,22 @@ impl Fan {
 
     /// Returns whether there was anything to commit.
     async fn send(&mut self, request: Request) -> Result<bool> {
-        self.ask("BEGIN", &[]).await?;
         let commits = match request {
             Request::Checkout { order, account, event, seat } => {
                 self.checkout(order, account, event, seat).await?
             }
             Request::Refund { seat } => self.refund(seat).await?,
+            Request::Read { account } => {
+                self.ask("SELECT balance FROM wallets WHERE account_id = $1", &[account]).await?;
+                return Ok(false);
+            }
         };
         self.ask(if commits { "COMMIT" } else { "ROLLBACK" }, &[]).await?;
         Ok(commits)
     }
 
     async fn checkout(&mut self, order: i64, account: i64, event: i64, seat: i64) -> Result<bool> {
+        self.ask("BEGIN", &[]).await?;
         let take = "UPDATE seats SET order_id = $1
             WHERE event_id = $2 AND seat_no BETWEEN $3 AND $4 AND order_id IS NULL RETURNING price";
         let total = self.ask(take, &[order, event, seat, seat + 1]).await?.iter().sum();
@@ -231,6 +262,7 @@ impl Fan {
     }
 
     async fn refund(&mut self, seat: i64) -> Result<bool> {
+        self.ask("BEGIN", &[]).await?;
         let find = "SELECT coalesce(order_id, 0) FROM seats WHERE event_id = 0 AND seat_no = $1 FOR UPDATE";
         let order = self.ask(find, &[seat]).await?[0];
         if order > 0 {
@@ -280,6 +312,8 @@ impl Tally {
                 "messages from checkers"
             }
             Message::Read(_) => "lookups",
+            Message::ToRouter(ToRouter::GetSnapshot { .. }) => "requests to routers for snapshots",
+            Message::FromRouter(FromRouter::Batch(_)) => "batches from routers",
             Message::Replication(_) => "messages between replicas",
             Message::FromJournal(_) => "messages from journals to routers",
             Message::ToSequencer(_) => "messages to the sequencer",
