@@ -76,7 +76,7 @@ impl Sessions {
         });
         cursor.place = cursor.place.max(after);
         cursor.limit_bytes = consumed_bytes.saturating_add(window_bytes);
-        cursor.topology_version = topology_version;
+        (cursor.may_replay, cursor.topology_version) = (may_replay, topology_version);
         cursor.expires = now + config.session_lease;
     }
 

@@ -214,6 +214,8 @@ impl Shrinker {
             window_bytes: count 512..=8_192,
             renew_interval: millis 100..=500,
             least_patience: millis 1..=10,
+            cuts_between_races: count 8..=64,
+            worthwhile_lead: millis 0..=1,
             storage_report_interval: millis 40..=200,
         }
     }

@@ -5,10 +5,11 @@
 //! stops polling stops its routers, and is replayed later what it missed.
 //!
 //! ```text
-//! Subscriber ── Subscription ── Feed (one for each shard) ── home session, and at times a backup
+//! Subscriber ── Subscription ── Feed (one for each shard) ── main session, and at times a backup
 //! ```
 
 mod feed;
+mod race;
 mod routers;
 mod session;
 mod snapshots;
@@ -33,6 +34,10 @@ pub struct Config {
     pub least_patience: Duration,
     /// …and no later than this, which must be more than the time between an idle cluster's cuts.
     pub most_patience: Duration,
+    /// About how many cuts go by between two races of a stream's router against its twin.
+    pub cuts_between_races: u32,
+    /// A stream leaves home for a router that is this much earlier, and returns once it gains only half.
+    pub worthwhile_lead: Duration,
     /// While one request for a snapshot is in flight, the next waits this long for company.
     pub snapshot_spacing: Duration,
     pub checker_report_interval: Duration,
@@ -46,6 +51,8 @@ impl Default for Config {
             renew_interval: Duration::from_secs(1),
             least_patience: Duration::from_millis(10),
             most_patience: Duration::from_millis(250),
+            cuts_between_races: 256,
+            worthwhile_lead: Duration::from_millis(2),
             snapshot_spacing: Duration::from_micros(500),
             checker_report_interval: Duration::from_millis(50),
             storage_report_interval: Duration::from_millis(400),
@@ -170,6 +177,7 @@ impl Subscriber {
     pub fn metrics(&self) -> Vec<(String, u64)> {
         vec![
             ("subscriber_switches_total".into(), self.routers.switches),
+            ("subscriber_moves_total".into(), self.routers.moves),
             ("subscriber_received_bytes_total".into(), self.routers.received_bytes),
             ("subscriber_gaps_total".into(), self.routers.gaps),
             ("subscriber_snapshot_hedges_total".into(), self.snapshots.hedges),
@@ -222,7 +230,7 @@ impl Subscriber {
         let Some(feed) = feeds.find(|feed| feed.has_session(batch.session)) else { return };
         self.newest = self.newest.max((batch.through, batch.throttled));
         self.next_search = context.now + self.routers.config.renew_interval;
-        feed.receive(batch, &mut self.routers, context.now);
+        feed.receive(batch, &mut self.routers, context);
     }
 
     fn receive_snapshot(&mut self, request: u64, epoch: Epoch, now: Time) {

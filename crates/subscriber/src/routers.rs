@@ -13,13 +13,14 @@ pub struct Routers {
     /// Sessions to be closed at the end of this turn.
     farewells: Vec<(NodeId, u64)>,
     pub switches: u64,
+    pub moves: u64,
     pub gaps: u64,
     pub received_bytes: u64,
 }
 
 impl Routers {
     pub fn new(topology: Arc<Topology>, config: Config) -> Routers {
-        Routers { config, topology, farewells: Vec::new(), switches: 0, gaps: 0, received_bytes: 0 }
+        Routers { config, topology, farewells: Vec::new(), switches: 0, moves: 0, gaps: 0, received_bytes: 0 }
     }
 
     pub fn all(&self) -> impl Iterator<Item = NodeId> {
@@ -30,15 +31,19 @@ impl Routers {
         &self.topology.shards.get(key).1
     }
 
+    /// Those of `key` that are not being drained.
+    pub fn staying(&self, key: &[u8]) -> impl Iterator<Item = NodeId> + Clone {
+        let stays = |router: &NodeId| self.topology.nodes.get(router).is_some_and(|spec| !spec.draining);
+        self.of_shard(key).iter().copied().filter(stays)
+    }
+
     /// The router of `key` that `me` uses when all is well. Neighbouring ids, such as the replicas
     /// of one range, get different ones.
     pub fn home(&self, key: &[u8], me: NodeId) -> Option<NodeId> {
-        let routers = self.of_shard(key);
-        let stays = |router: &&NodeId| self.topology.nodes.get(router).is_some_and(|spec| !spec.draining);
-        let staying = routers.iter().filter(stays);
+        let mut staying = self.staying(key);
         match staying.clone().count() as u64 {
-            0 => routers.first().copied(),
-            count => staying.clone().nth((me.0 % count) as usize).copied(),
+            0 => self.of_shard(key).first().copied(),
+            count => staying.nth((me.0 % count) as usize),
         }
     }
 

@@ -33,6 +33,10 @@ impl Session {
         }
     }
 
+    pub fn allow_replay(&mut self) {
+        (self.may_replay, self.renew_at) = (true, Time::ZERO);
+    }
+
     /// Speaks only when the lease or the credit needs it, and returns when the lease next does.
     pub fn renew(
         &mut self,
