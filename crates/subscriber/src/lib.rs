@@ -36,7 +36,7 @@ pub struct Config {
     pub most_patience: Duration,
     /// About how many cuts go by between two races of a stream's router against its twin.
     pub cuts_between_races: u32,
-    /// A stream leaves home for a router that is this much earlier, and returns once it gains only half.
+    /// A router is left for one that is this much earlier. A stream goes home once it gains only half.
     pub worthwhile_lead: Duration,
     /// While one request for a snapshot is in flight, the next waits this long for company.
     pub snapshot_spacing: Duration,
@@ -215,7 +215,6 @@ impl Subscriber {
         let feeds = self.subscriptions.values_mut().flat_map(Subscription::feeds);
         let streams = feeds.map(|feed| feed.tick(&mut self.routers, context)).min().unwrap_or(Time::NEVER);
         self.routers.send_farewells(context);
-        // A snapshot is of no use before the stream reaches it, so ask whoever serves the stream.
         let serving = self.subscriptions.values().find_map(Subscription::serving_router);
         let snapshots = self.snapshots.tick(serving, &self.routers, context);
         if let Some(topology) = self.proposal.take() {

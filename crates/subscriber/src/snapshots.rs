@@ -2,6 +2,10 @@
 //!
 //! Invariant: a ticket is answered only by a request that left after the ticket was issued. That is
 //! what makes a read see every commit that was acknowledged before it began.
+//!
+//! Any router will do. We begin with the one that serves our stream, and send a copy of a request to
+//! another now and then. A router that overtakes a request with a head start is asked from then on,
+//! until there is a lull. With no requests to overtake we could not tell if it became slow itself.
 
 use crate::Config;
 use crate::routers::{Patience, Routers};
@@ -10,11 +14,15 @@ use protocol::{Context, NodeId, Time};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// Beyond this many, new tickets wait for an answer or for the next hedge.
 const MOST_IN_FLIGHT: usize = 8;
 /// Beyond this many the oldest request is forgotten, and a later one answers its tickets.
 const MOST_REMEMBERED: usize = 64;
+/// One request in this many is copied.
+const TRIAL_ODDS: u32 = 32;
+const LULL: Duration = Duration::from_secs(1);
 
 struct Request {
     number: u64,
@@ -36,6 +44,10 @@ pub struct Snapshots {
     issued_to_owner: u64,
     answered: u64,
     in_flight: VecDeque<Request>,
+    /// The last to have overtaken another.
+    quickest: Option<NodeId>,
+    /// When a request was last copied.
+    tried_at: Time,
     /// When to ask another router, if nothing is answered first.
     hedge_at: Time,
     patience: Patience,
@@ -52,6 +64,8 @@ impl Snapshots {
             issued_to_owner: 0,
             answered: 0,
             in_flight: VecDeque::new(),
+            quickest: None,
+            tried_at: Time::ZERO,
             hedge_at: Time::NEVER,
             patience: Patience::default(),
             misses: 0,
@@ -70,7 +84,11 @@ impl Snapshots {
     }
 
     pub fn answer(&mut self, number: u64, now: Time) -> Option<Answered> {
-        let &Request { ticket, sent, .. } = self.in_flight.iter().find(|request| request.number == number)?;
+        let &Request { ticket, sent, router, .. } =
+            self.in_flight.iter().find(|request| request.number == number)?;
+        if self.in_flight[0].sent + self.config.worthwhile_lead < sent {
+            self.quickest = Some(router);
+        }
         self.patience.observe(now - sent, &self.config);
         self.in_flight.retain(|request| request.ticket > ticket);
         self.misses = 0;
@@ -86,7 +104,7 @@ impl Snapshots {
         }
     }
 
-    pub fn tick(&mut self, preferred: Option<NodeId>, routers: &Routers, context: &mut Context) -> Time {
+    pub fn tick(&mut self, serving: Option<NodeId>, routers: &Routers, context: &mut Context) -> Time {
         let now = context.now;
         if now >= self.hedge_at {
             // Each is tried before any is tried again, for a whole machine of them may be out of reach.
@@ -111,7 +129,15 @@ impl Snapshots {
             return due.min(self.hedge_at);
         }
         self.hedge_at = self.hedge_at.min(self.next_hedge(now));
-        self.send(preferred.or_else(|| routers.all().choose(&mut context.random)), context);
+        self.quickest.take_if(|_| now - self.tried_at > LULL);
+        let quickest = routers.all().find(|router| Some(*router) == self.quickest);
+        let router = quickest.or(serving).or_else(|| routers.all().choose(&mut context.random));
+        self.send(router, context);
+        if self.in_flight.len() > 1 && context.random.random_ratio(1, TRIAL_ODDS) {
+            self.tried_at = now;
+            let others = routers.all().filter(|other| Some(*other) != router);
+            self.send(others.choose(&mut context.random), context);
+        }
         self.hedge_at
     }
 

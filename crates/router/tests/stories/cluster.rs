@@ -74,6 +74,9 @@ pub struct Cluster {
     pub frozen: BTreeSet<NodeId>,
     /// Messages from the first to the second are lost.
     pub severed: BTreeSet<(NodeId, NodeId)>,
+    /// What they send takes this many milliseconds longer.
+    pub slow: BTreeMap<NodeId, u64>,
+    delayed: Vec<(Time, (NodeId, NodeId, Message))>,
     appends: u64,
 }
 
@@ -94,6 +97,8 @@ impl Cluster {
             in_flight: Vec::new(),
             frozen: BTreeSet::new(),
             severed: BTreeSet::new(),
+            slow: BTreeMap::new(),
+            delayed: Vec::new(),
             appends: 0,
         };
         cluster.seed.clone().nodes.keys().chain([&GATEWAY]).for_each(|node| cluster.boot(*node));
@@ -150,7 +155,9 @@ impl Cluster {
     }
 
     pub fn metric(&self, node: NodeId, name: &str) -> u64 {
-        self.servers[&node].report().metrics.into_iter().find(|(found, _)| found == name).expect(name).1
+        let listening = || self.listeners[&node].subscriber.metrics();
+        let metrics = self.servers.get(&node).map_or_else(listening, |server| server.report().metrics);
+        metrics.into_iter().find(|(found, _)| found == name).expect(name).1
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -226,9 +233,12 @@ impl Cluster {
                     None => self.listeners.get_mut(&node).unwrap().tick(context),
                 };
                 self.wakes.insert(node, wake);
-                self.in_flight.extend(context.outbox.drain(..).map(|(to, message)| (node, to, message)));
+                let leaves = self.now + Duration::from_millis(self.slow.get(&node).copied().unwrap_or(0));
+                self.delayed
+                    .extend(context.outbox.drain(..).map(|(to, message)| (leaves, (node, to, message))));
             }
         }
+        self.in_flight.extend(self.delayed.extract_if(.., |(leaves, _)| *leaves <= self.now).map(|it| it.1));
     }
 
     fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {

@@ -115,6 +115,53 @@ fn a_frozen_router_costs_its_subscribers_little_and_gets_them_back() {
 }
 
 #[test]
+fn a_slow_router_is_left_once_and_gets_its_subscribers_back() {
+    let mut cluster = Cluster::start();
+    let moves = |cluster: &Cluster| STORAGE.map(|node| cluster.metric(node, "subscriber_moves_total"));
+    cluster.slow.insert(SHARDS[0][0], 1);
+    cluster.sell_for(2000);
+    assert_eq!(moves(&cluster), [0, 0, 0]);
+    cluster.slow.insert(SHARDS[0][0], 5);
+    cluster.sell_for(2000);
+    let batches = |cluster: &Cluster| SHARDS[0].map(|router| cluster.metric(router, "router_batches_total"));
+    let before = batches(&cluster);
+    cluster.sell_for(4000);
+    let after = batches(&cluster);
+    assert!(8 * (after[0] - before[0]) < after[1] - before[1], "from {before:?} to {after:?}");
+    assert_eq!(moves(&cluster), [1, 0, 1]);
+    cluster.slow.clear();
+    cluster.sell_for(2000);
+    assert_eq!(moves(&cluster), [2, 0, 2]);
+    wait_until_storage_agrees(&mut cluster, 10_000);
+}
+
+#[test]
+fn a_laggard_is_replayed_by_the_router_that_it_moved_to() {
+    let mut cluster = with_small_routers();
+    cluster.slow.insert(SHARDS[0][0], 5);
+    cluster.sell_for(1000);
+    cluster.listener(STORAGE[0]).polls = false;
+    cluster.sell_for(1000);
+    assert_eq!(cluster.metric(SHARDS[0][1], "router_laggards"), 1);
+    cluster.listener(STORAGE[0]).polls = true;
+    wait_until_storage_agrees(&mut cluster, 2000);
+}
+
+#[test]
+fn snapshots_go_around_a_shard_whose_routers_are_both_slow() {
+    let mut cluster = Cluster::start();
+    cluster.slow.extend(SHARDS[0].map(|router| (router, 6)));
+    cluster.slow.extend(SHARDS[1].map(|router| (router, 1)));
+    let mut unanswered = 0;
+    for _ in 0..2000 {
+        let listener = cluster.listener(GATEWAY);
+        unanswered = listener.subscriber.request_snapshot() - listener.snapshot.unwrap_or_default().0;
+        cluster.run_for(1);
+    }
+    assert!(unanswered < 6, "{unanswered} tickets wait, one for each millisecond");
+}
+
+#[test]
 fn an_epoch_larger_than_the_ring_is_sent_in_parts_and_resumed_at_the_twin() {
     let mut cluster = with_small_routers();
     let keys: Vec<_> = (0..2000u16).map(u16::to_be_bytes).collect();
