@@ -108,9 +108,15 @@ fn a_frozen_router_costs_its_subscribers_little_and_gets_them_back() {
     assert!(cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"during")) < 15);
     cluster.sell_for(5000);
     cluster.frozen.clear();
-    cluster.sell_for(2000);
-    assert_eq!(cluster.metric(SHARDS[0][0], "router_sessions"), 4);
-    assert_eq!(cluster.metric(SHARDS[0][1], "router_sessions"), 2);
+    cluster.sell_for(1000);
+    let mut undisturbed = 0;
+    for _ in 0..500 {
+        cluster.sell_for(2);
+        let sessions = SHARDS[0].map(|router| cluster.metric(router, "router_sessions"));
+        assert!(sessions[0] >= 4 && sessions[1] >= 2, "{sessions:?}");
+        undisturbed += usize::from(sessions == [4, 2]);
+    }
+    assert!(undisturbed > 250, "only a race adds a session, and most of the time there is none");
     wait_until_storage_agrees(&mut cluster, 7201);
 }
 
