@@ -49,6 +49,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The switch](the-switch.md): one connection for each pair of machines
 - [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
 - [Starved machines](starved-machines.md): where a round trip goes on a wide cluster, and a budget that could not count
+- [Slow routers](slow-routers.md): streams race the twin now and then, and snapshots go to whoever overtakes
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
 - [Processor time](processor-time.md): a flat profile, and the turns that were too long
 

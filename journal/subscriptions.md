@@ -16,7 +16,7 @@ two that were a moment apart never met, and 1.9 times as much was built.) With e
 **The home session never closes.** When a stream falls silent, the subscriber opens a second session at the twin, takes batches from
 whichever is ahead, and closes the second once home has drawn level. Moving over outright would need a second mechanism to move back,
 and every pause of the sequencer, which looks the same, would reshuffle the load. Here a false alarm costs three messages, so the alarm
-can be as short as 10 ms.
+can be as short as 10 ms. (Streams do now move, when a router is [slow and not silent](slow-routers.md).)
 
 **Large epochs go in parts.** A batch was first a whole number of epochs. A 170 MB commit took longer to send than the alarm, so it was
 sent again to each new session: 470 GB in all, with routers at 4 to 5 GB. A 35 MB commit cost 666 MB. Now a place in the stream is an
