@@ -4,7 +4,7 @@ use crate::Transaction;
 use crate::inquiry::Inquiry;
 use crate::transaction::State;
 use protocol::message::check::{Claim, ClaimMode};
-use protocol::{Key, NodeId, TransactionId};
+use protocol::{Key, NodeId};
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -129,7 +129,8 @@ impl Transaction {
     pub(crate) fn leave_unwanted_places(&self, state: &mut State) {
         state.places.ahead = None;
         if state.places.queued > 0 {
-            self.leave(state.id, state.places.remove_if(|_, place| place.held.is_none()));
+            let left = state.places.remove_if(|_, place| place.held.is_none());
+            self.leave(state, left);
         }
     }
 
@@ -140,22 +141,26 @@ impl Transaction {
             let is_row = key.table() != Some(protocol::TableId::OUTCOMES);
             is_row && place.held != Some(ClaimMode::Share) && writes.get(key).is_none()
         });
-        self.leave(state.id, left);
+        self.leave(state, left);
     }
 
     pub(crate) fn leave_place(&self, key: &Key) {
-        let mut state = self.state();
-        self.leave(state.id, state.places.remove_if(|other, _| other == key));
+        let state = &mut *self.state();
+        let left = state.places.remove_if(|other, _| other == key);
+        self.leave(state, left);
     }
 
-    fn leave(&self, id: TransactionId, places: BTreeMap<NodeId, Vec<Key>>) {
+    fn leave(&self, state: &mut State, places: BTreeMap<NodeId, Vec<Key>>) {
+        // The lease goes with the last place, so that the transaction's end needs no second message.
+        if !places.is_empty() && state.places.is_empty() {
+            return self.leave_all_places(state);
+        }
         for (checker, keys) in places {
-            self.database.checkers(|checkers| checkers.release(id, checker, keys));
+            self.database.checkers(|checkers| checkers.release(state.id, checker, keys));
         }
     }
 
-    pub(crate) fn leave_all_places(&self) {
-        let mut state = self.state();
+    pub(crate) fn leave_all_places(&self, state: &mut State) {
         if state.places.activity.take().is_some() {
             self.database.checkers(|checkers| checkers.end_lease(state.id, |_| false));
         }

@@ -367,7 +367,7 @@ impl Transaction {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        self.leave_all_places();
+        self.leave_all_places(&mut self.state());
     }
 }
 
