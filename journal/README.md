@@ -14,6 +14,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Hot rows](hot-rows.md): from an abort storm to 14,000 commits a second on one row
 - [Claims](claims.md): on every write, and beside the read
 - [Hand-overs](hand-overs.md): the queue for a pair of seats at the target, in simulated time, and the collapse when it cannot keep up
+- [A checker that is behind](a-checker-that-is-behind.md): a window for each checker, and deadlocks that were not
 - [The hot checker](the-hot-checker.md): one slot for each key, and three checkers in place of five
 - [Round trips](round-trips.md): what a checkout waits for on separate machines
 - [Fewer hops](fewer-hops.md): followers that see for themselves what is committed, and the waits between hops

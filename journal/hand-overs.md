@@ -50,11 +50,38 @@ three seeds, of 20 simulated seconds each. *Frozen* means that every process sto
 **So the target needs round trips of less than about 4 ms.** At 4.5 ms it is missed before any processor is busy. Without
 contention the p99 there would be 60 ms, or 88 with freezes.
 
+## Following a row
+
+A refund waited four times between its snapshot and its check. Three of those reads truly depend on one another.
+
+| statement | waited for | now also fetches |
+|---|---|---|
+| the seat, `FOR UPDATE` | its row and its claim | |
+| both seats | the second's row and claim | the order, whose key was in the seat |
+| the order | its row and its claim, and now only the claim | the wallet, whose key was in the order |
+| the wallet | its row, and now nothing | |
+
+Reading ahead now also learns which keys follow from the first row that a statement finds, and fetches them before that row is
+locked. So a refund takes 10.5 round trips, and its hold is one shorter. That costs 0.08 more lookups for each commit, for rows
+that change while a waiter waits. A checkout stays at 9.5: the account is first named by the statement that needs its wallet.
+
+The p99 of commits in ms, at 150,000 a second, for three seeds. The second column includes [fewer messages](a-checker-that-is-behind.md),
+which alone gave under 1 ms.
+
+| round trip | before | after | frozen, before | after |
+|---|---|---|---|---|
+| 3 ms | 70, 70, 71 | 67, 67, 67 | 80, 80, 77 | 76, 78, 75 |
+| 4.5 ms | 101, 101, 101 | 96, 95, 95 | 106, 106, 106 | 101, 101, 101 |
+| 6 ms | 132, 132, 132 | 125, 124, 124 | 138, 138, 136 | 130, 130, 129 |
+| 7.5 ms | 165, 165, 163 | 155, 154, 154 | 170, 171, 170 | 160, 161, 160 |
+
 ## Rejected on paper
 
 - **Handing over before the receipt.** The holder may still go void, and the waiter's client would have seen its write.
 - **Not waiting for a later statement's claim**, or claiming the rows that reading ahead predicts. Each would take a round
   trip out of a refund's hold. The first turns waits into 40001, and the second can deadlock transactions that would not.
+  A claim that gives way to anyone cannot, but its holder may hear too late that it has. Following rows saves the same round trip.
+- **Reading the neighbouring seat ahead.** Its claim takes that round trip anyway, beside the read of the order.
 - **Claiming before the snapshot has come.** It saves a round trip of latency and adds more than one to every hold.
 
 More than half of a hold is the way from the journal to the stream. That is where the next round trip has to come from, and
@@ -103,11 +130,10 @@ long, so it is the first questions that count. With 500 ms in place of 800 and 4
 **The price** is that a deadlock, or a lost reply, can take 400 ms to notice at each step, and 800 at a waiter that holds
 nothing. It was 100. A silent checker is still given up after 2 s.
 
-**The collapse is further off, and not gone.** In the last row the checker could handle only two thirds of the messages
+**The collapse was further off, and not gone.** In the last row the checker could handle only two thirds of the messages
 that the requests need with no repeats at all, and then next to nothing commits. The gate for new transactions does not
 know which checker they will want. We did not bound a key's queue. Clients retry 40001 at once, so a refusal would free no
 connection and cost more messages than waiting now does, and many sessions queueing for one row would get errors that
-PostgreSQL does not give. A refresh still drops a reply that takes more than 100 ms.
+PostgreSQL does not give.
 
-The machines also saw 211 deadlocks, although peak takes its rows in order. We have not found why. Claims that lapse when
-renewals are 400 ms late would do it: a refund then holds the second seat, and a checkout the first.
+[A later page](a-checker-that-is-behind.md) ends the collapse, and explains the 211 deadlocks that the machines saw.
