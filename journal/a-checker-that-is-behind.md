@@ -19,7 +19,7 @@ There were two causes. Each now has a test, in which the old code gives 40P01.
   ever any more, so the rule that gave only a row's first wait free of charge is gone.
 - **A chain can be out of date.** A transaction that lost or left its place, and queued again, stood behind one whose chain
   still named it. That needs no fault: a rollback to a savepoint will do. Now a cycle must appear twice over in the chain,
-  which takes a real one.
+  which takes a real one. A review found that the chain of a deadlock that has just ended passes that test, so it must also last 300 ms.
 
 With these fixes and nothing to prevent the collapse, three collapsed runs had 0, 0 and 1 deadlocks. We did not trace that one.
 It may be two deltas that had both fallen back to exclusive claims.
@@ -57,7 +57,11 @@ No run after the change had an error of any kind. The rows at 14 ms use the [ear
 
 ## Wrong guesses
 
-Each figure is one run at 14 ms and 3 µs, before the second release was removed.
+The first window could starve its waiters, as a review showed: claims that need not wait took all of the room, and a free row took
+29 s. Now 8 are let in for each round trip regardless. The table is from before that. One seed of each row for 3 and 5 µs, run again
+with and without it, moved by at most 4,000.
+
+Each figure below is one run at 14 ms and 3 µs, before the second release was removed.
 
 - **That a window would be enough.** With 16 questions and 50 ms it made 34,000, against 4,000 with none. `FOR UPDATE` needs its
   turn even at a row that it then leaves alone, so a queue moves by one for each round trip *to the checker*. A lag of 50 ms made
@@ -68,7 +72,10 @@ Each figure is one run at 14 ms and 3 µs, before the second release was removed
 
 ## The price, and what is left
 
-A deadlock takes one more round of the cycle to find. A waiter that holds nothing may ask only after 800 ms, or 3.2 s in a crowd,
+The window cannot tell a busy checker from a distant one. If an idle checker is 30 ms away and lookups are quick, a gateway thread
+makes only some hundreds of first claims a second there.
+
+A deadlock takes one more round of the cycle to find: about 4 s for a ring of ten. A waiter that holds nothing may ask only after 800 ms, or 3.2 s in a crowd,
 and so long can a lost reply go unnoticed.
 
 Far beyond the checker's capacity the others still wait, as the rows for 5 µs show. The benchmark's clients share their

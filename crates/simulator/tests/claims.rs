@@ -4,8 +4,9 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all, select, try_join_all};
 use protocol::message::check::ToChecker;
 use protocol::row::Columns;
-use protocol::{Key, Message, Node, Role, TableId};
+use protocol::{Key, Message, Node, Role, TableId, Time};
 use simulator::Cluster;
+use simulator::network::{Disturbance, Effect};
 use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
@@ -173,4 +174,57 @@ fn large_commits_take_turns() {
         }
     };
     cluster.block_on(select(pin!(join_all((0..=255).step_by(8).map(commit))), pin!(watch)));
+}
+
+#[test]
+fn a_victim_that_tries_again_from_a_savepoint_is_in_no_deadlock() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let [older, younger] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(async {
+        write(&older, 1).await.unwrap();
+        write(&younger, 2).await.unwrap();
+        let savepoint = younger.savepoint();
+        write(&younger, 3).await.unwrap();
+        let wait = async {
+            write(&older, 3).await.unwrap();
+            clock.sleep(Duration::from_secs(1)).await;
+            drop(older);
+        };
+        let come_back = async {
+            assert_eq!(write(&younger, 1).await, Err(Error::Deadlock(key(1))));
+            younger.rollback_to(savepoint);
+            clock.sleep(Duration::from_millis(10)).await;
+            younger.begin_statement();
+            write(&younger, 3).await
+        };
+        assert_eq!(join(wait, come_back).await.1, Ok(()));
+    });
+}
+
+#[test]
+fn a_newcomer_is_not_starved_by_those_who_pass_the_window() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let row = |number: u8| [Key::new(0, TableId::FIRST_FOR_SQL, &[number])];
+    let newcomer = database.begin(Isolation::Snapshot);
+    cluster.block_on(newcomer.snapshot()).unwrap();
+    let checker = database.topology().checkers.get(&row(0)[0]).1.unwrap().node;
+    let (to, by) = (vec![newcomer.id().gateway], Duration::from_millis(30));
+    let slow = Disturbance { from: vec![checker], to, effect: Effect::Slow { by }, until: Time::NEVER };
+    cluster.world.network.disturb(slow);
+    let pass = async |number: u8| {
+        clock.sleep(by * number.into() / 100).await;
+        for _ in 0..100 {
+            let wait = Wait::For(Duration::from_secs(10));
+            database.begin(Isolation::Snapshot).lock(&row(number), LockMode::Write, wait).await.unwrap();
+        }
+    };
+    let wait = async {
+        clock.sleep(Duration::from_secs(1)).await;
+        let began = clock.now();
+        newcomer.lock(&row(0), LockMode::Write, Wait::Forever).await.unwrap();
+        assert!(clock.now() - began < 5 * by, "a free row took {:?}", clock.now() - began);
+    };
+    cluster.block_on(join(join_all((1..100).map(pass)), wait));
 }

@@ -24,8 +24,8 @@ struct Vigil<'a> {
     /// Then nobody waits for it but in this queue, and it can be in no deadlock that others will not find.
     holds_nothing: bool,
     is_known_to_queue: bool,
-    /// It has met itself in its chain, which may be a deadlock.
-    is_suspicious: bool,
+    /// How long it had waited when it began to meet itself in its chain, which may be a deadlock.
+    suspicious_from: Option<Duration>,
     inquiry: Inquiry,
 }
 
@@ -40,7 +40,7 @@ impl Vigil<'_> {
     /// How long to leave a question that was asked after waiting for `waited`. Deadlocks and losses are
     /// found only by asking.
     fn gap(&self, waited: Duration, is_at_ease: bool, database: &Database) -> Duration {
-        match (self.is_suspicious, is_at_ease) {
+        match (self.suspicious_from.is_some(), is_at_ease) {
             (true, _) => self.config.ask_again_after,
             // Still within the time after which an idle transaction's claims lapse.
             (false, true) if self.inquiry.is_one_of_a_crowd(database) => 32 * self.config.ask_again_after,
@@ -123,7 +123,7 @@ impl Transaction {
             unanswered: Duration::ZERO,
             holds_nothing: self.state().places.held() == 0,
             is_known_to_queue: came_back,
-            is_suspicious: false,
+            suspicious_from: None,
             inquiry,
         };
         let mut patience = if wait == Wait::No { Patience::None } else { patient };
@@ -139,8 +139,7 @@ impl Transaction {
                 }
                 Some(Reply::Blocked { key, chain }) => {
                     (vigil.unanswered, vigil.is_known_to_queue) = (Duration::ZERO, true);
-                    vigil.is_suspicious = chain.contains(&self.id());
-                    self.wait_behind(key, chain)?;
+                    self.wait_behind(key, chain, &mut vigil)?;
                     patient
                 }
                 _ => Patience::None,
@@ -207,12 +206,15 @@ impl Transaction {
     }
 
     /// Fails if it is no use. Otherwise those who wait for this transaction will hear of the chain.
-    fn wait_behind(&self, key: Key, chain: Vec<TransactionId>) -> Result<()> {
+    fn wait_behind(&self, key: Key, chain: Vec<TransactionId>, vigil: &mut Vigil) -> Result<()> {
         // The checker may be as cut off as we are, and our other claims hold up the rest.
         if !self.database.hears_the_cluster() {
             return Err(Error::Unavailable("the stream"));
         }
-        if is_victim(self.id(), &chain) {
+        let since = vigil.suspicious_from.unwrap_or(vigil.waited);
+        vigil.suspicious_from = chain.contains(&self.id()).then_some(since);
+        // The chain of a deadlock that has just ended lives on until it is next renewed.
+        if is_victim(self.id(), &chain) && vigil.waited - since >= 3 * vigil.config.renew_claims_every {
             return Err(Error::Deadlock(key));
         }
         self.database.set_chain(self.id(), chain);

@@ -61,7 +61,7 @@ impl Transaction {
             match fate {
                 Fate::Committed(epoch) => return Ok(Some(epoch)),
                 Fate::Unknown => return Err(Error::OutcomeUnknown),
-                Fate::Void | Fate::Refused(Refusal::Late) => voids += 1,
+                Fate::Void => voids += 1,
                 Fate::Refused(Refusal::Changed(key)) if can_validate && self.only_adds_to(&key) => {
                     // The row was replaced. Its place in the queue keeps that from happening again.
                     let changed = self.claim(&[&key], ClaimMode::Add, Wait::Forever).await?;
@@ -86,6 +86,7 @@ impl Transaction {
                     obstacle = Error::Conflict(key);
                 }
                 Fate::Refused(refusal) => {
+                    voids += u32::from(refusal == Refusal::Late);
                     self.database.sleep(pause).await;
                     pause = (2 * pause).min(config.ask_again_after);
                     obstacle = if let Refusal::Pending(key) = refusal {

@@ -37,6 +37,8 @@ pub struct Window {
     crowded: u8,
     /// The latest question that was asked only to hear how far the checker has got.
     ping: u64,
+    /// How many have been let in since then.
+    admitted: usize,
     /// Counted in reviews, so that our own pauses are not held against the checker.
     silent_for: Duration,
     /// At most one for each transaction.
@@ -82,13 +84,16 @@ impl Window {
         self.crowded > 0
     }
 
-    /// Lets in as many as there is room for. Returns the number of a ping, if one is to be sent.
+    /// Lets in as many as there is room for. Those who need not wait may take all of it, so a few are let
+    /// in for each round trip regardless. Returns the number of a ping, if one is to be sent.
     pub fn admit(&mut self) -> Option<u64> {
-        let room = self.room() as usize;
+        let is_round_over = self.has_read(self.ping);
+        let owed = if is_round_over { (NARROWEST as usize).saturating_sub(self.admitted) } else { 0 };
+        let room = owed.max(self.room() as usize);
         let live = std::iter::from_fn(|| self.waiting.pop_front()).filter(|sender| !sender.is_abandoned());
-        live.take(room).for_each(|sender| sender.send(Opening::Room));
-        (room == 0 && self.has_waiters() && self.has_read(self.ping)).then(|| {
-            self.ping = self.next_question();
+        self.admitted += live.take(room).map(|sender| sender.send(Opening::Room)).count();
+        (is_round_over && self.has_waiters()).then(|| {
+            (self.ping, self.admitted) = (self.next_question(), 0);
             self.ping
         })
     }
@@ -98,8 +103,9 @@ impl Window {
         self.tolerable_latency = usual_lookup + TOLERABLE_LAG;
         self.crowded = if self.has_waiters() { 10 } else { self.crowded.saturating_sub(1) };
         if self.has_waiters() && self.read_lately[0] == 0 {
-            // The ping may have been lost.
-            (self.ping, self.silent_for) = (0, self.silent_for + PERIOD);
+            // The ping may have been lost. Another is sent, but a silent checker is owed nobody.
+            (self.ping, self.admitted) = (0, NARROWEST as usize);
+            self.silent_for += PERIOD;
         }
         self.read_lately = [0, self.read_lately[0]];
         if self.silent_for + PERIOD >= patience {
