@@ -4,6 +4,7 @@
 //! grant leaves an intent, and an intent is dropped only when the stream has turned it into history,
 //! when the verdict rule has made it void, or when its gateway says that it was never sent.
 
+mod backlog;
 mod claims;
 mod history;
 mod huge;
@@ -12,6 +13,7 @@ mod keys;
 mod recent;
 mod traces;
 
+use backlog::Backlog;
 use claims::{Claim, Claims};
 use history::{History, Values};
 use huge::Huge;
@@ -79,6 +81,7 @@ pub struct Checker {
     /// Attempts that hold intents but are not yet granted, in order of arrival.
     undecided: Vec<AttemptId>,
     huge: Huge,
+    backlog: Backlog,
     detours: Detours,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
     refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
@@ -109,6 +112,7 @@ impl Checker {
             claims: Claims::new(config.lease, config.max_pending),
             undecided: Vec::new(),
             huge: Huge::default(),
+            backlog: Backlog::default(),
             detours: Detours::default(),
             refreshes: Vec::new(),
             progressed: false,
@@ -338,7 +342,8 @@ impl Node for Checker {
                 context.send(from, FromChecker::Reply { id, reply: Reply::Picked(picks) });
             }
             ToChecker::Ask { id, question: Question::Ping } => {
-                context.send(from, FromChecker::Reply { id, reply: Reply::Pong });
+                let reply = Reply::Pong { is_behind: self.backlog.is_standing };
+                context.send(from, FromChecker::Reply { id, reply });
             }
             ToChecker::Release { transaction, keys } => self.claims.release(transaction, keys),
             ToChecker::Renew(leases) => self.claims.renew(leases, context.now),
@@ -347,6 +352,7 @@ impl Node for Checker {
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         self.follow_stream(context);
+        self.backlog.observe(context);
         self.history.forget_some(&self.config);
         if std::mem::take(&mut self.streamed) {
             self.drop_void_intents();

@@ -40,6 +40,8 @@ pub trait Node {
 pub struct Context {
     pub me: NodeId,
     pub now: Time,
+    /// How long the turn before this one took.
+    pub last_turn: Duration,
     pub random: SmallRng,
     /// Asks for a turn from outside one: a finished sync, say, or a client with work to send.
     pub waker: Waker,
@@ -48,7 +50,8 @@ pub struct Context {
 
 impl Context {
     pub fn new(me: NodeId, seed: u64, waker: Waker) -> Context {
-        Context { me, now: Time::ZERO, random: SmallRng::seed_from_u64(seed), waker, outbox: Vec::new() }
+        let random = SmallRng::seed_from_u64(seed);
+        Context { me, now: Time::ZERO, last_turn: Duration::ZERO, random, waker, outbox: Vec::new() }
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {

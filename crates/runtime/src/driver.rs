@@ -115,6 +115,7 @@ impl<N: Node> Driver<N> {
             return Ok(alarm.wake_by(self.recovered, self.context.now, task)?);
         }
         let wanted = self.turn()?;
+        self.context.last_turn = Time::ZERO + self.started.elapsed() - self.context.now;
         self.due = wanted.max(self.context.now);
         if wanted <= self.context.now {
             wake_after_sockets(task);

@@ -34,6 +34,7 @@ mod world;
 pub use clock::Clock;
 pub use cluster::Cluster;
 pub use mutants::Mutant;
+pub use network::{Disturbance, Effect};
 pub use run::{Scenario, Summary, simulate};
 pub use sessions::contention::Contention;
 pub use trace::Verbosity;

@@ -272,7 +272,7 @@ impl World {
         let outbox = process.take_outbox();
         let answers = outbox.iter().filter(|(_, message)| matches!(message, Message::FromChecker(_))).count();
         let done = now + self.checker_message_cost * (questions + answers as u32);
-        process.busy_until = done;
+        (process.busy_until, process.context.last_turn) = (done, done - now);
         if process.sync_ends == Time::NEVER && process.device.as_ref().is_some_and(|disk| disk.is_syncing()) {
             let ends = now + self.dice.micros(self.sync_micros..=self.sync_micros * 4);
             process.sync_ends = ends;

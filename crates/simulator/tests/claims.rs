@@ -5,13 +5,13 @@ use futures_util::future::{join, join_all, select, try_join_all};
 use protocol::message::check::ToChecker;
 use protocol::row::Columns;
 use protocol::{Key, Message, Node, Role, TableId, Time};
-use simulator::Cluster;
-use simulator::network::{Disturbance, Effect};
+use simulator::{Cluster, Disturbance, Effect};
+
 use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
-use transaction::{Error, Isolation, LockMode, Transaction, Wait};
+use transaction::{Database, Error, Isolation, LockMode, Transaction, Wait};
 
 fn key(number: u8) -> Key {
     Key::new(number, TableId::FIRST_FOR_SQL, &[])
@@ -202,18 +202,42 @@ fn a_victim_that_tries_again_from_a_savepoint_is_in_no_deadlock() {
     });
 }
 
+/// Slows the replies about the keys of bucket 0.
+fn slow_checker(cluster: &mut Cluster, database: &Database, by: Duration) {
+    let probe = database.begin(Isolation::Snapshot);
+    cluster.block_on(probe.snapshot()).unwrap();
+    let from = vec![database.topology().checkers.get(&key(0)).1.unwrap().node];
+    let (to, effect) = (vec![probe.id().gateway], Effect::Slow { by });
+    cluster.world.network.disturb(Disturbance { from, to, effect, until: Time::NEVER });
+}
+
+fn row(number: u16) -> [Key; 1] {
+    [Key::new(0, TableId::FIRST_FOR_SQL, &number.to_be_bytes())]
+}
+
+#[test]
+fn a_checker_that_is_far_away_but_idle_holds_nobody_back() {
+    let mut cluster = Cluster::start();
+    let (database, clock, by) = (cluster.add_gateway(), cluster.clock(), Duration::from_millis(50));
+    slow_checker(&mut cluster, &database, by);
+    let lock = async |number: u16| {
+        clock.sleep(Duration::from_micros(500) * number.into()).await;
+        let (transaction, began) = (database.begin(Isolation::Snapshot), clock.now());
+        transaction.lock(&row(number), LockMode::Write, Wait::Forever).await.unwrap();
+        clock.now() - began
+    };
+    let waits = cluster.block_on(join_all((0..6000).map(lock)));
+    let longest = waits[4000..].iter().max().unwrap();
+    assert!(*longest < by * 3 / 2, "{longest:?}, after two seconds to open the window");
+}
+
 #[test]
 fn a_newcomer_is_not_starved_by_those_who_pass_the_window() {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
-    let row = |number: u8| [Key::new(0, TableId::FIRST_FOR_SQL, &[number])];
-    let newcomer = database.begin(Isolation::Snapshot);
-    cluster.block_on(newcomer.snapshot()).unwrap();
-    let checker = database.topology().checkers.get(&row(0)[0]).1.unwrap().node;
-    let (to, by) = (vec![newcomer.id().gateway], Duration::from_millis(30));
-    let slow = Disturbance { from: vec![checker], to, effect: Effect::Slow { by }, until: Time::NEVER };
-    cluster.world.network.disturb(slow);
-    let pass = async |number: u8| {
+    let by = Duration::from_millis(120);
+    slow_checker(&mut cluster, &database, by);
+    let pass = async |number: u16| {
         clock.sleep(by * number.into() / 100).await;
         for _ in 0..100 {
             let wait = Wait::For(Duration::from_secs(10));
@@ -222,7 +246,7 @@ fn a_newcomer_is_not_starved_by_those_who_pass_the_window() {
     };
     let wait = async {
         clock.sleep(Duration::from_secs(1)).await;
-        let began = clock.now();
+        let (newcomer, began) = (database.begin(Isolation::Snapshot), clock.now());
         newcomer.lock(&row(0), LockMode::Write, Wait::Forever).await.unwrap();
         assert!(clock.now() - began < 5 * by, "a free row took {:?}", clock.now() - began);
     };

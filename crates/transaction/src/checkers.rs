@@ -49,7 +49,7 @@ impl Checkers {
     }
 
     pub fn receive(&mut self, from: NodeId, id: u64, reply: Reply, now: Time) {
-        self.windows.get_mut(&from).into_iter().for_each(|window| window.note_reply(id));
+        self.windows.get_mut(&from).into_iter().for_each(|window| window.note_reply(id, &reply));
         if let Some((sent, sender)) = self.asked.remove(&(from, id)) {
             self.stopwatch.add(now - sent);
             sender.send(reply);
@@ -83,13 +83,7 @@ impl Checkers {
         }
     }
 
-    pub fn tick(
-        &mut self,
-        generation: Generation,
-        usual_lookup: Duration,
-        config: &Config,
-        context: &mut Context,
-    ) -> Time {
+    pub fn tick(&mut self, generation: Generation, config: &Config, context: &mut Context) -> Time {
         let now = context.now;
         self.outbox.drain(..).for_each(|(checker, message)| context.send(checker, message));
         self.asked.extend(self.unstamped.drain(..).map(|(question, sender)| (question, (now, sender))));
@@ -99,7 +93,7 @@ impl Checkers {
         if now >= self.next_review {
             self.next_review = now + window::PERIOD;
             self.asked.retain(|_, (_, sender)| !sender.is_abandoned());
-            self.windows.values_mut().for_each(|window| window.review(usual_lookup, config.read_patience));
+            self.windows.values_mut().for_each(|window| window.review(config.read_patience));
         }
         let mut next = self.renew(config, context);
         for (&checker, window) in self.windows.iter_mut().filter(|(_, window)| window.has_waiters()) {

@@ -350,7 +350,7 @@ impl Node for Database {
         parts.stream.advance(&mut parts.attempts, context);
         let next = [
             parts.admission.tick(&config.admission, context.now),
-            parts.checkers.tick(parts.stream.topology().generation, parts.reads.usual, config, context),
+            parts.checkers.tick(parts.stream.topology().generation, config, context),
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), config, context),
             parts.wake_sleepers(),

@@ -40,7 +40,7 @@ pub struct Reads {
     merged: u64,
     hedged: u64,
     /// How long a lookup has lately taken.
-    pub usual: Duration,
+    usual: Duration,
     pub stopwatch: Stopwatch,
 }
 

@@ -5,17 +5,21 @@
 //! gateways, where it holds nothing and sends nothing.
 //!
 //! A checker reads in order, so a reply shows that it has read every earlier question too, even those
-//! whose replies it holds back. The window is as many questions as it has lately read in the time that a
-//! lookup takes and a little more. By Little's law, that is in nobody's way while it answers sooner.
+//! whose replies it holds back. The window is as many questions as it has lately read in some span of time.
+//! By Little's law, that is in nobody's way while it answers sooner. The span is ample for a checker that
+//! is merely far away, and shrinks only while the checker says that it is behind.
 
 use crate::oneshot::Sender;
+use protocol::message::check::Reply;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// So many questions may always be unread.
 const NARROWEST: u64 = 8;
-/// How much slower than storage a checker may be. Each turn at a contested row takes so much longer.
-const TOLERABLE_LAG: Duration = Duration::from_millis(15);
+const LONGEST_SPAN: Duration = Duration::from_millis(80);
+const SHORTEST_SPAN: Duration = Duration::from_millis(10);
+/// How much of the span comes back in each period.
+const RECOVERY: Duration = Duration::from_millis(3);
 pub const PERIOD: Duration = Duration::from_millis(100);
 
 pub enum Opening {
@@ -32,7 +36,10 @@ pub struct Window {
     read: u64,
     /// In this period, and in the one before.
     read_lately: [u64; 2],
-    tolerable_latency: Duration,
+    /// How much has been taken off the longest span.
+    narrowed_by: Duration,
+    /// The checker has said so in this period.
+    is_behind: bool,
     /// For how many more periods it counts as having been crowded.
     crowded: u8,
     /// The latest question that was asked only to hear how far the checker has got.
@@ -51,7 +58,8 @@ impl Window {
         self.asked
     }
 
-    pub fn note_reply(&mut self, question: u64) {
+    pub fn note_reply(&mut self, question: u64, reply: &Reply) {
+        self.is_behind |= matches!(reply, Reply::Pong { is_behind: true });
         let newly_read = question.min(self.asked).saturating_sub(self.read);
         self.read += newly_read;
         self.read_lately[0] += newly_read;
@@ -63,7 +71,7 @@ impl Window {
     }
 
     fn room(&self) -> u64 {
-        let share = self.tolerable_latency.max(TOLERABLE_LAG).div_duration_f64(PERIOD);
+        let share = (LONGEST_SPAN - self.narrowed_by).div_duration_f64(PERIOD);
         let width = NARROWEST + (self.read_lately[0].max(self.read_lately[1]) as f64 * share) as u64;
         width.saturating_sub(self.asked - self.read)
     }
@@ -99,8 +107,11 @@ impl Window {
     }
 
     /// Called once in each period.
-    pub fn review(&mut self, usual_lookup: Duration, patience: Duration) {
-        self.tolerable_latency = usual_lookup + TOLERABLE_LAG;
+    pub fn review(&mut self, patience: Duration) {
+        self.narrowed_by = match std::mem::take(&mut self.is_behind) {
+            true => LONGEST_SPAN - ((LONGEST_SPAN - self.narrowed_by) / 2).max(SHORTEST_SPAN),
+            false => self.narrowed_by.saturating_sub(RECOVERY),
+        };
         self.crowded = if self.has_waiters() { 10 } else { self.crowded.saturating_sub(1) };
         if self.has_waiters() && self.read_lately[0] == 0 {
             // The ping may have been lost. Another is sent, but a silent checker is owed nobody.

@@ -171,7 +171,9 @@ pub enum Reply {
     },
     /// What became of each key.
     Picked(Vec<Pick>),
-    Pong,
+    Pong {
+        is_behind: bool,
+    },
 }
 
 /// What a transaction needs to run its statement again without asking anyone.

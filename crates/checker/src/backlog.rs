@@ -1,0 +1,32 @@
+//! Whether this checker is behind with its own work. From outside that looks just like a slow network.
+//!
+//! A turn takes all that has gathered, so a backlog shows as long turns, one after another.
+
+use protocol::{Context, Time};
+use std::time::Duration;
+
+const LONG_TURN: Duration = Duration::from_millis(2);
+/// Longer than it takes to get over a stall of the machine.
+const PERIOD: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Backlog {
+    since: Time,
+    in_long_turns: Duration,
+    /// Long turns took more than half of the last period.
+    pub is_standing: bool,
+}
+
+impl Backlog {
+    /// Called once in each turn.
+    pub fn observe(&mut self, context: &Context) {
+        if context.last_turn >= LONG_TURN {
+            self.in_long_turns += context.last_turn;
+        }
+        let elapsed = context.now - self.since;
+        if elapsed >= PERIOD {
+            self.is_standing = 2 * std::mem::take(&mut self.in_long_turns) > elapsed;
+            self.since = context.now;
+        }
+    }
+}
