@@ -37,29 +37,31 @@ At 150,000 commits/s and 4.5 ms, the hot checker gets 199,000 messages a second 
 ## A window for each checker
 
 That only moves the cliff. So a gateway counts the questions that a checker has not yet read. It allows 8, and as many as the
-checker has lately read in the time of a lookup and 15 ms. Beyond that, a transaction that has no place anywhere reads first,
-and if it still wants the row it waits in the gateway. A waiter stops counting at [the gate](admission.md), so it keeps nobody else out.
+checker has lately read in 80 ms. Beyond that, a transaction that has no place anywhere reads first, and if it still wants the row
+it waits in the gateway. A waiter stops counting at [the gate](admission.md), so it keeps nobody else out.
+
+A full window pings the checker, which says whether it is behind: whether turns of 2 ms or more took half of its last 100 ms.
+While it is, the 80 ms are halved in each period, down to 10. So a checker that is only far away holds nobody back.
 
 Thousands of commits a second, with 150,000 offered, processes frozen 1% of the time, and three seeds. Some offered commits are
 always refused, because the seats are sold. *Others* are the checkouts for other events.
 
 | round trip | µs a message | commits before | after | others' p99 before, ms | after |
 |---|---|---|---|---|---|
-| 4.5 ms | 2 | 127, 120, 119 | 134, 135, 134 | 141, 335, 531 | 92, 91, 92 |
-| 4.5 ms | 3 | 63, 64, 63 | 121, 120, 119 | 6,300 in each | 186, 198, 292 |
-| 4.5 ms | 5 | 5, 3, 6 | 57, 59, 58 | over 12,000 | 7,100 in each |
-| 14 ms | 2 | 104, 105, 104 | 117, 118, 117 | 1,487, 1,566, 1,611 | 241, 239, 239 |
-| 14 ms | 3 | 0, 0, 20 | 110, 112, 110 | over 11,000 | 556, 463, 662 |
-| 14 ms | 5 | 0, 0, 0 | 49, 50, 49 | none ended | 7,800 in each |
+| 4.5 ms | 2 | 127, 120, 119 | 134, 136, 135 | 141, 335, 531 | 89, 87, 88 |
+| 4.5 ms | 3 | 63, 64, 63 | 117, 118, 117 | 6,300 in each | 518, 400, 484 |
+| 4.5 ms | 5 | 5, 3, 6 | 56, 57, 56 | over 12,000 | about 7,400 |
+| 14 ms | 2 | 104, 105, 104 | 117, 119, 118 | 1,487, 1,566, 1,611 | 232, 230, 230 |
+| 14 ms | 3 | 0, 0, 20 | 111, 113, 111 | over 11,000 | 596, 593, 707 |
+| 14 ms | 5 | 0, 0, 0 | 50, 51, 50 | none ended | 7,800 in each |
 
 No run after the change had an error of any kind. The rows at 14 ms use the [earlier command](hand-overs.md#when-the-queues-cannot-keep-up).
-**This is proved in simulation only.**
+The later runs also have a commit path that is shorter by half a round trip. **This is proved in simulation only.**
 
 ## Wrong guesses
 
 The first window could starve its waiters, as a review showed: claims that need not wait took all of the room, and a free row took
-29 s. Now 8 are let in for each round trip regardless. The table is from before that. One seed of each row for 3 and 5 µs, run again
-with and without it, moved by at most 4,000.
+29 s. Now 8 are let in for each round trip regardless.
 
 Each figure below is one run at 14 ms and 3 µs, before the second release was removed.
 
@@ -68,12 +70,13 @@ Each figure below is one run at 14 ms and 3 µs, before the second release was r
   the queues grow without end, and their waiters' questions took most of the checker. A lag of 25 ms, and waiters that back off, made 70,000.
   Waiters that ask only every 3.2 s while the window is crowded made 99,000.
 - **That waking waiters at more than one change would empty the queues sooner.** It made 31,000, for the same reason.
-- **A fixed latency for the window.** Rejected on paper: it would throttle a gateway whose own host is slow. Lookups are slow there too.
+- **That the gateway could tell by itself** (`85509d4`). That window allowed the time of a lookup and 15 ms. It did better at 4.5 ms and 3 µs, with
+  120,000 and the others' p99 at 186 to 292 ms. But on real machines a checker can answer in 25 to 50 ms while its thread is mostly
+  idle, and an idle one 30 ms away was held to 480 first claims a second from each gateway thread.
 
 ## The price, and what is left
 
-The window cannot tell a busy checker from a distant one. If an idle checker is 30 ms away and lookups are quick, a gateway thread
-makes only some hundreds of first claims a second there.
+A checker that answers in more than 80 ms is throttled, whatever the reason. One that is behind is noticed only once it is that slow.
 
 A deadlock takes one more round of the cycle to find: about 4 s for a ring of ten. A waiter that holds nothing may ask only after 800 ms, or 3.2 s in a crowd,
 and so long can a lost reply go unnoticed.

@@ -75,6 +75,8 @@ which alone gave under 1 ms.
 | 6 ms | 132, 132, 132 | 125, 124, 124 | 138, 138, 136 | 130, 130, 129 |
 | 7.5 ms | 165, 165, 163 | 155, 154, 154 | 170, 171, 170 | 160, 161, 160 |
 
+Both are from before the sequencer's followers published cuts. With that, one seed gives 64, 92, 119 and 147, and frozen 78, 96, 124 and 155.
+
 ## Rejected on paper
 
 - **Handing over before the receipt.** The holder may still go void, and the waiter's client would have seen its write.
