@@ -25,9 +25,9 @@ A snapshot used to be the leader's newest cut. Now a client may have seen a newe
 is now the only one. We first asked what they had *logged*, and each snapshot took up to 0.6 ms longer.
 
 The p99 of commits in ms, for three seeds. *Frozen* means that every process stops for 20 to 40 ms, 1% of the time. The last column also
-has reports that ride, from below.
+has reports that ride, from below. Neither has 7a68471, which reads further ahead and takes some 5 ms off at a round trip of 4.5.
 
-| round trip | before (bf01838) | after (83763cc) |
+| round trip | before | after |
 |---|---|---|
 | 3 ms | 73, 72, 72 | 70, 69, 70 |
 | 3 ms, frozen | 84, 83, 82 | 83, 79, 79 |
