@@ -18,7 +18,7 @@ of the checkers' six was in 40% of all checks, and made the mean check 10 to 15 
 | **How late a sleeping thread wakes** | 0.1 to 0.2 ms | 0.5 to 1.8 ms | The same whether the machine is busy or idle |
 
 Each process has a thread that naps for 20 ms, and reports its mean lateness over about two seconds. The time that it spent in
-our own kernel's queue is taken off. So our own load does not count: on a host of 32 cores with a load average of 50 to 75,
+our own kernel's queue is taken off. So our own load does not count: on a host of 32 cores with a load average of 50 to 130,
 checkers reported 0.07 to 0.11 ms. The fleet's figures above come from a separate probe, not from this thread.
 
 ## Who decides
@@ -37,4 +37,27 @@ There was one, and a machine has several seats. A third of the checkers now stan
 so two machines can be relieved at once, and none ever has more than four seats. The sequencer used to seat the lowest ids first, which would have filled
 four machines and left two idle. It now picks the machine with the fewest seats.
 
-A standby takes 21 MB, and 0.4% of a core in an idle cluster. Under load it is sent each cut, which took 2 to 2.5% of a core at 640 turns a second.
+A standby takes 21 MB, and 0.4% of a core in an idle cluster. Under load it is sent each cut, which took 2 to 3% of a core at 650 turns a second.
+
+## What a move costs
+
+We ran `ledgerline up` with four seats, and peak at 1,500 commits/s for 80 s. A process was starved by stopping it over and over, for 4 ms in every 9
+in the first run and 8 in every 23 in the second. The host was crowded with builds and tests. This is the slowest commit in the two seconds around each move, in ms:
+
+| run | a seat moves | the leader moves | any other second |
+|---|---|---|---|
+| first | 79, 191 | 113, 73 | 21 to 182 |
+| second | 81, 59 | 54, 52 | 33 to 104 |
+
+No request failed or was retried, and commits never stopped for more than 20 ms. Each move came 5 to 9 s after the starving began.
+A seat took one generation, and the new leader was elected within 4 ms.
+
+Two more runs offered more than the host could carry, 3,000 and 9,000 commits/s, and timed out from the backlog. Neither saw a 40001. Commits stopped for
+40 ms at most in the first, and 70 ms in the second, which had a single seat. In the first, one of four starved processes was not relieved in its 13 s, since it
+measured less than the limit. Time in our kernel's queue hides some of a stop.
+
+A new checker reads the last second of its seat's history before it answers. We expected to have to let it do that beforehand. That
+would take a new state in the topology, and these figures do not call for it. They are from rates far below a large cluster's, though.
+A transaction that is older than that second when its seat moves can fail with 40001, as it does when a checker dies.
+
+The simulator starves machines among its other faults. In 3,000 seeds, placement proposed 624 moves of seats and 437 of the leader.
