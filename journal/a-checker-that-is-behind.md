@@ -19,7 +19,7 @@ There were two causes. Each now has a test, in which the old code gives 40P01.
   ever any more, so the rule that gave only a row's first wait free of charge is gone.
 - **A chain can be out of date.** A transaction that lost or left its place, and queued again, stood behind one whose chain
   still named it. That needs no fault: a rollback to a savepoint will do. Now a cycle must appear twice over in the chain,
-  which takes a real one. A review found that the chain of a deadlock that has just ended passes that test, so it must also last 300 ms.
+  which takes a real one. A review found that the chain of a deadlock that has just ended passes that test, so it must also last 200 ms for each member.
 
 With these fixes and nothing to prevent the collapse, three collapsed runs had 0, 0 and 1 deadlocks. We did not trace that one.
 It may be two deltas that had both fallen back to exclusive claims.

@@ -213,8 +213,10 @@ impl Transaction {
         }
         let since = vigil.suspicious_from.unwrap_or(vigil.waited);
         vigil.suspicious_from = chain.contains(&self.id()).then_some(since);
-        // The chain of a deadlock that has just ended lives on until it is next renewed.
-        if is_victim(self.id(), &chain) && vigil.waited - since >= 3 * vigil.config.renew_claims_every {
+        // The chain of a deadlock that has just ended lives on, for a question and a renewal at each step.
+        let step = vigil.config.ask_again_after + vigil.config.renew_claims_every;
+        if cycle_to_break(self.id(), &chain).is_some_and(|steps| vigil.waited - since >= step * steps as u32)
+        {
             return Err(Error::Deadlock(key));
         }
         self.database.set_chain(self.id(), chain);
@@ -222,14 +224,11 @@ impl Transaction {
     }
 }
 
-/// Everyone in a cycle finds it. Only the youngest gives up.
+/// Everyone in a cycle finds it. Only the youngest gives up, and gets its length here.
 ///
 /// Chains are hearsay, so to be in one's own proves nothing: those ahead may have waited for us before we
 /// lost our place. But only a real cycle can pass on that chain in turn, and bring it round again.
-fn is_victim(me: TransactionId, chain: &[TransactionId]) -> bool {
-    let Some(length) = chain.iter().position(|&other| other >= me).map(|place| place + 1) else {
-        return false;
-    };
-    let (cycle, beyond) = chain.split_at(length);
-    cycle.last() == Some(&me) && beyond.starts_with(cycle)
+fn cycle_to_break(me: TransactionId, chain: &[TransactionId]) -> Option<usize> {
+    let (cycle, beyond) = chain.split_at(chain.iter().position(|&other| other >= me)? + 1);
+    (cycle.last() == Some(&me) && beyond.starts_with(cycle)).then_some(cycle.len())
 }
