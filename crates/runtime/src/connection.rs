@@ -1,6 +1,6 @@
 //! One connection, from its greeting to its last message.
 //!
-//! Invariant: no message crosses before both ends have agreed on the format, the cluster and who
+//! Invariant: no message crosses before both ends have agreed on the protocol, the cluster and who
 //! they are. Until then a stranger can make us hold one [`Hello`], for [`GREETING_TIME`].
 
 use crate::cell::Cell;
@@ -9,7 +9,7 @@ use crate::metrics::PageRequest;
 use crate::transport::Stream;
 use crate::{Access, Security};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use protocol::codec::FORMAT_VERSION;
+use protocol::codec::PROTOCOL_VERSION;
 use protocol::{Message, NodeId};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
@@ -55,7 +55,7 @@ impl Hello {
     pub const SWITCH: NodeId = NodeId(u64::MAX - 1);
 
     pub fn new(cluster: u64, from: NodeId, to: NodeId) -> Hello {
-        Hello { version: FORMAT_VERSION, cluster, from, to }
+        Hello { version: PROTOCOL_VERSION, cluster, from, to }
     }
 
     async fn write(self, stream: &mut Stream) -> io::Result<()> {
@@ -83,7 +83,10 @@ impl Hello {
     fn expect(self, theirs: Hello) -> io::Result<()> {
         let names = |called: NodeId, node: NodeId| called == node || called == Hello::ANYONE;
         if theirs.version != self.version {
-            Err(invalid(format!("the peer uses format {}, and we use {}", theirs.version, self.version)))
+            Err(invalid(format!(
+                "the peer speaks protocol {}, and we speak {}",
+                theirs.version, self.version
+            )))
         } else if theirs.cluster != self.cluster {
             Err(invalid("the peer belongs to another cluster"))
         } else if !names(self.to, theirs.from) || !names(theirs.to, self.from) {
