@@ -93,7 +93,6 @@ pub struct Subscriber {
     newest: (Epoch, bool),
     reporting: Reporting,
     next_report: Time,
-    proposal: Option<Arc<Topology>>,
     /// When to go looking for a topology, unless a router speaks first.
     next_search: Time,
 }
@@ -109,7 +108,6 @@ impl Subscriber {
             newest: (Epoch(0), false),
             reporting: Reporting::Nothing,
             next_report: Time::ZERO,
-            proposal: None,
             next_search: Time::ZERO,
         }
     }
@@ -168,12 +166,6 @@ impl Subscriber {
         self.reporting = Reporting::Storage(ranges);
     }
 
-    /// Takes effect only if its version follows the current one. It is sent once and may be lost,
-    /// so watch [`Event::Topology`].
-    pub fn propose(&mut self, topology: Topology) {
-        self.proposal = Some(Arc::new(topology));
-    }
-
     pub fn metrics(&self) -> Vec<(String, u64)> {
         vec![
             ("subscriber_switches_total".into(), self.routers.switches),
@@ -217,10 +209,6 @@ impl Subscriber {
         self.routers.send_farewells(context);
         let serving = self.subscriptions.values().find_map(Subscription::serving_router);
         let snapshots = self.snapshots.tick(serving, &self.routers, context);
-        if let Some(topology) = self.proposal.take() {
-            let router = serving.or_else(|| self.routers.all().choose(&mut context.random));
-            router.into_iter().for_each(|to| context.send(to, ToRouter::Propose(topology.clone())));
-        }
         streams.min(snapshots).min(self.report(serving, context)).min(self.search(context))
     }
 

@@ -258,7 +258,7 @@ impl Attempts {
                 let Some(journal) = journals.choose(stream.topology(), context.now) else { return };
                 let changes = live.changes.take().expect("an attempt is sent once");
                 let entry = Entry { deadline: live.deadline, generation: live.generation, changes };
-                journals.append(journal, *id, entry, context);
+                journals.append(journal, entry, context);
             }
             self.granted.pop_front();
         }

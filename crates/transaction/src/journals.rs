@@ -6,7 +6,7 @@
 
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::{Append, AppendReply, Entry};
-use protocol::{AttemptId, Context, JournalId, NodeId, Time, Topology};
+use protocol::{Context, JournalId, NodeId, Time, Topology};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -84,11 +84,11 @@ impl Journals {
         Some(best)
     }
 
-    pub fn append(&mut self, id: JournalId, attempt: AttemptId, entry: Entry, context: &mut Context) {
+    pub fn append(&mut self, id: JournalId, entry: Entry, context: &mut Context) {
         let journal = self.journals.get_mut(&id).expect("a chosen journal is known");
         self.last_number += 1;
         journal.unanswered.push_back((self.last_number, context.now));
-        let append = Append { attempt, number: self.last_number, term: journal.term, entry: Some(entry) };
+        let append = Append { number: self.last_number, term: journal.term, entry: Some(entry) };
         context.send(journal.leader, append);
     }
 
@@ -120,11 +120,7 @@ impl Journals {
         let journal = self.journals.get_mut(&id).expect("a probed journal is known");
         self.last_number += 1;
         journal.probe = Some((self.last_number, context.now));
-        let attempt = AttemptId { gateway: context.me, number: 0 };
-        context.send(
-            journal.leader,
-            Append { attempt, number: self.last_number, term: journal.term, entry: None },
-        );
+        context.send(journal.leader, Append { number: self.last_number, term: journal.term, entry: None });
     }
 
     pub fn receive(&mut self, from: NodeId, reply: AppendReply, topology: &Topology, context: &mut Context) {

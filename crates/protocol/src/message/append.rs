@@ -1,6 +1,6 @@
 //! Between a gateway and a journal.
 
-use crate::{AttemptId, Changes, Epoch, Generation, NodeId};
+use crate::{Changes, Epoch, Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// A transaction's whole write set, with its receipt and a mark for each checker that needs one.
@@ -22,7 +22,6 @@ impl Entry {
 /// that it names, and only the first time that it sees this number from this gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
-    pub attempt: AttemptId,
     /// Rises with each append of this gateway.
     pub number: u64,
     pub term: u64,

@@ -3,6 +3,7 @@
 use consensus::MemoryDisk;
 use protocol::message::append::{Append, AppendReply, Entry};
 use protocol::message::stream::RangeReport;
+use protocol::message::stream::ToRouter;
 use protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -180,8 +181,12 @@ impl Cluster {
         let leader = self.leader(&JOURNALS[journal]);
         self.appends += 1;
         let term = self.metric(leader, "raft_term");
-        let append = Append { attempt: AttemptId::default(), number: self.appends, term, entry: Some(entry) };
+        let append = Append { number: self.appends, term, entry: Some(entry) };
         self.in_flight.push((GATEWAY, leader, append.into()));
+    }
+
+    pub fn propose(&mut self, topology: Topology) {
+        self.in_flight.push((GATEWAY, SHARDS[0][0], ToRouter::Propose(Arc::new(topology)).into()));
     }
 
     pub fn write(&mut self, journal: usize, keys: &[&[u8]]) {
@@ -250,7 +255,7 @@ impl Cluster {
                 self.listeners.get_mut(&to).unwrap().subscriber.receive(from, message, context)
             }
             // Real storage would answer, so routers get no help here that they could lean on.
-            (None, Message::ToRouter(protocol::message::stream::ToRouter::GetTopology { .. })) => {}
+            (None, Message::ToRouter(ToRouter::GetTopology { .. })) => {}
             (None, message) => {
                 assert!(matches!(message, Message::AppendReply(AppendReply::Durable { .. })), "{message:?}")
             }

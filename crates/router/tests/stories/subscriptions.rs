@@ -20,7 +20,7 @@ fn propose(cluster: &mut Cluster, change: impl FnOnce(&mut Topology)) -> bool {
     topology.version += 1;
     change(&mut topology);
     let version = topology.version;
-    cluster.listener(GATEWAY).subscriber.propose(topology);
+    cluster.propose(topology);
     cluster.run_for(20);
     cluster.topology().version == version
 }
