@@ -109,6 +109,11 @@ impl Changes {
         Changes(parts.concat().into())
     }
 
+    /// What they cost in credit, which is about what they take in memory.
+    pub fn cost_bytes(&self) -> u64 {
+        32 + self.0.len() as u64
+    }
+
     /// The changes to `range`, without copying.
     pub fn slice(&self, range: &KeyRange) -> Changes {
         self.slicer()(range)

@@ -37,7 +37,7 @@ impl Held {
     fn mark_merged(&mut self, index: u64) {
         let (count, bytes) = self
             .unmerged_through(index)
-            .fold((0, 0), |(count, bytes), entry| (count + 1, bytes + size_bytes(entry)));
+            .fold((0, 0), |(count, bytes), entry| (count + 1, bytes + entry.changes.cost_bytes()));
         self.merged += count;
         self.merged_bytes += bytes;
         self.unmerged_bytes -= bytes;
@@ -48,14 +48,9 @@ impl Held {
             let (index, entry) = self.entries.pop_front().expect("merged bytes belong to entries");
             self.after = index;
             self.merged -= 1;
-            self.merged_bytes -= size_bytes(&entry);
+            self.merged_bytes -= entry.changes.cost_bytes();
         }
     }
-}
-
-/// As [`Slice::cost_bytes`] counts it.
-fn size_bytes(entry: &Entry) -> u64 {
-    32 + entry.changes.as_bytes().len() as u64
 }
 
 pub struct Merger {
@@ -102,7 +97,7 @@ impl Merger {
             return false;
         }
         for (index, entry) in slice.entries.into_iter().filter(|(index, _)| *index > held.through.index) {
-            held.unmerged_bytes += size_bytes(&entry);
+            held.unmerged_bytes += entry.changes.cost_bytes();
             held.entries.push_back((index, entry));
         }
         if slice.through.index > held.through.index {
@@ -122,7 +117,7 @@ impl Merger {
     pub fn unmerged_bytes(&self, journal: JournalId) -> u64 {
         let Some(held) = self.journals.get(&journal) else { return 0 };
         let arriving = held.entries.iter().rev().take_while(|(index, _)| *index > held.finished.index);
-        held.unmerged_bytes.saturating_sub(arriving.map(|(_, entry)| size_bytes(entry)).sum())
+        held.unmerged_bytes.saturating_sub(arriving.map(|(_, entry)| entry.changes.cost_bytes()).sum())
     }
 
     /// What we hold and no cut has covered yet.
@@ -192,7 +187,7 @@ impl Merger {
                 (slice.through.index, slice.unfinished) = (*last, true);
                 break;
             }
-            bytes += size_bytes(entry);
+            bytes += entry.changes.cost_bytes();
             slice.entries.push((*index, entry.clone()));
         }
         Some(slice)

@@ -9,8 +9,6 @@ pub struct Config {
     pub segment_bytes: u64,
     /// The least time between cuts. `None` is the topology's tick.
     pub tick: Option<Duration>,
-    /// The time between cuts when there is nothing new.
-    pub idle_interval: Duration,
     /// Cuts do not wait for a router that has been silent for this long.
     pub router_patience: Duration,
     /// A checker whose stream has not moved for this long loses its seats.
@@ -21,7 +19,7 @@ pub struct Config {
     pub most_storage_lag: Duration,
     /// History is kept this long even if no storage wants it, for checkers and gateways that pause.
     pub least_retention: Duration,
-    /// History is kept no longer than this for a lone laggard, which must then copy a checkpoint.
+    /// History is kept no longer than this for a lone laggard, which must then copy a sister.
     pub most_retention: Duration,
     pub trim_interval: Duration,
     /// The size of one answer to a request for old cuts.
@@ -34,7 +32,6 @@ impl Default for Config {
             timing: Timing::URGENT,
             segment_bytes: 4 << 20,
             tick: None,
-            idle_interval: Duration::from_millis(100),
             router_patience: Duration::from_millis(150),
             checker_patience: Duration::from_millis(250),
             checker_probation: Duration::from_secs(2),

@@ -132,13 +132,13 @@ impl Leader {
             return Ok(Time::NEVER);
         }
         let next_cut = self.cut_if_due(group);
-        let is_busy = self.covered_at.is_some_and(|at| now - at < self.config.idle_interval);
+        let is_busy = self.covered_at.is_some_and(|at| now - at < Cut::IDLE_INTERVAL);
         Ok(self.clock.run_until(if is_busy { next_cut.min(now + BUSY_SLEEP) } else { next_cut }))
     }
 
     fn review(&mut self) {
         let (now, State { cut, topology }) = (self.clock.now, &self.proposed);
-        self.review_at = now + self.config.idle_interval / 4;
+        self.review_at = now + Cut::IDLE_INTERVAL / 4;
         self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
         let verdict = self.retention.judge(topology, &self.config, cut.epoch);
         // What was once durable stays trimmable, even if a replica has since lost its disk.
@@ -178,7 +178,7 @@ impl Leader {
     fn cut_if_due(&mut self, group: &mut Group) -> Time {
         let (now, State { cut: last, topology }) = (self.clock.now, &self.proposed);
         let earliest = self.proposed_at + self.tick;
-        let latest = self.proposed_at + self.config.idle_interval;
+        let latest = self.proposed_at + Cut::IDLE_INTERVAL;
         let must_cut = now >= latest || self.next_topology.is_some();
         if !must_cut && !self.has_news {
             return latest;
@@ -195,7 +195,7 @@ impl Leader {
         if must_cut || covers_more {
             self.cut(positions, group);
         }
-        self.proposed_at + self.config.idle_interval
+        self.proposed_at + Cut::IDLE_INTERVAL
     }
 
     fn cut(&mut self, mut positions: Vec<(JournalId, Position)>, group: &mut Group) {

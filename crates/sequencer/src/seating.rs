@@ -6,6 +6,7 @@
 //! Placement may name a seat's next checker. It gets the seat if it is fit, like any that has one.
 
 use crate::Config;
+use protocol::message::cut::Cut;
 use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Time, Topology};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -51,7 +52,7 @@ impl Seating {
         now: Time,
     ) {
         // Newcomers tend to arrive together, and one generation can seat them all.
-        let trusted_at = now + config.idle_interval;
+        let trusted_at = now + Cut::IDLE_INTERVAL;
         let healthy_until = now + config.checker_patience;
         let newcomer = || Checker {
             incarnation: seat.incarnation,

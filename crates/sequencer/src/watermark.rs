@@ -3,7 +3,7 @@
 //! Invariant: a cut covers an entry only once some router of every live shard holds its slice. So
 //! nothing that a journal does afterwards, even freezing whole, can hold up the merge.
 
-use protocol::message::cut::{Cut, Holdings};
+use protocol::message::cut::{Cut, Holdings, position_in};
 use protocol::{Epoch, JournalId, NodeId, Position, Time, Topology};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,13 +14,6 @@ struct Router {
     merged: Epoch,
     /// By journal. Those that are left out are no further than the cut that it last had.
     positions: Vec<(JournalId, Position)>,
-}
-
-impl Router {
-    fn position(&self, journal: JournalId) -> Position {
-        let found = self.positions.binary_search_by_key(&journal, |(id, _)| *id);
-        found.map_or(Position::default(), |index| self.positions[index].1)
-    }
 }
 
 pub struct Watermark {
@@ -74,7 +67,9 @@ impl Watermark {
     pub fn positions(&self, last: &Cut, topology: &Topology, now: Time) -> Vec<(JournalId, Position)> {
         let shards: Vec<_> = self.shards(topology, now).filter(|routers| !routers.is_empty()).collect();
         let position = |journal: JournalId, open: bool| {
-            let best = |routers: &Vec<&Router>| routers.iter().map(|router| router.position(journal)).max();
+            let best = |routers: &Vec<&Router>| {
+                routers.iter().map(|router| position_in(&router.positions, journal)).max()
+            };
             let everywhere = shards.iter().filter_map(best).min().filter(|_| open);
             last.position(journal).max(everywhere.unwrap_or_default())
         };

@@ -167,7 +167,7 @@ impl Feed {
                 if std::mem::take(&mut self.unfinished_bytes) > 0 {
                     changes = Changes::concatenate(self.unfinished.drain(..).chain([changes]));
                 }
-                self.buffered_bytes += size_bytes(&changes);
+                self.buffered_bytes += changes.cost_bytes();
                 self.epochs.push_back((epoch, changes));
             }
         }
@@ -182,7 +182,7 @@ impl Feed {
     /// Hands over the changes up to `through`.
     pub fn take(&mut self, through: Epoch, into: &mut Vec<(Epoch, Changes)>) {
         while let Some((epoch, changes)) = self.epochs.pop_front_if(|(epoch, _)| *epoch <= through) {
-            self.buffered_bytes -= size_bytes(&changes);
+            self.buffered_bytes -= changes.cost_bytes();
             into.push((epoch, changes));
         }
     }
@@ -271,8 +271,4 @@ fn replace(slot: &mut Option<Session>, router: Option<NodeId>, routers: &mut Rou
     if let Some(old) = std::mem::replace(slot, router.map(|router| Session::open(router, context))) {
         routers.close(old.router, old.number);
     }
-}
-
-fn size_bytes(changes: &Changes) -> u64 {
-    32 + changes.as_bytes().len() as u64
 }

@@ -7,6 +7,7 @@ use crate::attempts::Attempts;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
+use protocol::message::cut::Cut;
 use protocol::{Changes, Context, Epoch, Key, KeyRange, NodeId, Operation, TableId, Time, Topology};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,8 +16,6 @@ use subscriber::{Event, Subscriber};
 
 /// Older changes are forgotten, and a snapshot from before them is its own version.
 const SCHEMA_CHANGES_KEPT: usize = 1024;
-/// The time between the cuts of an idle cluster.
-const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Stream {
     pub subscriber: Subscriber,
@@ -86,11 +85,11 @@ impl Stream {
 
     /// A guess at the epoch that a cut made now would have.
     pub fn present(&self, now: Time) -> Option<Epoch> {
-        Some(self.position?.after((now - self.advanced).min(IDLE_INTERVAL)))
+        Some(self.position?.after((now - self.advanced).min(Cut::IDLE_INTERVAL)))
     }
 
     pub fn is_flowing(&self, now: Time) -> bool {
-        self.position.is_some() && now - self.advanced < 10 * IDLE_INTERVAL
+        self.position.is_some() && now - self.advanced < 10 * Cut::IDLE_INTERVAL
     }
 
     pub fn schema_version(&self, snapshot: Epoch) -> Epoch {

@@ -5,6 +5,7 @@ use super::tail::Trim;
 use crate::{Epoch, Generation, JournalId, KeyRange, NodeId, Position, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// One entry of the sequencer's log. It orders every journal entry that it is the first to cover.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,10 +25,18 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// The time between cuts when there is nothing new.
+    pub const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+
     pub fn position(&self, journal: JournalId) -> Position {
-        let found = self.positions.binary_search_by_key(&journal, |(id, _)| *id);
-        found.map_or(Position::default(), |index| self.positions[index].1)
+        position_in(&self.positions, journal)
     }
+}
+
+/// `positions` are in order of journal. One that is left out is at its beginning.
+pub fn position_in(positions: &[(JournalId, Position)], journal: JournalId) -> Position {
+    let found = positions.binary_search_by_key(&journal, |(id, _)| *id);
+    found.map_or(Position::default(), |index| positions[index].1)
 }
 
 /// Sent when a router comes to hold more, and as a heartbeat.

@@ -69,7 +69,7 @@ impl Batch {
 
     /// What it costs in credit. Even an empty batch costs some, so that a frozen subscriber is sent few.
     pub fn cost_bytes(&self) -> u64 {
-        128 + self.epochs.iter().map(|(_, changes)| 32 + changes.as_bytes().len() as u64).sum::<u64>()
+        128 + self.epochs.iter().map(|(_, changes)| changes.cost_bytes()).sum::<u64>()
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Slice {
 impl Slice {
     /// What it costs in credit. Even an empty slice costs some, so that a frozen router is sent few.
     pub fn cost_bytes(&self) -> u64 {
-        128 + self.entries.iter().map(|(_, entry)| 32 + entry.changes.as_bytes().len() as u64).sum::<u64>()
+        128 + self.entries.iter().map(|(_, entry)| entry.changes.cost_bytes()).sum::<u64>()
     }
 }
 
