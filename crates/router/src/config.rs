@@ -26,10 +26,10 @@ pub struct Config {
     pub session_lease: Duration,
     /// How long a covered entry may be late before it is fetched.
     pub repair_delay: Duration,
-    /// How long to wait for an answer before asking another: for a slice…
-    pub fetch_patience: Duration,
-    /// …and for a leader.
-    pub tail_patience: Duration,
+    /// How long a request for a slice, for missed cuts or for a snapshot may go unanswered before it is repeated.
+    pub retry_interval: Duration,
+    /// How long a replica of a journal or of the sequencer may be silent before we turn to another.
+    pub replica_patience: Duration,
 }
 
 impl Default for Config {
@@ -46,8 +46,8 @@ impl Default for Config {
             renew_interval: Duration::from_secs(1),
             session_lease: Duration::from_secs(4),
             repair_delay: Duration::from_millis(5),
-            fetch_patience: Duration::from_millis(25),
-            tail_patience: Duration::from_millis(250),
+            retry_interval: Duration::from_millis(25),
+            replica_patience: Duration::from_millis(250),
         }
     }
 }

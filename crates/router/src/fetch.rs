@@ -104,7 +104,7 @@ impl Fetcher {
             };
             context.send(sources[(first + pending.tries) % sources.len()], ToJournal::Fetch(fetch));
             pending.retry_at =
-                context.now + config.fetch_patience * (1 << (pending.tries / sources.len()).min(4));
+                context.now + config.retry_interval * (1 << (pending.tries / sources.len()).min(4));
             pending.tries += 1;
         }
         Ok(self.pending.values().map(|pending| pending.retry_at).min().unwrap_or(Time::NEVER))

@@ -65,7 +65,7 @@ impl Live {
         let after = self.merger.newest().epoch;
         if self.announced > after && (after != self.asked.0 || context.now >= self.asked.1) {
             context.send(sequencer, ToSequencer::GetCuts { request: MISSED_CUTS, after });
-            self.asked = (after, context.now + config.fetch_patience);
+            self.asked = (after, context.now + config.retry_interval);
         }
     }
 

@@ -168,7 +168,7 @@ impl Replay {
         let after = if is_short && !self.oldest_next { newest } else { oldest };
         self.oldest_next = !self.oldest_next;
         self.sequencer += usize::from(matches!(self.state, State::AwaitingCuts { .. }));
-        let (request, give_up_at) = (context.random.random(), context.now + config.tail_patience);
+        let (request, give_up_at) = (context.random.random(), context.now + config.replica_patience);
         if let Some(&sequencer) = sources.sequencers.get(self.sequencer % sources.sequencers.len().max(1)) {
             context.send(sequencer, ToSequencer::GetCuts { request, after });
         }

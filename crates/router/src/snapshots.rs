@@ -98,7 +98,7 @@ impl Snapshots {
             // More requests in a round trip would cost more in packets than they save in waiting.
             config.snapshot_spacing(topology).max(self.usual / MOST_IN_FLIGHT as u32)
         } else {
-            config.fetch_patience
+            config.retry_interval
         };
         let due = self.in_flight.back().map_or(Time::ZERO, |last| last.sent + spacing);
         if context.now < due {

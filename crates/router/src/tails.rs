@@ -84,7 +84,7 @@ impl Tails {
 
     pub fn lost(&mut self, replica: NodeId, config: &Config, now: Time) {
         for session in self.sessions.values_mut().filter(|session| session.replica == replica) {
-            session.give_up_at = session.give_up_at.min(now + config.tail_patience / 4);
+            session.give_up_at = session.give_up_at.min(now + config.replica_patience / 4);
             self.due = self.due.min(session.give_up_at);
         }
     }
@@ -128,7 +128,7 @@ impl Tails {
                 context.send(session.replica, ToJournal::Tail(tail));
                 session.acknowledged_bytes = consumed_bytes;
                 session.renew_at = context.now + config.renew_interval;
-                session.give_up_at = session.give_up_at.min(context.now + config.tail_patience);
+                session.give_up_at = session.give_up_at.min(context.now + config.replica_patience);
             }
             self.due = self.due.min(session.renew_at).min(session.give_up_at);
         }

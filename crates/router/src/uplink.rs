@@ -40,7 +40,7 @@ impl Uplink {
     }
 
     fn is_silent(&self, config: &Config, now: Time) -> bool {
-        now - self.heard_at > config.tail_patience
+        now - self.heard_at > config.replica_patience
     }
 
     pub fn note_news(&mut self) {

@@ -263,7 +263,7 @@ impl Shrinker {
             chunk_entries: count 1..=16,
             renew_interval: millis 100..=500,
             repair_delay: millis 1..=3,
-            fetch_patience: millis 8..=25,
+            retry_interval: millis 8..=25,
             session_lease: millis 1_100..=2_000,
         }
     }
