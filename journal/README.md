@@ -32,7 +32,6 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Old versions](versions-as-snapshots.md): RocksDB's snapshots, behind an ordered cache
 - [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
 - [Placement](placement.md): one stateless planner, and slivers before replicas
-- [Starved machines](starved-machines.md): moving the two roles that nobody can go around
 
 ## SQL and clients
 
@@ -49,7 +48,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The driver](driver.md): one write for each peer, and a timer of its own
 - [The switch](the-switch.md): one connection for each pair of machines
 - [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
-- [Starved machines](starved-machines.md): where a round trip goes on a wide cluster, and a budget that could not count
+- [A wide cluster](a-wide-cluster.md): where a round trip goes, and a budget that could not count
+- [Starved machines](starved-machines.md): moving the two roles that nobody can go around
 - [Slow routers](slow-routers.md): streams race the twin now and then, and snapshots go to whoever overtakes
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
 - [Processor time](processor-time.md): a flat profile, and the turns that were too long

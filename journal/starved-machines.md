@@ -2,10 +2,10 @@
 
 ## The problem
 
-On 91 shared virtual machines, about a fifth were *starved* by their hosts at any moment, for one to five minutes at a time.
+On [91 shared virtual machines](a-wide-cluster.md), about a fifth were *starved* by their hosts at any moment, for one to five minutes at a time.
 Such a machine is never silent, so nothing replaced it. Each message through it just took 3 to 10 ms longer.
 
-Gateways go around slow storage and journals. Nobody can go around a checker or the sequencer's leader. One starved machine
+Gateways go around slow storage and journals, and subscribers around [slow routers](slow-routers.md). Nobody can go around a checker or the sequencer's leader. One starved machine
 of the checkers' six was in 40% of all checks, and made the mean check 10 to 15 ms in place of 5.
 
 ## How to tell

@@ -37,7 +37,7 @@ passed over. `aa4f99a` is the last commit without it.
 At width the median fell by a sixth. A gateway's machine sent 16,000 packets a second in place of 24,000, a storage machine
 5,000 to 8,000 in place of 13,000, and a gateway sent 30 lookups a second twice, not 180 or more. On the small cluster it is a draw, for a third
 of a core on each machine. On one starved host it is [a loss](attacking-the-switch.md). We keep the one mechanism, since it
-also brings the connections of a large cluster down from thousands on each machine to about a hundred. The budget was 32,000 each way, and [was miscounted](starved-machines.md).
+also brings the connections of a large cluster down from thousands on each machine to about a hundred. The budget was 32,000 each way, and [was miscounted](a-wide-cluster.md).
 
 ## What made no difference that we could see
 
