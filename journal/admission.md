@@ -13,6 +13,8 @@ We rejected a controller that steers a rate by observed latency. It needs to kno
 zones, and a wrong guess throttles a healthy cluster. The first gate had a fixed 256 (69d932e). By Little's law that would have capped a wide cluster, whose
 reads take 20 ms, at 12,800 a second for each worker. Hence the second rule.
 
+The gate does not know which checker a transaction will want. [A window for each checker](a-checker-that-is-behind.md) came later, and can hold up a first claim.
+
 ## Four times capacity
 
 `benchmarks/resilience/run.py surge`: 48 journals, 12 subscribers and 2 gateways on one 32-core machine, with the load generator. A steady 4,400 commits/s

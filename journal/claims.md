@@ -55,5 +55,5 @@ a thousand read-then-write clients would each rerun their statement a thousand t
 
 A claim is held from the first statement until the commit is in the stream, which is 20 to 30 ms on these
 machines. At the target each contested pair changes hands 19 times a second, so it would be claimed about
-half of the time, and the queue would show in the p99. [Round trips](round-trips.md) has what was done
-about that and what is left.
+half of the time, and the queue would show in the p99. [Round trips](round-trips.md) and [hand-overs](hand-overs.md)
+have what was done about that. A claim now also passes [a window for its checker](a-checker-that-is-behind.md).

@@ -2,6 +2,7 @@
 
 Every message of the system passes through `runtime::drive`. On the test fleet a machine manages at
 most 75,000 round trips a second whatever their size, so what counts is system calls and wake-ups.
+This page is older than [the switch](the-switch.md): on separate machines, a peer's socket is now a circuit through that.
 
 ## A turn
 

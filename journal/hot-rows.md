@@ -65,7 +65,7 @@ from `ledgerline bench hot` on a crowded machine, where the ratios repeat and th
 A narrower [gate](admission.md) does remove most of the wasted work. But these runs showed no gain in commits,
 it had to be made patient so as to refuse nobody, and it would hold up transactions that have nothing to do with
 the seats. We left it. The next thing to try is a gate that narrows only while many of those inside are
-waiting for claims.
+waiting for claims. ([A window for each checker](a-checker-that-is-behind.md) came later. It narrows only when the checker is behind.)
 
 ## What still retries
 

@@ -118,7 +118,7 @@ was 44 ms, so I take the cause to be requests queueing for a connection. But bot
   A range is now cut only if the middle of its reads is where it was a round ago. That leaves about 20.
 - **A repair deadlocked.** Two moves of a range were waiting for its third replica to be well, that replica died, and the
   moves had taken the last two machines. A repair now takes over a move. The simulator had missed it, since its machines came back. Now some are destroyed for good.
-- **One checker by default** meant 30 s without commits when its machine died. One more now stands by.
+- **One checker by default** meant 30 s without commits when its machine died. One more now stands by. ([Later](starved-machines.md#standbys), a third of them.)
 
 ## What the simulator showed
 

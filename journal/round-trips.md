@@ -30,6 +30,7 @@ the only handle on the p99 is the number of them.
 2. **Reading ahead.** A later statement's key is often made of an earlier statement's parameters. A gateway
    learns such habits from one transaction in sixteen, and fetches those rows beside the earlier statement's
    own, at the same snapshot. It knows nothing of any schema. Two less for a checkout, one for a refund.
+   (It later learned to [follow a row](hand-overs.md#following-a-row).)
 3. **Passing over a replica that is slower than most**, and hedging after three times the usual latency. The
    fixed 10 ms had sent a quarter of all reads twice on a crowded machine, which crowded it more.
 4. **Half as many gateway threads as cores.** Fewer threads send fuller packets and leave room for the tunnel.
@@ -71,4 +72,4 @@ for each commit, against 1 with six processes, and a lookup took 6.5 ms and not 
 each gateway machine keeping to one replica of each range, should cut the packets by 4 to 10 times.
 
 That became [the switch](the-switch.md). Then half a round trip twice over, by having followers tell routers directly what
-they have made durable.
+they have made durable. That was [kept for the sequencer, and not for the journals](fewer-hops.md).

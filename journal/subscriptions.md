@@ -94,4 +94,4 @@ and the fleet has not been measured again.
 Every cut is a packet to every subscriber, whether or not it has changes for it, because a replica may answer only for epochs that it knows are complete.
 That is the main cost of width. The same machine carries 8,800 commits/s within 100 ms with 12 subscribers, and 1,800 with 300. So the time between cuts
 grows with the number of nodes and with the subscribers for each router (`Topology::tick`), and gateways and checkers are sent to first. An idle cluster cuts
-ten times a second, and its 456 processes (without gateways) then use 1.0 core.
+ten times a second, and its 456 processes (without gateways) then use 1.0 core. The tick of a wide cluster was [later shortened](fewer-hops.md#the-three-waits).

@@ -56,4 +56,5 @@ validated range over them, can cost a generation.
 ## Left
 
 The event's checker is still one thread, so about 300,000 commits/s is its end, and sooner with the cost of its
-sockets. Beyond that, seats do have to split.
+sockets. Beyond that, seats do have to split. On separate machines it did fill, with the questions of those who wait:
+see [a checker that is behind](a-checker-that-is-behind.md).

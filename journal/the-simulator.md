@@ -36,7 +36,7 @@ only in mid-stall, and watched the stall end. That showed one plausible cure for
 ## The bugs
 
 **None gave a wrong answer or lost data.** We had expected the opposite. The commit protocol had been
-model-checked before it was written, and Raft has storms of its own, which had found their bugs first. What nobody
+model-checked before it was written, and Raft has storms of its own, which had found their bugs first (all [but one](a-replica-that-comes-back.md#a-leaver-that-helps-to-commit)). What nobody
 had checked was progress, and nearly everything here is a stall that no unit test would have shown: two parts, each
 reasonable alone, waiting for each other.
 

@@ -83,6 +83,7 @@ this would hide the leader's pauses from reads. It does when the leader stops be
 nearly always in flight, and the p99.9 of 95 ms above shows a pause that was not hidden. Hiding those too would need followers to
 publish cuts, and then the leader's word would no longer be enough for the common case. (A follower could first vouch for such a cut, and say so in
 every later testimony. That is a second round and a new rule of safety, and commits would stall all the same, so it is not built.)
+Followers [do now publish cuts](fewer-hops.md#followers-count), and no snapshot needs the leader.
 
 **Epochs stand still** while the sequencer is paused or cannot commit. Its pauses above voided no attempt.
 
