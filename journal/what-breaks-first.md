@@ -22,7 +22,7 @@ with 48 journals and 300 subscribers. Everything beyond that size is **extrapola
 Before the run we had expected the checker's own work to come first, at 75,000 commits/s, and then storage's packets. Both were
 dealt with beforehand. We had listed the queue second, and had thought of it as a matter of p99 and not of collapse.
 
-All three were worked on afterwards: the hold is [shorter by a round trip and a half](hand-overs.md#following-a-row) for a refund, a full checker gets
+All three were worked on afterwards: the hold is shorter, by [a read](hand-overs.md#following-a-row) and [a hop](fewer-hops.md), a full checker gets
 [a window](a-checker-that-is-behind.md), and the switch [counts its packets rightly](a-wide-cluster.md).
 
 ## At 1,000 machines

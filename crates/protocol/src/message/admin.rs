@@ -12,6 +12,7 @@ pub enum Admin {
         pid: u32,
         topology_version: u64,
     },
+    /// For those who watch from outside. The driver always answers, whatever the role.
     GetTopology,
     Topology(Arc<Topology>),
     /// The node is to hand over what it leads. The driver then ends the process.

@@ -106,6 +106,7 @@ pub enum FromJournal {
         id: u64,
         slice: Result<Slice, Missing>,
     },
+    /// A journal has no stream to tell it of changes. So it asks a router that seems to know more.
     GetTopology,
 }
 
