@@ -5,13 +5,13 @@ use futures_util::future::{join, join_all, select, try_join_all};
 use protocol::message::check::ToChecker;
 use protocol::row::Columns;
 use protocol::{Key, Message, Node, Role, TableId, Time};
-use simulator::{Cluster, Disturbance, Effect};
+use simulator::{Clock, Cluster, Disturbance, Effect};
 
 use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
-use transaction::{Database, Error, Isolation, LockMode, Transaction, Wait};
+use transaction::{Database, Error, Isolation, LockMode, Savepoint, Transaction, Wait};
 
 fn key(number: u8) -> Key {
     Key::new(number, TableId::FIRST_FOR_SQL, &[])
@@ -118,8 +118,9 @@ fn a_lost_claim_is_a_conflict_and_no_deadlock() {
     });
 }
 
-#[test]
-fn to_queue_behind_one_who_waited_for_us_is_no_deadlock() {
+/// An older transaction holds row 1, and waits for the younger's row 3. The younger gives that row up, by
+/// going back to a savepoint in `give_way`, and must then be able to queue for it again.
+fn queue_again_after(give_way: impl AsyncFnOnce(&Transaction, Savepoint, &Clock)) {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
     let [older, younger] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
@@ -134,11 +135,28 @@ fn to_queue_behind_one_who_waited_for_us_is_no_deadlock() {
             drop(older);
         };
         let come_back = async {
-            clock.sleep(Duration::from_secs(1)).await;
-            younger.rollback_to(savepoint);
+            give_way(&younger, savepoint, &clock).await;
             write(&younger, 3).await
         };
         assert_eq!(join(wait, come_back).await.1, Ok(()));
+    });
+}
+
+#[test]
+fn to_queue_behind_one_who_waited_for_us_is_no_deadlock() {
+    queue_again_after(async |younger, savepoint, clock| {
+        clock.sleep(Duration::from_secs(1)).await;
+        younger.rollback_to(savepoint);
+    });
+}
+
+#[test]
+fn a_victim_that_tries_again_from_a_savepoint_is_in_no_deadlock() {
+    queue_again_after(async |younger, savepoint, clock| {
+        assert_eq!(write(younger, 1).await, Err(Error::Deadlock(key(1))));
+        younger.rollback_to(savepoint);
+        clock.sleep(Duration::from_millis(10)).await;
+        younger.begin_statement();
     });
 }
 
@@ -174,32 +192,6 @@ fn large_commits_take_turns() {
         }
     };
     cluster.block_on(select(pin!(join_all((0..=255).step_by(8).map(commit))), pin!(watch)));
-}
-
-#[test]
-fn a_victim_that_tries_again_from_a_savepoint_is_in_no_deadlock() {
-    let mut cluster = Cluster::start();
-    let (database, clock) = (cluster.add_gateway(), cluster.clock());
-    let [older, younger] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
-    cluster.block_on(async {
-        write(&older, 1).await.unwrap();
-        write(&younger, 2).await.unwrap();
-        let savepoint = younger.savepoint();
-        write(&younger, 3).await.unwrap();
-        let wait = async {
-            write(&older, 3).await.unwrap();
-            clock.sleep(Duration::from_secs(1)).await;
-            drop(older);
-        };
-        let come_back = async {
-            assert_eq!(write(&younger, 1).await, Err(Error::Deadlock(key(1))));
-            younger.rollback_to(savepoint);
-            clock.sleep(Duration::from_millis(10)).await;
-            younger.begin_statement();
-            write(&younger, 3).await
-        };
-        assert_eq!(join(wait, come_back).await.1, Ok(()));
-    });
 }
 
 /// Slows the replies about the keys of bucket 0.
