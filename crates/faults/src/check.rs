@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{History, Operation, Outcome, Status, Tables};
 use crate::workloads::{
-    Call, bank, chores, families, guards, lists, names, offices, prices, seats, stock, tallies, tenants,
-    tenures,
+    Call, bank, batons, chores, families, guards, lists, names, offices, prices, seats, stock, tallies,
+    tenants, tenures,
 };
 pub use report::Report;
 
@@ -211,12 +211,12 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// A transaction that got as far as its mark was open, so a restart owed it the time to finish.
+    /// A restart owes an open transaction the time to finish.
     fn check_drain(&mut self, operation: &Operation, history: &History) {
         let (Outcome::Failed { code, .. } | Outcome::InDoubt { code }) = &operation.outcome else { return };
-        let Operation { span, marked, .. } = operation;
+        let Operation { span, marked, opened, .. } = operation;
         let mut restarts = history.faults.iter().filter(|fault| fault.kind == "rolling-restart");
-        if *marked
+        if (*marked || *opened)
             && matches!(code.as_str(), "08006" | "57P01")
             && span.end - span.start < DRAIN_MICROSECONDS
             && restarts.any(|restart| restart.span.contains(&span.start))
@@ -285,5 +285,6 @@ pub fn check(history: &History) -> Vec<Violation> {
     check_workload!(Prices, prices);
     check_workload!(Offices, offices);
     check_workload!(Tenants, tenants);
+    check_workload!(Batons, batons);
     judge.violations
 }

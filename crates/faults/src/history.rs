@@ -53,6 +53,9 @@ pub struct Operation {
     pub outcome: Outcome,
     /// It put its id into `check_marks`, so the final state says whether it committed.
     pub marked: bool,
+    /// A statement after its BEGIN was answered.
+    #[serde(default)]
+    pub opened: bool,
     pub status: Option<Status>,
     /// Of its reads that take no lock, the one that waited longest for a reply.
     pub slowest_read: Option<Span>,

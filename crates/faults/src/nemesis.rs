@@ -175,7 +175,9 @@ impl Nemesis<'_> {
 
     fn recover(&self, kind: Kind) -> Result<()> {
         match kind {
-            Kind::Reshape => _ = cluster::output(self.cluster.scale(2 * RECOVERY_SECONDS)?)?,
+            Kind::Reshape | Kind::ReshapeAndForget | Kind::MoveAndForget => {
+                _ = cluster::output(self.cluster.scale(2 * RECOVERY_SECONDS)?)?
+            }
             Kind::RollingRestart => self.cluster.restart(2 * RECOVERY_SECONDS)?,
             _ => {}
         }

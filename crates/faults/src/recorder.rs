@@ -20,12 +20,13 @@ use crate::history::{Event, Operation, Outcome, Status, Tables, Writer};
 use crate::transaction::Transaction;
 use crate::workloads::{self, Call, Sizes, chores, offices, tallies};
 
-const OPERATION_LIMIT: Duration = Duration::from_secs(15);
+pub const OPERATION_LIMIT: Duration = Duration::from_secs(15);
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long a cluster may take to serve again once its faults have ended.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 const PROBE_PAUSE: Duration = Duration::from_millis(10);
+const GLANCE_PAUSE: Duration = Duration::from_millis(200);
 const CHORE_PAUSE: Duration = Duration::from_millis(500);
 const SILENCE_MICROSECONDS: u64 = 200_000;
 /// Besides every transaction in doubt, one in this many has its status asked for.
@@ -99,6 +100,9 @@ impl Recorder<'_> {
             try_join_all((0..count).map(|gateway| self.probe(gateway, reader(gateway)))),
             try_join_all((0..count).map(|gateway| self.listen(gateway))),
             try_join_all((0..count).map(|gateway| self.relay(gateway, (gateway + 1) % count))),
+            try_join_all(
+                (0..count * tallies::ROWS).map(|number| self.glance(number % count, number / count))
+            ),
             self.do_chores(),
             self.run_errands(),
             async {
@@ -147,6 +151,17 @@ impl Recorder<'_> {
             self.perform(&mut writer, Call::Tallies(tallies::Call::Bump { tally: 0 })).await?;
             self.perform(&mut reader, Call::Tallies(tallies::Call::Read { tally: 0, totals: None })).await?;
             sleep(PROBE_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Each row has a client of its own, so that those which cannot be read hold up none that can.
+    async fn glance(&self, gateway: usize, row: usize) -> Result<()> {
+        let (mut client, tally) = (self.client(gateway), (gateway + 1) % self.urls.len() + 1);
+        while self.stopped_at.get().is_none() {
+            self.perform(&mut client, Call::Tallies(tallies::Call::Glance { tally, row, totals: None }))
+                .await?;
+            sleep(GLANCE_PAUSE).await;
         }
         Ok(())
     }
@@ -221,7 +236,7 @@ impl Recorder<'_> {
         let result = within(OPERATION_LIMIT, call.run(&mut transaction)).await;
         let span = began..self.writer.now();
         let outcome = transaction.conclude(&result);
-        let Transaction { marked, server_id, slowest_read, .. } = transaction;
+        let Transaction { marked, answers, server_id, slowest_read, .. } = transaction;
         if !result.is_err_and(|error| error.is_disconnection())
             && within(OPERATION_LIMIT, connection.roll_back()).await.is_ok()
         {
@@ -234,7 +249,18 @@ impl Recorder<'_> {
             None => None,
         };
         let Client { gateway, probe, .. } = *client;
-        let operation = Operation { id, gateway, span, call, outcome, marked, status, slowest_read, probe };
+        let operation = Operation {
+            id,
+            gateway,
+            span,
+            call,
+            outcome,
+            marked,
+            opened: answers > 1,
+            status,
+            slowest_read,
+            probe,
+        };
         self.writer.write(&Event::Operation(operation.clone()))?;
         Ok(Some(operation))
     }

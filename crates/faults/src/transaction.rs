@@ -27,6 +27,8 @@ pub struct Transaction<'a> {
     /// The operation's id.
     pub id: i64,
     pub marked: bool,
+    /// Statements that succeeded, BEGIN included.
+    pub answers: usize,
     pub server_id: Option<String>,
     pub slowest_read: Option<Span>,
     reading_since: Option<u64>,
@@ -43,6 +45,7 @@ impl<'a> Transaction<'a> {
             rolled_back: false,
             id,
             marked: false,
+            answers: 0,
             server_id: None,
             slowest_read: None,
             reading_since: None,
@@ -141,13 +144,16 @@ impl<'a> Transaction<'a> {
     }
 
     async fn send(&mut self, sql: Statement, parameters: &[i64], each: impl FnMut(Row)) -> Result<u64> {
-        if self.prepared {
-            return self.connection.execute(sql, parameters, each).await;
-        }
         let fill = |text: String, (index, value): (usize, &i64)| {
             text.replace(&format!("${}", index + 1), &value.to_string())
         };
-        self.connection.query(&parameters.iter().enumerate().rev().fold(sql.to_owned(), fill), each).await
+        let text = || parameters.iter().enumerate().rev().fold(sql.to_owned(), fill);
+        let rows = match self.prepared {
+            true => self.connection.execute(sql, parameters, each).await?,
+            false => self.connection.query(&text(), each).await?,
+        };
+        self.answers += 1;
+        Ok(rows)
     }
 }
 

@@ -4,6 +4,7 @@
 //! its arguments and, once it has run, what it saw.
 
 pub mod bank;
+pub mod batons;
 pub mod chores;
 pub mod families;
 pub mod guards;
@@ -28,7 +29,7 @@ const OPERATIONS_PER_ROUND: i64 = 1000;
 /// Few, so that rivals for one name, or one parent, run at the same time.
 const OPERATIONS_PER_RACE: i64 = 60;
 
-pub const TABLES: [&str; 19] = [
+pub const TABLES: [&str; 21] = [
     "check_marks",
     "check_lists",
     "check_accounts",
@@ -48,6 +49,8 @@ pub const TABLES: [&str; 19] = [
     "check_office_0",
     "check_office_1",
     "check_register",
+    "check_batons",
+    "check_runners",
 ];
 
 #[derive(Clone, Copy)]
@@ -83,6 +86,7 @@ pub fn schema(sizes: Sizes) -> Vec<String> {
         tenures::schema,
         prices::schema,
         offices::schema,
+        batons::schema,
     ];
     statements.extend(schemas.iter().flat_map(|schema| schema(sizes)));
     statements
@@ -103,6 +107,7 @@ pub enum Call {
     Prices(prices::Call),
     Offices(offices::Call),
     Tenants(tenants::Call),
+    Batons(batons::Call),
 }
 
 impl Call {
@@ -137,6 +142,7 @@ impl Call {
             Call::Prices(call) => call.run(transaction).await,
             Call::Offices(call) => call.run(transaction).await,
             Call::Tenants(call) => call.run(transaction).await,
+            Call::Batons(call) => call.run(transaction).await,
         }
     }
 
@@ -155,6 +161,7 @@ impl Call {
             Call::Prices(_) => "prices",
             Call::Offices(_) => "offices",
             Call::Tenants(_) => "tenants",
+            Call::Batons(_) => "batons",
         }
     }
 

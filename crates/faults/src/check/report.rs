@@ -5,6 +5,7 @@ use std::fmt::{self, Formatter};
 
 use super::Violation;
 use crate::history::{Fault, History, Outcome, Span};
+use crate::recorder::OPERATION_LIMIT;
 use crate::workloads::{Call, tallies};
 
 const EXAMPLES_PER_PROMISE: usize = 3;
@@ -55,6 +56,9 @@ impl Report<'_> {
         for (workload, counts) in workloads {
             writeln!(formatter, "{workload:<9}{}", counts.map(|count| format!("{count:>13}")).concat())?;
         }
+        let limit = OPERATION_LIMIT.as_micros() as u64;
+        let abandoned = self.history.operations.iter().filter(|one| one.span.end - one.span.start >= limit);
+        writeln!(formatter, "given up after {} s: {}", OPERATION_LIMIT.as_secs(), abandoned.count())?;
         let errors: Vec<_> = errors.iter().map(|(code, count)| format!("{count} of {code}")).collect();
         writeln!(formatter, "errors: {}", if errors.is_empty() { "none".into() } else { errors.join(", ") })
     }
@@ -81,7 +85,7 @@ impl Report<'_> {
         )?;
         writeln!(formatter, "{:<46}times  commits: median   worst   reads: median   worst", "")?;
         for ((kind, target), gaps) in kinds {
-            write!(formatter, "{kind:<18}{target:<28}{:>5}", gaps.len())?;
+            write!(formatter, "{kind:<20}{target:<26}{:>5}", gaps.len())?;
             for side in [0, 1] {
                 let mut sorted: Vec<_> = gaps.iter().map(|gap| gap[side]).collect();
                 sorted.sort();

@@ -27,6 +27,7 @@ impl Story {
             call,
             outcome: Outcome::Committed,
             marked: false,
+            opened: false,
             status: None,
             slowest_read: None,
             probe: false,
@@ -175,6 +176,8 @@ fn a_tally_counts_each_bump_once_in_all_its_rows() {
         |totals: [i64; 8]| Call::Tallies(tallies::Call::Read { tally: 0, totals: Some(totals.to_vec()) });
     bumped().call(1..2, sees([0; 8])).call(1..2, sees([1; 8])).breaks(&[]);
     bumped().call(6..7, sees([0; 8])).breaks(&[FreshReads]);
+    let glance = tallies::Call::Glance { tally: 0, row: 3, totals: Some(vec![0; 8]) };
+    bumped().call(6..7, Call::Tallies(glance)).breaks(&[FreshReads]);
     bumped().call(6..7, sees([2; 8])).breaks(&[NeverHalfApplied]);
     bumped().call(1..2, sees([1, 1, 1, 1, 0, 0, 0, 0])).breaks(&[WholeSnapshots]);
     bumped().ending_with("check_tallies", &[[0, 0]; 8]).breaks(&[Durable]);
@@ -298,6 +301,11 @@ fn an_advisory_lock_has_one_holder_and_is_lost_only_after_its_lease() {
     overtaken().call(3..4, step(1, 3)).breaks(&[Locks]);
     overtaken().call(3..15 * SECOND, step(1, 3)).failing("55000").breaks(&[]);
     overtaken().call(3..4, step(1, 3)).failing("55000").breaks(&[Locks]);
+    overtaken().ending_with("check_steps", &[[0, 2]]).breaks(&[]);
+    overtaken().ending_with("check_steps", &[[0, 1]]).breaks(&[NoLostUpdate]);
+    let shared = |at| Story::new().call(0..1, lock()).call(2..3, lock()).call(at..9, step(1, 1));
+    shared(2).breaks(&[]);
+    shared(4).breaks(&[Locks]);
 }
 
 #[test]
@@ -328,6 +336,21 @@ fn the_catalog_changes_with_its_transaction_at_every_gateway() {
     inspected(true, (0, 0), None).failing("42501").breaks(&[FreshReads]);
     inspected(false, (1, 0), None).failing("42501").breaks(&[]);
     inspected(false, (1, 0), Some(1)).breaks(&[Catalog]);
+    let ended = |edition| inspected(true, (1, 1), Some(1)).ending_with("check_register", &[[0, edition, 1]]);
+    ended(1).breaks(&[]);
+    ended(0).breaks(&[Catalog]);
+    ended(1).ending_with("check_office_0", &[[1]]).breaks(&[NeverHalfApplied]);
+}
+
+#[test]
+fn a_row_is_as_new_as_the_one_that_names_it() {
+    let passed = |seen, legs| {
+        let pass = Call::Batons(batons::Call { next_holder: Some(-2), seen: vec![seen] });
+        Story::new().call(0..1, pass).ending_with("check_batons", &[[0, -2, legs]])
+    };
+    passed((0, 0), 1).breaks(&[]);
+    passed((1, 0), 0).failing("40001").breaks(&[WholeSnapshots]);
+    passed((0, 0), 0).breaks(&[NoLostUpdate]);
 }
 
 #[test]
@@ -361,7 +384,7 @@ fn a_read_is_answered_in_time_unless_its_own_gateway_is_silent() {
 #[test]
 fn a_rolling_restart_gives_an_open_transaction_a_second() {
     let cut_short = |kind: &str, lasted| {
-        let mut story = Story::new().call(0..lasted, nothing_much()).with(|last| last.marked = true);
+        let mut story = Story::new().call(0..lasted, nothing_much()).with(|last| last.opened = true);
         let (kind, [target, detail]) = (kind.into(), Default::default());
         story.0.faults.push(Fault { kind, target, detail, span: 0..9 * SECOND, gateways_hit: Vec::new() });
         story.failing("08006")

@@ -1,5 +1,6 @@
 //! The cluster under test, handled as an operator would: by `plan`, `init`, `run`, `status`, `scale` and the like.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -154,6 +155,20 @@ impl Cluster {
     pub fn swap_files(&mut self) -> Result<()> {
         self.files.reverse();
         Ok(fs::write(self.file(), &self.files[0])?)
+    }
+
+    /// Writes a cluster file that asks for just these processes.
+    pub fn ask_for(&self, processes: &[Process]) -> Result<()> {
+        let line = |host| {
+            let mut counts = BTreeMap::<_, usize>::new();
+            let there = processes.iter().filter(|process| process.machine == host);
+            there.for_each(|process| *counts.entry(&process.role).or_default() += 1);
+            let counts = Vec::from_iter(counts.iter().map(|(role, count)| format!("{role} = {count}")));
+            format!("  {{ host = {host:?}, run = {{ {} }} }},\n", counts.join(", "))
+        };
+        let (preamble, _) = self.files[0].split_once("machine = [").context("the plan names no machines")?;
+        let lines: String = (0..self.machines()).map(network::host).map(line).collect();
+        Ok(fs::write(self.file(), format!("{preamble}machine = [\n{lines}]\n"))?)
     }
 
     /// A command that makes the cluster what its file says, and fails if that takes longer than `seconds`.

@@ -4,16 +4,17 @@
 
 use std::fmt;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, RngCore};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
@@ -27,6 +28,10 @@ const BLOCK_BYTES: usize = 4096;
 const LONG_OUTAGE: Duration = Duration::from_secs(45);
 /// Long enough for a gateway's sessions to lose their advisory locks.
 const EXILE: Duration = Duration::from_secs(20);
+/// Long enough for placement to relieve a starved machine.
+const FAMINE: Duration = Duration::from_secs(15);
+/// When, after `scale` is called, the groups' voters tend to change.
+const MOVING_MS: Range<u64> = 500..4000;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Kind {
@@ -42,6 +47,12 @@ pub enum Kind {
     PowerOff,
     /// The same, for long enough to be given up on
     LongOutage,
+    /// Powered off, and its clients are not told either
+    Unplug,
+    /// Runs for only half of every few milliseconds
+    Starve,
+    /// Each process keeps pausing by itself, so that any message may be overtaken
+    Stutter,
     /// Cut off from the other machines, both ways
     Isolate,
     /// The same, for long enough to lose its advisory locks
@@ -58,6 +69,8 @@ pub enum Kind {
     EmptyDisk,
     /// Comes back with an earlier copy of its disk
     OldDisk,
+    /// One replica falls behind, a second loses its disk, and the only one that remembers pauses
+    Amnesia,
     /// Comes back with a block of one file overwritten
     Corrupt,
     /// Runs out of space
@@ -66,6 +79,10 @@ pub enum Kind {
     Flurry,
     /// A flurry while the cluster grows or shrinks
     Reshape,
+    /// Loses its disk while the cluster grows or shrinks
+    ReshapeAndForget,
+    /// Loses its disk while its Raft groups each replace another voter
+    MoveAndForget,
     /// `ledgerline restart`, which drains each gateway
     RollingRestart,
 }
@@ -168,7 +185,11 @@ impl Kind {
         match self {
             Kind::Restart | Kind::Kill | Kind::Freeze => Target::value_variants().to_vec(),
             Kind::Calm | Kind::LongOutage => vec![Machine],
-            Kind::Exile => vec![GatewayMachine],
+            Kind::Exile | Kind::Unplug => vec![GatewayMachine],
+            Kind::Starve => vec![SequencerFollower, Router, Checker, Machine, LeaderMachine],
+            Kind::Stutter => vec![WholeSequencer, Everything],
+            Kind::Amnesia => vec![WholeSequencer, WholeJournal, WholeRange],
+            Kind::ReshapeAndForget | Kind::MoveAndForget => vec![Machine, LeaderMachine],
             Kind::Isolate | Kind::PowerOff => vec![Machine, LeaderMachine, TwoMachines],
             Kind::Deafen | Kind::Mute | Kind::CutLink | Kind::Lossy | Kind::FullDisk => {
                 vec![Machine, LeaderMachine]
@@ -209,6 +230,25 @@ impl Kind {
                     network::heal(machines)
                 })?;
             }
+            Kind::Unplug => {
+                // Its kernel has then acknowledged some requests, so that their clients only listen.
+                victim.while_frozen(cluster, || network::unplug(inside[0]))?;
+                victim.while_down(cluster, || wait().and_then(|()| network::plug_in_afresh(inside[0])))?;
+            }
+            Kind::Starve => {
+                let time = if inside.is_empty() { time } else { FAMINE };
+                let [stop, resume] = [Signal::STOP, Signal::CONT];
+                flicker(time, 2..12, random, |is_on, _| {
+                    victim.signal(cluster, if is_on { stop } else { resume })
+                });
+            }
+            Kind::Stutter => flicker(time, 1..40, random, |is_on, random| match is_on {
+                true => victim
+                    .pids()
+                    .filter(|_| random.random())
+                    .for_each(|pid| _ = kill_process(pid, Signal::STOP)),
+                false => victim.signal(cluster, Signal::CONT),
+            }),
             Kind::Isolate => sever(&outside, 100).and_then(|()| wait())?,
             Kind::Exile => sever(&outside, 100).map(|()| sleep(EXILE))?,
             Kind::Deafen => network::drop_packets(&outside, inside, 100).and_then(|()| wait())?,
@@ -219,12 +259,13 @@ impl Kind {
                 sever(&[other], 100).and_then(|()| wait())?;
             }
             Kind::Lossy => sever(&outside, 20).and_then(|()| wait())?,
-            Kind::EmptyDisk => victim.while_down(cluster, || Ok(fs::remove_dir_all(&data)?))?,
+            Kind::EmptyDisk => victim.forget(cluster, None)?,
             Kind::OldDisk => {
                 victim.while_frozen(cluster, || copy(&data, &shelf))?;
                 wait()?;
-                victim.while_down(cluster, || replace(&data, &shelf))?;
+                victim.forget(cluster, Some(shelf))?;
             }
+            Kind::Amnesia => amnesia(victim, cluster, time, random)?,
             Kind::Corrupt => victim.while_down(cluster, || corrupt(&data, random))?,
             Kind::FullDisk => fill_disk(victim, cluster, 2 * time)?,
             Kind::Flurry => flurry(victim, cluster, random)?,
@@ -233,6 +274,17 @@ impl Kind {
                 let mut scaling = cluster.scale(SCALING_SECONDS)?.stderr(Stdio::null()).spawn()?;
                 flurry(victim, cluster, random)?;
                 network::heal(machines)?;
+                scaling.wait()?;
+            }
+            Kind::ReshapeAndForget | Kind::MoveAndForget => {
+                match self {
+                    Kind::ReshapeAndForget => cluster.swap_files()?,
+                    _ => move_voters(victim, cluster, random)?,
+                }
+                let kept = victim.keep_copy_or_not(cluster, random)?;
+                let mut scaling = cluster.scale(SCALING_SECONDS)?.stderr(Stdio::null()).spawn()?;
+                sleep(Duration::from_millis(random.random_range(MOVING_MS)));
+                victim.forget(cluster, kept)?;
                 scaling.wait()?;
             }
             // It is run as the recovery, since it breaks a promise if it fails.
@@ -248,6 +300,22 @@ impl Victim {
         self.machines
             .first()
             .map_or_else(|| cluster.data_of(&self.processes[0]), |&machine| cluster.disk(machine))
+    }
+
+    /// Decides whether it will come back with its disk as it is now, or with none.
+    fn keep_copy_or_not(&self, cluster: &Cluster, random: &mut SmallRng) -> Result<Option<PathBuf>> {
+        let kept = random.random::<bool>().then(|| cluster.shelf());
+        eprint!(" ({} disk)", if kept.is_some() { "old" } else { "empty" });
+        kept.iter().try_for_each(|shelf| self.while_frozen(cluster, || copy(&self.data(cluster), shelf)))?;
+        Ok(kept)
+    }
+
+    fn forget(&self, cluster: &mut Cluster, kept: Option<PathBuf>) -> Result<()> {
+        let data = self.data(cluster);
+        self.while_down(cluster, || match kept {
+            Some(copy) => replace(&data, &copy),
+            None => Ok(fs::remove_dir_all(&data)?),
+        })
     }
 
     fn while_down(&self, cluster: &mut Cluster, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -307,6 +375,65 @@ fn flurry(everything: &Victim, cluster: &Cluster, random: &mut SmallRng) -> Resu
     }
     everything.signal(cluster, Signal::CONT);
     Ok(())
+}
+
+/// Turns something on and off for `time`, and leaves it off.
+fn flicker(
+    time: Duration,
+    step_ms: Range<u64>,
+    random: &mut SmallRng,
+    mut turn: impl FnMut(bool, &mut SmallRng),
+) {
+    let began = Instant::now();
+    while began.elapsed() < time {
+        for is_on in [true, false] {
+            turn(is_on, random);
+            sleep(Duration::from_millis(random.random_range(step_ms.clone())));
+        }
+    }
+}
+
+/// Leaves a majority that knows nothing of the latest commits. It must neither elect a leader nor answer for them.
+fn amnesia(group: &Victim, cluster: &mut Cluster, time: Duration, random: &mut SmallRng) -> Result<()> {
+    let mut processes = group.processes.clone();
+    processes.shuffle(random);
+    let mut take = |count: usize| Victim {
+        processes: processes.drain(..count.min(processes.len())).collect(),
+        machines: Vec::new(),
+    };
+    let (forgetful, laggard, witnesses) = (take(1), take(1), take(usize::MAX));
+    let kept = forgetful.keep_copy_or_not(cluster, random)?;
+    laggard.signal(cluster, Signal::STOP);
+    sleep(time);
+    witnesses.signal(cluster, Signal::STOP);
+    forgetful.forget(cluster, kept)?;
+    // Thawed, it would find all that it had missed waiting in its socket.
+    laggard.signal(cluster, Signal::KILL);
+    sleep(time);
+    witnesses.signal(cluster, Signal::CONT);
+    Ok(())
+}
+
+/// Rewrites the cluster file, so that the sequencer and a journal each move a replica that is a peer of the victim's.
+fn move_voters(victim: &Victim, cluster: &Cluster, random: &mut SmallRng) -> Result<()> {
+    let all = cluster.await_health(super::RECOVERY_SECONDS)?.processes;
+    let mut wanted = all.clone();
+    for role in ["sequencer", "journal"] {
+        let is_peer =
+            |one: &Process| victim.processes.iter().any(|it| it.group == one.group && it.node != one.node);
+        // The file only counts processes, and the newest of a kind is the one to go.
+        let is_newest = |one: &Process| {
+            !all.iter().any(|it| (&it.machine, &it.role) == (&one.machine, &one.role) && it.node > one.node)
+        };
+        let movers = wanted.iter_mut().filter(|one| one.role == role && is_peer(one) && is_newest(one));
+        let Some(mover) = movers.choose(random) else { continue };
+        let is_free = |host: &String| !all.iter().any(|it| it.machine == *host && it.group == mover.group);
+        if let Some(host) = (0..cluster.machines()).map(network::host).filter(is_free).choose(random) {
+            eprint!(" ({role} {} to {host})", mover.node);
+            mover.machine = host;
+        }
+    }
+    cluster.ask_for(&wanted)
 }
 
 /// A dead process that nobody has reaped is left with one thread, which is a zombie.

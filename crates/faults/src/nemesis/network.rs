@@ -20,7 +20,7 @@ const INSIDE: &str = "LEDGERLINE_FAULTS_SANDBOX";
 pub fn enter_sandbox() -> Result<()> {
     if std::env::var_os(INSIDE).is_some() {
         return shell(
-            "mount -t tmpfs none /run && ip link set lo up && ip link add name fleet type bridge && \
+            "mount -t tmpfs none /run && ip link set lo up && ip link add name fleet address 02:00:00:00:01:00 type bridge && \
              ip address add 10.99.0.254/24 dev fleet && ip link set fleet up",
         );
     }
@@ -44,7 +44,8 @@ pub fn host(machine: usize) -> String {
 
 pub fn plug_in(machine: usize) -> Result<()> {
     shell(&format!(
-        "ip netns add m{machine} && ip link add name port{machine} type veth peer name wire netns m{machine} && \
+        "ip netns add m{machine} && ip link add name port{machine} type veth \
+         peer name wire address 02:00:00:00:00:{machine:02x} netns m{machine} && \
          ip link set port{machine} master fleet up"
     ))?;
     let host = host(machine);
@@ -52,6 +53,16 @@ pub fn plug_in(machine: usize) -> Result<()> {
         machine,
         &format!("ip link set lo up && ip address add {host}/24 dev wire && ip link set wire up"),
     )
+}
+
+/// From now on the machine sends nothing, not even to its clients.
+pub fn unplug(machine: usize) -> Result<()> {
+    shell(&format!("ip link delete port{machine}"))
+}
+
+/// Gives an unplugged machine, on which nothing runs, a network that remembers no connection.
+pub fn plug_in_afresh(machine: usize) -> Result<()> {
+    shell(&format!("ip netns delete m{machine}")).and_then(|()| plug_in(machine))
 }
 
 /// A command that will run on the machine. Add the program and its arguments.

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::{CHORE_PAUSE, Client, PROBE_PAUSE, RETRY_PAUSE, Recorder};
 use crate::history::{Operation, Outcome};
-use crate::workloads::{Call, chores, guards, offices, prices, tenants, tenures};
+use crate::workloads::{Call, batons, chores, guards, offices, prices, tenants, tenures};
 
 const STEPS_OF_A_TENURE: usize = 3;
 const POSTING_PAUSE: Duration = Duration::from_secs(4);
@@ -25,7 +25,9 @@ impl Recorder<'_> {
             |_: &mut _| Call::Guards(guards::Call::under_advisory_lock(self.sizes.round(self.last_id.get())));
         let trade = |random: &mut _| Call::Prices(prices::Call::draw(random, false));
         let linger = |random: &mut _| Call::Prices(prices::Call::draw(random, true));
+        let race = |random: &mut _| Call::Batons(batons::Call::draw(random));
         tokio::try_join!(
+            try_join_all(gateways().map(|gateway| self.repeat(gateway, race))),
             try_join_all(gateways().map(|gateway| self.repeat(gateway, join))),
             try_join_all(gateways().map(|gateway| self.repeat(gateway, trade))),
             try_join_all(gateways().map(|gateway| self.repeat(gateway, linger))),

@@ -74,6 +74,14 @@ pub fn check(cases: &[Case<Call>], judge: &mut Judge) {
             changes[office].push(case);
         }
     }
+    for [office, edition, _] in judge.rows("check_register") {
+        let last = changes[office as usize].last().map_or(0, |change| change.id);
+        if edition != last {
+            judge.accuse(Promise::Catalog, format!("office {office} ended as edition {edition}, not {last}"));
+        }
+        let table = format!("check_office_{office}");
+        judge.compare::<1>(Promise::NeverHalfApplied, &table, judge.rows(&table), std::iter::empty());
+    }
     for case in cases {
         let Call::Inspect { office, edition_and_granted, default } = *case.call else { continue };
         let is_refused = case.failed_with(NOT_ALLOWED);

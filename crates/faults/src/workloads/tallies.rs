@@ -30,8 +30,19 @@ pub fn schema(sizes: Sizes) -> Vec<String> {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
-    Bump { tally: usize },
-    Read { tally: usize, totals: Option<Vec<i64>> },
+    Bump {
+        tally: usize,
+    },
+    Read {
+        tally: usize,
+        totals: Option<Vec<i64>>,
+    },
+    /// One row alone, which a machine that is cut off may have at hand, though out of date.
+    Glance {
+        tally: usize,
+        row: usize,
+        totals: Option<Vec<i64>>,
+    },
 }
 
 impl Call {
@@ -57,6 +68,11 @@ impl Call {
             Call::Bump { tally } => transaction.write_alone(BUMP, &rows(*tally)).await,
             Call::Read { tally, totals } => {
                 *totals = Some(transaction.read(READ, &rows(*tally), integer).await?);
+                Ok(())
+            }
+            Call::Glance { tally, row, totals } => {
+                let sql = "SELECT total FROM check_tallies WHERE id = $1";
+                *totals = Some(transaction.read(sql, &[rows(*tally)[*row]], integer).await?.repeat(ROWS));
                 Ok(())
             }
         }
@@ -91,7 +107,8 @@ pub fn check(cases: &[Case<Call>], judge: &mut Judge) {
         }
     };
     for case in cases {
-        if let Call::Read { tally, totals: Some(totals) } = case.call
+        if let Call::Read { tally, totals: Some(totals) } | Call::Glance { tally, totals: Some(totals), .. } =
+            case.call
             && let Some((promise, fault)) = fault_in(*tally, totals, case.span.clone(), Promise::FreshReads)
         {
             judge.accuse(promise, format!("{fault}: {case}"));

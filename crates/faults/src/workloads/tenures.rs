@@ -1,7 +1,7 @@
 //! Sessions that take turns under one advisory lock, as migration tools do, with several commits in each turn.
 //!
 //! Every commit draws the next number, so the numbers give their order. No session's commits may lie on both sides
-//! of another's, however long its gateway was out of touch.
+//! of another's, however long its gateway was out of touch, and none may begin once the lock has gone to another.
 
 use std::collections::BTreeMap;
 
@@ -59,15 +59,28 @@ impl Call {
 }
 
 pub fn check(cases: &[Case<Call>], judge: &mut Judge) {
-    let began: BTreeMap<_, _> = cases.iter().map(|case| (case.id, case.span.start)).collect();
+    let grants = cases.iter().filter(|case| matches!(case.call, Call::Lock { got: true, .. }));
+    let mut grants: Vec<_> = grants.collect();
+    grants.sort_by_key(|grant| grant.span.end);
+    let locking: BTreeMap<_, _> = grants.iter().map(|grant| (grant.id, &grant.span)).collect();
     let mut steps = Vec::new();
     for case in cases {
         let Call::Step { tenure, number } = *case.call else { continue };
         if case.fate == Fate::Applied {
             steps.push((number, tenure, case));
-        } else if case.failed_with(LOCK_LOST) && case.span.end < began[&tenure] + LEASE_MICROSECONDS {
+            let got_at = locking[&tenure].end;
+            let later = grants[grants.partition_point(|grant| grant.span.end <= got_at)..].iter();
+            // A very slow reply may tell of a lock that had been lost before ours was given.
+            let mut rivals = later.take_while(|rival| rival.span.end < case.span.start);
+            if let Some(rival) = rivals.find(|rival| got_at < rival.span.start + LEASE_MICROSECONDS) {
+                judge.accuse(Promise::Locks, format!("the lock had gone to {rival} before {case}"));
+            }
+        } else if case.failed_with(LOCK_LOST) && case.span.end < locking[&tenure].start + LEASE_MICROSECONDS {
             judge.accuse(Promise::Locks, format!("an advisory lock was lost too soon: {case}"));
         }
+    }
+    for [_, last] in judge.rows("check_steps").filter(|[_, last]| *last != steps.len() as i64) {
+        judge.accuse(Promise::NoLostUpdate, format!("{} steps were counted as {last}", steps.len()));
     }
     steps.sort_by_key(|(number, ..)| *number);
     let mut last_steps = BTreeMap::new();
