@@ -1,9 +1,11 @@
 //! From a URL to a session: the socket, TLS and authentication.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -15,6 +17,10 @@ use tokio_rustls::rustls::{self, ClientConfig, DigitallySignedStruct, RootCertSt
 use crate::url::{Tls, Url};
 use crate::wire::{Stream, Wire, server_error};
 use crate::{Error, Result};
+
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// So many that the caller's own time limit comes first.
+const MOST_PROBES: u32 = 120;
 
 pub(crate) async fn open(url: &Url) -> Result<Wire> {
     match start(url, matches!(url.tls, Tls::Required | Tls::Verified)).await {
@@ -32,6 +38,10 @@ async fn connect(url: &Url, encrypted: bool) -> Result<Box<dyn Stream>> {
     }
     let socket = TcpStream::connect((url.host.as_str(), url.port)).await?;
     socket.set_nodelay(true)?;
+    if url.keepalives {
+        let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
+        SockRef::from(&socket).set_tcp_keepalive(&probes.with_retries(MOST_PROBES))?;
+    }
     Ok(if encrypted { encrypt(socket, url).await? } else { Box::new(socket) })
 }
 

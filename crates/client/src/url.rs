@@ -17,6 +17,7 @@ pub struct Url {
     pub(crate) database: String,
     pub(crate) tls: Tls,
     pub(crate) root_certificate: Option<PathBuf>,
+    pub(crate) keepalives: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +55,7 @@ impl FromStr for Url {
             database: decode(if database.is_empty() { user } else { database }),
             tls: Tls::IfDemanded,
             root_certificate: None,
+            keepalives: false,
         };
         options.split('&').filter(|option| !option.is_empty()).try_for_each(|option| url.set(option))?;
         Ok(url)
@@ -67,6 +69,12 @@ impl Url {
 
     pub fn with_database(self, database: &str) -> Url {
         Url { database: database.into(), ..self }
+    }
+
+    /// A machine that loses its power closes no connection. With these, a client that is waiting for an answer
+    /// learns of it within a second of the machine's return. A server that merely hangs is still waited for.
+    pub fn with_keepalives(self) -> Url {
+        Url { keepalives: true, ..self }
     }
 
     /// Where the server's Unix socket is, if the host is a directory.

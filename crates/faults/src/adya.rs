@@ -81,7 +81,7 @@ async fn perform(connection: &mut Connection, isolation: &str, request: &mut Req
 
 async fn connect(urls: &[Url]) -> Connection {
     loop {
-        let url = urls.choose(&mut rand::rng()).expect("there is at least one");
+        let url = &urls.choose(&mut rand::rng()).expect("there is at least one").clone().with_keepalives();
         match within(CONNECT_LIMIT, Connection::open(url)).await {
             Ok(connection) => return connection,
             Err(_) => tokio::time::sleep(CONNECT_LIMIT / 10).await,

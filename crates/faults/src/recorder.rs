@@ -70,6 +70,7 @@ pub fn record(
     writer: &Writer,
     meanwhile: impl FnOnce() -> Result<()> + Send,
 ) -> Result<()> {
+    let urls = &Vec::from_iter(urls.iter().cloned().map(Url::with_keepalives));
     let recorder = Recorder {
         urls,
         sockets,
