@@ -71,6 +71,27 @@ The same reader checked the changes to the simulator. Its oracle now lets a delt
 allows this from the gateway. That is sound whoever chooses it, because every read is compared there. Three new mutants, of the kind
 that the old rule forbade outright, are caught within ten seeds. The auditor now accepts a slow page, which no promise forbids.
 
+## A third reading
+
+A third reader, who had written none of the database or of this test, read the second's checks and found that each can fail. Three were
+looser than their promises. A session could commit under an advisory lock that had gone to another, if the two did not interleave.
+A drain was judged only by transactions that had reached their commit. And four tables were read at the end, and never compared. All are now tighter.
+
+The larger hole was in the faults. A disk was only ever lost while both its peers were up to date and awake, when forgetting does no
+harm. So nothing tested that a replica catches up before it votes or answers. The new faults are `amnesia`, `move-and-forget`,
+`reshape-and-forget`, `starve`, `stutter` and `unplug`.
+
+| planted in the real binary | result |
+|---|---|
+| a restarted replica waits for only one peer | `Durable`, by `amnesia`. Missed at first: the laggard was only frozen, and found all that it lacked in its socket. Now it is killed |
+| an empty replica takes itself for whole | `WholeSnapshots`, by `amnesia`. Missed in a run of 20 s, when the journals still held everything |
+| one replica of the sequencer vouches for a snapshot | `FreshReads`, 141 times. Missed until some clients read one row only: the others soon all waited for a range that was out of reach |
+| a row that was fetched ahead outlives its snapshot | `WholeSnapshots`, once in 10 s |
+| a router takes its own newest cut for a snapshot | **missed**, three times |
+| a router adds a request for a snapshot to one in flight | **missed**, twice |
+
+The last two need one link to be slower than another by a little, and are left to the simulator, which has both as mutants.
+
 ## Runs
 
 | commit | faults | operations | beside it | broken promises |
@@ -178,14 +199,30 @@ Reads were back 1.7 to 3.4 s after each loss and commits after 2.7 to 4.2 s, wit
 gateway was last heard, and its client gave up after 15 s. We think that it waited on a dead connection: a power loss closes none, and a
 client that is only listening gets no reset. The check excuses a gateway's silence, but that ended after 1.5 s, when a new process answered.
 Commits hung in the same way, and once all three probes did, which shows as a gap of 15.6 s while other clients committed after about 3.
-No packets were captured, so this is not proved. If it is right, the check must learn that a connection died with its gateway.
-It is unchanged for now.
+No packets were captured. It was [judged later](#the-read-that-outlived-its-gateway).
 
 **Then six machines were to be had, and a seventh for the clients.** The same code and the same check met 37 faults in 290 s, with peak at
 400 commits/s: 8 losses of power, 10 partitions (4 of them one-way), 10 pauses, 8 killed switches, and one machine destroyed and
 replaced. **No promise was broken in 189,169 operations.** All 112,763 acknowledged commits were found, the audit was clean, and `verify` passed.
 The sale as a whole never stopped for more than 460 ms. Seven operations, none of them a timed read, again waited until their clients gave up
 after 15 s. Six were at a gateway that lost its power meanwhile. The seventh was at another, and may have waited for the dead one's advisory lock.
+
+## The read that outlived its gateway
+
+On one machine, `power-off` could not show this, since the kernel told the clients. `unplug` takes the machine's network away first, and gives
+it a new one that remembers no connection. That reproduced the verdict at once: in 25 s, 35 operations hung for 15 s, and four were timed reads.
+
+**The test was wrong.** A machine without power sends nothing, and after its restart it does not know whom to tell. No server can
+answer such a client, and the promise asks clients for keepalives, which the test's own did not have.
+
+| option | what it would let through |
+|---|---|
+| Excuse any read during which its gateway fell silent | A read that hangs for good after a short freeze |
+| Excuse it if the gateway has restarted | Little, but a client cannot see that, and it would not prove that the connection was dead |
+| **Give the clients TCP keepalives, and leave the verdict as it is** | Nothing. A living machine acknowledges the probes, so a gateway that hangs is waited for, and accused, as before |
+
+The probes go once a second, and never give up before the client does. With them `unplug` breaks no promise, and no read hangs.
+The first history is gone, so for that one read this remains an inference, from the same symptoms.
 
 ## adya
 
