@@ -70,7 +70,8 @@ pub fn record(
     writer: &Writer,
     meanwhile: impl FnOnce() -> Result<()> + Send,
 ) -> Result<()> {
-    let urls = &Vec::from_iter(urls.iter().cloned().map(Url::with_keepalives));
+    let [urls, sockets] =
+        &[urls, sockets].map(|urls| Vec::from_iter(urls.iter().cloned().map(Url::with_keepalives)));
     let recorder = Recorder {
         urls,
         sockets,
