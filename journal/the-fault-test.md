@@ -213,7 +213,7 @@ On one machine, `power-off` could not show this, since the kernel told the clien
 it a new one that remembers no connection. That reproduced the verdict at once: in 25 s, 35 operations hung for 15 s, and four were timed reads.
 
 **The test was wrong.** A machine without power sends nothing, and after its restart it does not know whom to tell. No server can
-answer such a client, and the promise asks clients for keepalives, which the test's own did not have.
+answer such a client, and the limit was always promised only while the client's own gateway runs.
 
 | option | what it would let through |
 |---|---|

@@ -179,7 +179,7 @@ macro_rules! shrink {
 
 impl Shrinker {
     fn settings(&mut self) -> Settings {
-        Settings {
+        let mut settings = Settings {
             sequencer: self.sequencer(),
             journal: self.journal(),
             router: self.router(),
@@ -187,7 +187,16 @@ impl Shrinker {
             storage: self.storage(),
             gateway: self.gateway(),
             placement: self.dice.percent(35).then(|| self.placement()),
+        };
+        // Newer settings are drawn last, so that the seeds that once failed keep the older ones.
+        let Settings { checker, storage, gateway, .. } = &mut settings;
+        for subscriber in [&mut checker.subscriber, &mut storage.subscriber, &mut gateway.subscriber] {
+            *subscriber = shrink! { self, subscriber.clone();
+                cuts_between_races: count 8..=64,
+                worthwhile_lead: millis 0..=1,
+            };
         }
+        settings
     }
 
     fn timing(&mut self, usual: Timing) -> Timing {
@@ -214,8 +223,6 @@ impl Shrinker {
             window_bytes: count 512..=8_192,
             renew_interval: millis 100..=500,
             least_patience: millis 1..=10,
-            cuts_between_races: count 8..=64,
-            worthwhile_lead: millis 0..=1,
             storage_report_interval: millis 40..=200,
         }
     }

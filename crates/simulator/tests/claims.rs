@@ -161,6 +161,32 @@ fn a_victim_that_tries_again_from_a_savepoint_is_in_no_deadlock() {
 }
 
 #[test]
+fn nor_is_the_victim_of_a_long_ring() {
+    for size in 2..=8 {
+        let mut cluster = Cluster::start();
+        let (database, clock) = (cluster.add_gateway(), cluster.clock());
+        let victims = Cell::new(0);
+        let take_part = async |own: u8| {
+            let (transaction, next) = (database.begin(Isolation::Snapshot), (own + 1) % size);
+            write(&transaction, 100 + own).await?;
+            let savepoint = transaction.savepoint();
+            write(&transaction, own).await?;
+            clock.sleep(Duration::from_millis(20)).await;
+            if write(&transaction, next).await.is_err() {
+                victims.set(victims.get() + 1);
+                transaction.rollback_to(savepoint);
+                transaction.begin_statement();
+                return write(&transaction, next).await;
+            }
+            clock.sleep(Duration::from_secs(1)).await;
+            Ok(())
+        };
+        cluster.block_on(try_join_all((0..size).map(take_part))).unwrap();
+        assert_eq!(victims.get(), 1, "in a ring of {size}");
+    }
+}
+
+#[test]
 fn a_deadlock_of_three_ends_the_youngest() {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());

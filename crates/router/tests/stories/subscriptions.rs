@@ -109,16 +109,16 @@ fn a_frozen_router_costs_its_subscribers_little_and_gets_them_back() {
     cluster.sell_for(5000);
     cluster.frozen.clear();
     cluster.sell_for(1000);
-    let mut undisturbed = Vec::new();
+    let sessions = |cluster: &Cluster| SHARDS[0].map(|router| cluster.metric(router, "router_sessions"));
+    let mut undisturbed = 0;
     for _ in 0..500 {
         cluster.sell_for(2);
-        let sessions = SHARDS[0].map(|router| cluster.metric(router, "router_sessions"));
+        let sessions = sessions(&cluster);
         assert!(sessions[0] >= 4 && sessions[1] >= 2, "{sessions:?}");
-        undisturbed.push(sessions == [4, 2]);
+        undisturbed += usize::from(sessions == [4, 2]);
     }
-    let count = undisturbed.iter().filter(|is_so| **is_so).count();
-    assert!(count > 250, "only a race adds a session, and most of the time there is none");
-    assert!(undisturbed[400..].contains(&true), "no session is left behind");
+    assert!(undisturbed > 250, "only a race adds a session, and most of the time there is none");
+    assert!(cluster.run_until(|cluster| sessions(cluster) == [4, 2]) < 200, "a session was left behind");
     wait_until_storage_agrees(&mut cluster, 7201);
 }
 
