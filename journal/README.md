@@ -32,6 +32,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Old versions](versions-as-snapshots.md): RocksDB's snapshots, behind an ordered cache
 - [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
 - [Placement](placement.md): one stateless planner, and slivers before replicas
+- [Scaling in steps](scaling-in-steps.md): reaching the cluster file from whatever repairs have left
 
 ## SQL and clients
 

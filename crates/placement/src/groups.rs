@@ -185,14 +185,14 @@ impl Planner<'_> {
     fn reshape_shards(&mut self) {
         let mut spares: Vec<_> =
             spares(self.topology, Role::Router).filter(|it| !self.survey.is_dead(*it)).collect();
-        let members = members(self.topology, Role::Router);
+        let mut shards: Vec<_> =
+            self.topology.shards.values().filter(|it| !self.is_retiring(it)).cloned().collect();
+        // A dead router of a retiring shard is never replaced, so it must not be waited for.
         if !spares.iter().all(|node| self.survey.is_sound(*node))
-            || members.iter().any(|it| self.survey.is_dead(*it))
+            || shards.iter().flatten().any(|it| self.survey.is_dead(*it))
         {
             return;
         }
-        let mut shards: Vec<_> =
-            self.topology.shards.values().filter(|it| !self.is_retiring(it)).cloned().collect();
         while let Some(first) = spares.pop().filter(|_| shards.len() < BUCKETS) {
             let crowding = |node: &NodeId| crowding(self.topology, &self.topology.nodes[node], &[first]);
             let twin =

@@ -17,7 +17,7 @@ mod sites;
 mod starvation;
 mod survey;
 
-pub use groups::{checkers_for, seats_for};
+pub use groups::{checkers_for, seats_for, spares};
 pub use node::Placement;
 
 use protocol::{BUCKETS, NodeId, ROUTERS_PER_SHARD, Role, Topology};
