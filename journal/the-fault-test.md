@@ -117,6 +117,13 @@ The last two need one link to be slower than another by a little, and are left t
 | 8055956 | 206, of all kinds, in three runs | 632,937 | peak at 200 commits/s in each: 228,709 acknowledged, all found | none |
 | 8055956 | 131, of all kinds, in two runs | 369,338 | adya | none |
 | 8055956 | 71 kills and freezes | 634,907 | peak at 2,000 commits/s: 663,334 acknowledged, all found | none |
+| 48200aa, with the third reader's faults from here on | 77, of all kinds | 446,326 | peak at 100 commits/s: 54,004 acknowledged, all found | none |
+| 7614e4e | 502, in six runs | 2,038,535 | peak at 200 commits/s in four, adya in two | **`Recovers`, in four runs** |
+| 7614e4e | 61 kills and freezes | 330,018 | peak at 3,000 commits/s: 904,260 acknowledged, all found | none |
+| 0a64f55 | 498, of all kinds, from the four seeds that had failed | 1,561,711 | peak at 200 commits/s in two: 280,268 acknowledged, all found. adya in two | none |
+| 0a64f55 | 104, of all kinds | 327,464 | peak at 200 commits/s: 132,134 acknowledged, all found | none |
+| 0a64f55 | 30 long outages and changes of shape | 331,180 | peak at 200 commits/s: 128,406 acknowledged, all found | none |
+| 0a64f55 | 45 kills and freezes | 391,284 | peak at 3,000 commits/s: 725,148 acknowledged, all found | none |
 
 The counts include a few rounds of `calm`, which does nothing: about one in eighty.
 
@@ -124,6 +131,12 @@ In the run of 61054b8 that failed, a long outage made placement rebuild a journa
 from three journals to five, `scale` refused, because it forms new journals only from the processes that it adds, and
 three of those six were on the machine that had been out. The seed is 14066884036104838051. No answer was wrong.
 It is fixed in a9eeaa2. One run there gave no verdict: after 71 s the test could not unmount the disk that it had filled.
+
+On 7614e4e `scale` [failed in two more ways](scaling-in-steps.md), each time in a run that had had a long outage. It hung with the seeds 3974147753412826528,
+10058534070019272183 and 14083896097592865851, and refused with 10236061678586336032. `verify` passed in all four. They were repeated on the fix,
+for 40 to 100 s longer, so that each would get past the fault at which it had failed. A seed fixes the order of the faults, but victims also depend on who leads.
+
+On 0a64f55, three transfers got 40P01, although transfers take their accounts in rising order. That breaks no promise, and we did not find out why.
 
 The short version in `make test` did find one: after every process was killed, a read could wait 2.6 to 3.6 s, in
 3 runs of 8. The wait for the catalog had not been counted against the limit (fixed in dd7e5b6).
@@ -156,6 +169,28 @@ machine, and 1,339 ms with lossy links.
 The same run on e92d059 had a worst gap of 306 ms. But its benchmark's reads had a p95 of 2.6 s, against 7 ms here, and we did not find out why.
 At 61054b8, on a far busier host, one gap was 1,024 ms, and in two earlier runs, while other work ran at a higher priority, losing one storage process
 gave gaps of up to 9 s. Idle gateways were silent at the same moments, and old and new builds side by side then recovered alike, so we put that down to the host.
+
+**On 0a64f55** peak ran at 3,000 commits/s, with a commit p50 of 18 ms. In 15 s without faults, 7614e4e had carried 5,968 and nearly all their reads, though even at 4,000
+the p99 of reads was over 100 ms. Most of these are the worse of two faults:
+
+| worst gap in ms, commits / reads | killed | frozen |
+|---|---|---|
+| sequencer's leader | 82 / 43 | 233 / 46 |
+| sequencer's follower | 208 / 39 | 171 / 50 |
+| journal's leader | 75 / 36 | 72 / 37 |
+| journal's follower | 90 / 42 | 52 / 39 |
+| router | 114 / 44 | 55 / 39 |
+| checker | 305 / 35 | 69 / 44 |
+| storage | 66 / 37 | 155 / 47 |
+| gateway | 42 / 25 | 63 / 39 |
+| any switch | 76 / 35 | 334 / 35 |
+| the switch of the sequencer's leader | 68 / 52 | 370 / 54 |
+| any machine | 351 / 36 | 69 / 35 |
+| the machine of the sequencer's leader | 176 / 47 | 236 / 47 |
+
+Reads no longer wait for a frozen leader. The aim of 300 ms is missed in four places. The same run on 7614e4e had a worst gap of 464 ms.
+There **the benchmark's reads fell behind for good**: 22,500 of 30,000 a second, and two million timed out, while the probes' reads never waited over 140 ms.
+The host was shared then, at a load average of 60 against 37. That is the likely cause, and is not proved.
 
 Cutting one link between two live machines was worse than any death, because everyone else still hears both ends.
 It stopped a gateway's snapshots for the whole cut, and commits at two gateways for 2.7 s. Both were fixed, and neither
@@ -237,6 +272,10 @@ The first history is gone, so for that one read this remains an inference, from 
 | e92d059, 42 faults; SERIALIZABLE as strictly serializable | 17,582 | valid |
 | 8055956, as strong snapshot isolation: no faults, and 76 | 2,454 and 25,334 | valid |
 | 8055956, 55 faults; SERIALIZABLE as strictly serializable | 17,579 | valid |
+| 7614e4e, no faults; as strong snapshot isolation | 1,227 | valid |
+| 7614e4e, 106 faults; SERIALIZABLE as strictly serializable. Its twin was cut short by `Recovers` | 17,862 | valid |
+| 0a64f55, 130 faults; as strong snapshot isolation | 29,188 | valid |
+| 0a64f55, 136 faults; SERIALIZABLE as strictly serializable | 22,680 | valid |
 | a weaker level: our REPEATABLE READ as serializable | 3,839 | caught, G2-item |
 | a weaker level: PostgreSQL's READ COMMITTED as snapshot isolation | 1,941 | caught, G-single-item |
 | planted: a replica answers for an epoch that it has not applied | 3,738 | caught, G-single-item |
