@@ -56,7 +56,7 @@ always refused, because the seats are sold. *Others* are the checkouts for other
 | 14 ms | 5 | 0, 0, 0 | 50, 51, 50 | none ended | 7,800 in each |
 
 No run after the change had an error of any kind. The rows at 14 ms use the [earlier command](hand-overs.md#when-the-queues-cannot-keep-up).
-The later runs also have a commit path that is shorter by half a round trip. **This is proved in simulation only.**
+The later runs also have a commit path that is shorter by half a round trip. **This is proved in simulation only.** No real checker has been saturated since.
 
 ## Wrong guesses
 

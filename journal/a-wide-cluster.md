@@ -54,3 +54,12 @@ because two clusters on one machine would choose the same cores.
 - **Short scheduler slices**, **Reno** in place of BBR, and **half the budget of local writes**: no difference.
 - **Sending replies a fixed time after the requests came**, so that they wait for less of a gap. It was tried while the gap was wrongly
   near zero, so that told us nothing.
+
+## Afterwards
+
+With all those changes, 67 machines at 25,000 commits/s had no machine above 54,000 packets a second, and a check took 9 ms. On 91 it had taken 13 at 29,000. A snapshot
+was no quicker, at 18 ms, and no rate held the limit. The hosts differed, so that proves little. On seven machines in turns, the old build had a commit p50 / p99 of 42 / 82 ms in one run,
+and the new 37 / 64, 43 / 74, 38 / 68 and 37 / 76. Three more runs of the old one were lost to a slip in our script. On three machines the new one was *worse* in all three
+turns, at a p99 of 70 to 78 against 48 to 66, but it had been compiled incrementally and the old one had not.
+
+Choosing the machines did more than any of it. The calmer 37 of the same 67 had a median of 40 ms at that rate, against 71.

@@ -19,7 +19,10 @@ of the checkers' six was in 40% of all checks, and made the mean check 10 to 15 
 
 Each process has a thread that naps for 20 ms, and reports its mean lateness over about two seconds. The time that it spent in
 our own kernel's queue is taken off. So our own load does not count: on a host of 32 cores with a load average of 50 to 130,
-checkers reported 0.07 to 0.11 ms. The fleet's figures above come from a separate probe, not from this thread.
+checkers reported 0.07 to 0.11 ms. The fleet's figures above come from a separate probe.
+
+Later this thread ran on 67 machines. It read 0.1 ms where nothing was stolen, about 0.35 at 20%, and 0.8 to 1 at 40%. So the threshold of 0.5 is probably too high:
+a checker's machine at 0.45 was left alone while checks took twice as long. We did not record whether any seat moved there.
 
 ## Who decides
 

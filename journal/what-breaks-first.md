@@ -22,15 +22,16 @@ with 48 journals and 300 subscribers. Everything beyond that size is **extrapola
 Before the run we had expected the checker's own work to come first, at 75,000 commits/s, and then storage's packets. Both were
 dealt with beforehand. We had listed the queue second, and had thought of it as a matter of p99 and not of collapse.
 
-All three were worked on afterwards: the hold is shorter, by [a read](hand-overs.md#following-a-row) and [a hop](fewer-hops.md), a full checker gets
-[a window](a-checker-that-is-behind.md), and the switch [counts its packets rightly](a-wide-cluster.md).
+**[The later runs](../docs/results.md#the-customers-fleet) put something else first: a gateway on a starved host.** With ten gateways, one bad host is a tenth of all fans, and
+the p99 went from 90 to 152 ms at the same rate. With 33 there was always one. Only a load balancer can go around it, and `status` now names such machines.
+The hot checker used 0.73 of a core at 110,000 commits/s, so *by extrapolation* it is full at about 150,000.
 
 ## At 1,000 machines
 
-- **A starved or frozen host is always on the path.** A checkout meets three checkers and their routers, and cannot go around a
-  checker. With 1% of gateways' hosts starved, they are the p99. (Streams now [leave a slow router](slow-routers.md), and seats
+- **A starved or frozen host is always on the path.** A checkout meets three checkers and their routers, and a checker
+  [leaves a starved machine](starved-machines.md) only after several seconds. With 1% of gateways' hosts starved, they are the p99. (Streams now [leave a slow router](slow-routers.md), and seats
   [a starved machine](starved-machines.md). A gateway still cannot.)
-- **Trunks.** 500 gateway machines each talk to every checker's machine. Within 32,000 packets a second that is a gap of 16 ms, and
+- **Trunks.** 500 gateway machines each talk to every checker's machine. Within 42,000 packets a second, in and out, that is a gap of 24 ms, and
   the switch stops at 4. Checkers would need a tier of switches in front of them.
 - **The topology travels whole.** It is 28 KB here, and [245 KB at 3 TB](placement.md), which costs a router about 50 ms for each
   change. It needs to travel as differences.

@@ -132,7 +132,9 @@ def tabulate(run, samples):
     for second in run["timeline"]:
         if second["offered_per_s"] is None and run["offered_per_s"]:
             continue
-        lines = [lines[at] for lines in samples.values() if (at := round(start_of(second))) in lines]
+        # A sampler that has many pages to read misses a second or two, and its next line covers them.
+        at = round(start_of(second))
+        lines = [line for lines in samples.values() if (line := lines.get(at) or lines.get(at + 1) or lines.get(at + 2))]
         processes = {role: [it for line in lines for it in line["processes"].get(role, [])] for role in roles}
         row = {"second": round(start_of(second) - run["began"], 1)}
         row |= {name: second[name] for name in ("offered_per_s", "commits_per_s", "reads_per_s", "failed")}
