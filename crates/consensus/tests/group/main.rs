@@ -64,18 +64,22 @@ fn an_acknowledgement_from_an_earlier_life_is_not_believed() {
     assert_eq!(world.group(0).committed(), committed, "only one disk has the entry");
 }
 
-#[test]
-fn a_leader_stops_counting_what_a_restarted_follower_had() {
-    let mut world = running();
+/// Replica 0 leads. An entry reaches one disk, which is then lost, and only afterwards the disk of `counter`.
+fn lose_the_first_copy(mut world: World, counter: usize, forgetter: usize) {
     world.isolate(2);
-    world.hung_disk = Some(0);
+    world.hung_disk = Some(counter);
     let proposed = world.group(0).propose("unsafe".into()).unwrap();
     world.run(10);
-    world.restart_on(1, MemoryDisk::default());
+    world.restart_on(forgetter, MemoryDisk::default());
     world.run(10);
     world.hung_disk = None;
     world.run(10);
-    assert!(world.group(0).committed() < proposed.index, "only one disk has the entry");
+    assert!(world.group(counter).committed() < proposed.index, "only one disk has the entry");
+}
+
+#[test]
+fn a_leader_stops_counting_what_a_restarted_follower_had() {
+    lose_the_first_copy(running(), 0, 1);
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! What followers may conclude from each other's syncs.
 
 use crate::world::{World, ids};
-use consensus::MemoryDisk;
 
 /// Replica 0 leads.
 fn running() -> World {
@@ -44,16 +43,7 @@ fn a_follower_counts_only_what_is_synced() {
 
 #[test]
 fn a_follower_stops_counting_what_a_restarted_peer_had() {
-    let mut world = running();
-    world.isolate(2);
-    world.hung_disk = Some(1);
-    let proposed = world.group(0).propose("unsafe".into()).unwrap();
-    world.run(10);
-    world.restart_on(0, MemoryDisk::default());
-    world.run(10);
-    world.hung_disk = None;
-    world.run(10);
-    assert!(world.group(1).committed() < proposed.index, "only one disk has the entry");
+    crate::lose_the_first_copy(running(), 1, 0);
 }
 
 #[test]
