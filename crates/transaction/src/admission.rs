@@ -5,6 +5,8 @@
 //! deadlines. The excess waits at the gate, where it costs nothing. A burst or a pause is simply
 //! sat out, and only a queue that will not drain makes us refuse early.
 
+pub(crate) mod window;
+
 use crate::oneshot::Sender;
 use crate::{Error, Result};
 use protocol::Time;

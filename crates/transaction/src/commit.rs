@@ -2,10 +2,14 @@
 //!
 //! Invariant: a new attempt is made only once the last is known never to commit, so at most one does.
 
-use crate::attempts::{Attempt, Fate};
-use crate::buffer::{Target, Write};
-use crate::transaction::{State, guard_key};
-use crate::{Error, Isolation, Result, Transaction, Wait, outcome};
+pub(crate) mod attempts;
+pub(crate) mod journals;
+pub(crate) mod outcome;
+
+use crate::commit::attempts::{Attempt, Fate};
+use crate::state::buffer::{Target, Write};
+use crate::state::{State, guard_key};
+use crate::{Error, Isolation, Result, Transaction, Wait};
 use protocol::message::check::{Access, ClaimMode, Footprint, Refusal};
 use protocol::row::{Columns, Delta};
 use protocol::{

@@ -3,14 +3,14 @@
 //! Transactions leave requests between turns, when the time is not known. A request's clock starts
 //! in the next turn, which it asks for.
 
+use crate::admission::window::{Opening, Window};
 use crate::admission::{self, Admission, Pass};
-use crate::attempts::{Attempt, Attempts, Fate};
-use crate::checkers::Checkers;
-use crate::journals::Journals;
+use crate::commit::attempts::{Attempt, Attempts, Fate};
+use crate::commit::journals::Journals;
+use crate::locks::checkers::Checkers;
 use crate::oneshot::{self, Receiver, Sender};
-use crate::reads::Reads;
+use crate::read::lookups::Reads;
 use crate::stream::Stream;
-use crate::window::{Opening, Window};
 use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::{Either, select};
 use protocol::message::check::FromChecker;

@@ -5,33 +5,20 @@
 //! on one thread, and neither knows which executor runs it.
 
 pub mod admission;
-mod attempts;
-mod buffer;
-mod checkers;
-mod claim;
 mod commit;
 mod database;
-mod homes;
-mod inquiry;
-mod journals;
-mod lock;
-mod nearby;
+mod locks;
 mod oneshot;
-mod outcome;
-mod places;
-mod reads;
-mod refresh;
+mod read;
+mod state;
 mod stopwatch;
 mod stream;
-mod suspects;
-mod transaction;
-mod window;
 
-pub use buffer::Addition;
+pub use commit::outcome::Outcome;
 pub use database::{Config, Database};
-pub use lock::{LockMode, Wait};
-pub use outcome::Outcome;
-pub use transaction::{Isolation, Reading, Savepoint, Transaction};
+pub use locks::{LockMode, Wait};
+pub use state::buffer::Addition;
+pub use state::{Isolation, Reading, Savepoint, Transaction};
 
 use protocol::Key;
 

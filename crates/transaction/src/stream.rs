@@ -3,7 +3,7 @@
 //! Invariant: no transaction is given a snapshot that this stream has not reached. So the schema
 //! version of every snapshot is known without reading the catalog.
 
-use crate::attempts::Attempts;
+use crate::commit::attempts::Attempts;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};

@@ -4,8 +4,8 @@
 //! only puts it further behind. So the longer a question has waited the less often it is repeated,
 //! and a late reply is as good as a prompt one.
 
+use crate::admission::window::Window;
 use crate::oneshot::{self, Receiver};
-use crate::window::Window;
 use crate::{Config, Database};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};

@@ -3,10 +3,10 @@
 //! A lookup at an epoch has one right answer, whoever gives it. So identical lookups share a
 //! request, and asking a second replica is always safe.
 
-use crate::homes::homes;
 use crate::oneshot::Sender;
+use crate::read::homes::homes;
+use crate::read::suspects::Suspects;
 use crate::stopwatch::Stopwatch;
-use crate::suspects::Suspects;
 use crate::{Config, Error, Result};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply};
 use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Time, Topology};

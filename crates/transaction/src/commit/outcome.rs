@@ -3,7 +3,7 @@
 //! A transaction with an id writes "committed" under it. Whoever asks and finds nothing there writes
 //! "aborted". The two conflict like any two writes, so the answer is final either way.
 
-use crate::buffer::Write;
+use crate::state::buffer::Write;
 use crate::{Database, Error, Isolation, LockMode, Reading, Result, Transaction, Wait};
 use bytes::Bytes;
 use protocol::message::read::Scan;

@@ -5,7 +5,7 @@
 //! never sent.
 
 use crate::Config;
-use crate::journals::Journals;
+use crate::commit::journals::Journals;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use crate::stream::Stream;

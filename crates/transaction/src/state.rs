@@ -3,10 +3,13 @@
 //! Invariant: everything that a transaction has read, bar [`Reading::Untracked`], is what it would
 //! read at its present snapshot. A refresh moves the snapshot only after checkers confirm that.
 
+pub(crate) mod buffer;
+mod refresh;
+
 use crate::admission::Pass;
-use crate::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
-use crate::nearby::{self, Nearby};
-use crate::places::Places;
+use crate::locks::positions::Places;
+use crate::read::prefetch::{self, Nearby};
+use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::{Database, Error, Result};
 use bytes::Bytes;
 use protocol::codec::MAX_WRITE_SET_BYTES;
@@ -241,7 +244,7 @@ impl Transaction {
             let mut state = self.state();
             for (key, answer) in keys.iter().zip(answers) {
                 let stored = match answer {
-                    Some(Answer::Row(row)) if keys.len() < nearby::MOST_ROWS && !state.tracking_stopped => {
+                    Some(Answer::Row(row)) if keys.len() < prefetch::MOST_ROWS && !state.tracking_stopped => {
                         state.nearby.keep(key.clone(), row.clone());
                         row
                     }
@@ -314,7 +317,7 @@ impl Transaction {
                 places.note_activity();
                 let mut read = |lookup| {
                     let known = match &lookup {
-                        Lookup::Key(key) if items.len() <= nearby::MOST_ROWS => nearby.take(key),
+                        Lookup::Key(key) if items.len() <= prefetch::MOST_ROWS => nearby.take(key),
                         _ => None,
                     };
                     known.unwrap_or_else(|| self.database.read(snapshot, lookup, *waited))

@@ -1,9 +1,9 @@
 //! Questions to checkers, and the leases that keep claims alive.
 
 use crate::Config;
+use crate::admission::window::{self, Window};
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
-use crate::window::{self, Window};
 use protocol::message::check::{Question, Reply, ToChecker};
 use protocol::{Context, Generation, HashMap, Key, NodeId, Time, TransactionId};
 use smallvec::SmallVec;

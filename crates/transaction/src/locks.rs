@@ -3,10 +3,15 @@
 //! Claims only save work. Losing one costs time and never a right answer, which rests on the check
 //! at commit.
 
-use crate::buffer::Target;
-use crate::inquiry::Inquiry;
-use crate::places::Ahead;
-use crate::window::Window;
+pub(crate) mod checkers;
+pub(crate) mod positions;
+pub(crate) mod request;
+mod waiting;
+
+use crate::admission::window::Window;
+use crate::locks::positions::Ahead;
+use crate::locks::request::Inquiry;
+use crate::state::buffer::Target;
 use crate::{Error, Reading, Result, Transaction};
 use futures_util::future::try_join_all;
 use protocol::message::check::{Claim, ClaimMode, News, Patience, Pick, Question, Reply};

@@ -1,8 +1,8 @@
 //! The queues in which a transaction stands, and leaving them.
 
 use crate::Transaction;
-use crate::inquiry::Inquiry;
-use crate::transaction::State;
+use crate::locks::request::Inquiry;
+use crate::state::State;
 use protocol::message::check::{Claim, ClaimMode};
 use protocol::{Key, NodeId};
 use smallvec::SmallVec;

@@ -4,8 +4,8 @@
 //! same there. Checkers vouch for the keys that have not changed. They know no values, so where they
 //! object, the row is read at both epochs: often it changed only in columns that do not matter.
 
-use crate::buffer::{Target, Write};
-use crate::transaction::State;
+use crate::state::State;
+use crate::state::buffer::{Target, Write};
 use crate::{Error, Result, Transaction};
 use futures_util::future::try_join_all;
 use protocol::message::check::{Counter, Question, Refusal, Reply};

@@ -4,8 +4,8 @@
 //! or a lost message, and every so often an impatient claim asks which.
 
 use crate::admission::Pass;
-use crate::inquiry::{self, Inquiry};
-use crate::window::{Opening, Window};
+use crate::admission::window::{Opening, Window};
+use crate::locks::request::{self, Inquiry};
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
 use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
@@ -45,7 +45,7 @@ impl Vigil<'_> {
             // Still within the time after which an idle transaction's claims lapse.
             (false, true) if self.inquiry.is_one_of_a_crowd(database) => 32 * self.config.ask_again_after,
             (false, true) => 8 * self.config.ask_again_after,
-            (false, false) => inquiry::gap(waited, self.config),
+            (false, false) => request::gap(waited, self.config),
         }
     }
 
