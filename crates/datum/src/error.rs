@@ -22,6 +22,8 @@ pub struct Details {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    /// The function that raises this error in PostgreSQL, for the few errors that drivers know by it.
+    pub routine: Option<String>,
 }
 
 macro_rules! setters {
@@ -63,7 +65,7 @@ impl Error {
     }
 
     setters!(with_detail: detail, with_hint: hint, with_schema: schema, with_table: table);
-    setters!(with_column: column, with_constraint: constraint);
+    setters!(with_column: column, with_constraint: constraint, with_routine: routine);
 
     /// Keeps a position that is already set: the innermost is the most exact.
     #[must_use]

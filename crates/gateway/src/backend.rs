@@ -117,6 +117,7 @@ impl Socket {
             (b't', error.table.as_deref()),
             (b'c', error.column.as_deref()),
             (b'n', error.constraint.as_deref()),
+            (b'R', error.routine.as_deref()),
         ];
         self.message(tag, |out| {
             for (field, text) in fields.into_iter().filter_map(|(field, text)| Some((field, text?))) {

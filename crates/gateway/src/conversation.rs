@@ -48,6 +48,9 @@ impl Conversation<'_> {
     async fn run(&mut self) -> Result<()> {
         let mut skipping = false;
         loop {
+            if !self.socket.has_message() {
+                self.session.pause();
+            }
             let (tag, body) = match self.session.idle_timeout() {
                 None => self.socket.receive(MAX_MESSAGE_BYTES).await?,
                 Some(limit) => Box::pin(tokio::time::timeout(limit, self.socket.receive(MAX_MESSAGE_BYTES)))

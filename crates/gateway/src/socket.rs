@@ -126,6 +126,11 @@ impl Socket {
         }
     }
 
+    /// Whether the whole of the next message has arrived, so that [`Self::receive`] will not wait for it.
+    pub fn has_message(&self) -> bool {
+        self.input.get(1..5).is_some_and(|mut header| self.input.len() > header.get_u32() as usize)
+    }
+
     /// The type of the next message, if it has begun to arrive.
     pub fn peek(&self) -> Option<u8> {
         self.input.first().copied()

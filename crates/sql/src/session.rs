@@ -9,6 +9,7 @@ pub(crate) mod foresight;
 mod rest;
 mod run;
 mod sink;
+mod snapshot;
 mod template;
 mod utility;
 
@@ -31,6 +32,7 @@ use crate::context::Context;
 use crate::engine::{Statement, TIMEOUTS};
 use crate::failure::{Failure, Outcome};
 use crate::parse::{Syntax, syntax_error};
+use crate::plan::Program;
 use crate::settings::{REPORTED, Settings};
 use crate::{Canceller, Client, Completion, Engine, Formats, OutputColumn, Verifier};
 
@@ -57,7 +59,7 @@ pub struct Session {
     canceller: Canceller,
     alarm: Alarm,
     reported: Option<Rc<Settings>>,
-    /// While the last statement to be prepared waited for its catalog, if nothing has begun since.
+    /// When the last provisional snapshot was waited for, if no statement has run since.
     preparation: Option<Range<Time>>,
 }
 
@@ -66,6 +68,8 @@ pub(crate) struct Prepared {
     statement: Option<Rc<Statement>>,
     parameters: Vec<Type>,
     columns: Option<Rc<[OutputColumn]>>,
+    /// Those under which it was prepared. Its literals are always read in their time zone.
+    settings: Rc<Settings>,
     /// It has yet to be planned at a snapshot, and `parameters` are only those that the client declared.
     is_deferred: bool,
 }
@@ -76,11 +80,45 @@ impl Prepared {
         let Some(statement) = self.statement.clone().filter(|_| !self.is_deferred) else {
             return Rc::new(self);
         };
-        let is_same =
-            |known: &Rc<Prepared>| known.parameters == self.parameters && known.columns == self.columns;
+        let is_same = |known: &Rc<Prepared>| {
+            known.parameters == self.parameters
+                && known.columns == self.columns
+                && known.settings.time_zone == self.settings.time_zone
+        };
         let prepared = statement.prepared.take().upgrade().filter(is_same).unwrap_or_else(|| Rc::new(self));
         statement.prepared.set(Rc::downgrade(&prepared));
         prepared
+    }
+
+    /// The plan under the session's catalog and settings, but with literals read as they were at first.
+    fn plan(&self, statement: &Statement, context: &Context) -> Result<Rc<Program>> {
+        if self.settings.time_zone == context.settings().time_zone {
+            return statement.plan(&self.parameters, context);
+        }
+        let mut settings = Settings::clone(&context.settings());
+        settings.set("timezone", self.settings.get("timezone")?)?;
+        let current = std::mem::replace(&mut context.state.borrow_mut().settings, Rc::new(settings));
+        let program = statement.plan(&self.parameters, context);
+        context.state.borrow_mut().settings = current;
+        program
+    }
+
+    /// Fails if the statement's result no longer has the columns that the client was told of.
+    fn check_columns(&self, columns: Option<&Rc<[OutputColumn]>>) -> Result<()> {
+        fn shape(column: &OutputColumn) -> (&str, Type, i32) {
+            (&column.name, column.ty, column.modifier)
+        }
+        let is_same = match (&self.columns, columns) {
+            (Some(told), Some(columns)) => {
+                Rc::ptr_eq(told, columns) || told.iter().map(shape).eq(columns.iter().map(shape))
+            }
+            (told, columns) => told.is_none() && columns.is_none(),
+        };
+        // asyncpg, JDBC and Rails know by the routine's name that they should prepare the statement again.
+        is_same.then_some(()).ok_or_else(|| {
+            Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+                .with_routine("RevalidateCachedQuery")
+        })
     }
 }
 
@@ -280,41 +318,41 @@ impl Session {
             return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
         }
         check_room(self.prepared.len(), "prepared statements")?;
-        let prepared = self.plan_prepared(statement, parameters, may_defer).await?;
+        let settings = self.context.settings().clone();
+        let mut prepared = Prepared { statement, parameters, columns: None, settings, is_deferred: false };
+        // A statement that others on this thread have just planned is known to be sound. It then needs no
+        // snapshot until it is used, which saves the round trip to get one.
+        prepared.is_deferred = may_defer
+            && self.status != Status::Failed
+            && !self.context.has_snapshot.get()
+            && prepared
+                .statement
+                .as_ref()
+                .is_some_and(|it| it.has_current_plan(&prepared.parameters, &self.context));
+        let prepared = if prepared.is_deferred { Rc::new(prepared) } else { self.analyze(&prepared).await? };
         self.prepared.insert(name.into(), prepared);
         Ok(())
     }
 
-    /// A statement that others on this thread have just planned is known to be sound. It then needs no
-    /// snapshot until it is used, which saves the round trip to get one.
-    async fn plan_prepared(
-        &mut self,
-        statement: Option<Rc<Statement>>,
-        mut parameters: Vec<Type>,
-        may_defer: bool,
-    ) -> Outcome<Rc<Prepared>> {
-        let (mut columns, mut is_deferred) = (None, false);
-        if let Some(statement) = &statement {
+    /// Works out the types of a statement's parameters and of its result, as things now stand.
+    async fn analyze(&mut self, prepared: &Prepared) -> Outcome<Rc<Prepared>> {
+        let (mut parameters, mut columns) = (prepared.parameters.clone(), None);
+        if let Some(statement) = &prepared.statement {
             self.check_not_failed(statement)?;
-            is_deferred = may_defer
-                && !self.context.has_snapshot.get()
-                && statement.has_current_plan(&parameters, &self.context);
-            if statement.query().is_some() && !is_deferred {
-                self.begin();
-                let began = self.context.engine.database.now();
-                self.load_catalog().await?;
-                self.preparation = Some(began..self.context.engine.database.now());
-                let program = statement.plan(&parameters, &self.context)?;
+            if statement.query().is_some() {
+                self.preview_catalog().await?;
+                let program = prepared.plan(statement, &self.context)?;
                 (parameters, columns) = (program.parameters.clone(), program.columns.clone());
             }
             if let Syntax::ExecuteStmt(execute) = &statement.syntax
-                && self.prepared.contains_key(&*execute.name)
+                && self.prepared.get(&*execute.name).is_some_and(|other| other.is_deferred)
             {
                 self.planned(&execute.name).await?;
             }
             columns = self.result_columns(statement, columns);
         }
-        Ok(Prepared { statement, parameters, columns, is_deferred }.shared())
+        let (statement, settings) = (prepared.statement.clone(), prepared.settings.clone());
+        Ok(Prepared { statement, parameters, columns, settings, is_deferred: false }.shared())
     }
 
     async fn planned(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
@@ -322,10 +360,34 @@ impl Session {
         if !prepared.is_deferred {
             return Ok(prepared);
         }
-        let (statement, parameters) = (prepared.statement.clone(), prepared.parameters.clone());
-        let planned = Box::pin(self.plan_prepared(statement, parameters, false)).await?;
+        let planned = Box::pin(self.analyze(&prepared)).await?;
         self.prepared.insert(name.into(), planned.clone());
         Ok(planned)
+    }
+
+    /// Fails if a change of schema or of rights has made the statement's description untrue.
+    async fn revalidate(&mut self, name: &str) -> Outcome<()> {
+        let prepared = self.planned(name).await?;
+        if prepared.columns.is_some() && prepared.statement.as_ref().is_some_and(|it| it.query().is_some()) {
+            prepared.check_columns(self.analyze(&prepared).await?.columns.as_ref())?;
+        }
+        Ok(())
+    }
+
+    /// The statement that a Bind names, with a catalog that is new enough to read its parameters.
+    async fn bindable(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
+        let prepared = self.planned(name).await?;
+        let Some(statement) = &prepared.statement else { return Ok(prepared) };
+        self.check_not_failed(statement)?;
+        let is_in_catalog = |ty: Type| ty.enumeration_id().is_some() || ty.is_object_name();
+        if prepared.parameters.iter().any(|ty| is_in_catalog(ty.element_or_self())) {
+            Box::pin(self.preview_catalog()).await?;
+        }
+        match statement.syntax {
+            // What these name may have been made anew, with other columns.
+            Syntax::ExecuteStmt(_) | Syntax::FetchStmt(_) => Box::pin(self.analyze(&prepared)).await,
+            _ => Ok(prepared),
+        }
     }
 
     fn find_prepared(&self, name: &str) -> Result<&Rc<Prepared>> {
@@ -339,8 +401,8 @@ impl Session {
     }
 
     pub async fn describe_statement(&mut self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
-        let planned = self.planned(name).await;
-        self.conclude(planned)?;
+        let valid = self.revalidate(name).await;
+        self.conclude(valid)?;
         let prepared = self.find_prepared(name)?;
         Ok((&prepared.parameters, prepared.columns.as_deref()))
     }
@@ -363,9 +425,8 @@ impl Session {
         parameter_formats: &Formats,
         result_formats: Formats,
     ) -> Result<()> {
-        let prepared = self.planned(statement).await;
+        let prepared = self.bindable(statement).await;
         let prepared = self.conclude(prepared)?;
-        prepared.statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
         let (given, wanted) = (parameters.len(), prepared.parameters.len());
         let fits = |formats: &Formats, count: usize| formats.0.len() <= 1 || formats.0.len() == count;
         if given != wanted {

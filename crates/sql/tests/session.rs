@@ -36,8 +36,9 @@ fn a_prepared_statement_follows_the_schema_but_keeps_its_result_type() {
         session.prepare("all", "SELECT * FROM t", &[]).await.unwrap();
         session.sync(&mut out).await.unwrap();
         for (change, outcome) in [
-            ("DROP TABLE t; CREATE TABLE t AS SELECT 7", Ok(())),
-            ("ALTER TABLE t ADD more int", Err("0A000")),
+            ("DROP TABLE t; CREATE TABLE t AS SELECT 7 AS id", Ok(())),
+            ("ALTER TABLE t RENAME id TO other", Err("0A000")),
+            ("ALTER TABLE t RENAME other TO id; ALTER TABLE t ADD more int", Err("0A000")),
         ] {
             other.run(change).await.unwrap();
             session.bind("", "all", &[], &Formats::default(), Formats::default()).await.unwrap();
@@ -272,4 +273,29 @@ fn a_portal_makes_only_the_rows_that_are_asked_for() {
     });
     out.lines.retain(|line| line.len() == 1);
     assert_eq!(out.lines, ["1", "2", "3", "4"]);
+}
+
+#[test]
+fn only_a_statement_that_runs_fixes_the_snapshot() {
+    for begin in ["", "BEGIN", "BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s"] {
+        let mut world = World::new();
+        let mut rival = world.set_up("CREATE TABLE t (n int); INSERT INTO t VALUES (0)");
+        let (session, mut out) = (&mut world.connect().session, Transcript::default());
+        let mut wait_for_client = async |session: &mut Session| {
+            session.pause();
+            rival.run("UPDATE t SET n = n + 1").await.unwrap();
+        };
+        world.cluster.block_on(async {
+            session.simple(begin, &mut Transcript::default()).await.unwrap();
+            session.prepare("", "SELECT n FROM t", &[]).await.unwrap();
+            wait_for_client(session).await;
+            session.bind("", "", &[], &Formats::default(), Formats::default()).await.unwrap();
+            session.describe_statement("").await.unwrap();
+            wait_for_client(session).await;
+            session.execute("", 0, false, &mut out).await.unwrap();
+            wait_for_client(session).await;
+            pipe(session, "SELECT n FROM t", &[], &mut out).await.unwrap();
+        });
+        assert_eq!(out.lines, ["2", "SELECT 1", "2", "SELECT 1"], "{begin}");
+    }
 }

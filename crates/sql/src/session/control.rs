@@ -1,7 +1,6 @@
 //! Beginning and ending transactions, and savepoints.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use datum::{Error, Result, code};
 use transaction::{Isolation, LockMode, Savepoint, Transaction, Wait};
@@ -15,23 +14,23 @@ use crate::execute;
 use crate::failure::Outcome;
 use crate::parse::{Syntax, ast, literal_text, required, unpack};
 
-const AT_ONCE: Duration = Duration::from_millis(250);
-
 /// The session's transaction, implicit or not.
 pub struct Open {
     pub transaction: Rc<Transaction>,
     /// It has run no statement yet.
     pub is_fresh: bool,
+    /// The session has waited for its client since the transaction was opened.
+    pub has_paused: bool,
     pub foresight: Foresight,
-    before: Revocable,
+    pub before: Revocable,
     first_isolation: &'static str,
-    savepoints: Vec<(String, Savepoint, Revocable)>,
+    pub savepoints: Vec<(String, Savepoint, Revocable)>,
 }
 
 impl Session {
     /// Opens a transaction, unless one is open.
     pub(super) fn begin(&mut self) -> &mut Open {
-        let (context, preparation) = (&self.context, self.preparation.take());
+        let context = &self.context;
         self.open.get_or_insert_with(|| {
             let mut state = context.state.borrow_mut();
             // A block that has failed keeps those that it began with, for AND CHAIN.
@@ -41,15 +40,10 @@ impl Session {
             }
             context.locks.have_changed.set(false);
             context.transaction_time.set(context.engine.host.now_micros());
-            let transaction = Rc::new(context.engine.database.begin(Isolation::Snapshot));
-            // To its user, a driver that prepares a statement and at once runs it makes one read.
-            if let Some(wait) = preparation.filter(|wait| context.engine.database.now() - wait.end < AT_ONCE)
-            {
-                transaction.count_wait(wait.end - wait.start);
-            }
             Open {
-                transaction,
+                transaction: Rc::new(context.engine.database.begin(Isolation::Snapshot)),
                 is_fresh: true,
+                has_paused: false,
                 foresight: Foresight::default(),
                 before: state.clone(),
                 first_isolation: context.isolation.get(),
@@ -65,26 +59,6 @@ impl Session {
     /// Whether the next statement is the first of its transaction.
     pub(super) fn is_between_transactions(&self) -> bool {
         self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh)
-    }
-
-    /// Takes the transaction's snapshot, if it has none, and the catalog that goes with it.
-    pub(super) async fn load_catalog(&mut self) -> Outcome<Rc<Transaction>> {
-        let (context, open) = (&self.context, self.open.as_mut().expect("a statement runs in a transaction"));
-        if !context.has_snapshot.get() {
-            if context.isolation.get() == "serializable" {
-                open.transaction.set_isolation(Isolation::Serializable);
-            }
-            if context.state.borrow().read_only && open.savepoints.is_empty() {
-                open.transaction.stop_tracking();
-            }
-            let catalog = context.engine.catalog(&open.transaction, context.database).await?;
-            context.has_snapshot.set(true);
-            let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
-            saved
-                .chain([&mut open.before, &mut *context.state.borrow_mut()])
-                .for_each(|state| state.catalog = catalog.clone());
-        }
-        Ok(open.transaction.clone())
     }
 
     /// As [`Self::load_catalog`], for a change of schema. Of two that overlap only one could commit, so

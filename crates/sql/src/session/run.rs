@@ -45,10 +45,11 @@ impl Session {
     /// Runs a statement, and commits if it is the last of an implicit transaction.
     pub(super) async fn run(&mut self, call: Call<'_>, sink: &mut Sink<'_>) -> Outcome<Completion> {
         self.check_not_failed(call.statement)?;
-        let is_first = std::mem::take(&mut self.begin().is_fresh);
+        let open = self.begin();
+        let (is_first, has_paused) = (std::mem::take(&mut open.is_fresh), open.has_paused);
         let is_alone = is_first && call.is_last && self.status == Status::Idle;
         let context = &self.context;
-        context.statement_time.set(if is_first {
+        context.statement_time.set(if is_first && !has_paused {
             context.transaction_time.get()
         } else {
             context.engine.host.now_micros()
@@ -79,13 +80,20 @@ impl Session {
 
     pub(super) async fn plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
         let transaction = self.load_catalog().await?;
-        let program =
-            call.statement.plan(call.prepared.map_or(&[], |prepared| &prepared.parameters), &self.context)?;
+        Ok((transaction, self.program(call)?))
+    }
+
+    /// The plan under the catalog that has been loaded.
+    pub(super) fn program(&self, call: Call<'_>) -> Outcome<Rc<Program>> {
+        let program = match call.prepared {
+            Some(prepared) => prepared.plan(call.statement, &self.context)?,
+            None => call.statement.plan(&[], &self.context)?,
+        };
         if program.parameters.len() > call.parameters.len() {
             let message = format!("there is no parameter ${}", program.parameters.len());
             return Err(Error::new(code::UNDEFINED_PARAMETER, message).into());
         }
-        Ok((transaction, program))
+        Ok(program)
     }
 
     pub(super) async fn query(
@@ -95,13 +103,8 @@ impl Session {
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
         let (transaction, program) = self.plan(call).await?;
-        if let (Some(Prepared { columns: Some(told), .. }), Some(columns)) = (call.prepared, &program.columns)
-            && !Rc::ptr_eq(told, columns)
-            && !told.iter().map(|column| column.ty).eq(columns.iter().map(|column| column.ty))
-        {
-            return Err(
-                Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type").into()
-            );
+        if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
+            prepared.check_columns(program.columns.as_ref())?;
         }
         if is_alone && !program.writes {
             transaction.stop_tracking();

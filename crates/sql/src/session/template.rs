@@ -53,13 +53,10 @@ impl Session {
             false => datum::parse_text(ty, literal, &*self.context).ok(),
         };
         let values = literals.iter().zip(&program.parameters).map(value).collect::<Option<_>>();
-        Ok(values.map(|values| {
-            (
-                script,
-                Prepared { statement: None, parameters: types, columns: None, is_deferred: false },
-                values,
-            )
-        }))
+        let settings = self.context.settings().clone();
+        let prepared =
+            Prepared { statement: None, parameters: types, columns: None, settings, is_deferred: false };
+        Ok(values.map(|values| (script, prepared, values)))
     }
 }
 

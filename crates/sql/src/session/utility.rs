@@ -57,7 +57,11 @@ impl Session {
         is_alone: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
-        let columns = self.result_columns(call.statement, None).unwrap_or_default();
+        let columns = self.result_columns(call.statement, None);
+        if let Some(prepared) = call.prepared.filter(|_| columns.is_some()) {
+            prepared.check_columns(columns.as_ref())?;
+        }
+        let columns = columns.unwrap_or_default();
         let tag = match &call.statement.syntax {
             Syntax::VariableSetStmt(set) => self.set(set).await?,
             Syntax::VariableShowStmt(show) => {
@@ -128,7 +132,7 @@ impl Session {
     async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
         self.run_portals_ahead().await?;
         let transaction = match statement {
-            Syntax::VacuumStmt(_) | Syntax::LockStmt(_) => self.load_catalog().await?,
+            Syntax::VacuumStmt(_) | Syntax::LockStmt(_) => self.preview_catalog().await?,
             _ => self.queue_for_catalog().await?,
         };
         let (tag, unfinished) =
@@ -143,10 +147,11 @@ impl Session {
     }
 
     async fn explain(&mut self, call: Call<'_>, statement: &ast::ExplainStmt) -> Outcome<Vec<String>> {
-        let (transaction, program) = self.plan(call).await?;
         if !explain::analyzes(statement)? {
-            return Ok(explain::lines(&program, None));
+            self.preview_catalog().await?;
+            return Ok(explain::lines(&*self.program(call)?, None));
         }
+        let (transaction, program) = self.plan(call).await?;
         self.run_portals_ahead().await?;
         let context = &self.context;
         self.as_statement(&transaction, &program, async |program| {
@@ -229,7 +234,7 @@ impl Session {
     }
 
     async fn prepare_statement(&mut self, prepare: &ast::PrepareStmt) -> Outcome<&'static str> {
-        self.load_catalog().await?;
+        self.preview_catalog().await?;
         let catalog = self.context.catalog();
         let type_of = |name: &ast::Node| {
             Ok(Binder::new(&self.context, &catalog).type_name(unpack!(name, TypeName)?)?.0)
@@ -295,6 +300,7 @@ impl Session {
             statement: Some(Statement::new(call.statement.syntax.clone())),
             parameters: Vec::new(),
             columns,
+            settings: self.context.settings().clone(),
         });
         let rest = rows.rest.or(rows.kept.map(Rest::from)).map(|rest| (rest, completion));
         self.add_portal(Portal {
@@ -331,7 +337,7 @@ impl Session {
     }
 
     async fn set_constraints(&mut self, set: &ast::ConstraintsSetStmt) -> Outcome<&'static str> {
-        let transaction = self.load_catalog().await?;
+        let transaction = self.preview_catalog().await?;
         let (catalog, mut modes) = (self.context.catalog(), Vec::new());
         for name in &set.constraints {
             let name = &unpack!(name, RangeVar)?.relname;
