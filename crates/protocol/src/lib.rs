@@ -3,6 +3,7 @@
 //! Nothing here does I/O or knows SQL. Below the gateway the database is one ordered space of
 //! [`Key`]s, changed by [`Changes`] that are ordered by [`Epoch`].
 
+mod access;
 mod change;
 pub mod codec;
 mod detours;
@@ -14,6 +15,7 @@ mod range_map;
 pub mod row;
 mod topology;
 
+pub use access::{LockMode, Reading};
 pub use change::{Change, Changes, ChangesBuilder, Operation};
 pub use detours::{Detours, Scout};
 pub use id::{AttemptId, Epoch, Generation, JournalId, NodeId, Position, RangeId, TransactionId};

@@ -19,7 +19,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use datum::{Error, NO_MODIFIER, Result, Text, Type, code};
+use datum::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
 pub use self::expression::check_collation;
 pub use self::query::{column_name, nulls_first};
@@ -27,19 +27,30 @@ pub use self::write::check_distinct;
 
 use self::cte::CteName;
 use self::scope::Level;
-use crate::OutputColumn;
 use crate::catalog::{Catalog, Oid, Privileges, ViewSource};
-use crate::context::Context;
 use crate::expression::{Expr, Op, Slot};
 use crate::optimize;
 use crate::parse::{Syntax, unsupported};
-use crate::plan::{Cte, Plan, Program};
+use crate::plan::{Cte, OutputColumn, Plan, Program};
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
 const MAX_SIZE: usize = 1 << 18;
 
+/// All that the binder may know of the session. Whatever it learns here is built into a plan, so a
+/// cached plan must be keyed by it.
+pub trait BindContext: Environment {
+    /// The catalog as the session's transaction sees it.
+    fn catalog(&self) -> Rc<Catalog>;
+
+    /// The schemas in which bare names are looked up, in order.
+    fn search_path(&self) -> Rc<[String]>;
+
+    /// Whose rights the session has.
+    fn role(&self, catalog: &Catalog) -> Oid;
+}
+
 pub struct Binder<'a> {
-    context: &'a Context,
+    context: &'a dyn BindContext,
     catalog: &'a Catalog,
     search_path: Rc<[String]>,
     /// Whose rights count: the session's, or within a view its owner's.
@@ -97,7 +108,7 @@ pub struct Output {
 }
 
 /// Binds and optimizes a SELECT, INSERT, UPDATE or DELETE.
-pub fn compile(statement: &Syntax, parameters: &[Type], context: &Context) -> Result<Program> {
+pub fn compile(statement: &Syntax, parameters: &[Type], context: &dyn BindContext) -> Result<Program> {
     let catalog = context.catalog();
     let compile = |allow_deltas| {
         let mut binder =
@@ -120,11 +131,11 @@ pub fn compile(statement: &Syntax, parameters: &[Type], context: &Context) -> Re
 }
 
 impl<'a> Binder<'a> {
-    pub fn new(context: &'a Context, catalog: &'a Catalog) -> Binder<'a> {
+    pub fn new(context: &'a dyn BindContext, catalog: &'a Catalog) -> Binder<'a> {
         Binder {
             context,
             catalog,
-            search_path: context.settings().search_path(),
+            search_path: context.search_path(),
             role: Some(context.role(catalog)),
             slots: Vec::new(),
             parameters: Vec::new(),

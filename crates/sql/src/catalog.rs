@@ -4,31 +4,29 @@
 //! Invariant: a [`Catalog`] that has been shared never changes. DDL edits a copy and writes the
 //! difference, always including the oid counter, so changes of schema commit one at a time.
 
-mod layout;
 mod object;
-mod retired;
 mod role;
+pub mod system;
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use datum::{Error, Result, code};
-use protocol::message::read::Scan;
-use protocol::row::{self, Cell};
-use protocol::{Key, KeyRange, TableId};
-use transaction::{Reading, Transaction};
+use protocol::TableId;
 
-pub use layout::{Entry, IndexLayout, Layout, corrupt};
 pub use object::*;
 pub use role::*;
 
-use crate::failure::Outcome;
 use crate::parse::Name;
 
-const CATALOG: TableId = TableId::FIRST_FOR_SQL;
+/// The objects of the catalog.
+pub const CATALOG: TableId = TableId::FIRST_FOR_SQL;
 /// The positions of sequences.
 pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
+/// The storage of dropped tables and indexes that has yet to be emptied.
+pub const RETIRED: TableId = TableId(CATALOG.0 + 2);
 pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
 
 /// Stands in for the schema of databases' names.
@@ -39,8 +37,6 @@ pub const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
 pub const PUBLIC_SCHEMA: Oid = 2200;
 /// As in PostgreSQL, where tools take smaller oids to be built in.
 const FIRST_OID: Oid = 16_384;
-/// The row that holds the next oid.
-const COUNTER: Oid = 0;
 
 #[derive(Debug)]
 pub struct Catalog {
@@ -51,7 +47,8 @@ pub struct Catalog {
     /// The objects of other databases.
     elsewhere: Rc<BTreeSet<Oid>>,
     next_oid: Oid,
-    pub(crate) layouts: RefCell<BTreeMap<Oid, Rc<Layout>>>,
+    /// By table: its bound expressions, whose type only the planner knows.
+    derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
 }
 
 impl Default for Catalog {
@@ -68,14 +65,14 @@ impl Default for Catalog {
 impl Clone for Catalog {
     fn clone(&self) -> Catalog {
         let (objects, names, elsewhere) = (self.objects.clone(), self.names.clone(), self.elsewhere.clone());
-        Catalog { objects, names, elsewhere, layouts: RefCell::default(), ..*self }
+        Catalog { objects, names, elsewhere, derived: RefCell::default(), ..*self }
     }
 }
 
 impl Catalog {
     pub(crate) fn empty(database: Oid) -> Catalog {
-        let (objects, names, elsewhere, layouts) = Default::default();
-        Catalog { database, objects, names, elsewhere, next_oid: FIRST_OID, layouts }
+        let (objects, names, elsewhere, derived) = Default::default();
+        Catalog { database, objects, names, elsewhere, next_oid: FIRST_OID, derived }
     }
 
     /// In this database or any other.
@@ -193,85 +190,45 @@ impl Catalog {
     }
 
     pub(crate) fn remove(&mut self, oid: Oid) {
-        self.layouts.get_mut().clear();
+        self.derived.get_mut().clear();
         if let Some(object) = self.objects.remove(&oid) {
             self.names.entry(object.identity().1).or_default().retain(|_, named| *named != oid);
         }
     }
 
-    pub(crate) async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
-        let (mut catalog, mut objects) = (Catalog::empty(database), Vec::new());
-        let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
-        while let Some(range) = rest.take() {
-            let scan = Scan { range, reverse: false, limit: 4096, filters: Vec::new() };
-            for page in transaction.scan(&[scan], Reading::Untracked).await? {
-                for (_, stored) in page.rows {
-                    match Cell::take(&mut &stored[..]) {
-                        Ok(Cell::Number { mantissa, .. }) => catalog.next_oid = mantissa as Oid,
-                        Ok(Cell::Bytes(bytes)) if let Ok(object) = postcard::from_bytes(bytes) => {
-                            objects.push(object)
-                        }
-                        _ => return Err(corrupt("the catalog cannot be read").into()),
-                    }
-                }
-                rest = page.rest;
-            }
-        }
+    /// The catalog of `database`, from the stored objects of all databases. A cluster whose schema
+    /// has never changed has stored nothing, not even `next_oid`.
+    pub fn from_stored(database: Oid, next_oid: Option<Oid>, mut objects: Vec<Object>) -> Result<Catalog> {
+        let mut catalog = Catalog { next_oid: next_oid.unwrap_or(FIRST_OID), ..Catalog::empty(database) };
         let is_own_schema = |object: &Object| matches!(object, Object::Schema(it) if it.database == database);
         objects.extract_if(.., |it| is_own_schema(it) || it.is_shared()).for_each(|it| catalog.put(it));
         let (own, others): (Vec<_>, _) = objects.into_iter().partition(|it| catalog.exists(it.identity().1));
         own.into_iter().for_each(|object| catalog.put(object));
         catalog.elsewhere = Rc::new(others.iter().map(Object::oid).collect());
         let catalog = if catalog.next_oid == FIRST_OID { Catalog::default() } else { catalog };
-        let dropped =
-            || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped").into();
+        let dropped = || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped");
         catalog.exists(database).then_some(catalog).ok_or_else(dropped)
     }
 
-    /// The key that every change of schema writes.
-    pub(crate) fn counter_key() -> Key {
-        key(COUNTER)
+    /// The oid that the next object will get.
+    pub fn next_oid(&self) -> Oid {
+        self.next_oid
     }
 
-    /// Writes how this catalog differs from `before`.
-    pub(crate) fn save(&mut self, before: &Catalog, transaction: &Transaction) -> Outcome<()> {
-        self.allocate_oid();
-        transaction.put(key(COUNTER), row::from_cells([Cell::integer(self.next_oid.into())]))?;
-        self.save_objects(before, transaction)
+    /// False for the catalog of a new cluster, whose objects are first stored with the first change.
+    pub fn is_stored(&self) -> bool {
+        self.next_oid != FIRST_OID
     }
 
-    /// The transaction must also [`Self::save`] some catalog.
-    pub(crate) fn save_objects(&self, before: &Catalog, transaction: &Transaction) -> Outcome<()> {
-        let stored = if before.next_oid == FIRST_OID { &BTreeMap::new() } else { &before.objects };
-        transaction.change_schema(CATALOG);
-        let kept: protocol::HashSet<Oid> = self.storages().collect();
-        before
-            .storages()
-            .filter(|storage| !kept.contains(storage))
-            .try_for_each(|storage| retired::retire(transaction, storage))?;
-        for (&oid, object) in stored.iter().filter(|(oid, object)| self.get(**oid) != Some(object)) {
-            transaction.delete(key(oid))?;
-            if let Object::Table(_) = object {
-                transaction.change_schema(TableId(oid));
-            }
-        }
-        for (&oid, object) in self.objects.iter().filter(|(oid, object)| stored.get(oid) != Some(object)) {
-            let bytes = postcard::to_stdvec(object).expect("objects can be serialized");
-            transaction.put(key(oid), row::from_cells([Cell::Bytes(&bytes)]))?;
-            // Those who write a parent must know of every key that refers to it.
-            if let Object::Table(table) = object {
-                let known =
-                    |key: &&ForeignKey| before.references_to(key.parent).any(|(_, old)| old.oid == key.oid);
-                let added = table.foreign_keys.iter().filter(|key| !known(key));
-                added.for_each(|key| transaction.change_schema(TableId(key.parent)));
-            }
-        }
-        Ok(())
+    /// What a higher layer has worked out from `table` and left with [`Self::keep_derived`].
+    pub fn derived<T: Any>(&self, table: Oid) -> Option<Rc<T>> {
+        self.derived.borrow().get(&table)?.clone().downcast().ok()
     }
-}
 
-fn key(oid: Oid) -> Key {
-    Key::new(0, CATALOG, &oid.to_be_bytes())
+    /// Keeps `value` until the catalog is edited.
+    pub fn keep_derived(&self, table: Oid, value: Rc<dyn Any>) {
+        self.derived.borrow_mut().insert(table, value);
+    }
 }
 
 pub fn undefined_relation(name: impl std::fmt::Display) -> Error {
@@ -280,4 +237,8 @@ pub fn undefined_relation(name: impl std::fmt::Display) -> Error {
         return Error::unsupported(format_args!("the system table {name}"));
     }
     Error::new(code::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+pub fn corrupt(what: &str) -> Error {
+    Error::new(code::DATA_CORRUPTED, what)
 }

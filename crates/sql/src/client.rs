@@ -5,26 +5,17 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use datum::{Environment, Error, Result, Text, Type, Value};
+use datum::{Environment, Error, Result, Value};
 use futures_util::future::LocalBoxFuture;
 
-/// The thread that runs an [`crate::Engine`].
+use crate::plan::OutputColumn;
+
+/// The thread that runs sessions.
 pub trait Host {
     /// Microseconds since 1970.
     fn now_micros(&self) -> i64;
 
     fn random(&self) -> u64;
-}
-
-/// One column of a result.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct OutputColumn {
-    pub name: Text,
-    pub ty: Type,
-    pub modifier: i32,
-    /// The table and the attribute number that it comes straight from, or zeroes.
-    pub table: u32,
-    pub attribute: i16,
 }
 
 /// Which of a list of values are in binary, as the protocol says it: nothing for all text, one

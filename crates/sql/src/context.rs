@@ -4,17 +4,15 @@ use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use datum::{Enumeration, Environment, Error, Result, TimeZone, Type, Value, code};
+use datum::{Error, Result, Value, code};
 
-use crate::Engine;
-use crate::advisory::Locks;
-use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE, FOUNDER, ForeignKey, Object, Oid};
-use crate::execute::Obligation;
+use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE, FOUNDER, ForeignKey, Oid};
+use crate::services::Services;
+use crate::services::advisory::Locks;
 use crate::settings::{self, Settings};
-use crate::system::Sight;
 
 pub struct Context {
-    pub engine: Rc<Engine>,
+    pub engine: Rc<Services>,
     pub process_id: i32,
     pub user: String,
     /// The role whose password was given. None on a cluster without passwords.
@@ -56,6 +54,21 @@ pub struct Revocable {
     pub constraint_modes: Vec<(Option<Oid>, bool)>,
 }
 
+/// Which table was changed, which decides how a violation is worded.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Side {
+    Child,
+    Parent,
+}
+
+/// Values of a foreign key whose check has been put off until commit.
+#[derive(Clone)]
+pub struct Obligation {
+    pub constraint: Oid,
+    pub side: Side,
+    pub keys: BTreeSet<Vec<Value>>,
+}
+
 pub struct AheadOfClient<'a>(&'a Context);
 
 impl Drop for AheadOfClient<'_> {
@@ -65,7 +78,7 @@ impl Drop for AheadOfClient<'_> {
 }
 
 impl Context {
-    pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Context> {
+    pub fn new(engine: Rc<Services>, process_id: i32, startup: &[(String, String)]) -> Result<Context> {
         let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
         let user = given("user").unwrap_or_default();
         let settings = engine.settings_at_startup(&user, startup)?;
@@ -202,46 +215,9 @@ impl Context {
     }
 }
 
-impl Environment for Context {
-    fn transaction_time(&self) -> i64 {
-        self.transaction_time.get()
-    }
-
-    fn statement_time(&self) -> i64 {
-        self.statement_time.get()
-    }
-
-    fn clock_time(&self) -> i64 {
-        self.engine.host.now_micros()
-    }
-
-    fn time_zone(&self) -> TimeZone {
-        self.settings().time_zone.clone()
-    }
-
-    fn has_iso_intervals(&self) -> bool {
-        self.settings().has_iso_intervals
-    }
-
-    fn random(&self) -> u64 {
-        self.engine.host.random()
-    }
-
-    fn enumeration(&self, ty: Type) -> Option<Rc<Enumeration>> {
-        let catalog = self.catalog();
-        let Object::Enum(found) = catalog.get(ty.enumeration_id()?)? else { return None };
-        Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels.clone() }))
-    }
-
-    fn object_name(&self, ty: Type, oid: u32) -> Option<String> {
-        Sight::of(self).object_name(ty, oid)
-    }
-
-    fn object_oid(&self, ty: Type, name: &str) -> Result<u32> {
-        Sight::of(self).object_oid(ty, name)
-    }
-
-    fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
-        Sight::of(self).inquire(function, arguments)
+impl Drop for Context {
+    fn drop(&mut self) {
+        self.locks.in_use.set(false);
+        self.locks.unlock_all();
     }
 }

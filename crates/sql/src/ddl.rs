@@ -27,6 +27,7 @@ pub use self::task::Task;
 
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Object, Oid, Table, undefined_relation};
+use crate::catalog_store;
 use crate::context::Context;
 use crate::failure::Outcome;
 use crate::parse::{Name, Syntax, ast, refuse, required, unpack, unsupported};
@@ -115,7 +116,7 @@ impl<'a> Editor<'a> {
         }
         self.authorize()?;
         self.settle_texts(&before)?;
-        self.catalog.save(&before, self.transaction)?;
+        catalog_store::save(&mut self.catalog, &before, self.transaction)?;
         self.context.state.borrow_mut().catalog = Rc::new(self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {
             task.run(self.context, self.transaction).await?;

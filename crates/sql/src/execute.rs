@@ -9,7 +9,6 @@
 
 mod apply;
 mod effect;
-mod evaluate;
 mod foreign;
 mod group;
 mod join;
@@ -21,6 +20,7 @@ mod rescan;
 mod scan;
 mod sequence;
 mod sort;
+mod subquery;
 mod window;
 mod write;
 
@@ -37,13 +37,12 @@ use transaction::Transaction;
 
 pub use apply::{Change, Changes, apply, complete_row, unique_violation, write as write_rows};
 pub use effect::parse_snapshot;
-pub use foreign::{Obligation, Side, check_deferred, verify};
+pub use foreign::{check_deferred, verify};
 pub use memory::Reservation;
 pub use reader::TableReader;
-pub use sequence::SequenceBlocks;
 
 use crate::context::Context;
-use crate::expression::{Expr, Slot};
+use crate::expression::{Answers, Expr, Slot};
 use crate::failure::Outcome;
 use crate::plan::{JoinMethod, Node, Plan, Program, Scan};
 
@@ -63,8 +62,7 @@ pub struct Execution<'a> {
     /// Tells a consumer that the operator it has just polled is suspended with a row, not waiting.
     emitted: Cell<bool>,
     memory_bytes: Cell<usize>,
-    /// For each subquery, the outer values of its last run and its answer.
-    answers: RefCell<HashMap<usize, (Vec<Value>, Value)>>,
+    answers: Answers,
     ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
     /// Computed once, since tools read them again for each row of another.
     system_rows: RefCell<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
@@ -73,7 +71,7 @@ pub struct Execution<'a> {
     changes: RefCell<Vec<Changes>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
     changed: RefCell<HashSet<Key>>,
-    lock_tally: crate::advisory::Tally,
+    lock_tally: crate::services::advisory::Tally,
     /// Is shown the first row that any scan finds.
     pub lookout: Option<Lookout<'a>>,
     has_found_a_row: Cell<bool>,

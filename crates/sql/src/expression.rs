@@ -3,11 +3,14 @@
 //! Invariant: an expression reads no slot that is not among its descendants. A subquery lists the
 //! outer slots that it uses as its arguments, so nothing has to look inside its plan.
 
+mod evaluate;
+
 use std::cmp::Ordering;
 use std::rc::Rc;
 
 use datum::{Cast, Function, Text, Type, Value, Volatility};
 
+pub use self::evaluate::{Answers, Inputs, Notes, Suspended};
 use crate::plan::Plan;
 
 /// A place in the one frame of values that all operators of a statement share.
@@ -85,9 +88,17 @@ pub enum Effect {
     TransactionId,
     TransactionStatus,
     Sleep,
-    Advisory(crate::advisory::Request),
+    Advisory(AdvisoryRequest),
     /// The hidden key of a table that has no primary key.
     RowId,
+}
+
+/// What a call of one of the advisory lock functions asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdvisoryRequest {
+    Lock { for_session: bool, waits: bool },
+    Unlock,
+    UnlockAll,
 }
 
 #[derive(Clone, Debug)]

@@ -5,14 +5,14 @@
 //! connection's state, and an [`Engine`] is what the sessions of one thread share. Nothing here does
 //! I/O or reads a clock, so the simulator runs the same code as a gateway.
 
-mod advisory;
 mod bind;
 mod catalog;
+mod catalog_store;
 mod client;
 mod context;
 mod copy;
 mod ddl;
-mod engine;
+mod environment;
 mod execute;
 mod explain;
 mod expression;
@@ -21,12 +21,14 @@ mod optimize;
 mod parse;
 mod password;
 mod plan;
+mod retired;
+mod services;
 mod session;
 mod settings;
 mod system;
 
-pub use client::{Canceller, Client, Completion, Formats, Host, OutputColumn};
-pub use engine::Engine;
+pub use client::{Canceller, Client, Completion, Formats, Host};
 pub use parse::STACK_BYTES;
 pub use password::Verifier;
-pub use session::{Session, Status};
+pub use plan::OutputColumn;
+pub use session::{Engine, Session, Status};

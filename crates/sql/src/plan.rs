@@ -3,6 +3,7 @@
 //! Invariant: every slot is written by one operator. A row is "produced" by leaving its values in
 //! their slots, so a join copies nothing, and a correlated subquery simply reads the outer row.
 
+mod layout;
 mod parts;
 
 use std::collections::BTreeSet;
@@ -10,14 +11,24 @@ use std::rc::Rc;
 
 use datum::{Function, Text, Type};
 use protocol::row::Columns;
-use transaction::{LockMode, Reading};
+use protocol::{LockMode, Reading};
 
-use crate::OutputColumn;
-use crate::catalog::Layout;
+pub use self::layout::{Entry, IndexLayout, Layout};
+use crate::catalog::system::SystemTable;
 use crate::expression::{Comparison, Expr, Slot};
-use crate::system::SystemTable;
 
 pub type Slots = BTreeSet<Slot>;
+
+/// One column of a result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: Text,
+    pub ty: Type,
+    pub modifier: i32,
+    /// The table and the attribute number that it comes straight from, or zeroes.
+    pub table: u32,
+    pub attribute: i16,
+}
 
 /// A whole statement, ready to run.
 #[derive(Debug)]

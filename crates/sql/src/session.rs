@@ -5,11 +5,13 @@
 
 mod alarm;
 mod control;
-pub(crate) mod foresight;
+mod engine;
+mod foresight;
 mod rest;
 mod run;
 mod sink;
 mod snapshot;
+mod statement;
 mod template;
 mod utility;
 
@@ -24,17 +26,19 @@ use protocol::{HashMap, Time};
 
 use self::alarm::Alarm;
 use self::control::Open;
+pub use self::engine::Engine;
 use self::rest::Rest;
 use self::run::Step;
 use self::sink::Sink;
+use self::statement::Statement;
 use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, FOUNDER, FOUNDER_NAME};
 use crate::context::Context;
-use crate::engine::{Statement, TIMEOUTS};
 use crate::failure::{Failure, Outcome};
 use crate::parse::{Syntax, syntax_error};
 use crate::plan::Program;
+use crate::services::TIMEOUTS;
 use crate::settings::{REPORTED, Settings};
-use crate::{Canceller, Client, Completion, Engine, Formats, OutputColumn, Verifier};
+use crate::{Canceller, Client, Completion, Formats, OutputColumn, Verifier};
 
 /// The most prepared statements, or portals, that a session may have. One more is an error.
 const MOST_NAMES: usize = 65_536;
@@ -49,6 +53,7 @@ pub enum Status {
 
 /// Dropping it rolls its transaction back.
 pub struct Session {
+    engine: Rc<Engine>,
     context: Rc<Context>,
     status: Status,
     open: Option<Open>,
@@ -150,9 +155,10 @@ struct Call<'a> {
 
 impl Session {
     pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
-        let context = Rc::new(Context::new(engine, process_id, startup)?);
+        let context = Rc::new(Context::new(engine.services.clone(), process_id, startup)?);
         let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
         Ok(Session {
+            engine,
             context,
             status: Status::Idle,
             open,
@@ -246,7 +252,7 @@ impl Session {
     async fn run_script(&mut self, text: &str, client: &mut dyn Client) -> Outcome<()> {
         let (statements, prepared, parameters) = match self.as_template(text).await? {
             Some((statements, prepared, parameters)) => (statements, Some(prepared), parameters),
-            None => (self.context.engine.parse(text)?, None, Vec::new()),
+            None => (self.engine.parse(text)?, None, Vec::new()),
         };
         if statements.is_empty() {
             client.empty();
@@ -287,7 +293,7 @@ impl Session {
     pub async fn prepare(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
         self.canceller.0.lower();
         let done = async {
-            let statements = self.context.engine.parse(text)?;
+            let statements = self.engine.parse(text)?;
             if statements.len() > 1 {
                 return Err(syntax_error("cannot insert multiple commands into a prepared statement").into());
             }

@@ -16,9 +16,10 @@ mod stream;
 
 pub use commit::outcome::Outcome;
 pub use database::{Config, Database};
-pub use locks::{LockMode, Wait};
+pub use locks::Wait;
+pub use protocol::{LockMode, Reading};
 pub use state::buffer::Addition;
-pub use state::{Isolation, Reading, Savepoint, Transaction};
+pub use state::{Isolation, Savepoint, Transaction};
 
 use protocol::Key;
 

@@ -12,29 +12,13 @@ use crate::admission::window::Window;
 use crate::locks::positions::Ahead;
 use crate::locks::request::Inquiry;
 use crate::state::buffer::Target;
-use crate::{Error, Reading, Result, Transaction};
+use crate::{Error, LockMode, Reading, Result, Transaction};
 use futures_util::future::try_join_all;
 use protocol::message::check::{Claim, ClaimMode, News, Patience, Pick, Question, Reply};
 use protocol::row::Columns;
 use protocol::{Key, Node, NodeId, Topology};
 use std::collections::BTreeMap;
 use std::time::Duration;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LockMode {
-    /// Before `put` or `delete`.
-    Write,
-    /// `FOR UPDATE`: counts as a write of the row even if none follows.
-    Update,
-    /// `FOR SHARE`: the commit fails if the row changes first.
-    Share,
-}
-
-impl LockMode {
-    fn claim_mode(self) -> ClaimMode {
-        if self == LockMode::Share { ClaimMode::Share } else { ClaimMode::Exclusive }
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {

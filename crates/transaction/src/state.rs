@@ -10,7 +10,7 @@ use crate::admission::Pass;
 use crate::locks::positions::Places;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
-use crate::{Database, Error, Result};
+use crate::{Database, Error, Reading, Result};
 use bytes::Bytes;
 use protocol::codec::MAX_WRITE_SET_BYTES;
 use protocol::message::read::{Answer, Lookup, Page, Scan};
@@ -29,23 +29,6 @@ pub enum Isolation {
     Snapshot,
     /// Every read is validated at commit, so the transaction is as if run at its commit epoch.
     Serializable,
-}
-
-/// What the caller goes on to depend on. [`Columns`] converts to the usual case.
-#[derive(Clone, Copy, Debug)]
-pub enum Reading {
-    /// Which rows exist, and these columns of them. A refresh may pass over a change to any other.
-    Columns(Columns),
-    /// The same, and the commit fails at any isolation level if they change: for a foreign key.
-    Required(Columns),
-    /// Candidates for [`Transaction::lock_some`], which is allowed to miss rows.
-    Untracked,
-}
-
-impl From<Columns> for Reading {
-    fn from(columns: Columns) -> Reading {
-        Reading::Columns(columns)
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -9,8 +9,7 @@ use super::operator::types_of;
 use super::query::sort_key;
 use super::scope::Allows;
 use super::types::check_comparable;
-use crate::advisory::Request;
-use crate::expression::{Effect, Expr, Op};
+use crate::expression::{AdvisoryRequest as Request, Effect, Expr, Op};
 use crate::parse::{Name, ast, refuse, unpack};
 use crate::plan::{AggregateCall, SetCall};
 

@@ -7,9 +7,8 @@
 use datum::Type;
 
 use super::Output;
-use crate::catalog::Layout;
 use crate::expression::{Comparison, Expr, Op, Slot};
-use crate::plan::{Counter, CounterBound, Slots, Update};
+use crate::plan::{Counter, CounterBound, Layout, Slots, Update};
 
 /// Changes nothing and returns `None` unless it succeeds. Guards on counters move from `filter`
 /// into the update's own condition, so that finding the row does not look at them.

@@ -9,11 +9,11 @@ use super::expression::at;
 use super::query::column_name;
 use super::scope::{Allows, Relation, only_match, unqualified};
 use super::{Binder, Output, Query};
-use crate::catalog::{Column, ColumnState, Layout, Object, Privileges, View, ViewSource, undefined_relation};
+use crate::catalog::system;
+use crate::catalog::{Column, ColumnState, Object, Privileges, View, ViewSource, undefined_relation};
 use crate::expression::{Expr, Op, Slot};
 use crate::parse::{Name, Syntax, ast, malformed, parse, refuse, required, strings, unpack, unsupported};
-use crate::plan::{JoinKind, Node, Plan, SetCall};
-use crate::system;
+use crate::plan::{JoinKind, Layout, Node, Plan, SetCall};
 
 impl Binder<'_> {
     /// Joins `items` onto `plan`, and brings their names into this level.

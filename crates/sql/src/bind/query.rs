@@ -5,7 +5,7 @@
 
 use datum::{Error, Result, Text, Type, code};
 
-use transaction::LockMode;
+use protocol::LockMode;
 
 use super::expression::star_qualifier;
 use super::scope::{Allows, only_match, unqualified};

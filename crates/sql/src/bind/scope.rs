@@ -6,10 +6,9 @@ use datum::{Error, Result, Text, Type, code};
 
 use super::window::PendingWindow;
 use super::{Binder, Output};
-use crate::catalog::Layout;
 use crate::expression::{Expr, Op, Slot};
 use crate::parse::ast;
-use crate::plan::{AggregateCall, SetCall};
+use crate::plan::{AggregateCall, Layout, SetCall};
 
 /// One SELECT, or one write.
 #[derive(Default)]

@@ -10,11 +10,10 @@ use protocol::TableId;
 use super::scope::Relation;
 use super::types::check_comparable;
 use super::{Binder, Moment, Output};
-use crate::catalog::{
-    Column, ColumnState, Generated, IndexKind, IndexLayout, KeySource, Layout, Object, Table, ViewSource,
-};
+use crate::catalog::{Column, ColumnState, Generated, IndexKind, KeySource, Object, Table, ViewSource};
 use crate::expression::{Effect, Expr, Op};
 use crate::parse::{Syntax, ast, parse_expression, refuse};
+use crate::plan::{IndexLayout, Layout};
 
 impl Binder<'_> {
     fn for_stored(&self, table: &Table) -> Self {
@@ -62,12 +61,12 @@ impl Binder<'_> {
 
     pub fn layout(&self, table: &Rc<Table>) -> Result<Rc<Layout>> {
         if let Some(layout) =
-            self.catalog.layouts.borrow().get(&table.oid).filter(|known| Rc::ptr_eq(&known.table, table))
+            self.catalog.derived::<Layout>(table.oid).filter(|known| Rc::ptr_eq(&known.table, table))
         {
-            return Ok(layout.clone());
+            return Ok(layout);
         }
         let layout = Rc::new(self.over_table(table).lay_out(table)?);
-        self.catalog.layouts.borrow_mut().insert(table.oid, layout.clone());
+        self.catalog.keep_derived(table.oid, layout.clone());
         Ok(layout)
     }
 

@@ -7,10 +7,10 @@ use datum::{
 };
 
 use super::Binder;
+use crate::catalog::system;
 use crate::catalog::{Column, Object};
 use crate::expression::{Expr, Op};
 use crate::parse::{Name, ast, literal_text, refuse, syntax_error};
-use crate::system;
 
 /// PostgreSQL has these, so they are refused rather than unknown.
 const MISSING_TYPES: &str = "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon \

@@ -9,11 +9,11 @@ use super::expression::at;
 use super::from::aliased;
 use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
-use crate::catalog::{Column, Generated, Layout, Object, Privileges, Table, undefined_relation};
+use crate::catalog::system;
+use crate::catalog::{Column, Generated, Object, Privileges, Table, undefined_relation};
 use crate::expression::{Expr, Slot};
 use crate::parse::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
-use crate::plan::{Action, Node, OnConflict, Plan, Update, Write};
-use crate::system;
+use crate::plan::{Action, Layout, Node, OnConflict, Plan, Update, Write};
 
 impl Binder<'_> {
     pub fn table_for(&self, purpose: Privileges, written: &ast::RangeVar) -> Result<Rc<Layout>> {

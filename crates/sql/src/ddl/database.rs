@@ -4,6 +4,7 @@ use datum::{Error, Result, code};
 
 use super::{Editor, require_alone};
 use crate::catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Privileges, Schema, denied};
+use crate::catalog_store;
 use crate::failure::Outcome;
 use crate::parse::{ast, text_option, unpack};
 
@@ -38,7 +39,7 @@ impl Editor<'_> {
         self.edit_role(EVERYONE, |role| _ = role.grants.insert(public, Privileges::USAGE));
         let mut contents = Catalog::empty(oid);
         contents.put(Schema::public(public, oid));
-        contents.save_objects(&Catalog::empty(oid), self.transaction)?;
+        catalog_store::save_objects(&contents, &Catalog::empty(oid), self.transaction)?;
         Ok("CREATE DATABASE")
     }
 
@@ -65,10 +66,10 @@ impl Editor<'_> {
             )
             .into());
         }
-        let contents = Catalog::load(self.transaction, oid).await?;
+        let contents = catalog_store::load(self.transaction, oid).await?;
         let mut emptied = Catalog::empty(oid);
         contents.objects().filter(|object| object.is_shared()).for_each(|object| emptied.put(object.clone()));
-        emptied.save_objects(&contents, self.transaction)?;
+        catalog_store::save_objects(&emptied, &contents, self.transaction)?;
         self.catalog.remove(oid);
         Ok("DROP DATABASE")
     }

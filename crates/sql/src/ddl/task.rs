@@ -9,15 +9,15 @@ use transaction::{Reading, Transaction};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{Layout, Object, Oid, Table};
-use crate::context::Context;
+use crate::catalog::{Object, Oid, Table};
+use crate::context::{Context, Side};
 use crate::execute::{
-    Change, Changes, Execution, Side, TableReader, complete_row, pace, unique_violation, verify, write_rows,
+    Change, Changes, Execution, TableReader, complete_row, pace, unique_violation, verify, write_rows,
 };
 use crate::expression::Expr;
 use crate::failure::{Failure, Outcome};
 use crate::optimize;
-use crate::plan::{Node, Plan, Program};
+use crate::plan::{Layout, Node, Plan, Program};
 
 const BATCH_ROWS: usize = 8192;
 

@@ -12,9 +12,10 @@ use protocol::{HashSet, Key, TableId};
 use transaction::{Addition, LockMode, Transaction, Wait};
 
 use super::{foreign, pace};
-use crate::catalog::{Entry, IndexKind, KeySource, Layout};
+use crate::catalog::{IndexKind, KeySource};
 use crate::context::Context;
 use crate::failure::{Outcome, show};
+use crate::plan::{Entry, Layout};
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
 const MOST_QUEUED_FOR: usize = 64;

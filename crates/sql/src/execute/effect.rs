@@ -6,8 +6,9 @@ use datum::{Error, Result, Value, code};
 use protocol::Epoch;
 
 use super::Execution;
-use crate::expression::Effect;
+use crate::expression::{AdvisoryRequest, Effect};
 use crate::failure::Outcome;
+use crate::services::advisory;
 
 impl Execution<'_> {
     pub(super) async fn effect(&self, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
@@ -48,14 +49,20 @@ impl Execution<'_> {
                 "".into()
             }
             Effect::Advisory(request) => {
-                Box::pin(crate::advisory::call(
-                    context,
-                    self.transaction,
-                    request,
-                    arguments,
-                    &self.lock_tally,
-                ))
-                .await?
+                let lock_timeout = context.settings().lock_timeout;
+                let caller = advisory::Caller {
+                    engine,
+                    locks: &context.locks,
+                    database: context.database,
+                    lock_timeout,
+                };
+                let answer =
+                    Box::pin(advisory::call(&caller, self.transaction, request, arguments, &self.lock_tally))
+                        .await?;
+                if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {
+                    context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
+                }
+                answer
             }
             Effect::RowId => engine.row_id(),
         })

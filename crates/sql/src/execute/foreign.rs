@@ -15,29 +15,14 @@ use transaction::{Reading, Transaction};
 use super::Execution;
 use super::apply::{Change, Changes, complete_row, write};
 use crate::bind::Binder;
-use crate::catalog::{Catalog, ForeignKey, Layout, Oid, ReferentialAction, Table};
-use crate::context::Context;
+use crate::catalog::{Catalog, ForeignKey, ReferentialAction, Table};
+use crate::context::{Context, Obligation, Side};
 use crate::expression::{Comparison, Expr, Op};
 use crate::failure::{Outcome, show};
 use crate::optimize;
-use crate::plan::{Node, Plan, Program};
+use crate::plan::{Layout, Node, Plan, Program};
 
 type Keys = BTreeSet<Vec<Value>>;
-
-/// Which table was changed, which decides how a violation is worded.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Side {
-    Child,
-    Parent,
-}
-
-/// Keys whose check has been put off until commit.
-#[derive(Clone)]
-pub struct Obligation {
-    constraint: Oid,
-    side: Side,
-    keys: Keys,
-}
 
 fn key_of(columns: &[usize], row: &[Value]) -> Vec<Value> {
     columns.iter().map(|&place| row[place].clone()).collect()

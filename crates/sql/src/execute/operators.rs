@@ -6,10 +6,11 @@ use datum::{Error, Kind, Value, code};
 use protocol::{HashMap, HashSet};
 
 use super::Execution;
+use crate::catalog::system::SystemTable;
 use crate::expression::{Expr, Op, Slot};
 use crate::failure::Outcome;
 use crate::plan::{Limit, Plan, SetCall, Union};
-use crate::system::SystemTable;
+use crate::system;
 
 impl Execution<'_> {
     pub(super) async fn values(&self, rows: &[Vec<Expr>], slots: &[Slot]) -> Outcome<()> {
@@ -29,7 +30,7 @@ impl Execution<'_> {
 
     pub(super) async fn system(&self, table: &SystemTable, first: Slot) -> Outcome<()> {
         let known = self.system_rows.borrow().get(table.name).cloned();
-        let rows = known.map_or_else(|| table.rows(self.context).map(std::rc::Rc::new), Ok)?;
+        let rows = known.map_or_else(|| system::rows(table, self.context).map(std::rc::Rc::new), Ok)?;
         self.system_rows.borrow_mut().insert(table.name, rows.clone());
         for row in rows.iter() {
             self.pace().await;

@@ -15,8 +15,9 @@ use protocol::{Key, KeyRange};
 use smallvec::SmallVec;
 use transaction::{Reading, Transaction};
 
-use crate::catalog::{Layout, corrupt};
+use crate::catalog::corrupt;
 use crate::failure::Outcome;
+use crate::plan::Layout;
 
 /// The most rows that one wave asks for, over all its ranges.
 const WAVE_ROWS: usize = 65_536;

@@ -4,44 +4,17 @@
 //! A sequence that is used slowly takes one value at a time, and so counts exactly as in PostgreSQL.
 //! Blocks follow demand, so a busy thread comes back about once in five seconds.
 
-use std::cell::RefCell;
-use std::rc::Rc;
-
 use datum::{Error, Field, Result, Type, Value, code};
 use futures_util::lock::Mutex;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, HashMap, Key};
+use protocol::{Epoch, Key};
 use transaction::{LockMode, Transaction, Wait};
 
 use crate::catalog::{Object, Privileges, SEQUENCES, Sequence, corrupt};
 use crate::context::Context;
 use crate::expression::Effect;
 use crate::failure::Outcome;
-
-/// A block is sized to last this long, and is not used for more than twice that.
-const BLOCK_MICROS: i64 = 5_000_000;
-const LARGEST_BLOCK: i64 = 65_536;
-/// A block holds at most this many times what was used of the last.
-const GROWTH: i64 = 8;
-/// So many values must be taken, at most `BRISK_MICROS` apart on average, before blocks start to grow.
-const PATIENCE: i64 = 16;
-const BRISK_MICROS: i64 = 500_000;
-
-/// By the sequence's incarnation. One session refills a block while the thread's others wait.
-#[derive(Default)]
-pub struct SequenceBlocks(RefCell<HashMap<u64, Rc<Mutex<Block>>>>);
-
-#[derive(Default)]
-struct Block {
-    /// The last value handed out, and the last that is ours.
-    range: Option<(i64, i64)>,
-    taken_at: i64,
-    /// It is void for transactions of any later schema version.
-    version: Epoch,
-    used: i64,
-    /// How many values have been used briskly, in earlier blocks.
-    streak: i64,
-}
+use crate::services::sequence_block::{BLOCK_MICROS, Block};
 
 /// `last` has been handed out if `called`, and is next if not.
 #[derive(Clone, Copy, PartialEq)]
@@ -50,22 +23,6 @@ struct Position {
     called: bool,
     /// Some thread may hold unused values.
     lent: bool,
-}
-
-impl Block {
-    fn draw(&mut self, increment: i64) -> Option<i64> {
-        let (last, end) = self.range.filter(|(last, end)| last != end)?;
-        let value =
-            last.checked_add(increment).filter(|&value| (value < end) == (last < end) || value == end)?;
-        (self.range, self.used) = (Some((value, end)), self.used + 1);
-        Some(value)
-    }
-
-    fn next_size(&mut self, age_micros: i64) -> i64 {
-        self.streak = if age_micros < self.used * BRISK_MICROS { self.streak + self.used } else { 0 };
-        let demand = self.used * BLOCK_MICROS / age_micros.max(1);
-        if self.streak < PATIENCE { 1 } else { demand.min(self.used * GROWTH).clamp(1, LARGEST_BLOCK) }
-    }
 }
 
 pub(super) async fn call(

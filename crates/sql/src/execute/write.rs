@@ -10,10 +10,10 @@ use transaction::{Addition, LockMode};
 
 use super::Execution;
 use super::apply::{Change, Changes, complete_row};
-use crate::catalog::{Column, Layout, corrupt};
+use crate::catalog::{Column, corrupt};
 use crate::expression::{Comparison, Expr, Op};
 use crate::failure::{Failure, Outcome};
-use crate::plan::{Action, Counter, OnConflict, Plan, Update, Write};
+use crate::plan::{Action, Counter, Layout, OnConflict, Plan, Update, Write};
 
 /// Keeps sums of counters and their bounds far from overflow.
 const LARGEST_MANTISSA: i128 = 10i128.pow(36);

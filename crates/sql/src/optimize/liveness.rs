@@ -1,6 +1,6 @@
 //! Works out which values each operator has to keep, and which columns each read depends on.
 
-use transaction::{LockMode, Reading};
+use protocol::{LockMode, Reading};
 
 use super::each_subquery;
 use crate::expression::{Expr, Slot};

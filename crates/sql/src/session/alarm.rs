@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use futures_util::future::LocalBoxFuture;
 
-use crate::Engine;
+use crate::services::Services;
 
 /// With the time at which it rings.
 #[derive(Default)]
 pub struct Alarm(RefCell<Option<(i64, LocalBoxFuture<'static, ()>)>>);
 
 impl Alarm {
-    pub fn poll(&self, deadline_micros: i64, engine: &Engine, task: &mut std::task::Context) -> Poll<()> {
+    pub fn poll(&self, deadline_micros: i64, engine: &Services, task: &mut std::task::Context) -> Poll<()> {
         let mut timer = self.0.borrow_mut();
         loop {
             if let Some((_, sleep)) = timer.as_mut().filter(|(rings, _)| *rings <= deadline_micros) {

@@ -6,10 +6,10 @@ use datum::{Error, Result, code};
 use transaction::{Isolation, LockMode, Savepoint, Transaction, Wait};
 
 use super::foresight::Foresight;
+use super::statement::Statement;
 use super::{Session, Status};
-use crate::catalog::Catalog;
+use crate::catalog_store;
 use crate::context::Revocable;
-use crate::engine::Statement;
 use crate::execute;
 use crate::failure::Outcome;
 use crate::parse::{Syntax, ast, literal_text, required, unpack};
@@ -70,7 +70,7 @@ impl Session {
             let transaction = self.load_catalog().await?;
             transaction.begin_statement();
             let turn =
-                async { Ok(transaction.lock(&[Catalog::counter_key()], LockMode::Write, wait).await?) };
+                async { Ok(transaction.lock(&[catalog_store::counter_key()], LockMode::Write, wait).await?) };
             match self.interruptible(turn).await {
                 Ok(()) => return Ok(transaction),
                 Err(failure) if failure.is_conflict() && !has_seen => {}

@@ -17,7 +17,7 @@ use protocol::{Key, TableId};
 use smallvec::SmallVec;
 use transaction::Transaction;
 
-use crate::engine::Statement;
+use super::statement::Statement;
 
 /// One transaction in this many is learned from.
 const LESSON_EVERY: u64 = 16;

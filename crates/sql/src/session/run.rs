@@ -11,9 +11,9 @@ use transaction::Transaction;
 
 use super::rest::Rest;
 use super::sink::Sink;
+use super::statement::Statement;
 use super::{Call, Prepared, Session, Status};
 use crate::context::Context;
-use crate::engine::Statement;
 use crate::execute::{Execution, Lookout};
 use crate::failure::{Failure, Outcome};
 use crate::parse::{Syntax, ast};

@@ -7,8 +7,8 @@ use std::fmt::Write;
 
 use datum::{Type, Value};
 
+use super::statement::Script;
 use super::{Prepared, Session, Status};
-use crate::engine::Script;
 use crate::failure::Outcome;
 
 /// A longer list is worth planning for: it is sorted once, and then bisected.
@@ -31,7 +31,7 @@ impl Session {
         &mut self,
         text: &str,
     ) -> Outcome<Option<(Script, Prepared, Vec<Value>)>> {
-        let engine = self.context.engine.clone();
+        let engine = self.engine.clone();
         let usable = |template: &Template| self.status != Status::Failed && !engine.is_unfit(&template.text);
         let Some(Template { text, types, literals }) = Template::of(text).filter(usable) else {
             return Ok(None);

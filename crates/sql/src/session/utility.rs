@@ -7,9 +7,9 @@ use datum::{Error, NO_MODIFIER, Result, Type, code};
 
 use super::rest::Rest;
 use super::sink::Sink;
+use super::statement::Statement;
 use super::{Call, Portal, Prepared, Session, Status};
 use crate::bind::Binder;
-use crate::engine::Statement;
 use crate::execute::{self, Execution};
 use crate::failure::Outcome;
 use crate::parse::{Syntax, ast, literal_text, malformed, refuse, required, syntax_error, unpack};
@@ -237,7 +237,7 @@ impl Session {
         self.preview_catalog().await?;
         let catalog = self.context.catalog();
         let type_of = |name: &ast::Node| {
-            Ok(Binder::new(&self.context, &catalog).type_name(unpack!(name, TypeName)?)?.0)
+            Ok(Binder::new(&*self.context, &catalog).type_name(unpack!(name, TypeName)?)?.0)
         };
         let types = prepare.argtypes.iter().map(type_of).collect::<Result<_>>()?;
         let statement = Statement::new(required(&required(&prepare.query)?.node)?.clone());
@@ -263,7 +263,7 @@ impl Session {
             prepared.statement.as_deref().filter(|statement| statement.query() == Some(&statement.syntax));
         let statement = statement.ok_or_else(|| Error::unsupported("EXECUTE of this statement"))?;
         let transaction = self.load_catalog().await?;
-        let arguments = Binder::new(&self.context, &self.context.catalog())
+        let arguments = Binder::new(&*self.context, &self.context.catalog())
             .arguments(&execute.params, &prepared.parameters)?;
         refuse([(arguments.writes, "locking rows in the arguments of EXECUTE")])?;
         let parameters =

@@ -3,9 +3,9 @@
 use datum::{Error, NO_MODIFIER, Result, Type, code, quote_identifier};
 
 use super::outline::array_element;
-use super::{PG_CATALOG, Sight};
+use super::{PG_CATALOG, Sight, relation_oid};
 use crate::bind::Binder;
-use crate::catalog::{Catalog, Object, Oid, undefined_relation};
+use crate::catalog::{Object, Oid};
 use crate::parse::{Name, Syntax, parse_expression, required, split_identifiers, syntax_error};
 
 /// The functions that clients look for in `pg_type`, to tell arrays and enums from other types.
@@ -16,16 +16,6 @@ pub const PROCEDURES: [(Oid, &str); 5] = [
     (3532, "enum_recv"),
     (6179, "array_subscript_handler"),
 ];
-
-pub fn relation_oid(catalog: &Catalog, path: &[String], text: &str) -> Result<Oid> {
-    if let Ok(oid) = text.parse() {
-        return Ok(oid);
-    }
-    let parts = split_identifiers(text, '.');
-    let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>())?;
-    let system = super::find(name, path).map(|table| table.oid);
-    system.or_else(|| catalog.relation_oid(name, path)).ok_or_else(|| undefined_relation(name))
-}
 
 impl Sight<'_> {
     pub(super) fn is_visible(&self, schema: Oid, name: &str) -> bool {

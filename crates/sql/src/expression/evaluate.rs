@@ -4,25 +4,38 @@
 //! sequence it stops and says what it needs. The answer is fetched and noted, and evaluation starts
 //! over. Invariant: whatever could give another value the second time is noted too.
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
-use std::future::ready;
 
-use datum::{Environment, Error, Field, Result, Value, Volatility, code};
-use futures_util::FutureExt;
-use futures_util::future::Either;
+use datum::{Environment, Error, Field, Result, Value, Volatility};
+use protocol::HashMap;
 use smallvec::SmallVec;
 
-use super::Execution;
-use crate::expression::{Comparison, Expr, Op, Subquery, SubqueryKind};
-use crate::failure::Outcome;
+use super::{Comparison, Expr, Op};
+
+/// For each subquery, the outer values of its last run and its answer.
+pub type Answers = RefCell<HashMap<usize, (Vec<Value>, Value)>>;
+
+/// All that an expression may read without waiting.
+pub struct Inputs<'a> {
+    /// The value of each slot.
+    pub frame: &'a [Value],
+    /// The values of `$1`, `$2` and so on.
+    pub parameters: &'a [Value],
+    /// `None` outside a running statement.
+    pub answers: Option<&'a Answers>,
+    /// The session's time, time zone and names.
+    pub environment: &'a dyn Environment,
+}
 
 /// The values that some nodes of one expression have had for the current row.
-type Notes<'e> = Vec<(&'e Expr, Value)>;
+pub type Notes<'e> = Vec<(&'e Expr, Value)>;
 
 struct Evaluator<'a, 'e> {
     frame: &'a [Value],
     environment: &'a dyn Environment,
-    execution: Option<&'a Execution<'a>>,
+    parameters: &'a [Value],
+    answers: Option<&'a Answers>,
     notes: Notes<'e>,
     operand: Value,
     /// Why it stopped, if not for an error: this node needs waiting for, with these arguments.
@@ -32,7 +45,8 @@ struct Evaluator<'a, 'e> {
 /// The error is `None` if there is a request instead.
 type Step<T> = std::result::Result<T, Option<Error>>;
 
-type Suspended<'e> = Box<((&'e Expr, Vec<Value>), Notes<'e>)>;
+/// The node that needs waiting for, with its arguments, and the notes for the next attempt.
+pub type Suspended<'e> = Box<((&'e Expr, Vec<Value>), Notes<'e>)>;
 
 impl Expr {
     /// For an expression that has no parameters and never waits.
@@ -40,121 +54,30 @@ impl Expr {
         let mut evaluator = Evaluator {
             frame: row,
             environment,
-            execution: None,
+            parameters: &[],
+            answers: None,
             notes: Vec::new(),
             operand: Value::Null,
             request: None,
         };
         evaluator.value(self).map_err(|error| error.expect("the binder lets nothing here wait"))
     }
-}
 
-impl Execution<'_> {
-    /// Not an async function, so that the usual case costs no more than a call.
+    /// The value, or what must be fetched and added to `notes` before the next attempt.
     #[inline]
-    pub(super) fn evaluate<'e>(&'e self, expr: &'e Expr) -> impl Future<Output = Outcome<Value>> {
-        let attempted = match expr.op {
-            Op::Slot(slot) => Ok(Ok(self.get(slot))),
-            Op::Parameter(place) => Ok(Ok(self.parameters[place].clone())),
-            _ => self.attempt(expr, Vec::new()),
-        };
-        match attempted {
-            Ok(Ok(value)) => Either::Left(ready(Ok(value))),
-            Ok(Err(suspended)) => Either::Right(self.resume(expr, suspended).boxed_local()),
-            Err(error) => Either::Left(ready(Err(error.into()))),
-        }
-    }
-
-    /// Replaces the contents of `values`.
-    pub(super) async fn evaluate_all(&self, exprs: &[Expr], values: &mut Vec<Value>) -> Outcome<()> {
-        values.clear();
-        values.reserve_exact(exprs.len());
-        for expr in exprs {
-            values.push(self.evaluate(expr).await?);
-        }
-        Ok(())
-    }
-
-    #[inline]
-    pub(super) async fn passes(&self, conjuncts: &[Expr]) -> Outcome<bool> {
-        for conjunct in conjuncts {
-            if !matches!(self.evaluate(conjunct).await?, Value::Bool(true)) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    fn attempt<'e>(
-        &self,
-        expr: &'e Expr,
+    pub fn attempt<'e>(
+        &'e self,
+        inputs: Inputs,
         notes: Notes<'e>,
     ) -> Result<std::result::Result<Value, Suspended<'e>>> {
-        let (frame, environment) = (&self.frame.borrow(), self.context);
-        let mut evaluator = Evaluator {
-            frame,
-            environment,
-            execution: Some(self),
-            notes,
-            operand: Value::Null,
-            request: None,
-        };
-        match evaluator.value(expr) {
+        let Inputs { frame, parameters, answers, environment } = inputs;
+        let mut evaluator =
+            Evaluator { frame, environment, parameters, answers, notes, operand: Value::Null, request: None };
+        match evaluator.value(self) {
             Ok(value) => Ok(Ok(value)),
             Err(Some(error)) => Err(error),
             Err(None) => Ok(Err(Box::new((evaluator.request.expect("it stopped to ask"), evaluator.notes)))),
         }
-    }
-
-    async fn resume<'e>(&self, expr: &'e Expr, mut suspended: Suspended<'e>) -> Outcome<Value> {
-        loop {
-            let ((node, arguments), mut notes) = *suspended;
-            let answer = match &node.op {
-                Op::Subquery(subquery) => self.subquery(subquery, arguments).await?,
-                Op::Effect(effect) => self.effect(*effect, &arguments).await?,
-                other => unreachable!("{other:?} never waits"),
-            };
-            notes.push((node, answer));
-            match self.attempt(expr, notes)? {
-                Ok(value) => return Ok(value),
-                Err(again) => suspended = again,
-            }
-        }
-    }
-
-    async fn subquery(&self, subquery: &Subquery, outer: Vec<Value>) -> Outcome<Value> {
-        let (mut cursor, mut values, mut memory) =
-            (self.open(&subquery.plan), Vec::new(), self.reservation());
-        while cursor.next().await? {
-            if subquery.kind == SubqueryKind::Scalar && !values.is_empty() {
-                let message = "more than one row returned by a subquery used as an expression";
-                return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
-            }
-            let value = self.evaluate(&subquery.output).await?;
-            memory.add(value.size_bytes())?;
-            values.push(value);
-            if subquery.kind == SubqueryKind::Exists {
-                break;
-            }
-        }
-        let answer = match subquery.kind {
-            SubqueryKind::Scalar => values.pop().unwrap_or_default(),
-            SubqueryKind::Exists => Value::Bool(!values.is_empty()),
-            SubqueryKind::Array => Value::new_array(values)?,
-            SubqueryKind::Set => {
-                values.sort_unstable();
-                values.dedup();
-                values.into()
-            }
-        };
-        // Equal numbers can be written differently, as 1.0 and 1.00, and the answer may show which.
-        let is_exact = |value: &Value| {
-            matches!(value, Value::Null | Value::Bool(_) | Value::Int(_) | Value::Text(_) | Value::Bytes(_))
-        };
-        if outer.is_empty() || !subquery.volatile && outer.iter().all(is_exact) {
-            self.answers.borrow_mut().insert(subquery.id, (outer, answer.clone()));
-        }
-        Ok(answer)
     }
 }
 
@@ -168,7 +91,7 @@ impl<'a, 'e> Evaluator<'a, 'e> {
         match &expr.op {
             Op::Slot(slot) => Some(&self.frame[*slot]),
             Op::Constant(value) => Some(value),
-            Op::Parameter(place) => Some(&self.execution?.parameters[*place]),
+            Op::Parameter(place) => self.parameters.get(*place),
             _ => None,
         }
     }
@@ -259,15 +182,15 @@ impl<'a, 'e> Evaluator<'a, 'e> {
             return Ok(value.clone());
         }
         let arguments = self.values(&expr.arguments)?;
-        match (&expr.op, self.execution) {
+        match (&expr.op, self.answers) {
             (Op::Call(function), _) => {
                 let value = function.call(&arguments, self.environment)?;
                 self.notes.push((expr, value.clone()));
                 return Ok(value);
             }
-            (Op::Subquery(subquery), Some(execution)) => {
+            (Op::Subquery(subquery), Some(answers)) => {
                 if let Some((_, answer)) =
-                    execution.answers.borrow().get(&subquery.id).filter(|last| last.0 == arguments[..])
+                    answers.borrow().get(&subquery.id).filter(|last| last.0 == arguments[..])
                 {
                     return Ok(answer.clone());
                 }

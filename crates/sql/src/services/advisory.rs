@@ -18,9 +18,9 @@ use protocol::row::{self, Columns};
 use protocol::{Key, Time};
 use transaction::{LockMode, Reading, Transaction, Wait};
 
-use crate::Engine;
+use super::Services;
 use crate::catalog::{ADVISORY_LOCKS, Oid};
-use crate::context::Context;
+use crate::expression::AdvisoryRequest as Request;
 use crate::failure::{Failure, Outcome};
 
 /// An epoch is about a millisecond.
@@ -30,13 +30,6 @@ const PULSE_EVERY: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// One more is an error.
 const MOST_LOCKS: usize = 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Request {
-    Lock { for_session: bool, waits: bool },
-    Unlock,
-    UnlockAll,
-}
 
 /// What a statement will do to its session's counts if it succeeds. It may be run more than once.
 pub type Tally = RefCell<Vec<(Key, i64)>>;
@@ -99,14 +92,22 @@ async fn claim(transaction: &Transaction, key: &Key, mode: LockMode, wait: Wait)
     }
 }
 
+/// The session that calls an advisory lock function.
+pub struct Caller<'a> {
+    pub engine: &'a Services,
+    pub locks: &'a Rc<Locks>,
+    pub database: Oid,
+    pub lock_timeout: Option<Duration>,
+}
+
 pub async fn call(
-    context: &Context,
+    caller: &Caller<'_>,
     transaction: &Transaction,
     request: Request,
     arguments: &[Value],
     tally: &Tally,
 ) -> Outcome<Value> {
-    let (locks, key) = (&context.locks, lock_key(context.database, arguments));
+    let (locks, key) = (caller.locks, lock_key(caller.database, arguments));
     locks.in_use.set(true);
     let count = |key: &Key| {
         let changes: i64 =
@@ -115,14 +116,11 @@ pub async fn call(
     };
     let (changes, answer) = match request {
         Request::Lock { for_session, waits } => {
-            let got = acquire(context, transaction, &key, for_session, waits).await?;
+            let got = acquire(caller, transaction, &key, for_session, waits).await?;
             (vec![(key, i64::from(got && for_session))], if waits { "".into() } else { got.into() })
         }
         Request::Unlock if count(&key) > 0 => (vec![(key, -1)], true.into()),
-        Request::Unlock => {
-            context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
-            (Vec::new(), false.into())
-        }
+        Request::Unlock => (Vec::new(), false.into()),
         Request::UnlockAll => {
             (locks.counts.borrow().keys().map(|key| (key.clone(), -count(key))).collect(), "".into())
         }
@@ -132,14 +130,14 @@ pub async fn call(
 }
 
 async fn acquire(
-    context: &Context,
+    caller: &Caller<'_>,
     transaction: &Transaction,
     key: &Key,
     for_session: bool,
     waits: bool,
 ) -> Outcome<bool> {
-    let (engine, locks) = (&context.engine, &context.locks);
-    let limit = if waits { context.settings().lock_timeout } else { Some(Duration::ZERO) };
+    let (engine, locks) = (caller.engine, caller.locks);
+    let limit = if waits { caller.lock_timeout } else { Some(Duration::ZERO) };
     let deadline = limit.map_or(Time::NEVER, |limit| engine.database.now() + limit);
     loop {
         let holder = match for_session {
@@ -205,7 +203,7 @@ impl Locks {
     }
 
     /// Makes the lock's row name this session, unless another holds it.
-    async fn take(self: &Rc<Locks>, engine: &Engine, key: &Key) -> Outcome<Holder> {
+    async fn take(self: &Rc<Locks>, engine: &Services, key: &Key) -> Outcome<Holder> {
         let _turn = self.turn.lock().await;
         if self.counts.borrow().len() >= MOST_LOCKS {
             return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many advisory locks").into());
@@ -252,7 +250,7 @@ impl Locks {
     }
 
     /// Removes the rows of the locks that are no longer held. After a failure, they lapse.
-    pub async fn give_up(&self, engine: &Engine) {
+    pub async fn give_up(&self, engine: &Services) {
         let _turn = self.turn.lock().await;
         let keys = if self.in_use.get() { Vec::new() } else { self.keys(false) };
         self.counts.borrow_mut().retain(|key, _| !keys.contains(key));
@@ -261,7 +259,7 @@ impl Locks {
 
     async fn change_ours(
         &self,
-        engine: &Engine,
+        engine: &Services,
         keys: &[Key],
         change: impl AsyncFn(&Transaction, &Key) -> Outcome<()>,
     ) {
@@ -278,7 +276,7 @@ impl Locks {
     }
 }
 
-impl Engine {
+impl Services {
     /// Renews the locks of living sessions, and gives up the rest. Never returns.
     pub(crate) async fn tend_locks(&self) {
         let mut last_pulse = self.database.now();
@@ -305,12 +303,5 @@ impl Engine {
             };
             locks.change_ours(self, &keys, pulse).await;
         }
-    }
-}
-
-impl Drop for Context {
-    fn drop(&mut self) {
-        self.locks.in_use.set(false);
-        self.locks.unlock_all();
     }
 }

@@ -1,50 +1,43 @@
-//! What the sessions of one thread share: the database, and caches of catalogs and statements.
+//! What the running statements of one thread share: the database, the clock, cached catalogs, blocks
+//! of sequence values and the upkeep of advisory locks.
 
-use std::any::Any;
-use std::cell::{Cell, OnceCell, RefCell};
+pub mod advisory;
+pub mod sequence_block;
+
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
-use datum::{Result, Type, Value};
+use datum::{Result, Value};
 use futures_util::future::{Either, select};
-use protocol::{Epoch, HashMap, HashSet};
+use protocol::Epoch;
 use transaction::{Database, Transaction};
 
-use crate::Host;
-use crate::bind;
+use self::sequence_block::SequenceBlocks;
 use crate::catalog::{Catalog, Oid};
-use crate::client::Signal;
-use crate::context::Context;
-use crate::execute::SequenceBlocks;
+use crate::catalog_store;
+use crate::client::{Host, Signal};
 use crate::failure::Outcome;
-use crate::parse::{Syntax, parse};
-use crate::plan::Program;
-use crate::session::Prepared;
-use crate::session::foresight::Habits;
 use crate::settings::Settings;
 
-/// When the texts in the cache of statements come to this many bytes, it is emptied. Prepared
-/// statements keep their plans regardless.
-const CACHED_TEXT_BYTES: usize = 256 << 10;
 /// For each database, and for all together. The one that was loaded first makes way.
 const CACHED_VERSIONS: usize = 4;
 const CACHED_CATALOGS: usize = 256;
-const PLANS_PER_STATEMENT: usize = 4;
 /// How often a transaction that nobody has seen is tried before its conflict is reported.
 const ATTEMPTS: u32 = 64;
 /// How many reads may time out before a change of schema gives up. Unlike a query, it can wait.
 pub(crate) const TIMEOUTS: u32 = 15;
 
-pub struct Engine {
+pub struct Services {
     pub(crate) database: Database,
     pub(crate) host: Rc<dyn Host>,
     pub(crate) sequences: SequenceBlocks,
     pub(crate) rows_since_turn: Cell<u32>,
-    /// Raised after a change of schema, for [`Self::tidy`].
+    /// Raised after a change of schema, for [`Self::empty_retired`].
     pub(crate) untidy: Signal,
     /// The advisory locks of each session that may have any.
-    pub(crate) lock_holders: RefCell<std::collections::BTreeMap<u64, Rc<crate::advisory::Locks>>>,
+    pub(crate) lock_holders: RefCell<std::collections::BTreeMap<u64, Rc<advisory::Locks>>>,
     pub(crate) has_lock_holders: Signal,
     /// A buffer to borrow by taking it, and to put back.
     pub(crate) scratch: Cell<Vec<u8>>,
@@ -52,10 +45,6 @@ pub struct Engine {
     catalogs: RefCell<Vec<(Epoch, Rc<Catalog>)>>,
     /// After a change of schema, one session loads the catalog while the others wait.
     loading: futures_util::lock::Mutex<()>,
-    statements: RefCell<HashMap<Box<str>, Script>>,
-    /// Templates that have been tried, and cannot stand in for their statements.
-    unfit: RefCell<HashSet<String>>,
-    cached_text_bytes: Cell<usize>,
     /// What the last session to connect asked for, and the settings that it got.
     last_startup: RefCell<Option<(Startup, Rc<Settings>)>>,
     /// The last row id: a time that only rises, and this engine's own random number.
@@ -63,31 +52,9 @@ pub struct Engine {
 }
 
 type Startup = Vec<(String, String)>;
-pub(crate) type Script = Rc<[Rc<Statement>]>;
-
-pub(crate) struct Statement {
-    pub syntax: Syntax,
-    pub habits: Rc<Habits>,
-    /// How a session last prepared it, which the next will share if it can.
-    pub prepared: Cell<Weak<Prepared>>,
-    /// For the caller's use. See [`crate::Session::note`].
-    pub note: OnceCell<Rc<dyn Any>>,
-    plans: RefCell<Vec<CachedPlan>>,
-}
-
-struct CachedPlan {
-    catalog: Weak<Catalog>,
-    settings: Rc<str>,
-    /// A plan is also a permission, and a role may be dropped and its name reused.
-    login: Option<u32>,
-    declared: Vec<Type>,
-    program: Rc<Program>,
-}
-
-impl Engine {
-    /// Its sessions must run on a thread with [`crate::STACK_BYTES`] of stack.
-    pub fn new(database: Database, host: Rc<dyn Host>) -> Rc<Engine> {
-        Rc::new(Engine {
+impl Services {
+    pub fn new(database: Database, host: Rc<dyn Host>) -> Rc<Services> {
+        Rc::new(Services {
             database,
             row_id: Cell::new((0, host.random())),
             host,
@@ -99,9 +66,6 @@ impl Engine {
             scratch: Cell::default(),
             catalogs: RefCell::default(),
             loading: Default::default(),
-            statements: RefCell::default(),
-            unfit: RefCell::default(),
-            cached_text_bytes: Cell::new(0),
             last_startup: RefCell::default(),
         })
     }
@@ -113,11 +77,6 @@ impl Engine {
         };
         let (table, key) = self.catalogs.borrow().iter().rev().find_map(describe)?;
         Some(format!("{table} {}", key.unwrap_or_default()))
-    }
-
-    /// The work that belongs to no statement. It never returns: run it beside the sessions.
-    pub async fn tidy(self: Rc<Self>) {
-        futures_util::future::join(self.empty_retired(), self.tend_locks()).await;
     }
 
     /// A pool's sessions share theirs, which therefore stay in the processor's cache.
@@ -133,41 +92,6 @@ impl Engine {
         Ok(last.insert((startup.to_vec(), Rc::new(Settings::at_startup(user, startup)?))).1.clone())
     }
 
-    pub(crate) fn parse(&self, text: &str) -> Result<Script> {
-        if let Some(statements) = self.statements.borrow().get(text) {
-            return Ok(statements.clone());
-        }
-        let statements: Rc<[_]> = parse(text)?.into_iter().map(Statement::new).collect();
-        if self.make_room_for(text) {
-            self.statements.borrow_mut().insert(text.into(), statements.clone());
-        }
-        Ok(statements)
-    }
-
-    /// False if the text is too long to keep.
-    fn make_room_for(&self, text: &str) -> bool {
-        if text.len() > CACHED_TEXT_BYTES / 16 {
-            return false;
-        }
-        self.cached_text_bytes.set(self.cached_text_bytes.get() + text.len());
-        if self.cached_text_bytes.get() > CACHED_TEXT_BYTES {
-            self.statements.borrow_mut().clear();
-            self.unfit.borrow_mut().clear();
-            self.cached_text_bytes.set(text.len());
-        }
-        true
-    }
-
-    pub(crate) fn is_unfit(&self, template: &str) -> bool {
-        template.len() > CACHED_TEXT_BYTES / 16 || self.unfit.borrow().contains(template)
-    }
-
-    pub(crate) fn note_unfit(&self, template: String) {
-        if self.make_room_for(&template) {
-            self.unfit.borrow_mut().insert(template);
-        }
-    }
-
     /// The catalog at the snapshot of a transaction that has not changed it.
     pub(crate) async fn catalog(&self, transaction: &Transaction, database: Oid) -> Outcome<Rc<Catalog>> {
         let version = transaction.schema_version().await?;
@@ -177,7 +101,7 @@ impl Engine {
         }
     }
 
-    fn cached_catalog(&self, version: Epoch, database: Oid) -> Option<Rc<Catalog>> {
+    pub(crate) fn cached_catalog(&self, version: Epoch, database: Oid) -> Option<Rc<Catalog>> {
         let catalogs = self.catalogs.borrow();
         catalogs
             .iter()
@@ -202,7 +126,7 @@ impl Engine {
         if let Some(catalog) = self.cached_catalog(version, database) {
             return Ok(catalog);
         }
-        let catalog = Rc::new(Catalog::load(transaction, database).await?);
+        let catalog = Rc::new(catalog_store::load(transaction, database).await?);
         transaction.count_wait(self.database.now() - turn_came);
         let mut catalogs = self.catalogs.borrow_mut();
         let versions: Vec<_> =
@@ -270,85 +194,5 @@ impl Engine {
         let time = (self.host.now_micros() << 8).max(last + 1);
         self.row_id.set((time, own));
         [time.to_be_bytes(), own.to_be_bytes()].as_flattened().into()
-    }
-}
-
-impl Statement {
-    pub fn new(syntax: Syntax) -> Rc<Statement> {
-        let (habits, prepared, note, plans) = Default::default();
-        Rc::new(Statement { syntax, habits, prepared, note, plans })
-    }
-
-    /// The query or write that this statement is, or is about.
-    pub fn query(&self) -> Option<&Syntax> {
-        match &self.syntax {
-            Syntax::SelectStmt(_) | Syntax::InsertStmt(_) | Syntax::UpdateStmt(_) | Syntax::DeleteStmt(_) => {
-                Some(&self.syntax)
-            }
-            Syntax::ExplainStmt(explain) => explain.query.as_ref()?.node.as_ref(),
-            Syntax::DeclareCursorStmt(declare) => declare.query.as_ref()?.node.as_ref(),
-            Syntax::CreateTableAsStmt(create) => create.query.as_ref()?.node.as_ref(),
-            _ => None,
-        }
-    }
-
-    /// Whether it is maintenance, which nobody expects to be answered at once.
-    pub fn can_wait(&self) -> bool {
-        matches!(
-            self.syntax,
-            Syntax::CreateStmt(_)
-                | Syntax::AlterTableStmt(_)
-                | Syntax::IndexStmt(_)
-                | Syntax::DropStmt(_)
-                | Syntax::TruncateStmt(_)
-                | Syntax::VacuumStmt(_)
-        )
-    }
-
-    fn cached_plan(
-        &self,
-        parameters: &[Type],
-        catalog: &Rc<Catalog>,
-        context: &Context,
-    ) -> Option<Rc<Program>> {
-        let settings = &context.settings().for_plans;
-        let fits = |plan: &&CachedPlan| {
-            plan.catalog.as_ptr() == Rc::as_ptr(catalog)
-                && (plan.program.parameters == parameters || plan.declared == parameters)
-                && plan.settings == *settings
-                && plan.login == context.login.get()
-        };
-        self.plans.borrow().iter().rfind(fits).map(|plan| plan.program.clone())
-    }
-
-    /// Whether it has been planned under the newest schema that this thread has heard of.
-    pub fn has_current_plan(&self, parameters: &[Type], context: &Context) -> bool {
-        let engine = &context.engine;
-        let catalog = engine
-            .database
-            .newest_schema_version()
-            .and_then(|version| engine.cached_catalog(version, context.database));
-        catalog.is_some_and(|catalog| self.cached_plan(parameters, &catalog, context).is_some())
-    }
-
-    /// The plan of [`Self::query`] under the session's catalog and settings.
-    pub fn plan(&self, parameters: &[Type], context: &Context) -> Result<Rc<Program>> {
-        let catalog = context.catalog();
-        if let Some(program) = self.cached_plan(parameters, &catalog, context) {
-            return Ok(program);
-        }
-        let program = Rc::new(bind::compile(self.query().unwrap_or(&self.syntax), parameters, context)?);
-        let mut plans = self.plans.borrow_mut();
-        if plans.len() == PLANS_PER_STATEMENT {
-            plans.remove(0);
-        }
-        plans.push(CachedPlan {
-            catalog: Rc::downgrade(&catalog),
-            settings: context.settings().for_plans.clone(),
-            login: context.login.get(),
-            declared: parameters.to_vec(),
-            program: program.clone(),
-        });
-        Ok(program)
     }
 }

@@ -12,7 +12,7 @@ use datum::{Environment, Error, Result, Value, code};
 use protocol::row::Cell;
 use protocol::{Key, TableId};
 
-use super::{ColumnState, Index, Table};
+use crate::catalog::{ColumnState, Index, Table, corrupt};
 use crate::expression::{Expr, Slot};
 
 /// Longer keys would slow every checker that holds them.
@@ -153,8 +153,4 @@ impl Layout {
         self.decode(stored, std::iter::repeat(true), &mut row)?;
         Ok(row)
     }
-}
-
-pub fn corrupt(what: &str) -> Error {
-    Error::new(code::DATA_CORRUPTED, what)
 }

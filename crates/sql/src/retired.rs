@@ -8,29 +8,19 @@ use std::time::Duration;
 
 use futures_util::future::select;
 use protocol::message::read::Scan;
-use protocol::row::{self, Cell};
+use protocol::row::Cell;
 use protocol::{Key, KeyRange, TableId};
-use transaction::{LockMode, Reading, Transaction};
+use transaction::{LockMode, Reading};
 
-use super::{CATALOG, Oid};
-use crate::Engine;
+use crate::catalog::{Oid, RETIRED};
 use crate::execute::TableReader;
 use crate::failure::Outcome;
-
-const RETIRED: TableId = TableId(CATALOG.0 + 2);
+use crate::services::Services;
 
 /// How often, on average, an engine looks for work that another left unfinished.
 const LOOK_EVERY: Duration = Duration::from_secs(600);
 
-fn key(storage: Oid) -> Key {
-    Key::new(0, RETIRED, &storage.to_be_bytes())
-}
-
-pub(super) fn retire(transaction: &Transaction, storage: Oid) -> Outcome<()> {
-    Ok(transaction.put(key(storage), row::from_cells([Cell::integer(storage.into())]))?)
-}
-
-impl Engine {
+impl Services {
     /// Never returns.
     pub(crate) async fn empty_retired(&self) {
         loop {

@@ -1,0 +1,39 @@
+//! How a statement reads and locks rows. The planner chooses, and a transaction carries it out.
+
+use crate::message::check::ClaimMode;
+use crate::row::Columns;
+
+/// Why a row is locked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockMode {
+    /// Before `put` or `delete`.
+    Write,
+    /// `FOR UPDATE`: counts as a write of the row even if none follows.
+    Update,
+    /// `FOR SHARE`: the commit fails if the row changes first.
+    Share,
+}
+
+impl LockMode {
+    /// What to ask the row's checker for.
+    pub fn claim_mode(self) -> ClaimMode {
+        if self == LockMode::Share { ClaimMode::Share } else { ClaimMode::Exclusive }
+    }
+}
+
+/// What the caller goes on to depend on. [`Columns`] converts to the usual case.
+#[derive(Clone, Copy, Debug)]
+pub enum Reading {
+    /// Which rows exist, and these columns of them. A refresh may pass over a change to any other.
+    Columns(Columns),
+    /// The same, and the commit fails at any isolation level if they change: for a foreign key.
+    Required(Columns),
+    /// Candidates for `SKIP LOCKED`, which is allowed to miss rows.
+    Untracked,
+}
+
+impl From<Columns> for Reading {
+    fn from(columns: Columns) -> Reading {
+        Reading::Columns(columns)
+    }
+}
