@@ -133,6 +133,26 @@ fn an_exported_snapshot_and_a_transaction_id_mean_the_same_at_any_gateway() {
 }
 
 #[test]
+fn asking_about_ids_that_are_not_yet_in_use_fails_nobody() {
+    let mut world = World::new();
+    let (mut asker, mut user) = (world.set_up("CREATE TABLE t (id int)"), world.connect());
+    for asks_after_the_snapshot in [false, true] {
+        let last: i64 = world.ask(&mut user, "SELECT txid_current()").parse().unwrap();
+        world.ask(&mut user, "BEGIN ISOLATION LEVEL SERIALIZABLE");
+        if asks_after_the_snapshot {
+            world.ask(&mut user, "SELECT count(*) FROM t");
+        }
+        let question = format!("SELECT DISTINCT txid_status({last} + n) FROM generate_series(1, 60) n");
+        assert_eq!(world.ask(&mut asker, &question), "aborted");
+        let id: i64 =
+            world.ask(&mut user, "INSERT INTO t VALUES (1) RETURNING txid_current()").parse().unwrap();
+        assert_eq!(world.ask(&mut user, "COMMIT"), "COMMIT");
+        assert_eq!(world.ask(&mut asker, &format!("SELECT txid_status({id})")), "committed");
+        assert_eq!(world.ask(&mut asker, &question), "aborted");
+    }
+}
+
+#[test]
 fn gateways_never_draw_the_same_value_from_a_sequence() {
     let mut world = World::new();
     world.set_up("CREATE TABLE t (id serial PRIMARY KEY)");

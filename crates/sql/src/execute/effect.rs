@@ -10,6 +10,9 @@ use crate::expression::{AdvisoryRequest, Effect};
 use crate::failure::Outcome;
 use crate::services::advisory;
 
+/// The ids that PostgreSQL reserves for the rows that a cluster starts with, and for frozen rows.
+const ALWAYS_COMMITTED: [u64; 2] = [1, 2];
+
 impl Execution<'_> {
     pub(super) async fn effect(&self, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
         if arguments.iter().any(Value::is_null) {
@@ -33,6 +36,8 @@ impl Execution<'_> {
                 let is_own = self.transaction.public_id_if_assigned() == Some(id);
                 let outcome = if is_own {
                     Some(transaction::Outcome::InProgress)
+                } else if ALWAYS_COMMITTED.contains(&id) {
+                    Some(transaction::Outcome::Committed)
                 } else {
                     engine.database.outcome(id).await?
                 };

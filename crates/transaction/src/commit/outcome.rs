@@ -2,6 +2,7 @@
 //!
 //! A transaction with an id writes "committed" under it. Whoever asks and finds nothing there writes
 //! "aborted". The two conflict like any two writes, so the answer is final either way.
+//! Anybody may ask about an id that has not been handed out yet. It is then "aborted" too, and is never used.
 
 use crate::state::buffer::Write;
 use crate::{Database, Error, Isolation, LockMode, Reading, Result, Transaction, Wait};
@@ -46,16 +47,25 @@ impl Transaction {
         if let Some(id) = self.public_id_if_assigned() {
             return Ok(id);
         }
-        let id = self.database.next_public_id(self.snapshot().await?).await?;
-        let key = [key_of(id)];
-        // While the claim lasts, whoever asks hears "in progress" and leaves this transaction be.
-        if self.lock_some(&key, 1, LockMode::Write).await?.is_empty()
-            || self.get(&key, Reading::Untracked).await?[0].is_some()
-        {
-            return Err(Error::Conflict(key_of(id)));
+        for _ in 0..TRIES {
+            let id = self.database.next_public_id(self.snapshot().await?).await?;
+            let key = [key_of(id)];
+            // While the lock lasts, whoever asks hears "in progress" and leaves this transaction be.
+            if !self.lock_some(&key, 1, LockMode::Write).await?.is_empty()
+                && self.get(&key, Reading::Untracked).await?[0].is_none()
+            {
+                self.state().public_id = Some(id);
+                return Ok(id);
+            }
+            // Somebody has asked about this id, and perhaps about millions after it. Nobody can have
+            // asked about a block that is still to be reserved.
+            self.database.public_ids(|block| {
+                if reserved_at(block.start) == reserved_at(id) {
+                    *block = 0..0;
+                }
+            });
         }
-        self.state().public_id = Some(id);
-        Ok(id)
+        Err(Error::Unavailable("the table of outcomes"))
     }
 
     pub fn public_id_if_assigned(&self) -> Option<u64> {
@@ -70,8 +80,12 @@ impl Transaction {
 }
 
 impl Database {
-    /// What became of a transaction, asked at any gateway. `None` if it was over a day ago.
+    /// What became of a transaction, asked at any gateway. `None` if it was over a day ago, or before the cluster began.
     pub async fn outcome(&self, id: u64) -> Result<Option<Outcome>> {
+        // No block is reserved at epoch 0.
+        if reserved_at(id) == Epoch(0) {
+            return Ok(None);
+        }
         let key = [key_of(id)];
         self.retry(async |transaction| {
             let snapshot = transaction.snapshot().await?;
