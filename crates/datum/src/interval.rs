@@ -1,10 +1,11 @@
 //! `interval`: months, days and time, kept apart because none is a fixed number of the next.
 
-use std::fmt::{self, Write};
-use std::str::FromStr;
+mod parse;
 
+use std::fmt::{self, Write};
+
+use crate::Result;
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
-use crate::{Error, Result, code};
 
 /// Where months have to be turned into days, each has this many.
 pub(crate) const MONTH_DAYS: i64 = 30;
@@ -109,98 +110,6 @@ impl Interval {
             time.push('S');
         }
         format!("P{date}{}{time}", if time.is_empty() { "" } else { "T" })
-    }
-
-    /// A decimal number of a unit, or None if it is not a number.
-    fn of(amount: &str, unit: Unit) -> Option<Result<Interval>> {
-        let (whole, fraction) = amount.split_once('.').unwrap_or((amount, ""));
-        amount.parse::<f64>().ok()?;
-        let sign = if amount.starts_with('-') { -1.0 } else { 1.0 };
-        let fraction = sign * format!("0.{fraction}").parse::<f64>().ok()?;
-        let whole = if matches!(whole, "" | "-" | "+") { 0 } else { i128::from(whole.parse::<i64>().ok()?) };
-        let spill = |days: f64| (days as i128, (days.fract() * DAY as f64).round() as i128);
-        let (months, (days, micros)) = match unit {
-            Unit::Micros(size) => {
-                (0, (0, whole * i128::from(size) + (fraction * size as f64).round() as i128))
-            }
-            Unit::Days(size) => {
-                let (days, micros) = spill(fraction * size as f64);
-                (0, (whole * i128::from(size) + days, micros))
-            }
-            Unit::Months(1) => (whole, spill(fraction * MONTH_DAYS as f64)),
-            Unit::Months(size) => {
-                (whole * i128::from(size) + (fraction * size as f64).round_ties_even() as i128, (0, 0))
-            }
-        };
-        Some(Interval::new(months, days, micros))
-    }
-}
-
-/// Each amount with its unit, from ISO 8601's `1y2m3dt4h5m6s`.
-fn iso_terms(text: &str) -> Option<Vec<(String, Unit)>> {
-    let (date, time) = text.split_once('t').unwrap_or((text, ""));
-    let mut terms = Vec::new();
-    for (part, m) in [(date, "month"), (time, "minute")] {
-        for term in part.split_inclusive(char::is_alphabetic) {
-            let (amount, unit) = term.split_at_checked(term.len() - 1)?;
-            terms.push((amount.to_owned(), Unit::named(if unit == "m" { m } else { unit })?));
-        }
-    }
-    Some(terms)
-}
-
-/// Each amount with its unit, from `1 year 2 days 03:04:05` or `1-2 3 4:05`.
-fn plain_terms(mut text: &str) -> Option<Vec<(String, Unit)>> {
-    let mut terms = Vec::new();
-    while !text.is_empty() {
-        let (sign, rest) = text.split_at(usize::from(text.starts_with(['+', '-'])));
-        let (number, rest) = take_while(rest.trim_start(), |c| c.is_ascii_digit() || ".:-".contains(c));
-        let (word, rest) = take_while(rest.trim_start(), char::is_alphabetic);
-        text = rest.trim_start_matches([' ', ',']);
-        let parts: Vec<_> = number.split([':', '-']).collect();
-        let [hour, minute, second] = [HOUR, MINUTE, SECOND].map(Unit::Micros);
-        let units = match (&parts[..], word) {
-            ([""], _) => return None,
-            ([_], "") if text.split(' ').next().is_some_and(|next| next.contains(':')) => vec![Unit::Days(1)],
-            ([_], "") => vec![second],
-            ([_], _) => vec![Unit::named(word)?],
-            ([_, _], "") if number.contains('-') => vec![Unit::Months(12), Unit::Months(1)],
-            ([_, _], "") if number.contains('.') => vec![minute, second],
-            ([_, _] | [_, _, _], "") if !number.contains('-') => vec![hour, minute, second],
-            _ => return None,
-        };
-        terms.extend(parts.iter().map(|part| format!("{sign}{part}")).zip(units));
-    }
-    Some(terms)
-}
-
-fn take_while(text: &str, belongs: impl Fn(char) -> bool) -> (&str, &str) {
-    text.split_at(text.find(|c| !belongs(c)).unwrap_or(text.len()))
-}
-
-impl FromStr for Interval {
-    type Err = Error;
-
-    fn from_str(input: &str) -> Result<Interval> {
-        let error = |code, problem| Error::new(code, format!("{problem}: \"{input}\""));
-        let invalid = || error(code::INVALID_DATETIME_FORMAT, "invalid input syntax for type interval");
-        let overflow = |_| error(code::INTERVAL_FIELD_OVERFLOW, "interval field value out of range");
-        let lowercase = input.to_ascii_lowercase();
-        let text = lowercase.trim().trim_start_matches(['@', ' ']);
-        let (text, ago) = text.strip_suffix(" ago").map_or((text, false), |text| (text, true));
-        let terms = text.strip_prefix('p').map_or_else(|| plain_terms(text), iso_terms);
-        let terms = terms.filter(|terms| !terms.is_empty()).ok_or_else(invalid)?;
-        let mut sum = Interval::default();
-        for (index, (amount, unit)) in terms.iter().enumerate() {
-            if terms[..index].iter().any(|earlier| earlier.1 == *unit) {
-                return Err(invalid());
-            }
-            sum = Interval::of(amount, *unit)
-                .ok_or_else(invalid)?
-                .and_then(|term| sum.plus(term))
-                .map_err(overflow)?;
-        }
-        if ago { sum.negate() } else { Ok(sum) }
     }
 }
 

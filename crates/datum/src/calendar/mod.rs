@@ -4,12 +4,13 @@
 //! their integer ranges mean -infinity and infinity. A `timestamptz` counts in UTC.
 
 mod parse;
+pub(crate) mod tokens;
 
 use std::fmt::Write;
 
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
-pub(crate) use self::parse::{parse, parse_displacement};
+pub(crate) use self::parse::{is_keyword, parse, parse_displacement};
 use crate::{Error, Interval, Result, code};
 
 pub const SECOND: i64 = 1_000_000;

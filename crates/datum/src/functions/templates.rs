@@ -1,9 +1,12 @@
 //! `to_char`, `to_date` and `to_timestamp`. A pattern that PostgreSQL knows and we do not is refused.
 
+mod read;
+
+use self::read::Reading;
 use super::time::date_field;
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, split};
 use crate::function::{Call, Table};
-use crate::{Error, Numeric, Result, TimeZone, Type, Value, code};
+use crate::{Error, Numeric, Result, TimeZone, Type, Value};
 
 pub(super) fn define(table: &mut Table) {
     table.scalar("to_char(T, text) text stable | timestamp timestamptz interval", format_moment);
@@ -23,11 +26,16 @@ pub(super) fn define(table: &mut Table) {
         let has_sign = matches!(all[0], Value::Float(number) if number.is_sign_negative());
         format_number(round, has_sign, all[1].text()).map(Value::from)
     });
-    table.scalar("to_date(text, text) date stable", |all, _| Ok(Reading::of(all)?.date()?.into()));
+    table.scalar("to_date(text, text) date stable", |all, _| {
+        let reading = Reading::of(all[0].text(), all[1].text())?;
+        let ((date, _), _) = (reading.date_and_time()?, reading.offset()?);
+        calendar::checked_date(date).map(Value::Int)
+    });
     table.scalar("to_timestamp(text, text) timestamptz stable", |all, call| {
-        let reading = Reading::of(all)?;
-        let local = calendar::timestamp(reading.date()?, reading.time)?;
-        match reading.offset {
+        let reading = Reading::of(all[0].text(), all[1].text())?;
+        let (date, time) = reading.date_and_time()?;
+        let local = calendar::timestamp(date, time)?;
+        match reading.offset()? {
             Some(offset) => calendar::timestamp(0, local - offset),
             None => calendar::from_local(local, &call.zone()),
         }
@@ -37,44 +45,59 @@ pub(super) fn define(table: &mut Table) {
 
 /// Longer patterns come before their prefixes.
 const PATTERNS: &str = "A.D. A.M. B.C. P.M. AD AM BC CC DAY DDD DD DY D FF1 FF2 FF3 FF4 FF5 FF6 FX HH24 HH12 HH IDDD ID IW \
-    IYYY IYY IY I J MI MM MONTH MON MS OF PM Q RM SSSSS SSSS SS SP TH TM TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
+    IYYY IYY IY I J MI MM MONTH MON MS OF PM Q RM SSSSS SSSS SS SP TM TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
 
 enum Piece<'a> {
-    Literal(char),
-    /// A pattern in upper case and as written, and whether it is padded.
-    Field(&'static str, &'a str, bool),
+    Literal { character: char, is_quoted: bool },
+    Field(Field<'a>),
 }
 
-fn pieces(mut template: &str) -> Vec<Piece<'_>> {
-    let (mut pieces, mut quoted, mut padded) = (Vec::new(), false, true);
-    while let Some(first) = template.chars().next() {
-        let starts = |pattern: &&str| {
-            let capitalized =
-                ["Month", "Mon", "Day", "Dy"].iter().find(|word| word.eq_ignore_ascii_case(pattern));
-            let spellings = [*pattern, &pattern.to_ascii_lowercase(), capitalized.unwrap_or(pattern)];
-            !quoted && spellings.iter().any(|spelling| template.starts_with(spelling))
-        };
-        let length = if starts(&"FM") {
-            padded = false;
-            2
-        } else if let Some(pattern) = PATTERNS.split(' ').find(starts) {
-            pieces.push(Piece::Field(
-                pattern,
-                &template[..pattern.len()],
-                std::mem::replace(&mut padded, true),
-            ));
-            pattern.len()
-        } else if template.starts_with("\\\"") {
-            pieces.push(Piece::Literal('"'));
-            2
-        } else {
-            quoted ^= first == '"';
-            pieces.extend((first != '"').then_some(Piece::Literal(first)));
-            first.len_utf8()
-        };
-        template = &template[length..];
-    }
-    pieces
+struct Field<'a> {
+    /// One of [`PATTERNS`].
+    pattern: &'static str,
+    /// The same, in the case in which it was written.
+    written: &'a str,
+    /// False after the prefix `FM`.
+    padded: bool,
+    /// The suffix `TH` or `th`.
+    ordinal: Option<&'a str>,
+}
+
+/// Takes a pattern off the start of a template, if it is there in upper case, in lower case or as a capitalized name.
+fn take_pattern<'a>(template: &mut &'a str, pattern: &str) -> Option<&'a str> {
+    let (written, rest) = template.split_at_checked(pattern.len())?;
+    let has_one_case = written == pattern || !written.contains(char::is_uppercase);
+    let is_spelled_so = written.eq_ignore_ascii_case(pattern)
+        && (has_one_case || ["Month", "Mon", "Day", "Dy"].contains(&written));
+    is_spelled_so.then(|| {
+        *template = rest;
+        written
+    })
+}
+
+fn pieces(mut template: &str) -> impl Iterator<Item = Piece<'_>> {
+    let mut is_quoted = false;
+    std::iter::from_fn(move || {
+        loop {
+            if !is_quoted {
+                let padded = take_pattern(&mut template, "FM").is_none();
+                let take = |pattern| Some((pattern, take_pattern(&mut template, pattern)?));
+                if let Some((pattern, written)) = PATTERNS.split(' ').find_map(take) {
+                    let ordinal = take_pattern(&mut template, "TH");
+                    return Some(Piece::Field(Field { pattern, written, padded, ordinal }));
+                }
+            }
+            let escaped =
+                template.strip_prefix('\\').filter(|rest| rest.starts_with(|next| is_quoted || next == '"'));
+            let mut characters = escaped.unwrap_or(template).chars();
+            let character = characters.next()?;
+            template = characters.as_str();
+            if character != '"' || escaped.is_some() {
+                return Some(Piece::Literal { character, is_quoted });
+            }
+            is_quoted = !is_quoted;
+        }
+    })
 }
 
 fn refused(pattern: &str) -> Error {
@@ -102,17 +125,18 @@ fn format_moment(arguments: &[Value], call: &Call) -> Result<Value> {
             Moment { civil, time: interval.micros, date: None, offset: 0, zone_name: String::new() }
         }
     };
-    let (mut out, mut last_number) = (String::new(), 0);
+    let mut out = String::new();
     for piece in pieces(arguments[1].text()) {
         match piece {
-            Piece::Literal(character) => out.push(character),
-            Piece::Field("TH", written, _) => out += &cased(ordinal_suffix(last_number), written),
-            Piece::Field(pattern, _, padded) if let Some((number, width)) = moment.number(pattern) => {
+            Piece::Literal { character, .. } => out.push(character),
+            Piece::Field(Field { pattern, padded, ordinal, .. })
+                if let Some((number, width)) = moment.number(pattern) =>
+            {
                 let width = if padded { width + usize::from(number < 0 && pattern != "DD") } else { 0 };
                 out += &format!("{number:0width$}");
-                last_number = number;
+                out.extend(ordinal.map(|written| cased(ordinal_suffix(number), written)));
             }
-            Piece::Field(pattern, written, padded) => {
+            Piece::Field(Field { pattern, written, padded, .. }) => {
                 let (word, width) = moment.word(pattern).ok_or_else(|| refused(written))?;
                 out += &format!("{:width$}", cased(&word, written), width = if padded { width } else { 0 });
             }
@@ -205,97 +229,6 @@ impl Moment {
             "OF" => (offset, 0),
             _ => return None,
         })
-    }
-}
-
-/// What has been read from a text by a template.
-struct Reading {
-    civil: Civil,
-    time: i64,
-    offset: Option<i64>,
-}
-
-impl Reading {
-    fn of(arguments: &[Value]) -> Result<Reading> {
-        let mut reading = Reading { civil: Civil { year: 0, month: 1, day: 1 }, time: 0, offset: None };
-        let mut input = arguments[0].text();
-        for piece in pieces(arguments[1].text()) {
-            match piece {
-                _ if input.is_empty() => break,
-                Piece::Literal(literal) => {
-                    input = input
-                        .strip_prefix(|c: char| literal.is_alphanumeric() || !c.is_alphanumeric())
-                        .unwrap_or(input);
-                }
-                Piece::Field(pattern, written, _) => {
-                    input = input.trim_start();
-                    input = &input[reading.read(pattern, written, input)?..];
-                }
-            }
-        }
-        Ok(reading)
-    }
-
-    /// Returns how many bytes the field took.
-    fn read(&mut self, pattern: &str, written: &str, input: &str) -> Result<usize> {
-        let invalid = || {
-            Error::new(code::INVALID_DATETIME_FORMAT, format!("invalid value \"{input}\" for \"{written}\""))
-        };
-        let starts =
-            |word: &str| input.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
-        let name = |names: &[&'static str], whole: bool| {
-            let mut names = (1..).zip(names.iter().map(|name| if whole { *name } else { &name[..3] }));
-            names
-                .find(|(_, name)| starts(name))
-                .map(|(number, name)| (number, name.len()))
-                .ok_or_else(invalid)
-        };
-        let (width, limit) = match pattern {
-            "MONTH" | "MON" => {
-                return name(&MONTHS, pattern == "MONTH")
-                    .inspect(|found| self.civil.month = found.0)
-                    .map(|found| found.1);
-            }
-            "DAY" | "DY" => return name(&WEEKDAYS, pattern == "DAY").map(|found| found.1),
-            "AM" | "PM" => {
-                return name(&["AM", "PM"], true)
-                    .map(|(half, _)| self.time += (half - 1) * 12 * HOUR)
-                    .map(|()| 2);
-            }
-            "TZH" if input.starts_with(['+', '-']) => {
-                self.offset = Some(
-                    input.get(..3).and_then(|hours| hours.parse::<i64>().ok()).ok_or_else(invalid)? * HOUR,
-                );
-                return Ok(3);
-            }
-            "YYYY" => (4, 9999),
-            "YY" | "MM" | "DD" => (2, 99),
-            "HH24" => (2, 23),
-            "HH" | "HH12" => (2, 12),
-            "MI" | "SS" => (2, 59),
-            "MS" => (3, 999),
-            "US" => (6, 999_999),
-            _ => return Err(refused(written)),
-        };
-        let length = input.bytes().take(width).take_while(u8::is_ascii_digit).count();
-        let number: i64 = input[..length].parse().map_err(|_| invalid())?;
-        match pattern {
-            _ if number > limit => return Err(calendar::overflow("date/time field value")),
-            "YYYY" => self.civil.year = number,
-            "YY" => self.civil.year = number + if number < 70 { 2000 } else { 1900 },
-            "MM" => self.civil.month = number,
-            "DD" => self.civil.day = number,
-            "HH24" => self.time += number * HOUR,
-            "HH" | "HH12" => self.time += number % 12 * HOUR,
-            "MI" => self.time += number * MINUTE,
-            "SS" => self.time += number * SECOND,
-            _ => self.time += number * 10_i64.pow(6 - length as u32),
-        }
-        Ok(length)
-    }
-
-    fn date(&self) -> Result<i64> {
-        self.civil.to_date().ok_or_else(|| calendar::overflow("date/time field value"))
     }
 }
 
