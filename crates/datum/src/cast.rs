@@ -53,6 +53,13 @@ impl Cast {
         Cast { modifier, ..self }
     }
 
+    /// If this turns one of the catalog's vectors into an array, the cast that also renumbers the
+    /// elements from 1. The caller must make up for that, or not care.
+    pub fn renumbering(&self) -> Option<Cast> {
+        let makes_array = array::is_vector(self.from) && self.from != self.to && self.to.element().is_some();
+        makes_array.then(|| Cast { convert: Some(convert_elements), ..self.clone() })
+    }
+
     /// Whether every value comes out as it went in.
     pub fn is_noop(&self) -> bool {
         self.convert.is_none() && self.modifier < 0
@@ -173,7 +180,7 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
         (Type::JSON, Type::JSONB) | (Type::JSONB, Type::JSON) => by(Assignment, through_text),
         (Type::JSONB, _) if to == Type::BOOL || NUMBERS.contains(&to) => by(Explicit, from_json),
         _ if let (Some(from), Some(to)) = (from.element(), to.element()) => {
-            by(route(from, to)?.0, convert_elements)
+            by(route(from, to)?.0, convert_array)
         }
         _ if is_string(to) => by(Assignment, through_text),
         _ if is_string(from) && to.category() != Category::Pseudo => by(Explicit, through_text),
@@ -183,6 +190,14 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
 
 fn through_text(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
     parse_text(cast.to, &to_text(&value, cast.from, environment)?, environment)
+}
+
+/// A vector counts from 0 and would go on doing so as an array, which no array of ours can.
+fn convert_array(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
+    if array::is_vector(cast.from) && !value.array().is_empty() {
+        return Err(array::unsupported_bounds());
+    }
+    convert_elements(value, cast, environment)
 }
 
 fn convert_elements(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {

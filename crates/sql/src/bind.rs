@@ -12,6 +12,7 @@ mod query;
 mod scope;
 mod stored;
 mod types;
+mod vector;
 mod window;
 mod write;
 

@@ -9,6 +9,7 @@ mod inquiries;
 mod names;
 mod outline;
 mod pg_catalog;
+mod privileges;
 
 use std::rc::Rc;
 

@@ -21,8 +21,10 @@ pub(super) fn define(table: &mut Table) {
     table.scalar("array_upper(anyarray, int4) int4", |all, call| {
         Ok(bounds(all, call).map(|(_, high)| high).into())
     });
-    table.scalar("array_dims(anyarray) text", |array, _| {
-        let text: String = dimensions(&array[0]).iter().map(|length| format!("[1:{length}]")).collect();
+    table.scalar("array_dims(anyarray) text", |array, call| {
+        let low = lower_bound(call.argument(0));
+        let bounds = |length: &usize| format!("[{low}:{}]", low + *length as i64 - 1);
+        let text: String = dimensions(&array[0]).iter().map(bounds).collect();
         Ok((!text.is_empty()).then_some(text).into())
     });
     table.set("generate_subscripts(anyarray, int4) int4", |all, call| {

@@ -17,9 +17,6 @@ pub(super) fn define(table: &mut Table) {
         table.scalar(signature, |_, _| Ok(Value::Null));
     }
     table.scalar(ALWAYS_VISIBLE, |_, _| Ok(true.into()));
-    table.scalar("has_database_privilege(T, text) bool stable | text oid", |all, _| {
-        Ok(all[1].text().eq_ignore_ascii_case("connect").into())
-    });
     table.scalar("pg_my_temp_schema() oid stable", |_, _| Ok(0.into()));
     table.scalar("pg_is_other_temp_schema(oid) bool stable", |_, _| Ok(false.into()));
     table.scalar("pg_char_to_encoding(name) int4 stable", |name, _| {
@@ -97,10 +94,16 @@ const INQUIRIES: &[&str] = &[
     "acldefault(char, oid) _text stable",
     "has_column_privilege(T, text, text) bool stable | text oid",
     "has_column_privilege(T, int2, text) bool stable | text oid",
+    "has_column_privilege(name, T, text, text) bool stable | text oid",
+    "has_column_privilege(name, T, int2, text) bool stable | text oid",
+    "has_database_privilege(T, text) bool stable | text oid",
+    "has_database_privilege(name, T, text) bool stable | text oid",
+    "has_table_privilege,has_sequence_privilege,has_schema_privilege(oid, T, text) bool stable | text oid",
     "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(T, text) bool stable | text oid",
     "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(name, T, text) bool stable | text oid",
     "pg_has_role(T, text) bool stable | name oid",
     "pg_has_role(name, T, text) bool stable | name oid",
+    "pg_has_role(oid, T, text) bool stable | name oid",
     "pg_table_size,pg_indexes_size,pg_relation_size,pg_total_relation_size(regclass) int8 stable",
     "pg_database_size(T) int8 stable | name oid",
     "pg_tablespace_size(oid) int8 stable",

@@ -127,8 +127,8 @@ impl Binder<'_> {
     pub(super) fn apply(&mut self, function: Function, arguments: Vec<Expr>) -> Result<Expr> {
         let coerce = |(argument, &ty)| self.coerce(argument, ty);
         let arguments = arguments.into_iter().zip(&function.arguments).map(coerce).collect::<Result<_>>()?;
-        let ty = function.result;
-        Ok(Expr::new(Op::Call(Rc::new(function)), arguments, ty))
+        let (name, ty) = (function.name, function.result);
+        self.accept_vectors(name, Expr::new(Op::Call(Rc::new(function)), arguments, ty))
     }
 
     fn aggregate(&mut self, name: &str, call: &ast::FuncCall) -> Result<Expr> {

@@ -291,7 +291,7 @@ impl Binder<'_> {
         Ok(known.iter().enumerate().map(field).collect())
     }
 
-    fn subscripts(&mut self, array: Expr, steps: &[ast::Node]) -> Result<Expr> {
+    fn subscripts(&mut self, mut array: Expr, steps: &[ast::Node]) -> Result<Expr> {
         let steps = steps.iter().map(|step| unpack!(step, AIndices)).collect::<Result<Vec<_>>>()?;
         let is_slice = steps.iter().any(|step| step.is_slice);
         if array.ty == Type::JSONB && !is_slice {
@@ -318,13 +318,18 @@ impl Binder<'_> {
             return Err(Error::new(code::DATATYPE_MISMATCH, message));
         };
         let (op, ty) = if is_slice { (Op::Slice, array_of(element)?) } else { (Op::Subscript, element) };
+        let is_renumbered = super::vector::renumber(&mut array);
         let mut arguments = vec![array];
         for step in steps {
             let bounds = [(&step.lidx, i32::MIN), (&step.uidx, i32::MAX)];
             for (bound, otherwise) in &bounds[usize::from(!is_slice)..] {
                 let bound = bound.as_ref().map(|node| self.expression(node)).transpose()?;
                 let bound = bound.unwrap_or(Expr::constant(*otherwise, Type::INT4));
-                arguments.push(self.coerce_argument(bound, Type::INT4, "a subscript")?);
+                let bound = self.coerce_argument(bound, Type::INT4, "a subscript")?;
+                arguments.push(match is_renumbered {
+                    true => self.operator("+", vec![bound, Expr::constant(1, Type::INT8)])?,
+                    false => bound,
+                });
             }
         }
         Ok(Expr::new(op, arguments, ty))

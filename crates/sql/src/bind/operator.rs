@@ -187,6 +187,7 @@ impl Binder<'_> {
         }
         let value = self.coerce(value, function.arguments[0])?;
         let mut array = self.coerce(array, array_of(function.arguments[1])?)?;
+        super::vector::renumber(&mut array);
         let test = operator_op(function);
         let mut sorted = false;
         if let (Op::Compare(_), Op::Constant(Value::Array(elements))) = (&test, &mut array.op)

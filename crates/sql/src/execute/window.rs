@@ -15,6 +15,8 @@ struct Partition<'a> {
     rows: Vec<Row>,
     /// Where each group of rows that tie in the order starts, and last where the partition ends.
     groups: Vec<usize>,
+    /// The first row whose first argument is not NULL. `ntile` reads no other, and starts counting there.
+    first_with_argument: Option<usize>,
 }
 
 struct Row {
@@ -44,7 +46,8 @@ impl Execution<'_> {
 
     async fn emit_partition(&self, window: &Window, rows: &Spool<'_>, length: usize) -> Outcome<()> {
         let order = in_spool(&window.order, rows);
-        let mut partition = Partition { window, rows: Vec::new(), groups: Vec::new() };
+        let mut partition =
+            Partition { window, rows: Vec::new(), groups: Vec::new(), first_with_argument: None };
         for place in 0..length {
             rows.restore(place);
             if place == 0 || compare_by(&order, rows.row(place - 1), rows.row(place)).is_ne() {
@@ -59,6 +62,9 @@ impl Execution<'_> {
                 if let FrameEdge::Offset { offset, .. } = edge {
                     *value = self.evaluate(offset).await?;
                 }
+            }
+            if arguments.first().is_some_and(|first| !first.is_null()) {
+                partition.first_with_argument.get_or_insert(place);
             }
             partition.rows.push(Row { arguments, passes_filter, group: partition.groups.len() - 1, offsets });
         }
@@ -99,18 +105,19 @@ impl Partition<'_> {
             usize::try_from(count).ok().filter(|&count| count > 0).ok_or_else(invalid)
         };
         Ok(match (&self.window.function, &arguments[..]) {
-            (WindowFunction::Ntile, [Value::Null]) | (_, [_, Value::Null, ..]) => Value::Null,
+            (_, [_, Value::Null, ..]) => Value::Null,
             (WindowFunction::RowNumber, _) => (place as i64 + 1).into(),
             (WindowFunction::Rank, _) => (peers.start as i64 + 1).into(),
             (WindowFunction::DenseRank, _) => (*group as i64 + 1).into(),
             (WindowFunction::PercentRank, _) => (peers.start as f64 / (length - 1).max(1) as f64).into(),
             (WindowFunction::CumulativeDistribution, _) => (peers.end as f64 / length as f64).into(),
             (WindowFunction::Ntile, _) => {
-                let tiles = positive(
-                    self.rows[0].arguments[0].non_null().unwrap_or(&arguments[0]).int(),
-                    code::INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
-                    "ntile",
-                )?;
+                let Some(first) = self.first_with_argument.filter(|&first| first <= place) else {
+                    return Ok(Value::Null);
+                };
+                let tiles = self.rows[first].arguments[0].int();
+                let tiles = positive(tiles, code::INVALID_ARGUMENT_FOR_NTILE_FUNCTION, "ntile")?;
+                let place = place - first;
                 let (size, larger) = (length / tiles, length % tiles);
                 let tile =
                     if place < larger * (size + 1) { place / (size + 1) } else { (place - larger) / size };

@@ -5,7 +5,7 @@ use datum::{Error, NO_MODIFIER, Result, Type, Value, code};
 use super::outline::Relation;
 use super::pg_catalog::PG_CLASS;
 use super::{Sight, relation_oid};
-use crate::catalog::{EVERYONE, Object, Oid, Privileges};
+use crate::catalog::{Object, Oid, Privileges};
 
 impl Sight<'_> {
     /// A question about an oid that names nothing is answered with NULL.
@@ -78,16 +78,8 @@ impl Sight<'_> {
             }
             "col_description" => self.comment(Some(PG_CLASS), oid(), arguments[1].int()),
             "acldefault" => self.default_access(arguments[0].text(), arguments[1].int() as Oid),
-            "has_table_privilege" | "has_any_column_privilege" | "has_sequence_privilege" => {
-                self.has_privilege(Type::REGCLASS, arguments)?.into()
-            }
-            "has_column_privilege" => {
-                self.has_privilege(Type::REGCLASS, &[arguments[0].clone(), arguments[2].clone()])?.into()
-            }
-            "has_schema_privilege" => self.has_privilege(Type::REGNAMESPACE, arguments)?.into(),
-            "pg_has_role" => {
-                let (role, [group, _]) = self.subject(arguments)?;
-                self.catalog.acts_as(role, self.oid_of(Type::REGROLE, group)?).into()
+            _ if function.starts_with("has_") || function == "pg_has_role" => {
+                self.has_privilege(function, arguments)?.into()
             }
             _ => match function.strip_prefix("to_").and_then(Type::from_name) {
                 Some(kind) => self.object_oid(kind, arguments[0].text()).ok().into(),
@@ -100,7 +92,7 @@ impl Sight<'_> {
         self.path.iter().map(String::as_str).filter(|name| self.schemas().any(|schema| schema.1 == *name))
     }
 
-    fn oid_of(&self, kind: Type, name_or_oid: &Value) -> Result<Oid> {
+    pub(super) fn oid_of(&self, kind: Type, name_or_oid: &Value) -> Result<Oid> {
         if let Value::Int(oid) = name_or_oid {
             Ok(*oid as Oid)
         } else {
@@ -159,28 +151,5 @@ impl Sight<'_> {
             _ => return Vec::<Value>::new().into(),
         };
         Value::from_iter([self.access_item(owner, held, owner)])
-    }
-
-    /// The role that a question is about, which is the session's unless it is named, and the rest of the question.
-    fn subject<'a>(&self, arguments: &'a [Value]) -> Result<(Oid, &'a [Value; 2])> {
-        let (role, rest) = arguments.split_last_chunk().expect("the signature has two parameters");
-        let role = match role {
-            [] => self.context.role(&self.catalog),
-            [Value::Text(name)] if name == "public" => EVERYONE,
-            [Value::Text(name)] => self.object_oid(Type::REGROLE, &datum::quote_identifier(name))?,
-            _ => role[0].int() as Oid,
-        };
-        Ok((role, rest))
-    }
-
-    fn has_privilege(&self, kind: Type, arguments: &[Value]) -> Result<bool> {
-        let (role, [object, wanted]) = self.subject(arguments)?;
-        let wanted = wanted
-            .text()
-            .split(',')
-            .map(|name| Privileges::named(name.trim()))
-            .collect::<Result<Vec<_>>>()?;
-        let held = self.catalog.privileges(role, self.oid_of(kind, object)?);
-        Ok(wanted.into_iter().any(|wanted| held.contains(wanted)))
     }
 }

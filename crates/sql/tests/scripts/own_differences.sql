@@ -102,3 +102,8 @@ SET timezone = 'Asia/Tokyo';
 --> SET
 FETCH zoned;
 --> ERROR 0A000
+ROLLBACK;
+--> ROLLBACK
+-- As an array, a vector would count from 0.
+SELECT '1 2'::int2vector::int2[];
+--> ERROR 0A000

@@ -502,3 +502,16 @@ SELECT current_setting('transaction_isolation') AS level, current_setting('trans
 --> serializable | on
 ROLLBACK;
 --> ROLLBACK
+-- ntile reads its argument once, from the first row that has one.
+SELECT k, ntile(v) OVER (ORDER BY k) FROM (VALUES (1, 2), (2, NULL), (3, 9)) t (k, v) ORDER BY k;
+--> k:int4 | ntile:int4
+--> 1 | 1
+--> 2 | 1
+--> 3 | 2
+SELECT k, ntile(v) OVER (ORDER BY k) FROM (VALUES (1, NULL), (2, 3), (3, 1), (4, 0), (5, NULL)) t (k, v) ORDER BY k;
+--> k:int4 | ntile:int4
+--> 1 | NULL
+--> 2 | 1
+--> 3 | 1
+--> 4 | 2
+--> 5 | 2
