@@ -83,7 +83,7 @@ async fn open(
         session.log_in(&guard.initial, async |verifier| scram::challenge(socket, verifier).await).await?;
     }
     socket.authentication(Authentication::Ok, &[]);
-    session.enter_database().await?;
+    session.enter_database(&parameters).await?;
     socket.cancel_key(key);
     socket.ready(&mut session);
     Ok((session, key))

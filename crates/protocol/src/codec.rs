@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Of what is stored: logs, the topology, rows and backups. Files of another format are refused.
-pub const FORMAT_VERSION: u16 = 2;
+pub const FORMAT_VERSION: u16 = 3;
 
 /// Of the messages between nodes. It rises with any change to them, and peers of another are refused.
 pub const PROTOCOL_VERSION: u16 = 3;

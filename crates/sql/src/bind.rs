@@ -47,7 +47,10 @@ pub trait BindContext: Environment {
     fn search_path(&self) -> Rc<[String]>;
 
     /// Whose rights the session has.
-    fn role(&self, catalog: &Catalog) -> Oid;
+    fn role(&self) -> Oid;
+
+    /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
+    fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()>;
 }
 
 pub struct Binder<'a> {
@@ -137,7 +140,7 @@ impl<'a> Binder<'a> {
             context,
             catalog,
             search_path: context.search_path(),
-            role: Some(context.role(catalog)),
+            role: Some(context.role()),
             slots: Vec::new(),
             parameters: Vec::new(),
             inferred: BTreeSet::new(),
@@ -233,7 +236,7 @@ impl<'a> Binder<'a> {
     }
 
     fn require(&self, privileges: Privileges, object: Oid) -> Result<()> {
-        self.role.map_or(Ok(()), |role| self.catalog.require(role, privileges, object))
+        self.role.map_or(Ok(()), |role| self.context.require(self.catalog, role, privileges, object))
     }
 
     fn check_size(&self) -> Result<()> {

@@ -55,7 +55,11 @@ impl Default for Catalog {
     /// That of a new cluster.
     fn default() -> Catalog {
         let mut catalog = Catalog::empty(FIRST_DATABASE);
-        catalog.put(Database { oid: FIRST_DATABASE, name: FIRST_DATABASE_NAMES[0].into() });
+        catalog.put(Database {
+            oid: FIRST_DATABASE,
+            name: FIRST_DATABASE_NAMES[0].into(),
+            ..Database::default()
+        });
         catalog.put(Schema::public(PUBLIC_SCHEMA, FIRST_DATABASE));
         Role::founding().into_iter().for_each(|role| catalog.put(role));
         catalog
@@ -85,6 +89,10 @@ impl Catalog {
         let missing =
             || Error::new(code::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
         first.or_else(|| self.named(DATABASES, name).map(Object::oid)).ok_or_else(missing)
+    }
+
+    pub fn database_by_oid(&self, oid: Oid) -> Option<&Database> {
+        if let Object::Database(database) = self.get(oid)? { Some(database) } else { None }
     }
 
     /// False if the name starts with that of another database.

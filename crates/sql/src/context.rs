@@ -1,12 +1,15 @@
 //! The part of a session that a running statement can see and change.
 
+mod rights;
+
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use datum::{Error, Result, Value, code};
 
-use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE, FOUNDER, ForeignKey, Oid};
+pub use self::rights::Rights;
+use crate::catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
 use crate::services::Services;
 use crate::services::advisory::Locks;
 use crate::settings::{self, Settings};
@@ -15,8 +18,10 @@ pub struct Context {
     pub engine: Rc<Services>,
     pub process_id: i32,
     pub user: String,
-    /// The role whose password was given. None on a cluster without passwords.
-    pub login: Cell<Option<Oid>>,
+    /// The role that `user` logged in as. Without passwords, a user who is no role is the founder.
+    pub login: Oid,
+    pub gave_password: bool,
+    pub rights: Rights,
     pub database: Oid,
     /// As the client asked for it.
     pub database_name: String,
@@ -81,7 +86,7 @@ impl Context {
     pub fn new(engine: Rc<Services>, process_id: i32, startup: &[(String, String)]) -> Result<Context> {
         let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
         let user = given("user").unwrap_or_default();
-        let settings = engine.settings_at_startup(&user, startup)?;
+        let settings = Rc::new(Settings::new(&user)?);
         let (catalog, constraint_modes, deferred, sequence_values, notices) = Default::default();
         let state = Revocable {
             catalog,
@@ -94,7 +99,9 @@ impl Context {
             locks: Locks::new(engine.host.random()),
             engine,
             process_id,
-            login: Cell::new(None),
+            login: settings.identity.session,
+            gave_password: false,
+            rights: Rights::default(),
             database: FIRST_DATABASE,
             database_name: given("database").filter(|name| !name.is_empty()).unwrap_or(user.clone()),
             user,
@@ -114,14 +121,6 @@ impl Context {
 
     pub fn catalog(&self) -> Rc<Catalog> {
         self.state.borrow().catalog.clone()
-    }
-
-    /// Whose rights the session has. Without passwords, a user who is no role has the founder's.
-    pub fn role(&self, catalog: &Catalog) -> Oid {
-        match self.login.get() {
-            Some(oid) => catalog.role(oid).map_or(EVERYONE, |role| role.oid),
-            None => catalog.role_named(&self.user).map_or(FOUNDER, |role| role.oid),
-        }
     }
 
     pub fn settings(&self) -> Ref<'_, Rc<Settings>> {
@@ -145,6 +144,9 @@ impl Context {
         let too_late = |what: &str| {
             Err(Error::new(code::ACTIVE_SQL_TRANSACTION, format!("{what} must be set before any query")))
         };
+        if Context::is_identity(name) {
+            return self.set_identity(name, value, local, &self.catalog());
+        }
         let mut state = self.state.borrow_mut();
         match name.to_ascii_lowercase().as_str() {
             "transaction_isolation" => {

@@ -9,6 +9,7 @@ mod access;
 mod alter;
 mod constraint;
 mod database;
+mod defaults;
 mod drop;
 mod object;
 mod rename;
@@ -26,7 +27,7 @@ pub use self::table::create_table_as;
 pub use self::task::Task;
 
 use crate::bind::Binder;
-use crate::catalog::{Catalog, Object, Oid, Table, undefined_relation};
+use crate::catalog::{Catalog, Object, Oid, Privileges, Table, undefined_relation};
 use crate::catalog_store;
 use crate::context::Context;
 use crate::failure::Outcome;
@@ -81,6 +82,10 @@ pub async fn run(
         }
         Syntax::CreateRoleStmt(create) => editor.create_role(create)?,
         Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
+        Syntax::AlterRoleSetStmt(alter) => editor.set_role_default(alter)?,
+        Syntax::AlterDatabaseSetStmt(alter) => editor.set_database_default(alter)?,
+        Syntax::AlterDatabaseStmt(alter) => editor.alter_database(alter)?,
+        Syntax::AlterDefaultPrivilegesStmt(alter) => editor.alter_default_privileges(alter)?,
         Syntax::DropRoleStmt(drop) => editor.drop_roles(drop)?,
         Syntax::GrantRoleStmt(grant) => editor.grant_roles(grant)?,
         Syntax::GrantStmt(grant) => editor.grant(grant)?,
@@ -138,6 +143,12 @@ impl<'a> Editor<'a> {
         }
     }
 
+    /// As [`Self::table`], for a statement that only the owner may make, even if it would change nothing.
+    fn own_table(&self, relation: &ast::RangeVar) -> Result<Table> {
+        let table = self.table(relation)?;
+        self.require_own(table.oid).map(|()| table)
+    }
+
     /// Whether to skip a statement that says IF EXISTS.
     fn is_absent(&self, name: Name, if_exists: bool) -> bool {
         let absent = if_exists && self.find(name).is_none();
@@ -166,6 +177,7 @@ impl<'a> Editor<'a> {
             "a temporary relation",
         )])?;
         let schema = self.schema_for(Name::of(relation))?;
+        self.require(Privileges::CREATE, schema)?;
         Ok(self.is_free(schema, &relation.relname, if_not_exists)?.then_some(schema))
     }
 
@@ -227,7 +239,7 @@ impl<'a> Editor<'a> {
         )])?;
         for relation in &lock.relations {
             let name = Name::of(unpack!(relation, RangeVar)?);
-            self.find(name).ok_or_else(|| undefined_relation(name))?;
+            self.require(Privileges::SELECT, self.find(name).ok_or_else(|| undefined_relation(name))?.oid())?;
         }
         Ok("LOCK TABLE")
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use datum::{Enumeration, Environment, Result, TimeZone, Type, Value};
 
 use crate::bind::BindContext;
-use crate::catalog::{Catalog, Object, Oid};
+use crate::catalog::{Catalog, Object, Oid, Privileges};
 use crate::context::Context;
 use crate::system::Sight;
 
@@ -63,7 +63,11 @@ impl BindContext for Context {
         self.settings().search_path()
     }
 
-    fn role(&self, catalog: &Catalog) -> Oid {
-        Context::role(self, catalog)
+    fn role(&self) -> Oid {
+        Context::role(self)
+    }
+
+    fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
+        Context::require(self, catalog, role, wanted, object)
     }
 }

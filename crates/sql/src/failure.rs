@@ -1,9 +1,12 @@
 //! Why a statement stopped, sorted by what the session does next.
 
+use std::rc::Rc;
+
 use datum::{Environment, Error, code, to_text};
 use protocol::Key;
 
-use crate::catalog::{Catalog, IndexKind, KeySource};
+use crate::catalog::{Catalog, IndexKind, KeySource, Privileges, Table};
+use crate::context::Context;
 
 pub type Outcome<T> = Result<T, Failure>;
 
@@ -45,7 +48,7 @@ impl Failure {
         matches!(self, Failure::Transaction(error) if matches!(**error, Unavailable(_) | Overloaded | SnapshotTooOld))
     }
 
-    pub fn into_error(self, catalog: &Catalog, environment: &dyn Environment) -> Error {
+    pub fn into_error(self, context: &Context) -> Error {
         use transaction::Error as Cause;
         let cause = match self {
             Failure::Sql(error) => return error,
@@ -62,16 +65,20 @@ impl Failure {
             _ => (code::SERIALIZATION_FAILURE, None),
         };
         let error = Error::new(code, cause.to_string());
-        match key.and_then(|key| describe(key, catalog, environment)) {
-            Some((table, Some(key))) => {
-                error.with_detail(format!("Key {key} of table \"{table}\".")).with_table(table)
-            }
-            Some((table, None)) => {
-                error.with_detail(format!("A row of table \"{table}\".")).with_table(table)
-            }
-            None => error,
-        }
+        let Some((table, key)) = key.and_then(|key| describe(key, &context.catalog(), context)) else {
+            return error;
+        };
+        let detail = match key.filter(|_| context.may(Privileges::SELECT, table.oid)) {
+            Some(key) => format!("Key {key} of table \"{}\".", table.name),
+            None => format!("A row of table \"{}\".", table.name),
+        };
+        error.with_detail(detail).with_table(&table.name)
     }
+}
+
+/// Gives an error a detail that shows values of a table, unless the session may not read that table.
+pub fn with_values(error: Error, table: &Table, context: &Context, detail: impl FnOnce() -> String) -> Error {
+    if context.may(Privileges::SELECT, table.oid) { error.with_detail(detail()) } else { error }
 }
 
 /// The table that a key belongs to, and the key in SQL's terms.
@@ -79,7 +86,7 @@ pub fn describe(
     key: &Key,
     catalog: &Catalog,
     environment: &dyn Environment,
-) -> Option<(String, Option<String>)> {
+) -> Option<(Rc<Table>, Option<String>)> {
     let storage = key.table()?.0;
     let (table, index) = catalog
         .tables()
@@ -93,7 +100,7 @@ pub fn describe(
         values.push(show(&value, column.ty, environment));
     }
     let key = (!names.is_empty()).then(|| format!("({})=({})", names.join(", "), values.join(", ")));
-    Some((table.name.clone(), key))
+    Some((table.clone(), key))
 }
 
 /// A value as an error's detail gives it.

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use datum::{Result, Value};
+use datum::Value;
 use futures_util::future::{Either, select};
 use protocol::Epoch;
 use transaction::{Database, Transaction};
@@ -45,13 +45,12 @@ pub struct Services {
     catalogs: RefCell<Vec<(Epoch, Rc<Catalog>)>>,
     /// After a change of schema, one session loads the catalog while the others wait.
     loading: futures_util::lock::Mutex<()>,
-    /// What the last session to connect asked for, and the settings that it got.
-    last_startup: RefCell<Option<(Startup, Rc<Settings>)>>,
+    /// Those that the last session to log in started with.
+    last_settings: RefCell<Option<Rc<Settings>>>,
     /// The last row id: a time that only rises, and this engine's own random number.
     row_id: Cell<(i64, u64)>,
 }
 
-type Startup = Vec<(String, String)>;
 impl Services {
     pub fn new(database: Database, host: Rc<dyn Host>) -> Rc<Services> {
         Rc::new(Services {
@@ -66,7 +65,7 @@ impl Services {
             scratch: Cell::default(),
             catalogs: RefCell::default(),
             loading: Default::default(),
-            last_startup: RefCell::default(),
+            last_settings: RefCell::default(),
         })
     }
 
@@ -76,20 +75,16 @@ impl Services {
             crate::failure::describe(key, catalog, &datum::Fixed::default())
         };
         let (table, key) = self.catalogs.borrow().iter().rev().find_map(describe)?;
-        Some(format!("{table} {}", key.unwrap_or_default()))
+        Some(format!("{} {}", table.name, key.unwrap_or_default()))
     }
 
     /// A pool's sessions share theirs, which therefore stay in the processor's cache.
-    pub(crate) fn settings_at_startup(
-        &self,
-        user: &str,
-        startup: &[(String, String)],
-    ) -> Result<Rc<Settings>> {
-        let mut last = self.last_startup.borrow_mut();
-        if let Some((_, settings)) = last.as_ref().filter(|(asked, _)| asked == startup) {
-            return Ok(settings.clone());
+    pub(crate) fn share_settings(&self, settings: Settings) -> Rc<Settings> {
+        let mut last = self.last_settings.borrow_mut();
+        match &*last {
+            Some(known) if known.is_same_as(&settings) => known.clone(),
+            _ => last.insert(Rc::new(settings)).clone(),
         }
-        Ok(last.insert((startup.to_vec(), Rc::new(Settings::at_startup(user, startup)?))).1.clone())
     }
 
     /// The catalog at the snapshot of a transaction that has not changed it.

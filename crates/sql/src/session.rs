@@ -7,6 +7,7 @@ mod alarm;
 mod control;
 mod engine;
 mod foresight;
+mod login;
 mod rest;
 mod run;
 mod sink;
@@ -31,14 +32,13 @@ use self::rest::Rest;
 use self::run::Step;
 use self::sink::Sink;
 use self::statement::Statement;
-use crate::catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, FOUNDER, FOUNDER_NAME};
 use crate::context::Context;
 use crate::failure::{Failure, Outcome};
 use crate::parse::{Syntax, syntax_error};
 use crate::plan::Program;
 use crate::services::TIMEOUTS;
 use crate::settings::{REPORTED, Settings};
-use crate::{Canceller, Client, Completion, Formats, OutputColumn, Verifier};
+use crate::{Canceller, Client, Completion, Formats, OutputColumn};
 
 /// The most prepared statements, or portals, that a session may have. One more is an error.
 const MOST_NAMES: usize = 65_536;
@@ -154,6 +154,7 @@ struct Call<'a> {
 }
 
 impl Session {
+    /// Of `startup`, this reads only the user and the database. See [`Self::enter_database`].
     pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
         let context = Rc::new(Context::new(engine.services.clone(), process_id, startup)?);
         let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
@@ -170,49 +171,6 @@ impl Session {
             reported,
             preparation,
         })
-    }
-
-    /// Has the client prove who it is, by `challenge`. The founder's password is `initial` until it is changed.
-    pub async fn log_in(
-        &mut self,
-        initial: &Verifier,
-        challenge: impl AsyncFnOnce(&Verifier) -> Result<bool>,
-    ) -> Result<()> {
-        let (context, catalog) = (&self.context, self.fresh_catalog().await?);
-        let role = catalog.role_named(&context.user).filter(|role| role.login);
-        let verifier = role.and_then(|role| match &role.verifier {
-            Some(text) => Verifier::parse(text),
-            None => (role.oid == FOUNDER).then(|| initial.clone()),
-        });
-        let is_proven = challenge(&verifier.unwrap_or_else(|| initial.decoy(&context.user))).await?;
-        context.login.set(Some(role.filter(|_| is_proven).map_or(EVERYONE, |role| role.oid)));
-        let message = || format!("password authentication failed for user \"{}\"", context.user);
-        is_proven.then_some(()).ok_or_else(|| Error::new(code::INVALID_PASSWORD, message()))
-    }
-
-    /// Goes into the database that the client named. Until then, the session is in the first.
-    pub async fn enter_database(&mut self) -> Result<()> {
-        let is_first = FIRST_DATABASE_NAMES.contains(&self.context.database_name.as_str());
-        if is_first && self.context.user == FOUNDER_NAME {
-            return Ok(());
-        }
-        let catalog = self.fresh_catalog().await?;
-        let context = Rc::get_mut(&mut self.context).expect("only a portal shares the context");
-        if !is_first {
-            context.database = catalog.database_oid(&context.database_name)?;
-        }
-        if !catalog.is_superuser(context.role(&catalog)) {
-            Rc::make_mut(&mut context.initial_settings).deny_superuser();
-            self.reset_settings();
-        }
-        Ok(())
-    }
-
-    async fn fresh_catalog(&self) -> Result<Rc<Catalog>> {
-        let (context, engine) = (&self.context, &self.context.engine);
-        let catalog =
-            engine.aside(async |transaction| engine.catalog(transaction, context.database).await).await;
-        catalog.map_err(|failure| failure.into_error(&context.catalog(), &**context))
     }
 
     pub fn status(&self) -> Status {
@@ -576,7 +534,7 @@ impl Session {
 
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
         done.map_err(|failure: Failure| {
-            let error = failure.into_error(&self.context.catalog(), &*self.context);
+            let error = failure.into_error(&self.context);
             self.fail();
             error
         })

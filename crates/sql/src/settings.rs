@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use datum::{Error, Result, TimeZone, calendar, code};
 
-use crate::parse::{parse_boolean, split_identifiers};
+use crate::catalog::{EVERYONE, FOUNDER, FOUNDER_NAME, Oid};
+use crate::parse::{Syntax, ast, literal_text, parse_boolean, refuse, required, split_identifiers};
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -66,7 +67,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("max_prepared_transactions", "0", Kind::ReadOnly),
     ("plan_cache_mode", "auto", Kind::OneOf(&["force_custom_plan", "force_generic_plan"])),
     ("random_page_cost", "4", Kind::Text),
-    ("role", "none", Kind::Only(&[])),
+    ("role", NO_ROLE, Kind::Text),
     ("row_security", "on", Kind::Boolean),
     ("search_path", "\"$user\", public", Kind::Text),
     ("server_encoding", "UTF8", Kind::ReadOnly),
@@ -112,8 +113,21 @@ const KILOBYTES: &[(&str, u64)] = &[("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 <
 /// The most settings of its own, such as `app.tenant`, that a session may make.
 pub const MOST_SETTINGS: usize = 1024;
 
+/// The value of `role` while the session acts as its own user.
+pub const NO_ROLE: &str = "none";
+
+/// Who a session is. It is kept with the settings, because a rollback undoes SET ROLE as it does any SET.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Identity {
+    /// `session_user`.
+    pub session: Oid,
+    /// `current_user`, whose rights count.
+    pub current: Oid,
+}
+
 #[derive(Clone)]
 pub struct Settings {
+    pub identity: Identity,
     /// Those that have been set, by their names in lower case.
     values: BTreeMap<String, String>,
     search_path: Rc<[String]>,
@@ -131,8 +145,12 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn at_startup(user: &str, startup: &[(String, String)]) -> Result<Settings> {
+    /// The built-in values.
+    pub fn new(user: &str) -> Result<Settings> {
+        // Anyone else has no rights until the catalog has been asked.
+        let role = if user == FOUNDER_NAME { FOUNDER } else { EVERYONE };
         let mut settings = Settings {
+            identity: Identity { session: role, current: role },
             values: BTreeMap::from([("session_authorization".into(), user.into())]),
             search_path: Rc::new([]),
             time_zone: TimeZone::UTC,
@@ -147,14 +165,23 @@ impl Settings {
             shows_notices: true,
         };
         settings.set("search_path", "\"$user\", public")?;
+        Ok(settings)
+    }
+
+    /// Applies the parameters of a startup message.
+    pub fn set_from_startup(&mut self, startup: &[(String, String)]) -> Result<()> {
         for (name, value) in startup {
             match name.as_str() {
                 "user" | "database" => {}
-                "options" => settings.set_options(value)?,
-                _ => settings.set(name, value)?,
+                "options" => self.set_options(value)?,
+                _ => self.set(name, value)?,
             }
         }
-        Ok(settings)
+        Ok(())
+    }
+
+    pub fn is_same_as(&self, other: &Settings) -> bool {
+        self.identity == other.identity && self.values == other.values
     }
 
     /// Reads `-c name=value --name=value`, where a backslash protects a space.
@@ -167,8 +194,27 @@ impl Settings {
         Ok(())
     }
 
-    pub fn deny_superuser(&mut self) {
-        self.values.insert("is_superuser".into(), "off".into());
+    /// Takes on an identity that the caller has checked, with the names of its two roles.
+    pub fn assume(&mut self, identity: Identity, user: &str, role: &str, is_superuser: bool) -> Result<()> {
+        self.identity = identity;
+        self.values.insert("session_authorization".into(), user.into());
+        self.values.insert("is_superuser".into(), on_or_off(is_superuser));
+        self.values.insert("role".into(), role.into());
+        // `$user` has a new meaning.
+        let path = self.get("search_path")?.to_owned();
+        self.set("search_path", &path)
+    }
+
+    pub fn session_user(&self) -> &str {
+        self.get("session_authorization").unwrap_or_default()
+    }
+
+    pub fn role(&self) -> &str {
+        self.get("role").unwrap_or(NO_ROLE)
+    }
+
+    pub fn current_user(&self) -> &str {
+        if self.role() == NO_ROLE { self.session_user() } else { self.role() }
     }
 
     /// Whether they agree in all that a query's values commonly depend on.
@@ -207,7 +253,6 @@ impl Settings {
             Some((_, default, Kind::Only(spellings))) if is(default) || spellings.iter().any(is) => {
                 (*default).to_owned()
             }
-            Some(("role", ..)) if value == self.get("session_authorization")? => value.to_owned(),
             Some((_, default, Kind::OneOf(others))) if is(default) || others.iter().any(is) => {
                 value.to_ascii_lowercase()
             }
@@ -244,7 +289,7 @@ impl Settings {
                 value = self.isolation.into();
             }
             "search_path" => {
-                let user = self.get("session_authorization")?;
+                let user = self.current_user();
                 let schemas = split_identifiers(&value, ',').into_iter();
                 self.search_path =
                     schemas.map(|schema| if schema == "$user" { user.into() } else { schema }).collect();
@@ -254,7 +299,7 @@ impl Settings {
         self.values.insert(name, value);
         self.for_plans = format!(
             "{}\0{}\0{}\0{}",
-            self.get("session_authorization")?,
+            self.current_user(),
             self.get("timezone")?,
             self.has_iso_intervals,
             self.search_path.join("\0")
@@ -320,4 +365,19 @@ fn invalid(name: &str, value: &str) -> Error {
 
 fn unrecognized(name: &str) -> Error {
     Error::new(code::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+}
+
+/// The value that a SET statement gives, as text.
+pub fn written_value(set: &ast::VariableSetStmt) -> Result<String> {
+    if let ("timezone", [ast::Node { node: Some(Syntax::TypeCast(cast)) }]) = (&*set.name, &set.args[..]) {
+        // Only INTERVAL '2' HOUR takes a bare number for hours.
+        let text = literal_text(required(&cast.arg)?)?;
+        let has_fields = !required(&cast.type_name)?.typmods.is_empty();
+        refuse([(has_fields && !text.contains(':'), "restricting the fields of an interval")])?;
+        return Ok((text.parse::<datum::Interval>()?.span() as f64 / calendar::HOUR as f64).to_string());
+    }
+    let quoted =
+        |value: String| if set.name == "search_path" { datum::quote_identifier(&value) } else { value };
+    let values = set.args.iter().map(|value| literal_text(value).map(quoted));
+    Ok(values.collect::<Result<Vec<_>>>()?.join(", "))
 }

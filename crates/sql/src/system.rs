@@ -10,6 +10,7 @@ mod names;
 mod outline;
 mod pg_catalog;
 mod privileges;
+mod roles;
 
 use std::rc::Rc;
 

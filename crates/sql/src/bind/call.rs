@@ -207,6 +207,7 @@ impl Binder<'_> {
             SvfopCurrentTime | SvfopCurrentTimeN => return Err(Error::unsupported("type timetz")),
             SvfopCurrentCatalog => return self.function("current_database", Vec::new()),
             SvfopCurrentSchema => return self.function("current_schema", Vec::new()),
+            SvfopSessionUser => return self.function("session_user", Vec::new()),
             _ => return self.function("current_user", Vec::new()),
         };
         let now = self.function("now", Vec::new())?;

@@ -60,7 +60,8 @@ impl Binder<'_> {
                 insert.on_conflict_clause.as_ref().map(|clause| binder.on_conflict(clause, &layout, first));
             let mut on_conflict = on_conflict.transpose()?;
             let outputs = binder.returning(&insert.returning_clause)?;
-            binder.require_select_if(!outputs.is_empty(), &layout)?;
+            let names_key = insert.on_conflict_clause.as_ref().is_some_and(|clause| clause.infer.is_some());
+            binder.require_select_if(!outputs.is_empty() || names_key, &layout)?;
             if let Some(OnConflict { update: Some(update), .. }) = &mut on_conflict {
                 binder.try_deltas(update, &mut Vec::new(), &layout, first, &outputs);
             }

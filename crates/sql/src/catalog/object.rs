@@ -5,7 +5,7 @@ use std::rc::Rc;
 use datum::Type;
 use serde::{Deserialize, Serialize};
 
-use super::{DATABASES, ROLES, Role};
+use super::{DATABASES, Defaults, ROLES, Role};
 
 /// Identifies an object. The ids of stored rows, `protocol::TableId`, come from the same counter.
 pub type Oid = u32;
@@ -21,10 +21,14 @@ pub enum Object {
     Database(Rc<Database>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Database {
     pub oid: Oid,
     pub name: String,
+    /// The most sessions that it may have, on all gateways together.
+    pub connection_limit: Option<u32>,
+    /// From `ALTER DATABASE … SET`, which only its owner may say.
+    pub defaults: Defaults,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::ops::BitOr;
 use datum::{Error, Result, code};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Object, Oid, PUBLIC_SCHEMA};
+use super::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA};
 
 /// Stands in for the schema of roles' names.
 pub const ROLES: Oid = 1;
@@ -19,6 +19,17 @@ pub const EVERYONE: Oid = 9;
 /// The first superuser, who owns all that no other role does.
 pub const FOUNDER: Oid = 10;
 pub const FOUNDER_NAME: &str = "ledgerline";
+/// `pg_monitor`, which monitoring tools ask for.
+const MONITOR: Oid = 3373;
+/// `pg_read_all_stats`. Its members see what every session is doing.
+pub const READ_ALL_STATS: Oid = 3375;
+/// `pg_signal_backend`. Its members may stop any session but a superuser's.
+pub const SIGNAL_BACKEND: Oid = 4200;
+/// In place of a database or a schema, for what holds in all of them.
+pub const EVERYWHERE: Oid = 0;
+
+/// The values that settings have when a session starts, by name, in the order in which they were given.
+pub type Defaults = Vec<(String, String)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Role {
@@ -32,15 +43,76 @@ pub struct Role {
     pub member_of: BTreeSet<Oid>,
     pub owns: BTreeSet<Oid>,
     pub grants: BTreeMap<Oid, Privileges>,
+    /// The most sessions that it may have, on all gateways together.
+    pub connection_limit: Option<u32>,
+    /// From `ALTER ROLE … SET`, by database or [`EVERYWHERE`].
+    pub defaults: BTreeMap<Oid, Defaults>,
+    /// From `ALTER DEFAULT PRIVILEGES`: what others get on the objects that this role creates.
+    pub default_grants: BTreeMap<DefaultGrant, Privileges>,
+}
+
+/// To whom a role's future objects are opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DefaultGrant {
+    pub database: Oid,
+    /// Or [`EVERYWHERE`].
+    pub schema: Oid,
+    pub class: Class,
+    pub grantee: Oid,
+}
+
+/// The kinds of object that can have default privileges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    TablesAndViews,
+    Sequences,
+    Schemas,
+}
+
+impl Class {
+    pub fn of(object: &Object) -> Option<Class> {
+        match object {
+            Object::Table(_) | Object::View(_) => Some(Class::TablesAndViews),
+            Object::Sequence(_) => Some(Class::Sequences),
+            Object::Schema(_) => Some(Class::Schemas),
+            Object::Enum(_) | Object::Role(_) | Object::Database(_) => None,
+        }
+    }
+
+    /// All that can be held on such an object.
+    pub fn privileges(self) -> Privileges {
+        match self {
+            Class::TablesAndViews => Privileges::ON_TABLES,
+            Class::Sequences => Privileges::ON_SEQUENCES,
+            Class::Schemas => Privileges::ON_SCHEMAS,
+        }
+    }
 }
 
 impl Role {
-    pub(super) fn founding() -> [Role; 2] {
-        let grants = BTreeMap::from([(PUBLIC_SCHEMA, Privileges::USAGE)]);
+    pub(super) fn founding() -> [Role; 5] {
+        let named = |oid, name: &str| Role { oid, name: name.into(), ..Role::default() };
+        let grants =
+            BTreeMap::from([(PUBLIC_SCHEMA, Privileges::USAGE), (FIRST_DATABASE, Privileges::OPEN_DATABASE)]);
         [
-            Role { oid: EVERYONE, name: "public".into(), grants, ..Role::default() },
-            Role { oid: FOUNDER, name: FOUNDER_NAME.into(), superuser: true, login: true, ..Role::default() },
+            Role { grants, ..named(EVERYONE, "public") },
+            Role { superuser: true, login: true, ..named(FOUNDER, FOUNDER_NAME) },
+            Role { member_of: [READ_ALL_STATS].into(), ..named(MONITOR, "pg_monitor") },
+            named(READ_ALL_STATS, "pg_read_all_stats"),
+            named(SIGNAL_BACKEND, "pg_signal_backend"),
         ]
+    }
+
+    /// Whether `later`, the same role at a later time, lacks any right that this has.
+    fn loses_rights_in(&self, later: &Role) -> bool {
+        let keeps = |(object, held): (&Oid, &Privileges)| {
+            later.grants.get(object).is_some_and(|it| it.contains(*held))
+        };
+        self.superuser && !later.superuser
+            || self.creates_databases && !later.creates_databases
+            || !self.member_of.is_subset(&later.member_of)
+            || !self.owns.is_subset(&later.owns)
+            || !self.grants.iter().all(keeps)
     }
 }
 
@@ -48,7 +120,7 @@ impl Role {
 pub struct Privileges(u16);
 
 /// By bit: the letter in an access list, and the word.
-const NAMES: [(char, &str); 9] = [
+const NAMES: [(char, &str); 11] = [
     ('a', "INSERT"),
     ('r', "SELECT"),
     ('w', "UPDATE"),
@@ -58,6 +130,8 @@ const NAMES: [(char, &str); 9] = [
     ('t', "TRIGGER"),
     ('U', "USAGE"),
     ('C', "CREATE"),
+    ('T', "TEMPORARY"),
+    ('c', "CONNECT"),
 ];
 
 impl Privileges {
@@ -70,6 +144,11 @@ impl Privileges {
     pub const REFERENCES: Privileges = Privileges(1 << 5);
     pub const USAGE: Privileges = Privileges(1 << 7);
     pub const CREATE: Privileges = Privileges(1 << 8);
+    const TEMPORARY: Privileges = Privileges(1 << 9);
+    pub const CONNECT: Privileges = Privileges(1 << 10);
+    /// What everyone has on a new database.
+    pub const OPEN_DATABASE: Privileges = Privileges(Self::TEMPORARY.0 | Self::CONNECT.0);
+    pub const ON_DATABASES: Privileges = Privileges(Self::OPEN_DATABASE.0 | Self::CREATE.0);
     pub const ON_TABLES: Privileges = Privileges(Self::USAGE.0 - 1);
     pub const ON_SEQUENCES: Privileges = Privileges(Self::SELECT.0 | Self::UPDATE.0 | Self::USAGE.0);
     pub const ON_SCHEMAS: Privileges = Privileges(Self::USAGE.0 | Self::CREATE.0);
@@ -77,14 +156,13 @@ impl Privileges {
     /// All that can be held on this kind of object.
     pub fn on(object: &Object) -> Privileges {
         match object {
-            Object::Table(_) | Object::View(_) => Self::ON_TABLES,
-            Object::Sequence(_) => Self::ON_SEQUENCES,
-            Object::Schema(_) => Self::ON_SCHEMAS,
-            Object::Enum(_) | Object::Role(_) | Object::Database(_) => Self::NONE,
+            Object::Database(_) => Self::ON_DATABASES,
+            _ => Class::of(object).map_or(Self::NONE, Class::privileges),
         }
     }
 
     pub fn named(word: &str) -> Result<Privileges> {
+        let word = if word.eq_ignore_ascii_case("TEMP") { "TEMPORARY" } else { word };
         let unknown =
             || Error::new(code::INVALID_PARAMETER_VALUE, format!("unrecognized privilege type \"{word}\""));
         NAMES
@@ -168,11 +246,36 @@ impl Catalog {
 
     /// Using an object also takes USAGE on its schema.
     pub fn require(&self, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
+        self.require_under(self, role, wanted, oid)
+    }
+
+    /// As [`Self::require`] for an object of this catalog, but by the roles of another.
+    pub fn require_under(&self, roles: &Catalog, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
         let Some(object) = self.get(oid) else { return Ok(()) };
         let (_, schema, name) = object.identity();
-        self.require(role, Privileges::USAGE, schema)?;
-        let held = self.privileges(role, oid).contains(wanted);
+        self.require_under(roles, role, Privileges::USAGE, schema)?;
+        let held = roles.privileges(role, oid).contains(wanted);
         held.then_some(()).ok_or_else(|| denied(format!("permission denied for {} {name}", object.kind())))
+    }
+
+    /// Whether any role has lost a right between this catalog and `later`.
+    pub fn loses_rights_in(&self, later: &Catalog) -> bool {
+        // No role lists what the founder owns, so what it gives away shows only at the new owner.
+        let takes_from_founder = |role: &Role| {
+            let had = self.role(role.oid);
+            role.owns.iter().any(|oid| self.exists(*oid) && had.is_none_or(|had| !had.owns.contains(oid)))
+        };
+        self.roles().any(|role| later.role(role.oid).is_none_or(|then| role.loses_rights_in(then)))
+            || later.roles().any(takes_from_founder)
+    }
+
+    /// What a role's new session in a database is to set. A later value overrides an earlier one.
+    pub fn defaults(&self, role: Oid, database: Oid) -> impl Iterator<Item = &(String, String)> {
+        let of_role = |role, place| self.role(role)?.defaults.get(&place);
+        let of_database = self.database_by_oid(database).map(|database| &database.defaults);
+        let layers =
+            [of_role(EVERYONE, EVERYWHERE), of_database, of_role(role, EVERYWHERE), of_role(role, database)];
+        layers.into_iter().flatten().flatten()
     }
 
     pub fn require_ownership(&self, role: Oid, object: &Object) -> Result<()> {

@@ -3,24 +3,38 @@
 //! Invariant: no edit of the catalog is published without passing [`Editor::authorize`]. It judges the
 //! difference and not the statement, so no kind of statement can forget to ask.
 
+use std::collections::BTreeMap;
+
 use datum::{Environment, Error, Result, code};
 
 use super::Editor;
+use super::database::parse_connection_limit;
 use super::drop::{missing, object_name};
 use crate::Verifier;
 use crate::catalog::{
-    Catalog, EVERYONE, FOUNDER, Object, Oid, Privileges, Role, Table, denied, undefined_relation,
+    Catalog, EVERYONE, EVERYWHERE, FOUNDER, Object, Oid, Privileges, Role, Table, denied, undefined_relation,
 };
 use crate::parse::{Name, Syntax, ast, boolean_option, literal_text, refuse, required, unpack};
 
 impl Editor<'_> {
     /// The session's role, with the rights that it had when the statement began.
     pub(super) fn actor(&self) -> (Oid, std::rc::Rc<Catalog>) {
-        let before = self.context.catalog();
-        (self.context.role(&before), before)
+        (self.context.role(), self.context.catalog())
     }
 
-    fn require_superuser(&self, action: &str) -> Result<()> {
+    pub(super) fn require(&self, wanted: Privileges, object: Oid) -> Result<()> {
+        let (actor, before) = self.actor();
+        self.context.require(&before, actor, wanted, object)
+    }
+
+    /// For asking before anything is read or computed. What this statement has made is the actor's own.
+    pub(super) fn require_own(&self, oid: Oid) -> Result<()> {
+        let (actor, before) = self.actor();
+        self.require(Privileges::NONE, oid)?;
+        before.get(oid).map_or(Ok(()), |object| before.require_ownership(actor, object))
+    }
+
+    pub(super) fn require_superuser(&self, action: &str) -> Result<()> {
         let (actor, before) = self.actor();
         before
             .is_superuser(actor)
@@ -31,6 +45,11 @@ impl Editor<'_> {
     /// Checks the edits so far, and gives each new object an owner. Roles and databases are checked as they are made.
     pub(super) fn authorize(&mut self) -> Result<()> {
         let (actor, before) = self.actor();
+        // The checks below, and those of each statement, go by the roles at the snapshot.
+        if self.context.rights.are_reduced() {
+            let message = "privileges were revoked during the transaction";
+            return Err(Error::new(code::SERIALIZATION_FAILURE, message));
+        }
         let is_ordinary = |object: &&Object| !object.is_shared();
         for old in before.objects().filter(is_ordinary).filter(|old| self.catalog.get(old.oid()) != Some(old))
         {
@@ -49,8 +68,7 @@ impl Editor<'_> {
             let ((oid, schema, _), old) = (new.identity(), before.get(new.oid()));
             match new {
                 _ if old.is_some_and(|old| old.identity().1 == schema) => {}
-                Object::Schema(_) if before.acts_as(actor, before.owner(before.database)) => {}
-                Object::Schema(_) => return Err(denied("must be owner of the database to create a schema")),
+                Object::Schema(_) => before.require(actor, Privileges::CREATE, before.database)?,
                 _ => before.require(actor, Privileges::CREATE, schema)?,
             }
             match new {
@@ -76,6 +94,9 @@ impl Editor<'_> {
                 .extend(old.is_none().then_some((oid, actor)).filter(|_| self.catalog.owner(oid) == FOUNDER));
         }
         created.into_iter().for_each(|(object, owner)| self.give(object, owner));
+        let new: Vec<_> =
+            self.catalog.objects().filter(|new| before.get(new.oid()).is_none()).cloned().collect();
+        new.iter().for_each(|object| self.grant_by_default(object));
         Ok(())
     }
 
@@ -91,12 +112,14 @@ impl Editor<'_> {
         self.edit_role(owner, |role| role.owns.extend(Some(object).filter(|_| owner != FOUNDER)));
     }
 
-    fn role_oid(&self, spec: &ast::RoleSpec) -> Result<Oid> {
+    pub(super) fn role_oid(&self, spec: &ast::RoleSpec) -> Result<Oid> {
         match spec.roletype() {
             ast::RoleSpecType::RolespecPublic => Ok(EVERYONE),
-            ast::RoleSpecType::RolespecCstring if spec.rolename != self.context.user => {
-                self.role_named(&spec.rolename)
+            ast::RoleSpecType::RolespecCstring if spec.rolename == self.context.user => {
+                Ok(self.context.login)
             }
+            ast::RoleSpecType::RolespecCstring => self.role_named(&spec.rolename),
+            ast::RoleSpecType::RolespecSessionUser => Ok(self.context.settings().identity.session),
             _ => Ok(self.actor().0),
         }
     }
@@ -106,7 +129,7 @@ impl Editor<'_> {
         role.ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist")))
     }
 
-    fn role_oids(&self, specs: &[ast::Node]) -> Result<Vec<Oid>> {
+    pub(super) fn role_oids(&self, specs: &[ast::Node]) -> Result<Vec<Oid>> {
         specs.iter().map(|spec| self.role_oid(unpack!(spec, RoleSpec)?)).collect()
     }
 
@@ -115,7 +138,7 @@ impl Editor<'_> {
         let (actor, before) = self.actor();
         let owner = self
             .role_oid(spec)
-            .or_else(|error| self.context.login.get().map_or(Ok(FOUNDER), |_| Err(error)))?;
+            .or_else(|error| if self.context.gave_password { Err(error) } else { Ok(FOUNDER) })?;
         if owner == EVERYONE || !before.acts_as(actor, owner) {
             return Err(denied(format!("must be member of role \"{}\"", spec.rolename)));
         }
@@ -129,7 +152,13 @@ impl Editor<'_> {
 
     fn change_owner(&mut self, object: Object, spec: &ast::RoleSpec) -> Result<()> {
         let ((actor, before), owner) = (self.actor(), self.new_owner(spec)?);
-        before.require_ownership(actor, &object)?;
+        self.require_own(object.oid())?;
+        if !before.is_superuser(actor) {
+            match object {
+                Object::Schema(_) => before.require(actor, Privileges::CREATE, before.database)?,
+                _ => before.require(owner, Privileges::CREATE, object.identity().1)?,
+            }
+        }
         let sequences = self.owned_sequences(object.oid(), None).into_iter().map(|sequence| sequence.oid);
         sequences.chain([object.oid()]).for_each(|oid| self.give(oid, owner));
         Ok(())
@@ -147,6 +176,7 @@ impl Editor<'_> {
 
     pub(super) fn create_role(&mut self, create: &ast::CreateRoleStmt) -> Result<&'static str> {
         self.require_superuser("create a role")?;
+        check_not_reserved(&create.role)?;
         if self.catalog.role_named(&create.role).is_some() {
             return Err(Error::new(
                 code::DUPLICATE_OBJECT,
@@ -176,12 +206,14 @@ impl Editor<'_> {
     }
 
     fn configure_role(&mut self, mut role: Role, options: &[ast::Node]) -> Result<()> {
+        check_not_reserved(&role.name)?;
         for option in options {
             let option = unpack!(option, DefElem)?;
             match (option.defname.as_str(), &option.arg) {
                 ("superuser", _) => role.superuser = boolean_option(option)?,
                 ("createdb", _) => role.creates_databases = boolean_option(option)?,
                 ("canlogin", _) => role.login = boolean_option(option)?,
+                ("connectionlimit", _) => role.connection_limit = parse_connection_limit(option)?,
                 ("password", None) => role.verifier = None,
                 ("password", Some(password)) => role.verifier = self.verifier(&literal_text(password)?)?,
                 ("addroleto", Some(groups)) if self.catalog.get(role.oid).is_none() => {
@@ -215,16 +247,11 @@ impl Editor<'_> {
                 continue;
             }
             let oid = self.role_named(name)?;
-            let mut held = self
-                .catalog
-                .role(oid)
-                .into_iter()
-                .flat_map(|role| role.owns.iter().chain(role.grants.keys()));
-            if oid == FOUNDER || oid == self.actor().0 || held.any(|&object| self.catalog.exists(object)) {
+            let is_in_use = oid == self.actor().0 || oid == self.context.login;
+            if oid == FOUNDER || check_not_reserved(name).is_err() || is_in_use || self.is_depended_on(oid) {
                 let message = format!("role \"{name}\" cannot be dropped because some objects depend on it");
                 return Err(Error::new(code::DEPENDENT_OBJECTS_STILL_EXIST, message));
             }
-            std::mem::drop(held);
             self.catalog.remove(oid);
             let members: Vec<_> = self.catalog.roles().map(|role| role.oid).collect();
             members
@@ -232,6 +259,20 @@ impl Editor<'_> {
                 .for_each(|member| self.edit_role(member, |role| _ = role.member_of.remove(&oid)));
         }
         Ok("DROP ROLE")
+    }
+
+    /// Whether a role owns anything, or is named in any privilege.
+    fn is_depended_on(&self, oid: Oid) -> bool {
+        let catalog = &self.catalog;
+        let mut held =
+            catalog.role(oid).into_iter().flat_map(|role| role.owns.iter().chain(role.grants.keys()));
+        let mut defaults =
+            catalog.roles().flat_map(|role| role.default_grants.keys().map(|it| (role.oid, it)));
+        held.any(|&object| catalog.exists(object))
+            || defaults.any(|(creator, grant)| {
+                let place = if grant.schema == EVERYWHERE { grant.database } else { grant.schema };
+                [creator, grant.grantee].contains(&oid) && catalog.exists(place)
+            })
     }
 
     pub(super) fn grant_roles(&mut self, grant: &ast::GrantRoleStmt) -> Result<&'static str> {
@@ -259,35 +300,19 @@ impl Editor<'_> {
     }
 
     pub(super) fn grant(&mut self, grant: &ast::GrantStmt) -> Result<&'static str> {
-        refuse([(grant.grant_option || grant.grantor.is_some(), "passing a privilege on")])?;
-        let ((actor, before), mut named) = (self.actor(), None);
-        for privilege in &grant.privileges {
-            let privilege = unpack!(privilege, AccessPriv)?;
-            refuse([(!privilege.cols.is_empty(), "a privilege on a column")])?;
-            named = Some(named.unwrap_or(Privileges::NONE) | Privileges::named(&privilege.priv_name)?);
-        }
+        let (actor, before) = self.actor();
         for object in self.grant_targets(grant)? {
             before.require_ownership(actor, &object)?;
-            let privileges = named.unwrap_or(Privileges::on(&object));
-            if !Privileges::on(&object).contains(privileges) {
-                return Err(Error::new(
-                    code::INVALID_GRANT_OPERATION,
-                    format!("invalid privilege type for {}", object.kind()),
-                ));
-            }
+            let privileges = named_privileges(grant, Privileges::on(&object), object.kind())?;
             for grantee in self.role_oids(&grant.grantees)? {
-                self.edit_role(grantee, |role| {
-                    let held = role.grants.entry(object.oid()).or_default();
-                    *held = if grant.is_grant { *held | privileges } else { held.without(privileges) };
-                    role.grants.retain(|_, held| *held != Privileges::NONE);
-                });
+                self.edit_role(grantee, |role| apply(grant, privileges, &mut role.grants, object.oid()));
             }
         }
         Ok(if grant.is_grant { "GRANT" } else { "REVOKE" })
     }
 
     fn grant_targets(&self, grant: &ast::GrantStmt) -> Result<Vec<Object>> {
-        use ast::ObjectType::{ObjectSchema, ObjectSequence, ObjectTable};
+        use ast::ObjectType::{ObjectDatabase, ObjectSchema, ObjectSequence, ObjectTable};
         let (kind, mut targets) = (grant.objtype(), Vec::new());
         for target in &grant.objects {
             match (kind, required(&target.node)?) {
@@ -297,6 +322,7 @@ impl Editor<'_> {
                         .filter(|object| object.identity().2 == relation.relname);
                     targets.push(found.ok_or_else(|| missing(kind, Name::of(relation)))?.clone());
                 }
+                (ObjectDatabase, Syntax::String(name)) => targets.push(self.own_database(&name.sval)?.into()),
                 (ObjectSchema | ObjectTable | ObjectSequence, Syntax::String(name)) => {
                     let schema = self.catalog.schema_oid(&name.sval)?;
                     let is_meant = |object: &&Object| match object {
@@ -311,13 +337,38 @@ impl Editor<'_> {
                 }
                 _ => {
                     return Err(Error::unsupported(
-                        "a privilege on anything but a table, view, sequence or schema",
+                        "a privilege on anything but a table, view, sequence, schema or database",
                     ));
                 }
             }
         }
         Ok(targets)
     }
+}
+
+/// What a GRANT or REVOKE names, out of `all` that can be held on this `kind` of object.
+pub fn named_privileges(grant: &ast::GrantStmt, all: Privileges, kind: &str) -> Result<Privileges> {
+    refuse([(grant.grant_option || grant.grantor.is_some(), "passing a privilege on")])?;
+    let mut named = if grant.privileges.is_empty() { all } else { Privileges::NONE };
+    for privilege in &grant.privileges {
+        let privilege = unpack!(privilege, AccessPriv)?;
+        refuse([(!privilege.cols.is_empty(), "a privilege on a column")])?;
+        named = named | Privileges::named(&privilege.priv_name)?;
+    }
+    let invalid = || Error::new(code::INVALID_GRANT_OPERATION, format!("invalid privilege type for {kind}"));
+    all.contains(named).then_some(named).ok_or_else(invalid)
+}
+
+/// Applies a GRANT or REVOKE to one entry of a role's privileges, and keeps no empty entry.
+pub fn apply<K: Ord>(grant: &ast::GrantStmt, named: Privileges, held: &mut BTreeMap<K, Privileges>, key: K) {
+    let entry = held.entry(key).or_default();
+    *entry = if grant.is_grant { *entry | named } else { entry.without(named) };
+    held.retain(|_, privileges| *privileges != Privileges::NONE);
+}
+
+fn check_not_reserved(role: &str) -> Result<()> {
+    let reserved = || Error::new(code::RESERVED_NAME, format!("role name \"{role}\" is reserved"));
+    if role.starts_with("pg_") { Err(reserved()) } else { Ok(()) }
 }
 
 /// Whether all that differs is where the rows are kept, as after TRUNCATE.

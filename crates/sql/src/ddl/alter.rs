@@ -48,7 +48,7 @@ impl Editor<'_> {
                 alter.objtype() != ast::ObjectType::ObjectTable,
                 "this change of an index, view or sequence",
             )])?;
-            let mut table = self.table(relation)?;
+            let mut table = self.own_table(relation)?;
             self.online = is_alone
                 && alter.cmds.len() == 1
                 && matches!(

@@ -24,7 +24,7 @@ impl Editor<'_> {
             return Err(Error::unsupported(format_args!("an index using {}", create.access_method)));
         }
         check_storage_options(&create.options)?;
-        let mut table = self.table(required(&create.relation)?)?;
+        let mut table = self.own_table(required(&create.relation)?)?;
         let (mut keys, mut labels) = (Vec::new(), Vec::new());
         for element in &create.index_params {
             let element = unpack!(element, IndexElem)?;

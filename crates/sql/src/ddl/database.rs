@@ -6,7 +6,7 @@ use super::{Editor, require_alone};
 use crate::catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Privileges, Schema, denied};
 use crate::catalog_store;
 use crate::failure::Outcome;
-use crate::parse::{ast, text_option, unpack};
+use crate::parse::{ast, literal_text, text_option, unpack};
 
 impl Editor<'_> {
     pub(super) fn create_database(
@@ -19,11 +19,13 @@ impl Editor<'_> {
         if !before.role(owner).is_some_and(|role| role.superuser || role.creates_databases) {
             return Err(denied("permission denied to create database").into());
         }
+        let mut connection_limit = None;
         for option in &create.options {
             let option = unpack!(option, DefElem)?;
             match option.defname.as_str() {
                 _ if option.arg.is_none() => {}
                 "owner" => owner = self.new_owner(&role_spec(text_option(option)?))?,
+                "connection_limit" => connection_limit = parse_connection_limit(option)?,
                 name => check_option(name, &text_option(option)?)?,
             }
         }
@@ -34,13 +36,35 @@ impl Editor<'_> {
             );
         }
         let (oid, public) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
-        self.catalog.put(Database { oid, name });
+        self.catalog.put(Database { oid, name, connection_limit, defaults: Vec::new() });
         [oid, public].into_iter().for_each(|object| self.give(object, owner));
-        self.edit_role(EVERYONE, |role| _ = role.grants.insert(public, Privileges::USAGE));
+        self.edit_role(EVERYONE, |role| {
+            role.grants.extend([(oid, Privileges::OPEN_DATABASE), (public, Privileges::USAGE)])
+        });
         let mut contents = Catalog::empty(oid);
         contents.put(Schema::public(public, oid));
         catalog_store::save_objects(&contents, &Catalog::empty(oid), self.transaction)?;
         Ok("CREATE DATABASE")
+    }
+
+    /// A copy to edit, and then to put back. Only its owner may.
+    pub(super) fn own_database(&self, name: &str) -> Result<Database> {
+        let oid = self.catalog.database_oid(name)?;
+        self.require_own(oid)?;
+        Ok(self.catalog.database_by_oid(oid).expect("the name led to it").clone())
+    }
+
+    pub(super) fn alter_database(&mut self, alter: &ast::AlterDatabaseStmt) -> Result<&'static str> {
+        let mut database = self.own_database(&alter.dbname)?;
+        for option in &alter.options {
+            let option = unpack!(option, DefElem)?;
+            match option.defname.as_str() {
+                "connection_limit" => database.connection_limit = parse_connection_limit(option)?,
+                name => return Err(Error::unsupported(format_args!("the database option {name}"))),
+            }
+        }
+        self.catalog.put(database);
+        Ok("ALTER DATABASE")
     }
 
     /// Nobody knows which sessions are in it, so this is always WITH (FORCE): their next transaction fails.
@@ -75,6 +99,16 @@ impl Editor<'_> {
     }
 }
 
+/// `CONNECTION LIMIT -1` means that there is none.
+pub fn parse_connection_limit(option: &ast::DefElem) -> Result<Option<u32>> {
+    let Some(limit) = option.arg.as_deref().map(literal_text).transpose()?.filter(|limit| limit != "-1")
+    else {
+        return Ok(None);
+    };
+    let invalid = |_| Error::new(code::INVALID_PARAMETER_VALUE, format!("invalid connection limit: {limit}"));
+    limit.parse().map(Some).map_err(invalid)
+}
+
 fn role_spec(rolename: String) -> ast::RoleSpec {
     ast::RoleSpec { roletype: ast::RoleSpecType::RolespecCstring.into(), rolename, location: -1 }
 }
@@ -87,7 +121,6 @@ fn check_option(name: &str, value: &str) -> Result<()> {
         | ("locale_provider", "libc")
         | ("template", "template0" | "template1")
         | ("tablespace", "pg_default")
-        | ("connection_limit", "-1")
         | ("strategy", _) => Ok(()),
         _ => Err(Error::unsupported(format_args!("a database with {name} = {value}"))),
     }

@@ -41,9 +41,11 @@ fn depended_on(cascade: bool, what: &str, dependant: &str) -> Result<()> {
 
 impl Editor<'_> {
     /// The object of this kind, or for an index its table. `None` if nothing has the name.
+    /// Whatever a statement is about to do with it, only its owner may.
     pub(super) fn object(&self, kind: ast::ObjectType, name: Name) -> Result<Option<Object>> {
         use ast::ObjectType::*;
         let found = if kind == ObjectSchema { self.catalog.named(0, name.name) } else { self.find(name) };
+        found.iter().try_for_each(|found| self.require_own(found.oid()))?;
         let is_index = found.is_some_and(|found| found.identity().2 != name.name);
         match (kind, found) {
             (ObjectSchema | ObjectTable | ObjectIndex | ObjectView | ObjectSequence | ObjectType, None) => {

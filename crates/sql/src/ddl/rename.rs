@@ -28,7 +28,10 @@ impl Editor<'_> {
     /// ALTER TABLE may name any kind of relation.
     fn subject(&self, kind: ast::ObjectType, name: Name) -> Result<Object> {
         match kind {
-            ast::ObjectType::ObjectTable => self.find(name).cloned().ok_or_else(|| undefined_relation(name)),
+            ast::ObjectType::ObjectTable => {
+                let object = self.find(name).ok_or_else(|| undefined_relation(name))?;
+                self.require_own(object.oid()).map(|()| object.clone())
+            }
             _ => self.object(kind, name)?.ok_or_else(|| missing(kind, name)),
         }
     }
@@ -44,10 +47,10 @@ impl Editor<'_> {
             ast::ObjectType::ObjectDatabase => return Err(Error::unsupported("renaming a database")),
             _ if self.is_absent(name, rename.missing_ok) => {}
             ast::ObjectType::ObjectColumn => {
-                self.rename_column(self.table(required(&rename.relation)?)?, &rename.subname, new)?
+                self.rename_column(self.own_table(required(&rename.relation)?)?, &rename.subname, new)?
             }
             ast::ObjectType::ObjectTabconstraint => {
-                let table = self.table(required(&rename.relation)?)?;
+                let table = self.own_table(required(&rename.relation)?)?;
                 self.rename_part(constraint_oid(&table, &rename.subname)?, table, new)?;
             }
             _ => match &self.subject(kind, name)? {

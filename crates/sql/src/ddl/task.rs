@@ -129,7 +129,7 @@ impl Task {
         let concluded = concluded.await;
         context.engine.untidy.raise();
         // The first transaction has committed, so the statement must not be run again.
-        done.and(concluded).map_err(|failure| Failure::Sql(failure.into_error(&context.catalog(), context)))
+        done.and(concluded).map_err(|failure| Failure::Sql(failure.into_error(context)))
     }
 
     async fn batch(

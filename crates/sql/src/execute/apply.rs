@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use datum::{Environment, Error, Result, Value, code};
+use datum::{Error, Result, Value, code};
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId};
 use transaction::{Addition, LockMode, Transaction, Wait};
@@ -14,7 +14,7 @@ use transaction::{Addition, LockMode, Transaction, Wait};
 use super::{foreign, pace};
 use crate::catalog::{IndexKind, KeySource};
 use crate::context::Context;
-use crate::failure::{Outcome, show};
+use crate::failure::{Outcome, show, with_values};
 use crate::plan::{Entry, Layout};
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
@@ -31,17 +31,16 @@ pub enum Change {
 }
 
 /// Computes a new row's generated columns, and tests it against NOT NULL and CHECK.
-pub fn complete_row(layout: &Layout, row: &mut [Value], environment: &dyn Environment) -> Result<()> {
+pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Result<()> {
     for (place, value) in &layout.generated {
-        row[*place] = value.compute(row, environment)?;
+        row[*place] = value.compute(row, context)?;
     }
     let table = &layout.table;
     let failing = |code, message: String| {
         let values: Vec<_> =
-            table.visible().map(|(place, column)| show(&row[place], column.ty, environment)).collect();
-        Error::new(code, message)
-            .with_detail(format!("Failing row contains ({}).", values.join(", ")))
-            .with_table(&table.name)
+            table.visible().map(|(place, column)| show(&row[place], column.ty, context)).collect();
+        let error = Error::new(code, message).with_table(&table.name);
+        with_values(error, table, context, || format!("Failing row contains ({}).", values.join(", ")))
     };
     if let Some((column, _)) =
         table.columns.iter().zip(&*row).find(|(column, value)| column.not_null && value.is_null())
@@ -53,7 +52,7 @@ pub fn complete_row(layout: &Layout, row: &mut [Value], environment: &dyn Enviro
         return Err(failing(code::NOT_NULL_VIOLATION, message).with_column(&column.name));
     }
     for (test, check) in layout.checks.iter().zip(&table.checks) {
-        if matches!(test.compute(row, environment)?, Value::Bool(false)) {
+        if matches!(test.compute(row, context)?, Value::Bool(false)) {
             let message = format!(
                 "new row for relation \"{}\" violates check constraint \"{}\"",
                 table.name, check.name
@@ -173,12 +172,7 @@ async fn is_own(transaction: &Transaction, entry: &Entry, row_key: &Key) -> Outc
     Ok(stored.is_none_or(|stored| stored == Layout::encode_entry(row_key)))
 }
 
-pub fn unique_violation(
-    layout: &Layout,
-    index: usize,
-    row: &[Value],
-    environment: &dyn Environment,
-) -> Error {
+pub fn unique_violation(layout: &Layout, index: usize, row: &[Value], context: &Context) -> Error {
     let (table, definition) = (&layout.table, &layout.table.indexes[index]);
     let name = |source: &KeySource| match source {
         KeySource::Column(place) => datum::quote_identifier(&table.columns[*place].name),
@@ -186,14 +180,12 @@ pub fn unique_violation(
     };
     let names: Vec<_> = definition.keys.iter().map(|key| name(&key.source)).collect();
     let keys = layout.indexes[index].keys.iter();
-    let values: Vec<_> = keys
-        .map(|key| show(&key.compute(row, environment).unwrap_or_default(), key.ty, environment))
-        .collect();
-    Error::new(
-        code::UNIQUE_VIOLATION,
-        format!("duplicate key value violates unique constraint \"{}\"", definition.name),
-    )
-    .with_detail(format!("Key ({})=({}) already exists.", names.join(", "), values.join(", ")))
-    .with_table(&table.name)
-    .with_constraint(&definition.name)
+    let values: Vec<_> =
+        keys.map(|key| show(&key.compute(row, context).unwrap_or_default(), key.ty, context)).collect();
+    let message = format!("duplicate key value violates unique constraint \"{}\"", definition.name);
+    let error =
+        Error::new(code::UNIQUE_VIOLATION, message).with_table(&table.name).with_constraint(&definition.name);
+    with_values(error, table, context, || {
+        format!("Key ({})=({}) already exists.", names.join(", "), values.join(", "))
+    })
 }

@@ -15,7 +15,7 @@ use transaction::{Reading, Transaction};
 use super::Execution;
 use super::apply::{Change, Changes, complete_row, write};
 use crate::bind::Binder;
-use crate::catalog::{Catalog, ForeignKey, ReferentialAction, Table};
+use crate::catalog::{Catalog, ForeignKey, Privileges, ReferentialAction, Table};
 use crate::context::{Context, Obligation, Side};
 use crate::expression::{Comparison, Expr, Op};
 use crate::failure::{Outcome, show};
@@ -275,8 +275,11 @@ fn violation(
         .zip(values)
         .map(|(&place, value)| show(value, table.columns[place].ty, context))
         .collect();
-    let (shown, constraint) = (format!("Key ({})=({})", names.join(", "), values.join(", ")), &key.name);
-    let (child, parent) = (&child.name, &parent.name);
+    let shown = match context.may(Privileges::SELECT, table.oid) {
+        true => format!("Key ({})=({})", names.join(", "), values.join(", ")),
+        false => "Key".to_owned(),
+    };
+    let (child, parent, constraint) = (&child.name, &parent.name, &key.name);
     let (message, detail) = match side {
         Side::Child => (
             format!("insert or update on table \"{child}\" violates foreign key constraint \"{constraint}\""),

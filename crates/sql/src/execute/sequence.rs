@@ -34,15 +34,10 @@ pub(super) async fn call(
     let undefined = |what: String| {
         Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, what + " is not yet defined in this session")
     };
-    let Some(oid) = arguments.first().map(|oid| oid.int() as u32) else {
-        return Ok(context
-            .sequence_values
-            .borrow()
-            .last()
-            .ok_or_else(|| undefined("lastval".into()))?
-            .1
-            .into());
-    };
+    let last_used = || context.sequence_values.borrow().last().map(|known| known.0);
+    let oid = arguments.first().map(|oid| oid.int() as u32).or_else(last_used);
+    let oid = oid.filter(|&oid| effect != Effect::LastValue || context.catalog().exists(oid));
+    let oid = oid.ok_or_else(|| undefined("lastval".into()))?;
     let Some(Object::Sequence(sequence)) = context.catalog().get(oid).cloned() else {
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
@@ -188,11 +183,13 @@ fn write(transaction: &Transaction, sequence: &Sequence, position: Position) -> 
 /// Whoever may insert into a table may draw from its own sequences.
 fn authorize(context: &Context, effect: Effect, sequence: &Sequence) -> datum::Result<()> {
     let catalog = context.catalog();
-    let require = |privileges, object| catalog.require(context.role(&catalog), privileges, object);
+    let require = |privileges, object| context.require(&catalog, context.role(), privileges, object);
     match effect {
         Effect::SetValue => require(Privileges::UPDATE, sequence.oid),
         Effect::SequenceState => Ok(()),
         _ if sequence.owner.is_some_and(|(table, _)| require(Privileges::INSERT, table).is_ok()) => Ok(()),
-        _ => require(Privileges::USAGE, sequence.oid),
+        _ if require(Privileges::USAGE, sequence.oid).is_ok() => Ok(()),
+        Effect::NextValue => require(Privileges::UPDATE, sequence.oid),
+        _ => require(Privileges::SELECT, sequence.oid),
     }
 }

@@ -185,7 +185,7 @@ impl Session {
             match rest.take(most, &mut count, program.columns.as_deref(), sink, context).await {
                 // What a row did cannot be done again.
                 Err(failure) if failure.is_rerun() && count > 0 => {
-                    return Err(failure.into_error(&context.catalog(), &**context).into());
+                    return Err(failure.into_error(context).into());
                 }
                 taken => taken?,
             }

@@ -44,8 +44,12 @@ impl Session {
                 transaction.stop_tracking();
             }
             self.read_catalog().await?;
+            self.context.rights.start_at(transaction.schema_version().await?);
             self.context.has_snapshot.set(true);
             self.preparation = None;
+        }
+        if let Some(open) = self.open.as_ref().filter(|_| self.context.has_stale_rights()) {
+            Box::pin(self.context.review_rights(open.before.catalog.clone())).await?;
         }
         Ok(transaction)
     }

@@ -32,7 +32,7 @@ struct CachedPlan {
     catalog: Weak<Catalog>,
     settings: Rc<str>,
     /// A plan is also a permission, and a role may be dropped and its name reused.
-    login: Option<u32>,
+    role: u32,
     declared: Vec<Type>,
     program: Rc<Program>,
 }
@@ -80,7 +80,8 @@ impl Statement {
             plan.catalog.as_ptr() == Rc::as_ptr(catalog)
                 && (plan.program.parameters == parameters || plan.declared == parameters)
                 && plan.settings == *settings
-                && plan.login == context.login.get()
+                && plan.role == context.role()
+                && !context.rights.are_reduced()
         };
         self.plans.borrow().iter().rfind(fits).map(|plan| plan.program.clone())
     }
@@ -102,6 +103,9 @@ impl Statement {
             return Ok(program);
         }
         let program = Rc::new(bind::compile(self.query().unwrap_or(&self.syntax), parameters, context)?);
+        if context.rights.are_reduced() {
+            return Ok(program);
+        }
         let mut plans = self.plans.borrow_mut();
         if plans.len() == PLANS_PER_STATEMENT {
             plans.remove(0);
@@ -109,7 +113,7 @@ impl Statement {
         plans.push(CachedPlan {
             catalog: Rc::downgrade(&catalog),
             settings: context.settings().for_plans.clone(),
-            login: context.login.get(),
+            role: context.role(),
             declared: parameters.to_vec(),
             program: program.clone(),
         });

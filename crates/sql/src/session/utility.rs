@@ -10,6 +10,7 @@ use super::sink::Sink;
 use super::statement::Statement;
 use super::{Call, Portal, Prepared, Session, Status};
 use crate::bind::Binder;
+use crate::context::Context;
 use crate::execute::{self, Execution};
 use crate::failure::Outcome;
 use crate::parse::{Syntax, ast, literal_text, malformed, refuse, required, syntax_error, unpack};
@@ -163,29 +164,22 @@ impl Session {
     async fn set(&mut self, set: &ast::VariableSetStmt) -> Outcome<&'static str> {
         use ast::VariableSetKind::*;
         match (set.kind(), set.name.as_str()) {
-            (VarSetValue, "timezone")
-                if let [ast::Node { node: Some(Syntax::TypeCast(cast)) }] = &set.args[..] =>
-            {
-                // Only INTERVAL '2' HOUR takes a bare number for hours.
-                let text = literal_text(required(&cast.arg)?)?;
-                let has_fields = !required(&cast.type_name)?.typmods.is_empty();
-                refuse([(has_fields && !text.contains(':'), "restricting the fields of an interval")])?;
-                let hours = text.parse::<datum::Interval>()?.span() as f64 / datum::calendar::HOUR as f64;
-                self.context.set("timezone", Some(&hours.to_string()), set.is_local)?;
+            (VarSetValue | VarSetDefault | VarReset, name) if Context::is_identity(name) => {
+                let value = (set.kind() == VarSetValue).then(|| settings::written_value(set)).transpose()?;
+                // It takes no snapshot, so that SET TRANSACTION may follow.
+                let catalog = if self.context.has_snapshot.get() {
+                    self.load_catalog().await?;
+                    self.context.catalog()
+                } else {
+                    self.fresh_catalog().await?
+                };
+                self.context.set_identity(name, value.as_deref(), set.is_local, &catalog)?;
             }
             (VarSetValue, name) => {
-                let quoted = |value: String| {
-                    if name == "search_path" { datum::quote_identifier(&value) } else { value }
-                };
-                let values = set
-                    .args
-                    .iter()
-                    .map(|value| literal_text(value).map(quoted))
-                    .collect::<Result<Vec<_>>>()?;
-                self.context.set(name, Some(&values.join(", ")), set.is_local)?;
+                self.context.set(name, Some(&settings::written_value(set)?), set.is_local)?
             }
             (VarSetDefault | VarReset, name) => self.context.set(name, None, set.is_local)?,
-            (VarResetAll, _) => self.reset_settings(),
+            (VarResetAll, _) => self.reset_settings()?,
             (VarSetMulti, "TRANSACTION") => self.set_characteristics("", &set.args)?,
             (VarSetMulti, "SESSION CHARACTERISTICS") => self.set_characteristics("default_", &set.args)?,
             (VarSetMulti, "TRANSACTION SNAPSHOT") => {
@@ -203,7 +197,20 @@ impl Session {
         Ok(if matches!(set.kind(), VarReset | VarResetAll) { "RESET" } else { "SET" })
     }
 
-    pub(super) fn reset_settings(&self) {
+    /// RESET ALL leaves the session who it is.
+    fn reset_settings(&self) -> Result<()> {
+        let state = &mut *self.context.state.borrow_mut();
+        for settings in [&mut state.settings, &mut state.lasting_settings] {
+            let old = std::mem::replace(settings, self.context.initial_settings.clone());
+            if old.identity != settings.identity || old.role() != settings.role() {
+                let is_superuser = old.get("is_superuser")? == "on";
+                Rc::make_mut(settings).assume(old.identity, old.session_user(), old.role(), is_superuser)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn reset_settings_and_identity(&self) {
         let (mut state, initial) = (self.context.state.borrow_mut(), &self.context.initial_settings);
         (state.settings, state.lasting_settings) = (initial.clone(), initial.clone());
     }
@@ -217,7 +224,7 @@ impl Session {
                 ));
             }
             ast::DiscardMode::DiscardAll => {
-                self.reset_settings();
+                self.reset_settings_and_identity();
                 self.prepared.clear();
                 self.portals.clear();
                 self.context.sequence_values.take();

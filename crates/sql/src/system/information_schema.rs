@@ -36,12 +36,12 @@ impl Sight<'_> {
     }
 
     fn owns(&self, object: Oid) -> bool {
-        self.catalog.acts_as(self.context.role(&self.catalog), self.catalog.owner(object))
+        self.catalog.acts_as(self.context.role(), self.catalog.owner(object))
     }
 
     /// Whether the role has any right to an object, other than `these`.
     fn may_use(&self, object: Oid, these: Privileges) -> bool {
-        !these.contains(self.catalog.privileges(self.context.role(&self.catalog), object))
+        !these.contains(self.catalog.privileges(self.context.role(), object))
     }
 
     /// The standard counts NOT NULL as a check.
@@ -117,7 +117,7 @@ impl Sight<'_> {
                     self.catalog.roles().filter_map(|role| Some((role.oid, *role.grants.get(&oid)?)));
                 let owned = self.catalog.get(oid).map(|object| (owner, Privileges::on(object)));
                 for (role, held) in owned.into_iter().chain(granted.filter(|grant| grant.0 != owner)) {
-                    let actor = self.context.role(&self.catalog);
+                    let actor = self.context.role();
                     for (_, privilege) in
                         held.each().filter(|_| self.owns(oid) || self.catalog.acts_as(actor, role))
                     {

@@ -5,7 +5,7 @@ use datum::{Error, NO_MODIFIER, Result, Type, Value, code};
 use super::outline::Relation;
 use super::pg_catalog::PG_CLASS;
 use super::{Sight, relation_oid};
-use crate::catalog::{Object, Oid, Privileges};
+use crate::catalog::{EVERYONE, Object, Oid, Privileges};
 
 impl Sight<'_> {
     /// A question about an oid that names nothing is answered with NULL.
@@ -15,7 +15,8 @@ impl Sight<'_> {
         Ok(match function {
             "version" => format!("PostgreSQL {}", self.context.show("server_version")?).into(),
             "current_database" => self.context.database_name.as_str().into(),
-            "current_user" | "session_user" => self.context.user.as_str().into(),
+            "current_user" => self.context.settings().current_user().into(),
+            "session_user" => self.context.settings().session_user().into(),
             "current_schema" => self.searched_schemas().next().into(),
             "current_schemas" => arguments[0]
                 .bool()
@@ -148,6 +149,10 @@ impl Sight<'_> {
             "r" => Privileges::ON_TABLES,
             "s" => Privileges::ON_SEQUENCES,
             "n" => Privileges::ON_SCHEMAS,
+            "d" => {
+                let items = [(EVERYONE, Privileges::OPEN_DATABASE), (owner, Privileges::ON_DATABASES)];
+                return items.into_iter().map(|(role, held)| self.access_item(role, held, owner)).collect();
+            }
             _ => return Vec::<Value>::new().into(),
         };
         Value::from_iter([self.access_item(owner, held, owner)])

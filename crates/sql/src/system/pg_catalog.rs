@@ -49,6 +49,8 @@ impl Sight<'_> {
             "pg_class" => self.relations().for_each(|relation| self.pg_class(relation, rows)),
             "pg_constraint" => self.pg_constraint(rows),
             "pg_database" => self.pg_database(rows),
+            "pg_db_role_setting" => self.pg_db_role_setting(rows),
+            "pg_default_acl" => self.pg_default_acl(rows),
             "pg_depend" => self.pg_depend(rows),
             "pg_enum" => self.pg_enum(rows),
             "pg_index" => self.indexes().for_each(|(table, index)| pg_index(table, index, rows)),
@@ -225,14 +227,6 @@ impl Sight<'_> {
             .collect()
     }
 
-    fn pg_database(&self, rows: &mut Rows) {
-        for database in self.catalog.objects().filter(|object| matches!(object, Object::Database(_))) {
-            let (oid, _, name) = database.identity();
-            let name = if oid == self.context.database { &self.context.database_name } else { name };
-            row!(rows; oid: oid, datname: name, datdba: self.catalog.owner(oid));
-        }
-    }
-
     fn pg_enum(&self, rows: &mut Rows) {
         let labels = self
             .enums()
@@ -260,50 +254,6 @@ impl Sight<'_> {
             Category::Pseudo | Category::Unknown => row!(rows + typtype: "p"),
             _ => {}
         }
-    }
-
-    fn roles(&self, rows: &mut Rows) {
-        for role in self.catalog.roles().filter(|role| role.oid != EVERYONE) {
-            let name = self.role_name(role.oid);
-            match rows.table.name {
-                "pg_roles" => {
-                    row!(rows; oid: role.oid, rolname: name, rolsuper: role.superuser, rolcanlogin: role.login,
-                        rolcreatedb: role.creates_databases)
-                }
-                "pg_user" if role.login => {
-                    row!(rows; usesysid: role.oid, usename: name, usesuper: role.superuser, usecreatedb: role.creates_databases)
-                }
-                "pg_user" => {}
-                _ => role
-                    .member_of
-                    .iter()
-                    .for_each(|&group| row!(rows; roleid: group, member: role.oid, grantor: FOUNDER)),
-            }
-        }
-    }
-
-    /// An object's `aclitem[]`, or NULL if nothing on it has been granted.
-    fn access_list(&self, oid: Oid) -> Value {
-        let Some(object) = self.catalog.get(oid) else { return Value::Null };
-        let owner = self.catalog.owner(oid);
-        let granted = self
-            .catalog
-            .roles()
-            .filter(|role| role.oid != owner)
-            .filter_map(|role| Some((role.oid, *role.grants.get(&oid)?)));
-        let all: Vec<_> = [(owner, Privileges::on(object))].into_iter().chain(granted).collect();
-        if all.len() > 1 {
-            all.into_iter().map(|(role, held)| self.access_item(role, held, owner)).collect()
-        } else {
-            Value::Null
-        }
-    }
-
-    pub(super) fn access_item(&self, role: Oid, held: Privileges, owner: Oid) -> String {
-        let name =
-            |oid| self.role_name(oid).filter(|_| oid != EVERYONE).map(|name| datum::quote_identifier(&name));
-        let letters: String = held.each().map(|(letter, _)| letter).collect();
-        format!("{}={letters}/{}", name(role).unwrap_or_default(), name(owner).unwrap_or_default())
     }
 
     fn summary(&self, relation: Relation, rows: &mut Rows) {

@@ -46,7 +46,7 @@ impl Sight<'_> {
         let length = if function == "has_column_privilege" { 3 } else { 2 };
         let (role, question) = arguments.split_at(arguments.len() - length);
         let role = match role {
-            [] => self.context.role(&self.catalog),
+            [] => self.context.role(),
             [Value::Text(name)] if name == "public" && function != "pg_has_role" => EVERYONE,
             _ => self.oid_of_exact_name(Type::REGROLE, &role[0])?,
         };
@@ -100,15 +100,12 @@ impl Sight<'_> {
         self.holds_any(role, oid, held_by_all, &wanted).map(Some)
     }
 
-    /// Anybody may connect, and the owner may do all else.
     fn has_on_database(&self, role: Oid, database: &Value, list: &Value) -> Result<Option<bool>> {
         let oid = match database {
             Value::Int(oid) => *oid as Oid,
             name => self.catalog.database_oid(name.text())?,
         };
-        let is_owner = self.catalog.acts_as(role, self.catalog.owner(oid));
-        let has = |wanted: &Wanted| is_owner || wanted.word != "CREATE" && !wanted.is_to_grant;
-        let has_any = wanted(list, OF_DATABASES)?.iter().any(has);
+        let has_any = self.holds_any(role, oid, Privileges::NONE, &wanted(list, OF_DATABASES)?)?;
         Ok(self.catalog.exists(oid).then_some(has_any))
     }
 

@@ -154,7 +154,7 @@ impl World {
         let engine = Engine::new(self.cluster.add_gateway(), Rc::new(host));
         let startup = [("user".into(), user.into()), ("database".into(), database.into())];
         let mut session = Session::new(engine.clone(), 1, &startup)?;
-        self.cluster.block_on(session.enter_database())?;
+        self.cluster.block_on(session.enter_database(&startup))?;
         Ok(Connection { session, engine, clock: self.cluster.clock() })
     }
 
