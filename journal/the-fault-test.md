@@ -136,7 +136,7 @@ On 7614e4e `scale` [failed in two more ways](scaling-in-steps.md), each time in 
 10058534070019272183 and 14083896097592865851, and refused with 10236061678586336032. `verify` passed in all four. They were repeated on the fix,
 for 40 to 100 s longer, so that each would get past the fault at which it had failed. A seed fixes the order of the faults, but victims also depend on who leads.
 
-On 0a64f55, three transfers got 40P01, although transfers take their accounts in rising order. That breaks no promise, and we did not find out why.
+On 0a64f55, three transfers got 40P01, although transfers take their accounts in rising order. That breaks no promise. [The cycles were of our own making](three-failures-explained.md#deadlocks-between-transfers-that-lock-in-order).
 
 The short version in `make test` did find one: after every process was killed, a read could wait 2.6 to 3.6 s, in
 3 runs of 8. The wait for the catalog had not been counted against the limit (fixed in dd7e5b6).

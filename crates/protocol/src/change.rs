@@ -13,6 +13,9 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation<'a> {
     Put(&'a [u8]),
+    /// More of the row that the change just before this one began. A change is never divided, so a long
+    /// row travels as a `Put` and many of these, and no message or turn of a node grows with it.
+    Extend(&'a [u8]),
     Delete,
     /// Only ever made to a row that exists.
     Add(Delta<'a>),
@@ -20,6 +23,14 @@ pub enum Operation<'a> {
     Touch,
     /// Tells the key's subscribers that the attempt committed, and nothing else.
     Mark,
+}
+
+impl<'a> Operation<'a> {
+    /// The operations that put `row` in place, none of which carries more than `piece_bytes` of it.
+    pub fn put_in_pieces(row: &'a [u8], piece_bytes: usize) -> impl Iterator<Item = Operation<'a>> {
+        let (first, rest) = row.split_at(row.len().min(piece_bytes));
+        std::iter::once(Operation::Put(first)).chain(rest.chunks(piece_bytes).map(Operation::Extend))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +51,7 @@ impl<'a> Change<'a> {
             Operation::Add(delta) => (2, Some(delta.0)),
             Operation::Touch => (3, None),
             Operation::Mark => (4, None),
+            Operation::Extend(piece) => (5, Some(piece)),
         };
         out.push(tag);
         if let Some(payload) = payload {
@@ -59,6 +71,7 @@ impl<'a> Change<'a> {
             Some(2) => Operation::Add(Delta(take_bytes(input)?)),
             Some(3) => Operation::Touch,
             Some(4) => Operation::Mark,
+            Some(5) => Operation::Extend(take_bytes(input)?),
             _ => return Err(Malformed),
         };
         Ok(Change { key, attempt, operation })

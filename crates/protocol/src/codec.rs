@@ -7,10 +7,13 @@ use serde::de::DeserializeOwned;
 pub const FORMAT_VERSION: u16 = 3;
 
 /// Of the messages between nodes. It rises with any change to them, and peers of another are refused.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 
 /// The most that one transaction may write, as encoded.
 pub const MAX_WRITE_SET_BYTES: usize = 256 << 20;
+
+/// The longest row, as encoded. Storage writes and reads a row whole, while its other readers wait.
+pub const MAX_ROW_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed bytes")]

@@ -196,6 +196,9 @@ impl Shrinker {
                 worthwhile_lead: millis 0..=1,
             };
         }
+        *gateway = shrink! { self, gateway.clone();
+            row_piece_bytes: count 4..=64,
+        };
         settings
     }
 

@@ -33,7 +33,10 @@ pub async fn run(
     ])?;
     let format = Format::new(&copy.options)?;
     if copy.is_from {
-        return copy_in(context, transaction, copy, &format, client).await;
+        transaction.expect_writes();
+        let copied = copy_in(context, transaction, copy, &format, client).await;
+        transaction.end_statement();
+        return copied;
     }
     let (program, names) = match &copy.query {
         Some(query) => {

@@ -35,6 +35,13 @@ pub fn fold<'a>(
 ) -> Result<Outcome<'a>> {
     operations.into_iter().try_fold(Outcome::Unchanged, |outcome, operation| match operation {
         Operation::Put(row) => Ok(Outcome::Row(row.into())),
+        Operation::Extend(piece) => match outcome {
+            Outcome::Row(mut row) => {
+                row.to_mut().extend_from_slice(piece);
+                Ok(Outcome::Row(row))
+            }
+            _ => Err(Error::Failed(format!("a piece of the row at {:?} has no beginning", Key::from(key)))),
+        },
         Operation::Delete => Ok(Outcome::Deleted),
         Operation::Touch | Operation::Mark => Ok(outcome),
         Operation::Add(delta) => {

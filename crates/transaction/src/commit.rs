@@ -50,7 +50,7 @@ impl Transaction {
             let mut obstacle = Error::Unavailable("a journal");
             if let Some(lane) = &lane {
                 // The commit is right without it, and will find out for itself if a checker is gone.
-                _ = self.claim(&[lane], ClaimMode::Exclusive, Wait::Forever).await;
+                _ = self.claim(lane, ClaimMode::Exclusive, Wait::Forever).await;
             }
             let fate = self.attempt(validated, voids).await?;
             if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) =
@@ -68,7 +68,7 @@ impl Transaction {
                 Fate::Void => voids += 1,
                 Fate::Refused(Refusal::Changed(key)) if can_validate && self.only_adds_to(&key) => {
                     // The row was replaced. Its place in the queue keeps that from happening again.
-                    let changed = self.claim(&[&key], ClaimMode::Add, Wait::Forever).await?;
+                    let changed = self.claim(&key, ClaimMode::Add, Wait::Forever).await?;
                     let epoch = changed.ok_or(Error::Conflict(key.clone()))?.epoch;
                     self.refresh(key.clone(), epoch).await?;
                     (validated, must_validate, obstacle) = (true, true, Error::Conflict(key));
@@ -79,7 +79,8 @@ impl Transaction {
                     return Err(Error::changed(key));
                 }
                 Fate::Refused(Refusal::TooOld) if must_validate || !validated => {
-                    return Err(Error::SnapshotTooOld);
+                    self.reread_at_new_snapshot().await?;
+                    obstacle = Error::SnapshotTooOld;
                 }
                 // Snapshot isolation allows a stale read, at the price of exclusive deltas.
                 Fate::Refused(Refusal::Changed(_) | Refusal::TooOld) => validated = false,
@@ -128,7 +129,12 @@ impl Transaction {
             state.places.note_activity();
             let id = self.database.attempt_id();
             let footprints = state.footprints(&topology, validated);
-            let changes = state.changes(id, &footprints, self.database.receipt_key());
+            let changes = state.changes(
+                id,
+                &footprints,
+                self.database.receipt_key(),
+                self.database.config().row_piece_bytes,
+            );
             let asked: Vec<NodeId> = footprints.keys().copied().collect();
             let (transaction, generation) = (state.id, topology.generation);
             (
@@ -160,7 +166,7 @@ impl Transaction {
             return Err(Error::Conflict(key));
         }
         // If the row changed, the next attempt finds out whether that matters.
-        if self.claim(&[&key], mode, Wait::Forever).await?.is_some_and(|news| news.has_turn) {
+        if self.claim(&key, mode, Wait::Forever).await?.is_some_and(|news| news.has_turn) {
             self.state().places.hold(&key, mode);
         }
         Ok(())
@@ -225,7 +231,13 @@ impl State {
     }
 
     /// The write set, the receipt, and a mark for each checker that would not otherwise see it.
-    fn changes(&self, attempt: AttemptId, footprints: &BTreeMap<NodeId, Footprint>, receipt: Key) -> Changes {
+    fn changes(
+        &self,
+        attempt: AttemptId,
+        footprints: &BTreeMap<NodeId, Footprint>,
+        receipt: Key,
+        row_piece_bytes: usize,
+    ) -> Changes {
         let only_read =
             footprints.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
         let mut marks: Vec<&Key> = only_read
@@ -245,7 +257,12 @@ impl State {
                 builder.push(mark);
             }
             let operation = match write {
-                Write::Put(row) => Operation::Put(row),
+                Write::Put(row) => {
+                    for operation in Operation::put_in_pieces(row, row_piece_bytes) {
+                        builder.push(Change { key, attempt, operation });
+                    }
+                    continue;
+                }
                 Write::Delete => Operation::Delete,
                 Write::Touch => Operation::Touch,
                 Write::Add { counters, .. } => {

@@ -48,6 +48,8 @@ pub struct Config {
     pub commit_patience: Duration,
     /// A commit that writes more than this waits for a lane.
     pub large_commit_bytes: usize,
+    /// A longer row is sent to its journal in pieces of this size.
+    pub row_piece_bytes: usize,
     /// Must be well under the checkers' lease.
     pub renew_claims_every: Duration,
     /// A transaction that does nothing for this long loses its claims.
@@ -67,6 +69,7 @@ impl Default for Config {
             least_deadline: Duration::from_millis(40),
             commit_patience: Duration::from_secs(5),
             large_commit_bytes: 256 << 10,
+            row_piece_bytes: 128 << 10,
             renew_claims_every: Duration::from_millis(100),
             idle_claims_lapse_after: Duration::from_secs(5),
         }
@@ -105,6 +108,7 @@ struct Parts {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub refreshes: u64,
+    pub rereads: u64,
     window_waits: u64,
     /// Since they were last taken. Beyond [`MAX_CONTENDED_KEYS`], further keys go uncounted.
     contended: HashMap<Key, u64>,
@@ -377,6 +381,7 @@ impl Node for Database {
         let parts = self.parts();
         let own = [
             ("gateway_refreshes_total", parts.counters.refreshes),
+            ("gateway_rereads_total", parts.counters.rereads),
             ("gateway_checker_window_waits_total", parts.counters.window_waits),
             ("gateway_detours_total", parts.scout.detours_taken),
         ];

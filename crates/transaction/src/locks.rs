@@ -11,6 +11,7 @@ mod waiting;
 use crate::admission::window::Window;
 use crate::locks::positions::Ahead;
 use crate::locks::request::Inquiry;
+use crate::locks::waiting::Waited;
 use crate::state::buffer::Target;
 use crate::{Error, LockMode, Reading, Result, Transaction};
 use futures_util::future::try_join_all;
@@ -55,15 +56,36 @@ impl Transaction {
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         self.snapshot().await?;
         let topology = self.database.seated_topology().await?;
-        let wanted = self.state().places.still_to_claim(keys, mode.claim_mode());
-        for keys in by_seat(&wanted, &topology) {
-            if let Some(news) = self.claim(keys, mode.claim_mode(), wait).await? {
-                self.prepare_rerun(keys, mode.claim_mode(), news).await?;
-                return Err(Error::Rerun);
-            }
+        while let Some(awaited) = self.lock_in_key_order(keys, mode.claim_mode(), wait, &topology).await? {
+            // It waits for that row alone, so a cycle that remains is the client's own. To keep the row would
+            // put it out of order with others who lock these rows at once.
+            self.claim(&awaited, mode.claim_mode(), wait).await?;
+            self.leave_unwritten_among(&mut self.state(), keys);
         }
         keys.iter().for_each(|key| self.note_locked(key, mode));
         Ok(())
+    }
+
+    /// Returns the row that it was waiting for, if it had to give the others back.
+    async fn lock_in_key_order(
+        &self,
+        statement: &[Key],
+        mode: ClaimMode,
+        wait: Wait,
+        topology: &Topology,
+    ) -> Result<Option<Key>> {
+        let wanted = self.state().places.still_to_claim(statement, mode);
+        for keys in by_seat(&wanted, topology) {
+            match self.claim_among(keys, statement, mode, wait).await? {
+                Waited::Granted => {}
+                Waited::GaveWay(awaited) => return Ok(Some(awaited)),
+                Waited::Changed(news) => {
+                    self.prepare_rerun(keys, mode, news).await?;
+                    return Err(Error::Rerun);
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Leaves the rows and the turn where the statement will look for them, so that as a rule it

@@ -5,6 +5,7 @@
 
 pub(crate) mod buffer;
 mod refresh;
+mod reread;
 
 use crate::admission::Pass;
 use crate::locks::positions::Places;
@@ -12,10 +13,10 @@ use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::{Database, Error, Reading, Result};
 use bytes::Bytes;
-use protocol::codec::MAX_WRITE_SET_BYTES;
+use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
 use protocol::row::Columns;
-use protocol::{Epoch, Key, KeyRange, TableId, TransactionId};
+use protocol::{Epoch, Key, KeyRange, TableId, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
@@ -54,6 +55,8 @@ pub(crate) struct State {
     tracking_stopped: bool,
     /// How much of the statement's patience its snapshot has used up.
     waited: Duration,
+    /// See [`Transaction::expect_writes`].
+    statement_is_writing: bool,
     pub reads: ReadSet,
     pub writes: Writes,
     pub nearby: Nearby,
@@ -73,7 +76,7 @@ impl State {
             Reading::Untracked if self.isolation == Isolation::Serializable => (Columns::ALL, false),
             Reading::Untracked => return,
         };
-        self.reads.push(Read { target: target(), columns, required });
+        self.reads.push(Read { target: target(), columns, required, is_existence: false });
     }
 
     pub fn move_snapshot(&mut self, to: Epoch) {
@@ -187,6 +190,13 @@ impl Transaction {
         self.leave_unwanted_places(&mut state);
     }
 
+    /// Says that the statement reads in order to write, as an insert does to see that its key is free. Only a
+    /// query is promised an answer within two seconds, so until the statement ends its lookups wait for as
+    /// long as a commit would.
+    pub fn expect_writes(&self) {
+        self.state().statement_is_writing = true;
+    }
+
     /// Counts `time` against the statement's patience for reads, and returns what is left of that.
     pub fn count_wait(&self, time: Duration) -> Duration {
         let mut state = self.state();
@@ -198,6 +208,7 @@ impl Transaction {
     pub fn end_statement(&self) {
         let mut state = self.state();
         state.waited = Duration::ZERO;
+        state.statement_is_writing = false;
         self.leave_unwanted_places(&mut state);
     }
 
@@ -293,7 +304,8 @@ impl Transaction {
         items: &[T],
         lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
     ) -> Result<SmallVec<[Option<Answer>; 2]>> {
-        loop {
+        let mut give_up = None;
+        'lookups: loop {
             let snapshot = self.snapshot().await?;
             let (pending, mark): (SmallVec<[_; 2]>, _) = {
                 let State { places, nearby, writes, waited, .. } = &mut *self.state();
@@ -309,10 +321,14 @@ impl Transaction {
             };
             let mut answers = SmallVec::with_capacity(items.len());
             for answer in pending {
-                answers.push(match answer {
-                    Some(answer) => Some(answer.await?),
-                    None => None,
-                });
+                let Some(answer) = answer else {
+                    answers.push(None);
+                    continue;
+                };
+                match answer.await {
+                    Err(Error::Unavailable(_)) if self.may_wait_longer(&mut give_up) => continue 'lookups,
+                    answer => answers.push(Some(answer?)),
+                }
             }
             // A cursor may have been left waiting here while later statements ran.
             let state = self.state();
@@ -322,12 +338,37 @@ impl Transaction {
         }
     }
 
+    /// Whether lookups that have timed out are to be made again. The first call sets the time to `give_up`.
+    fn may_wait_longer(&self, give_up: &mut Option<Time>) -> bool {
+        let (now, mut state) = (self.database.now(), self.state());
+        if !state.statement_is_writing {
+            return false;
+        }
+        state.waited = Duration::ZERO;
+        now < *give_up.get_or_insert(now + self.database.config().commit_patience)
+    }
+
+    /// The commit fails, at any isolation level, if the row at `key` is [retired](Self::retire) first. Any other
+    /// change of the row is free to pass: for the parent of a foreign key.
+    pub fn require_existence(&self, key: &Key) {
+        let target = Target::Key(existence_key(key));
+        self.state().reads.push(Read { target, columns: Columns::ALL, required: true, is_existence: true });
+    }
+
+    /// Must go with the removal of a row whose [existence](Self::require_existence) others may require.
+    pub fn retire(&self, key: &Key) -> Result<()> {
+        self.delete(existence_key(key))
+    }
+
     /// The commit fails, at any isolation level, if these columns of this row change first.
     pub fn require(&self, key: Key, columns: Columns) {
         self.state().note(Reading::Required(columns), || Target::Key(key));
     }
 
     pub fn put(&self, key: Key, row: Bytes) -> Result<()> {
+        if row.len() > MAX_ROW_BYTES {
+            return Err(Error::TooLarge("writes a row of more than 64 MiB"));
+        }
         self.write(key, Write::Put(row))
     }
 
@@ -366,6 +407,16 @@ fn covered(scan: &Scan, page: &Page) -> KeyRange {
         Some(rest) => (start, &rest.start),
     };
     KeyRange { start: start.clone(), end: end.clone() }
+}
+
+/// A key beside the row's that holds nothing, and is written only when the row goes away.
+fn existence_key(row: &Key) -> Key {
+    row.successor()
+}
+
+/// The inverse of [`existence_key`].
+fn row_beside(existence_key: &Key) -> Key {
+    Key::from(&existence_key[..existence_key.len() - 1])
 }
 
 pub(crate) fn guard_key(bucket: u8, table: TableId) -> Key {

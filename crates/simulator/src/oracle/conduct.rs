@@ -112,6 +112,12 @@ impl Conduct {
     ) -> Result<(), String> {
         let mut passes_a_write = false;
         for (key, write) in &self.writes {
+            // A row that is put where there was none, and at the last snapshot is none, overwrites nothing.
+            let is_insert = matches!(write.replacement, Some(Some(_)))
+                && [write.at, last_snapshot].iter().all(|&epoch| history.row(key, epoch).is_none());
+            if is_insert && history.versions_after(key, last_snapshot).is_empty() {
+                continue;
+            }
             let mut unseen = history.versions_after(key, write.at).iter();
             let may_pass = |epoch| write.exclusive_at.is_none_or(|exclusive| epoch <= exclusive);
             let is_known = |version: &Version| version.is_delta || version.epoch <= last_snapshot;
@@ -137,13 +143,24 @@ impl Conduct {
     /// The entry must do to the database what the client did, no more and no less.
     fn check_write_set(&self, history: &History, entry: &Changes) -> Result<(), String> {
         let is_the_clients = |key: &[u8]| Key::from(key).table() != Some(TableId::OUTCOMES);
-        let mut changes =
-            entry.iter().filter(|change| change.operation != Operation::Mark && is_the_clients(change.key));
+        let mut changes = entry
+            .iter()
+            .filter(|change| change.operation != Operation::Mark && is_the_clients(change.key))
+            .peekable();
         for (key, write) in &self.writes {
             let stored = history.row(key, NOW);
             let made =
                 match changes.next().filter(|change| change.key == &key[..]).map(|change| change.operation) {
-                    Some(Operation::Put(row)) => Some(Bytes::copy_from_slice(row)),
+                    Some(Operation::Put(beginning)) => {
+                        let mut row = beginning.to_vec();
+                        while let Some(next) = changes.peek().filter(|next| next.key == &key[..])
+                            && let Operation::Extend(piece) = next.operation
+                        {
+                            row.extend_from_slice(piece);
+                            changes.next();
+                        }
+                        Some(row.into())
+                    }
                     Some(Operation::Add(delta)) => {
                         stored.and_then(|row| delta.apply(row).ok()).map(Bytes::from)
                     }

@@ -27,6 +27,9 @@ impl History {
             let row = match change.operation {
                 Operation::Mark => continue,
                 Operation::Put(row) => Some(Bytes::copy_from_slice(row)),
+                Operation::Extend(piece) => {
+                    Some([before.expect("half a transaction: a row has no beginning"), piece].concat().into())
+                }
                 Operation::Delete => None,
                 Operation::Touch => before.cloned(),
                 Operation::Add(delta) => match before.map(|row| delta.apply(row)) {

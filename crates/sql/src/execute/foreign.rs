@@ -66,9 +66,7 @@ pub(super) async fn enforce(
                 Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
             };
             if side == Side::Parent && !keys.is_empty() {
-                parent_keys(context, key, &keys)?
-                    .iter()
-                    .try_for_each(|parent| transaction.delete(tether(parent)))?;
+                parent_keys(context, key, &keys)?.iter().try_for_each(|parent| transaction.retire(parent))?;
             }
             if !keys.is_empty() && context.is_deferred(key) {
                 context.deferred.borrow_mut().push(Obligation { constraint: key.oid, side, keys });
@@ -129,7 +127,7 @@ pub async fn verify(
     }
     let parents = parent_keys(context, key, &keys)?;
     transaction.guard_schema(TableId(key.parent));
-    parents.iter().for_each(|parent| transaction.require(tether(parent), Columns::ALL));
+    parents.iter().for_each(|parent| transaction.require_existence(parent));
     let is_serializable = context.isolation.get() == "serializable";
     let found = transaction
         .get(&parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })
@@ -159,12 +157,6 @@ fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> datum::Resul
     let (order, mut scratch): (Vec<_>, _) =
         (index.keys.iter().filter_map(place_in_key).collect(), Vec::new());
     Ok(keys.iter().map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch)).collect())
-}
-
-/// A key beside the parent's that holds nothing, and is written only when the parent goes away.
-/// Children require this rather than the row, so that the parent's other columns are free to change.
-fn tether(parent: &Key) -> Key {
-    parent.successor()
 }
 
 /// Changes the children of the parents in `changes` that were deleted or given another key.

@@ -144,6 +144,7 @@ impl Session {
     ) -> Outcome<T> {
         if program.writes {
             self.context.check_writable(program.tag.trim_end_matches(" 0"))?;
+            transaction.expect_writes();
         }
         transaction.begin_statement();
         let done = self.interruptible(async {

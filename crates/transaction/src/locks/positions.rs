@@ -7,7 +7,7 @@ use protocol::message::check::{Claim, ClaimMode};
 use protocol::{Key, NodeId};
 use smallvec::SmallVec;
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 /// A transaction claims no more rows than this. It meets its rivals for the rest at commit.
@@ -21,6 +21,8 @@ pub struct Places {
     /// Shared with the lease, which lapses if this stays false.
     activity: Option<Rc<Cell<bool>>>,
     pub ahead: Option<Ahead>,
+    /// How often locks have been given back to break a cycle of our own making.
+    pub times_given_way: u32,
 }
 
 /// A claim that was made before the statement got to its lock: beside the read of its rows, or
@@ -72,6 +74,11 @@ impl Places {
 
     pub fn is_empty(&self) -> bool {
         self.places.is_empty()
+    }
+
+    /// Whether the transaction holds the key, or queues for it.
+    pub fn contains(&self, key: &Key) -> bool {
+        self.places.contains_key(key)
     }
 
     pub fn held(&self) -> usize {
@@ -138,9 +145,23 @@ impl Transaction {
     pub(crate) fn leave_unwritten_places(&self, state: &mut State) {
         let State { places, writes, .. } = state;
         let left = places.remove_if(|key, place| {
-            let is_row = key.table() != Some(protocol::TableId::OUTCOMES);
-            is_row && place.held != Some(ClaimMode::Share) && writes.get(key).is_none()
+            is_row(key) && place.held != Some(ClaimMode::Share) && writes.get(key).is_none()
         });
+        self.leave(state, left);
+    }
+
+    /// Leaves those of `keys` that have not been written, and every queue in which it is still waiting.
+    pub(super) fn leave_unwritten_among(&self, state: &mut State, keys: &[Key]) {
+        let State { places, writes, .. } = state;
+        let keys: BTreeSet<&Key> = keys.iter().filter(|key| writes.get(key).is_none()).collect();
+        let left = places.remove_if(|key, place| place.held.is_none() || keys.contains(key));
+        self.leave(state, left);
+    }
+
+    /// Keeps only its position in the queue of `awaited`, unless it holds that row in a weaker mode.
+    pub(super) fn leave_rows_but_keep_waiting(&self, state: &mut State, awaited: &Key) {
+        let left =
+            state.places.remove_if(|key, place| is_row(key) && (key != awaited || place.held.is_some()));
         self.leave(state, left);
     }
 
@@ -165,4 +186,9 @@ impl Transaction {
             self.database.checkers(|checkers| checkers.end_lease(state.id, |_| false));
         }
     }
+}
+
+/// False for the key whose lock tells others that the transaction is in progress.
+fn is_row(key: &Key) -> bool {
+    key.table() != Some(protocol::TableId::OUTCOMES)
 }

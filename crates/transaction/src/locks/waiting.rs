@@ -2,6 +2,10 @@
 //!
 //! A checker holds back its reply until there is something to tell. Silence is therefore a long queue
 //! or a lost message, and every so often an impatient claim asks which.
+//!
+//! Invariant: transactions that take their rows in one order never get [`Error::Deadlock`]. We sometimes lock in
+//! another order than the client asked for: see [`Disorder`]. Such a waiter gives way when it finds itself in its
+//! own wait-for path, and never passes that path on. So nobody sees the cycle twice over, which a victim must.
 
 use crate::admission::Pass;
 use crate::admission::window::{Opening, Window};
@@ -13,6 +17,27 @@ use protocol::{Key, TransactionId};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
+
+/// After giving way this often, a transaction fails with a conflict, so that two cannot swap rows for ever.
+const MOST_TIMES_TO_GIVE_WAY: u32 = 32;
+
+/// Why a wait is for another row than the client's own order of locking would have it.
+#[derive(Clone, Copy)]
+enum Disorder {
+    /// The row was written earlier with no lock, as a delta or an insert is. Other rows have been locked since.
+    LateLock,
+    /// One statement's rows are locked in the order of their keys, which is not that of its `ORDER BY`.
+    KeyOrder,
+}
+
+/// How a wait ended.
+pub(super) enum Waited {
+    /// The keys are held, and unchanged since the snapshot.
+    Granted,
+    Changed(News),
+    /// The statement has left all of its rows, since it may have been in a cycle while it waited for this one.
+    GaveWay(Key),
+}
 
 /// How long a claim has waited, and how long it may.
 struct Vigil<'a> {
@@ -64,14 +89,30 @@ impl Vigil<'_> {
 }
 
 impl Transaction {
-    /// Queues for keys of one checker. Returns the news if the rows changed meanwhile.
-    pub(crate) async fn claim(&self, keys: &[&Key], mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
-        let result = self.await_turn(keys, mode, wait).await;
+    /// Queues for one key. Returns the news if the row changed meanwhile.
+    pub(crate) async fn claim(&self, key: &Key, mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
+        match self.claim_among(&[key], &[], mode, wait).await? {
+            Waited::Granted => Ok(None),
+            Waited::Changed(news) => Ok(Some(news)),
+            Waited::GaveWay(_) => unreachable!("a single key has no order"),
+        }
+    }
+
+    /// Queues for `keys` of one checker, which are some of the rows that a `statement` locks at once.
+    pub(super) async fn claim_among(
+        &self,
+        keys: &[&Key],
+        statement: &[Key],
+        mode: ClaimMode,
+        wait: Wait,
+    ) -> Result<Waited> {
+        let result = self.await_turn(keys, statement, mode, wait).await;
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
         match &result {
-            Ok(None) => keys.iter().for_each(|key| state.places.hold(key, mode)),
-            Ok(Some(_)) => {
+            Ok(Waited::Granted) => keys.iter().for_each(|key| state.places.hold(key, mode)),
+            Ok(Waited::GaveWay(_)) => {}
+            Ok(Waited::Changed(_)) => {
                 state.places.note_change(keys[0]);
                 self.database.note_contention(keys[0]);
             }
@@ -86,29 +127,37 @@ impl Transaction {
     }
 
     /// Makes what use it can of a claim that was sent ahead.
-    async fn await_turn(&self, keys: &[&Key], mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
+    async fn await_turn(
+        &self,
+        keys: &[&Key],
+        statement: &[Key],
+        mode: ClaimMode,
+        wait: Wait,
+    ) -> Result<Waited> {
         let ahead = self.state().places.ahead.take().filter(|ahead| ahead.covers(keys, mode));
         let mut ahead = match ahead {
             Some(ahead) if wait == Wait::No || !ahead.is_only_for(keys) => ahead.inquiry,
             _ => {
                 return self
-                    .keep_vigil(keys, mode, wait, ahead.map(|it| it.inquiry).unwrap_or_default())
+                    .keep_vigil(keys, statement, mode, wait, ahead.map(|it| it.inquiry).unwrap_or_default())
                     .await;
             }
         };
         // Its reply may be held back, and trouble with a row that is not wanted is none of our business.
-        let turn = async { if ahead.reply().await == Reply::Turn { Ok(None) } else { pending().await } };
-        let afresh = Box::pin(self.keep_vigil(keys, mode, wait, Inquiry::default()));
+        let turn =
+            async { if ahead.reply().await == Reply::Turn { Ok(Waited::Granted) } else { pending().await } };
+        let afresh = Box::pin(self.keep_vigil(keys, statement, mode, wait, Inquiry::default()));
         select(pin!(turn), afresh).await.factor_first().0
     }
 
     async fn keep_vigil(
         &self,
         keys: &[&Key],
+        statement: &[Key],
         mode: ClaimMode,
         wait: Wait,
         inquiry: Inquiry,
-    ) -> Result<Option<News>> {
+    ) -> Result<Waited> {
         if wait == Wait::Forever && self.state().places.is_empty() {
             self.await_window(keys[0]).await?;
         }
@@ -132,14 +181,23 @@ impl Transaction {
         }
         loop {
             patience = match self.listen(patience, &mut vigil).await? {
-                Some(Reply::Turn) => return Ok(None),
-                Some(Reply::Changed(news)) => return Ok(Some(news)),
+                Some(Reply::Turn) => return Ok(Waited::Granted),
+                Some(Reply::Changed(news)) => return Ok(Waited::Changed(news)),
                 Some(Reply::Blocked { key, .. }) if vigil.is_over() => {
                     return Err(Error::LockNotAvailable(key));
                 }
                 Some(Reply::Blocked { key, chain }) => {
                     (vigil.unanswered, vigil.is_known_to_queue) = (Duration::ZERO, true);
-                    self.wait_behind(key, chain, &mut vigil)?;
+                    let is_in_cycle = chain.contains(&self.id());
+                    match is_in_cycle.then(|| self.disorder(&key, statement)).flatten() {
+                        None => self.wait_behind(key, chain, &mut vigil)?,
+                        Some(disorder) => {
+                            self.give_way(&key, statement, disorder)?;
+                            if let Disorder::KeyOrder = disorder {
+                                return Ok(Waited::GaveWay(key));
+                            }
+                        }
+                    }
                     patient
                 }
                 _ => Patience::None,
@@ -203,6 +261,34 @@ impl Transaction {
                 return Ok(None);
             }
         }
+    }
+
+    /// `None` if the client itself has asked to wait for `key` while holding all that is held.
+    fn disorder(&self, key: &Key, statement: &[Key]) -> Option<Disorder> {
+        let state = self.state();
+        let is_taken_early =
+            |other: &Key| other != key && state.places.contains(other) && state.writes.get(other).is_none();
+        if statement.iter().any(is_taken_early) {
+            Some(Disorder::KeyOrder)
+        } else {
+            state.writes.get(key).map(|_| Disorder::LateLock)
+        }
+    }
+
+    /// Gives back the locks that the client's own order would not have had held during the wait for `key`.
+    /// That is always safe, so hearsay is reason enough: if a rival then changes one of the rows, the commit fails.
+    fn give_way(&self, key: &Key, statement: &[Key], disorder: Disorder) -> Result<()> {
+        self.database.set_chain(self.id(), Vec::new());
+        let state = &mut *self.state();
+        match disorder {
+            Disorder::KeyOrder => self.leave_unwritten_among(state, statement),
+            Disorder::LateLock => self.leave_rows_but_keep_waiting(state, key),
+        }
+        state.places.times_given_way += 1;
+        if state.places.times_given_way > MOST_TIMES_TO_GIVE_WAY {
+            return Err(Error::Conflict(key.clone()));
+        }
+        Ok(())
     }
 
     /// Fails if it is no use. Otherwise those who wait for this transaction will hear of the chain.

@@ -62,6 +62,20 @@ struct Ask {
     state: AskState,
 }
 
+impl Ask {
+    /// How long the same replica is left alone before it is asked again. The pause grows with the age of the
+    /// lookup, or thousands that wait for an overloaded replica would bury it under copies of themselves.
+    fn pause(&self, began: Time, config: &Config) -> Duration {
+        let age = self.sent - began;
+        match self.state {
+            AskState::Waiting => age.max(config.ask_again_after),
+            AskState::Declined | AskState::TooOld => {
+                (age / 4).min(config.ask_again_after).max(config.hedge_after)
+            }
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum AskState {
     Waiting,
@@ -195,18 +209,15 @@ impl Reads {
             self.reviews.push_back((now + config.hedge_after, id));
         }
         let read = &self.pending[&id];
+        let began = read.began.unwrap_or(now);
         let range = range_for(&read.lookup, topology);
         let replicas = self.replicas_for(read, range);
         let ask_of = |node: NodeId| read.asks.iter().find(|ask| ask.node == node);
         if replicas.iter().all(|&node| ask_of(node).is_some_and(|ask| ask.state == AskState::TooOld)) {
             return self.finish(id, Err(Error::SnapshotTooOld));
         }
-        let may_ask = |node: &&NodeId| {
-            ask_of(**node).is_none_or(|ask| match ask.state {
-                AskState::Waiting => now - ask.sent >= config.ask_again_after,
-                AskState::Declined | AskState::TooOld => now - ask.sent >= config.hedge_after,
-            })
-        };
+        let may_ask =
+            |node: &&NodeId| ask_of(**node).is_none_or(|ask| now - ask.sent >= ask.pause(began, config));
         // Starting at random breaks ties.
         let (head, tail) = replicas.split_at(context.random.random_range(0..replicas.len().max(1)));
         let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node, now));

@@ -233,6 +233,8 @@ pub struct Read {
     pub columns: Columns,
     /// Validated at every isolation level.
     pub required: bool,
+    /// The key holds nothing, and stands for the existence of the row beside it.
+    pub is_existence: bool,
 }
 
 #[derive(Default)]

@@ -117,6 +117,6 @@ impl State {
     }
 }
 
-fn seen(row: &[u8], columns: Columns) -> impl Iterator<Item = (u16, Cell<'_>)> {
+pub(super) fn seen(row: &[u8], columns: Columns) -> impl Iterator<Item = (u16, Cell<'_>)> {
     (0..).zip(row::cells(row).flatten()).filter(move |(place, _)| columns.overlaps(Columns::only(*place)))
 }

@@ -1,0 +1,124 @@
+//! Inserts that were kept waiting, and rows that are long.
+
+use bytes::Bytes;
+use futures_util::future::{join, select};
+use protocol::codec::{self, MAX_ROW_BYTES};
+use protocol::row::{self, Cell, Columns};
+use protocol::{Key, Message, Node, Role, TableId};
+use simulator::Cluster;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use transaction::{Database, Error, Isolation, Result, Transaction};
+
+const TABLE: TableId = TableId::FIRST_FOR_SQL;
+const PARENT: u8 = 200;
+
+fn key(number: u8) -> Key {
+    Key::new(number, TABLE, &[])
+}
+
+fn row(value: i64) -> Bytes {
+    row::from_cells([Cell::integer(value)])
+}
+
+fn commit(cluster: &mut Cluster, database: &Database, write: impl FnOnce(&Transaction) -> Result<()>) {
+    let transaction = database.begin(Isolation::Snapshot);
+    write(&transaction).unwrap();
+    cluster.block_on(transaction.commit()).unwrap();
+}
+
+/// Puts a child of [`PARENT`] at `number`. Before that commits, a `rival` does, and then every checker is
+/// replaced by one that remembers neither.
+fn put_across_a_takeover(number: u8, rival: impl FnOnce(&Transaction) -> Result<()>) -> Result<()> {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    commit(&mut cluster, &database, |it| it.put(key(PARENT), row(0)).and(it.put(key(2), row(0))));
+    let slow = database.begin(Isolation::Snapshot);
+    cluster.block_on(slow.get(&[key(number)], Columns::NONE)).unwrap();
+    slow.guard_schema(TABLE);
+    slow.require_existence(&key(PARENT));
+    slow.put(key(number), row(1)).unwrap();
+    commit(&mut cluster, &database, rival);
+    cluster.block_on(clock.sleep(Duration::from_secs(3)));
+    cluster.restart(Role::Checker);
+    cluster.block_on(clock.sleep(Duration::from_secs(1)));
+    cluster.block_on(slow.commit()).map(drop)
+}
+
+#[test]
+fn an_insert_outlives_its_checkers_history() {
+    assert_eq!(put_across_a_takeover(1, |rival| rival.put(key(PARENT), row(7))), Ok(()));
+}
+
+#[test]
+fn an_old_insert_still_loses_to_a_row_at_its_key() {
+    assert_eq!(put_across_a_takeover(1, |rival| rival.put(key(1), row(7))), Err(Error::Conflict(key(1))));
+}
+
+#[test]
+fn an_old_insert_still_needs_its_parent() {
+    let delete_parent = |rival: &Transaction| rival.delete(key(PARENT)).and(rival.retire(&key(PARENT)));
+    assert_eq!(put_across_a_takeover(1, delete_parent), Err(Error::Conflict(key(PARENT))));
+}
+
+#[test]
+fn an_old_insert_does_not_pass_a_change_of_its_table() {
+    let change_table = |rival: &Transaction| {
+        rival.change_schema(TABLE);
+        rival.put(key(9), row(7))
+    };
+    assert_eq!(put_across_a_takeover(1, change_table), Err(Error::SnapshotTooOld));
+}
+
+#[test]
+fn an_old_update_is_not_taken_for_an_insert() {
+    assert_eq!(put_across_a_takeover(2, |rival| rival.delete(key(2))), Err(Error::SnapshotTooOld));
+}
+
+#[test]
+fn a_write_waits_for_storage_longer_than_a_query_and_seldom_asks_again() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let [query, insert] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(join(query.snapshot(), insert.snapshot())).0.unwrap();
+    insert.expect_writes();
+    let mut times_sent = BTreeMap::<u64, u32>::new();
+    cluster.world.wiretap = Box::new(move |_, _, message| {
+        if let Message::Read(read) = message {
+            let times = times_sent.entry(read.id).or_default();
+            *times += 1;
+            assert!(*times <= 20, "one lookup is sent {times} times to three replicas");
+        }
+    });
+    cluster.pause(Role::Storage);
+
+    let keys = [key(1)];
+    assert_eq!(cluster.block_on(query.get(&keys, Columns::NONE)), Err(Error::Unavailable("storage")));
+
+    let mut probe = Box::pin(insert.get(&keys, Columns::NONE));
+    cluster.block_on(select(&mut probe, Box::pin(clock.sleep(Duration::from_secs(3)))));
+    database.topology().nodes_in(Role::Storage).for_each(|node| cluster.world.pause(node, false));
+    assert_eq!(cluster.block_on(probe), Ok(vec![None]));
+}
+
+#[test]
+fn a_long_row_passes_from_the_journal_to_storage_in_short_messages() {
+    let mut cluster = Cluster::start();
+    let database = cluster.add_gateway();
+    cluster.world.wiretap = Box::new(|from, to, message| {
+        let bytes = codec::encode(message).len();
+        assert!(from.is_visitor() || to.is_visitor() || bytes < 2 << 20, "{from} sends {to} {bytes} bytes");
+    });
+    let long: Bytes = (0..5_000_000_u32).map(|place| (place % 251) as u8).collect();
+    commit(&mut cluster, &database, |transaction| transaction.put(key(1), long.clone()));
+    let reader = database.begin(Isolation::Snapshot);
+    assert!(cluster.block_on(reader.get(&[key(1)], Columns::ALL)) == Ok(vec![Some(long)]));
+}
+
+#[test]
+fn a_row_beyond_the_limit_is_refused() {
+    let transaction = Cluster::start().add_gateway().begin(Isolation::Snapshot);
+    assert_eq!(transaction.put(key(1), vec![0; MAX_ROW_BYTES].into()), Ok(()));
+    let refused = transaction.put(key(2), vec![0; MAX_ROW_BYTES + 1].into());
+    assert_eq!(refused, Err(Error::TooLarge("writes a row of more than 64 MiB")));
+}

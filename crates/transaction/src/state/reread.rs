@@ -1,0 +1,101 @@
+//! Committing an insert whose snapshot is older than its checkers remember.
+//!
+//! A checker forgets after some millions of changes, and one that has just taken over knows only the last
+//! second. Storage remembers for minutes. So the gateway reads all that the transaction depends on at both its
+//! snapshot and a new one, and moves to the new one if they agree.
+//!
+//! Invariant: as with a refresh, the transaction would have done just the same had it begun at the new snapshot.
+//! Values are the only evidence here, so a transaction that depends on more than values is not moved: one that
+//! has locked, changed or deleted a row, read a range, or required an absent key that it does not insert.
+
+use super::buffer::{Target, Write};
+use super::refresh::seen;
+use super::{State, row_beside};
+use crate::{Database, Error, Result, Transaction};
+use futures_util::future::try_join;
+use protocol::row::Columns;
+use protocol::{Epoch, Key};
+use std::time::Duration;
+
+/// Bounds the rows that are in memory at once.
+const COMPARED_AT_ONCE: usize = 1024;
+
+/// How the transaction depends on one key.
+#[derive(Clone, Copy)]
+enum Dependence {
+    /// It puts a row there, where there must be none.
+    Vacancy,
+    /// It only needs to know whether there is a row.
+    Existence,
+    /// It has read these columns of a row, which must be there.
+    Row(Columns),
+}
+
+impl Transaction {
+    /// Moves to a fresh snapshot, or fails with [`Error::SnapshotTooOld`] if storage cannot vouch for that.
+    pub(crate) async fn reread_at_new_snapshot(&self) -> Result<()> {
+        let (keys, dependences): (Vec<Key>, Vec<Dependence>) =
+            self.state().dependences().ok_or(Error::SnapshotTooOld)?.into_iter().unzip();
+        let old_snapshot = self.snapshot().await?;
+        let (new_snapshot, _) = self.database.fresh_epoch(Duration::ZERO).await?;
+        if self.database.schema_version(new_snapshot) != self.database.schema_version(old_snapshot) {
+            return Err(Error::SnapshotTooOld);
+        }
+        let [before, after] = [old_snapshot, new_snapshot].map(|epoch| self.database.begin_reading_at(epoch));
+        for (keys, dependences) in keys.chunks(COMPARED_AT_ONCE).zip(dependences.chunks(COMPARED_AT_ONCE)) {
+            self.state().places.note_activity();
+            let (old, new) = try_join(before.get(keys, Columns::ALL), after.get(keys, Columns::ALL)).await?;
+            for (index, dependence) in dependences.iter().enumerate() {
+                let is_same = match (dependence, &old[index], &new[index]) {
+                    (Dependence::Vacancy, Some(_), _) | (Dependence::Row(_), None, _) => {
+                        return Err(Error::SnapshotTooOld);
+                    }
+                    (Dependence::Vacancy | Dependence::Existence, old, new) => old.is_some() == new.is_some(),
+                    (Dependence::Row(columns), Some(old), new) => {
+                        new.as_ref().is_some_and(|new| seen(old, *columns).eq(seen(new, *columns)))
+                    }
+                };
+                if !is_same {
+                    return Err(Error::Conflict(keys[index].clone()));
+                }
+            }
+        }
+        self.state().move_snapshot(new_snapshot);
+        self.database.count(|counters| counters.rereads += 1);
+        Ok(())
+    }
+}
+
+impl Database {
+    /// A transaction that only reads, at an epoch that this gateway's stream has reached, on behalf of a commit.
+    fn begin_reading_at(&self, snapshot: Epoch) -> Transaction {
+        let reader = self.begin_errand();
+        reader.state().move_snapshot(snapshot);
+        reader.stop_tracking();
+        reader.expect_writes();
+        reader
+    }
+}
+
+impl State {
+    /// `None` unless the transaction has only put rows, and read rows by their keys.
+    fn dependences(&self) -> Option<Vec<(Key, Dependence)>> {
+        if self.pinned || !self.reads.is_complete() {
+            return None;
+        }
+        let mut dependences = Vec::new();
+        for (key, write) in self.writes.iter() {
+            let Write::Put(_) = write else { return None };
+            dependences.push((key.clone(), Dependence::Vacancy));
+        }
+        for read in self.reads.iter() {
+            let Target::Key(key) = &read.target else { return None };
+            if read.is_existence {
+                dependences.push((row_beside(key), Dependence::Existence));
+            } else if self.writes.get(key).is_none() {
+                dependences.push((key.clone(), Dependence::Row(read.columns)));
+            }
+        }
+        Some(dependences)
+    }
+}
