@@ -68,6 +68,12 @@ impl Key {
         Key::new(u8::MAX, TableId(u32::MAX), &[])
     }
 
+    /// Holds a row while a backup is being restored, and for good if that is never finished. It is the
+    /// first of SQL's keys, so whoever reads the catalog meets it.
+    pub fn unfinished_restore() -> Key {
+        Key::new(0, TableId::FIRST_FOR_SQL, &[])
+    }
+
     pub fn bucket(&self) -> u8 {
         self.first().copied().unwrap_or(0)
     }

@@ -148,7 +148,18 @@ pub struct ForeignKey {
     pub match_full: bool,
     pub deferrable: bool,
     pub initially_deferred: bool,
-    pub validated: bool,
+    pub validity: Validity,
+}
+
+/// What is known of the rows that are older than a foreign key. Newer rows always satisfy it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Validity {
+    /// Old rows may be orphans, and can be updated as long as their foreign key stays the same.
+    NotValid,
+    Valid,
+    /// A scan is checking the old rows, so a writer that moves one of them checks it in the scan's stead.
+    /// The number tells this spell of validation from a later one.
+    Validating(Oid),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

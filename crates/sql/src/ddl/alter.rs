@@ -8,7 +8,7 @@ use super::constraint::check_key_types;
 use super::table::{check_column_type, identity_kind};
 use super::task::Task;
 use super::{Editor, check_storage_options};
-use crate::catalog::{Generated, IndexKind, Table};
+use crate::catalog::{Generated, IndexKind, Table, Validity};
 use crate::expression::Expr;
 use crate::failure::Outcome;
 use crate::parse::{
@@ -121,6 +121,11 @@ impl Editor<'_> {
                 }
                 if !self.online {
                     super::task::mark_done(table, constraint);
+                }
+                if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.oid == constraint)
+                    && key.validity == Validity::NotValid
+                {
+                    key.validity = Validity::Validating(self.catalog.allocate_oid());
                 }
                 self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: false });
             }

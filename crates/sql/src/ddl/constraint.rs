@@ -1,11 +1,15 @@
 //! Indexes and constraints.
 
+use std::collections::BTreeSet;
+
 use datum::{Cast, Coercion, Error, Result, code};
 
 use super::task::Task;
 use super::{Editor, check_storage_options};
 use crate::bind::{check_collation, check_distinct, column_name, nulls_first};
-use crate::catalog::{Check, ForeignKey, Index, IndexKey, IndexKind, KeySource, ReferentialAction, Table};
+use crate::catalog::{
+    Check, ForeignKey, Index, IndexKey, IndexKind, KeySource, ReferentialAction, Table, Validity,
+};
 use crate::parse::{Name, Syntax, ast, parse_expression, refuse, required, strings, unpack, unsupported};
 use crate::plan::Slots;
 
@@ -112,7 +116,12 @@ impl Editor<'_> {
             ConstrForeign => {
                 let key = self.foreign_key(table, constraint)?;
                 let name = name(self, &names(table, &key.columns), "fkey");
-                table.foreign_keys.push(ForeignKey { oid, name, validated, ..key });
+                let validity = match (validates, self.online) {
+                    (false, _) => Validity::NotValid,
+                    (true, false) => Validity::Valid,
+                    (true, true) => Validity::Validating(oid),
+                };
+                table.foreign_keys.push(ForeignKey { oid, name, validity, ..key });
             }
             other => return Err(unsupported(&other)),
         }
@@ -189,10 +198,14 @@ impl Editor<'_> {
                 "number of referencing and referenced columns for foreign key disagree",
             ));
         }
+        if BTreeSet::from_iter(&parent_columns).len() < parent_columns.len() {
+            let message = "foreign key referenced-columns list must not contain duplicates";
+            return Err(Error::new(code::INVALID_FOREIGN_KEY, message));
+        }
         let is_exact = |index: &&Index| {
             let own = index.columns().filter(|own| own.len() == parent_columns.len());
             let is_whole = index.is_unique() && index.ready && index.predicate.is_none();
-            is_whole && own.is_some_and(|own| own.iter().all(|place| parent_columns.contains(place)))
+            is_whole && own.is_some_and(|own| parent_columns.iter().all(|place| own.contains(place)))
         };
         let message = || {
             format!(
@@ -225,7 +238,7 @@ impl Editor<'_> {
             match_full: constraint.fk_matchtype == "f",
             deferrable: constraint.deferrable,
             initially_deferred: constraint.initdeferred,
-            validated: true,
+            validity: Validity::Valid,
         };
         let assigns = key.on_update == ReferentialAction::Cascade
             || [key.on_update, key.on_delete]

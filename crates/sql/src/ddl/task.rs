@@ -1,15 +1,21 @@
 //! What a change of schema has to do to the rows that are already there.
+//!
+//! An online task scans the table in the order of its primary key, with a new snapshot for each batch.
+//!
+//! Invariant: every row is either met by the scan or dealt with by a writer. A writer deals with a row
+//! whose indexed or constrained values it changes, and with one whose primary key it changes, because
+//! that may carry the row from ahead of the scan to behind it.
 
 use std::rc::Rc;
 
 use datum::{Error, Value, code};
 use protocol::row::Columns;
-use protocol::{HashSet, TableId};
+use protocol::{HashSet, KeyRange, TableId};
 use transaction::{Reading, Transaction};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{Object, Oid, Table};
+use crate::catalog::{Catalog, Object, Oid, Table, Validity};
 use crate::context::{Context, Side};
 use crate::execute::{
     Change, Changes, Execution, TableReader, complete_row, pace, unique_violation, verify, write_rows,
@@ -54,7 +60,28 @@ fn layout_of(context: &Context, table: Oid) -> datum::Result<Rc<Layout>> {
 pub fn mark_done(table: &mut Table, oid: Oid) {
     table.indexes.iter_mut().for_each(|index| index.ready |= index.oid == oid);
     table.checks.iter_mut().for_each(|check| check.validated |= check.oid == oid);
-    table.foreign_keys.iter_mut().for_each(|key| key.validated |= key.oid == oid);
+    table.foreign_keys.iter_mut().filter(|key| key.oid == oid).for_each(|key| key.validity = Validity::Valid);
+}
+
+/// Frees the writers of a table from checking the rows that they move, after a validation has failed.
+fn stop_validating(table: &mut Table, oid: Oid) {
+    let keys = table.foreign_keys.iter_mut().filter(|key| key.oid == oid && key.validity != Validity::Valid);
+    keys.for_each(|key| key.validity = Validity::NotValid);
+}
+
+/// What the finished batches of an online task rely on. If it changes, the scan starts over.
+#[derive(PartialEq)]
+struct Premise {
+    /// A rewrite of the table gives the rows new storage, and perhaps new keys.
+    storage: Oid,
+    /// Of a foreign key. Between two spells of validation, a row may have moved unchecked.
+    validity: Option<Validity>,
+}
+
+/// How far an online task has got.
+struct Progress {
+    premise: Premise,
+    unscanned: Vec<KeyRange>,
 }
 
 impl Task {
@@ -86,24 +113,52 @@ impl Task {
     /// After the change has committed, a transaction for each batch. These need not require the rows
     /// to stay unchanged: a writer checks its own rows, and deletes the entry that it makes wrong.
     pub async fn run_online(&self, context: &Context) -> Outcome<()> {
+        let mut progress = None;
+        loop {
+            let batch =
+                async |transaction: &Transaction| self.advance(context, transaction, progress.as_ref()).await;
+            let advanced = context.engine.patiently(batch).await?;
+            if advanced.unscanned.is_empty() {
+                return Ok(());
+            }
+            progress = Some(advanced);
+        }
+    }
+
+    /// Does the next batch, under the schema of its own snapshot: other changes go on meanwhile.
+    async fn advance(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        so_far: Option<&Progress>,
+    ) -> Outcome<Progress> {
+        let catalog = context.engine.catalog(transaction, context.database).await?;
+        let premise = self.premise(&catalog).ok_or_else(|| {
+            let message = "another session dropped this index or constraint, or gave up validating it";
+            Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        })?;
+        context.state.borrow_mut().catalog = catalog;
         let layout = layout_of(context, self.table())?;
         let mut reader = TableReader::new(&layout, Reading::Untracked);
-        while !reader.position().is_empty() {
-            let start = reader.position().clone();
-            let batch = context.engine.patiently(async |transaction| {
-                // A table that has been emptied or rewritten since was given all its entries then.
-                let now = context.engine.catalog(transaction, context.database).await?;
-                if !now.storages().any(|storage| storage == layout.indexes[0].storage.0) {
-                    reader.position().clear();
-                    return Ok(());
-                }
-                reader.position().clone_from(&start);
-                let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
-                self.batch(context, transaction, &layout, &rows).await
-            });
-            batch.await?;
+        if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
+            reader.position().clone_from(&so_far.unscanned);
         }
-        Ok(())
+        let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
+        self.batch(context, transaction, &layout, &rows).await?;
+        Ok(Progress { premise, unscanned: std::mem::take(reader.position()) })
+    }
+
+    /// `None` if writers no longer do their part of this task.
+    fn premise(&self, catalog: &Catalog) -> Option<Premise> {
+        let (Task::Fill { index: oid, .. } | Task::Validate { constraint: oid, .. }) = *self else {
+            unreachable!("only indexes and constraints are built online");
+        };
+        let Some(Object::Table(table)) = catalog.get(self.table()) else { return None };
+        let validity = table.foreign_keys.iter().find(|key| key.oid == oid).map(|key| key.validity);
+        let is_upheld = table.indexes.iter().any(|index| index.oid == oid)
+            || table.checks.iter().any(|check| check.oid == oid)
+            || validity.is_some_and(|validity| validity != Validity::NotValid);
+        is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity })
     }
 
     /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
@@ -120,7 +175,9 @@ impl Task {
             let mut table = Table::clone(table);
             if succeeded {
                 mark_done(&mut table, oid);
-            } else if !matches!(self, Task::Validate { is_new: false, .. }) {
+            } else if matches!(self, Task::Validate { is_new: false, .. }) {
+                stop_validating(&mut table, oid);
+            } else {
                 super::drop::remove_part(&mut table, oid);
             }
             editor.catalog.put(table);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use datum::{Error, Result, Value, code};
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId};
-use transaction::{Addition, LockMode, Transaction, Wait};
+use transaction::{Addition, LockMode, Reading, Transaction, Wait};
 
 use super::{foreign, pace};
 use crate::catalog::{IndexKind, KeySource};
@@ -115,7 +115,8 @@ pub async fn write(
             if index == 0 {
                 row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
             }
-            let moves = before != after;
+            // A row with a new primary key may have slipped past the scan that fills the index.
+            let moves = before != after || !definition.ready && row_keys[0] != row_keys[1];
             if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
                 && (definition.ready || Box::pin(is_own(transaction, &before, row_key)).await?)
             {
@@ -164,11 +165,13 @@ pub async fn write(
 
 /// While a unique index is being filled, a row's key in it may be held by a duplicate of the row.
 /// An absent entry is deleted all the same, which conflicts with a filling that is about to add it.
+/// The duplicate's entry must stay until commit, or the filling could put this row's old value there.
 async fn is_own(transaction: &Transaction, entry: &Entry, row_key: &Key) -> Outcome<bool> {
     if !entry.unique {
         return Ok(true);
     }
-    let stored = transaction.get(std::slice::from_ref(&entry.key), Columns::ALL).await?.remove(0);
+    let reading = Reading::Required(Columns::ALL);
+    let stored = transaction.get(std::slice::from_ref(&entry.key), reading).await?.remove(0);
     Ok(stored.is_none_or(|stored| stored == Layout::encode_entry(row_key)))
 }
 

@@ -15,7 +15,7 @@ use transaction::{Reading, Transaction};
 use super::Execution;
 use super::apply::{Change, Changes, complete_row, write};
 use crate::bind::Binder;
-use crate::catalog::{Catalog, ForeignKey, Privileges, ReferentialAction, Table};
+use crate::catalog::{Catalog, ForeignKey, Privileges, ReferentialAction, Table, Validity};
 use crate::context::{Context, Obligation, Side};
 use crate::expression::{Comparison, Expr, Op};
 use crate::failure::{Outcome, show};
@@ -37,6 +37,15 @@ fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<V
     keys.filter(|keys| match keys {
         [Some(old), Some(new)] => !old.iter().zip(new).all(|(old, new)| old.is_identical(new)),
         _ => true,
+    })
+}
+
+/// The keys of the rows that were given a new primary key, and so may slip past a validation under way.
+fn unseen_by_validation(changes: &Changes, key: &ForeignKey) -> impl Iterator<Item = Vec<Value>> {
+    let rows = if let Validity::Validating(_) = key.validity { &changes.rows[..] } else { &[] };
+    rows.iter().filter_map(|change| {
+        let Change::Row { old: Some(old), new: Some(new) } = change else { return None };
+        changes.layout.key.iter().any(|&place| old[place] != new[place]).then(|| key_of(&key.columns, new))
     })
 }
 
@@ -62,7 +71,10 @@ pub(super) async fn enforce(
             as_child.chain(catalog.references_to(table.oid).map(|(child, key)| (child, key, Side::Parent)))
         {
             let keys: Keys = match side {
-                Side::Child => moves(changes, &key.columns).filter_map(|[_, new]| new).collect(),
+                Side::Child => moves(changes, &key.columns)
+                    .filter_map(|[_, new]| new)
+                    .chain(unseen_by_validation(changes, key))
+                    .collect(),
                 Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
             };
             if side == Side::Parent && !keys.is_empty() {

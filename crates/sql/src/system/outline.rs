@@ -106,7 +106,7 @@ impl Constraint<'_> {
         match self.rule {
             Rule::Key(_) => true,
             Rule::Check(check) => check.validated,
-            Rule::Foreign(key) => key.validated,
+            Rule::Foreign(key) => key.validity == crate::catalog::Validity::Valid,
         }
     }
 }

@@ -1,0 +1,171 @@
+//! Indexes and constraints that are built while other sessions move rows and change the schema.
+//!
+//! Each test holds the build still at one moment after another, and lets a rival work meanwhile.
+
+mod support;
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{Either, join, select};
+use support::{Connection, World};
+
+/// The rows share a bucket, so a build takes two batches. The last row breaks every rule that is added.
+const TABLES: &str = "
+    DROP TABLE IF EXISTS seats, halls;
+    CREATE TABLE halls (id int PRIMARY KEY, spare int);
+    INSERT INTO halls VALUES (1);
+    CREATE TABLE seats (block int, id int, code int, hall int, spare int, PRIMARY KEY (block, id));
+    INSERT INTO seats SELECT 0, n, n, 1 FROM generate_series(1, 39) n;
+    INSERT INTO seats VALUES (0, 40, 1, 999)";
+const MOVE_BEHIND_THE_SCAN: &str = "UPDATE seats SET id = -1 WHERE id = 40";
+const ADD_UNIQUE_INDEX: &str = "CREATE UNIQUE INDEX by_code ON seats (code)";
+const ADD_FOREIGN_KEY: &str = "ALTER TABLE seats ADD CONSTRAINT in_hall FOREIGN KEY (hall) REFERENCES halls";
+const VALIDATE: &str = "ALTER TABLE seats VALIDATE CONSTRAINT in_hall";
+
+/// In simulated time. A batch takes several of these.
+const STEP: Duration = Duration::from_micros(500);
+/// A rival that has taken this long is waiting for the build.
+const LONGEST_HOLD: Duration = Duration::from_millis(200);
+
+/// Runs `build` on fresh tables for each moment at which it can be held still. `meanwhile` runs then, and
+/// `later` beside the rest of the build. Returns the builds' errors, and for those that succeed the answers of `audit`.
+fn race(
+    setup: &str,
+    build: &str,
+    meanwhile: impl AsyncFn(&mut [Connection; 2]),
+    later: impl AsyncFn(&mut [Connection; 2]),
+    audit: &str,
+) -> BTreeSet<String> {
+    let mut world = World::new();
+    let (mut builder, mut rivals) = (world.connect(), [world.connect(), world.connect()]);
+    let (clock, mut outcomes) = (world.cluster.clock(), BTreeSet::new());
+    for steps in 0.. {
+        world.cluster.block_on(builder.run(&format!("{TABLES}; {setup}"))).unwrap();
+        let answer = world.cluster.block_on(async {
+            let mut building = pin!(builder.ask(build));
+            if let Either::Left(_) = select(building.as_mut(), pin!(clock.sleep(STEP * steps))).await {
+                return None;
+            }
+            let is_holding = Cell::new(true);
+            let interfering = async {
+                meanwhile(&mut rivals).await;
+                is_holding.set(false);
+                later(&mut rivals).await;
+            };
+            let resumed = async {
+                let give_up = clock.now() + LONGEST_HOLD;
+                while is_holding.get() && clock.now() < give_up {
+                    clock.sleep(STEP).await;
+                }
+                building.await
+            };
+            Some(join(resumed, interfering).await.0)
+        });
+        let Some(answer) = answer else { break };
+        outcomes.insert(if answer.starts_with("ERROR") { answer } else { world.ask(&mut builder, audit) });
+    }
+    outcomes
+}
+
+/// The outcomes of a build during which one rival runs `statements`, whether or not they succeed.
+fn outcomes(setup: &str, build: &str, statements: &[&str]) -> Vec<String> {
+    let meanwhile = async |[rival, _]: &mut [Connection; 2]| {
+        for statement in statements {
+            rival.ask(statement).await;
+        }
+    };
+    Vec::from_iter(race(setup, build, meanwhile, async |_| {}, "SELECT 'built'"))
+}
+
+#[test]
+fn a_duplicate_cannot_slip_past_a_unique_index() {
+    assert_eq!(outcomes("", ADD_UNIQUE_INDEX, &[MOVE_BEHIND_THE_SCAN]), ["ERROR 23505"]);
+}
+
+#[test]
+fn an_orphan_cannot_slip_past_a_foreign_key() {
+    assert_eq!(outcomes("", ADD_FOREIGN_KEY, &[MOVE_BEHIND_THE_SCAN]), ["ERROR 23503"]);
+}
+
+#[test]
+fn an_orphan_cannot_slip_past_a_validation() {
+    let not_valid = format!("{ADD_FOREIGN_KEY} NOT VALID");
+    assert_eq!(outcomes(&not_valid, VALIDATE, &[MOVE_BEHIND_THE_SCAN]), ["ERROR 23503"]);
+}
+
+#[test]
+fn an_orphan_cannot_slip_through_when_a_second_validation_gives_up() {
+    let not_valid = format!("{ADD_FOREIGN_KEY} NOT VALID");
+    let found = outcomes(&not_valid, VALIDATE, &[VALIDATE, MOVE_BEHIND_THE_SCAN]);
+    assert_eq!(found, ["ERROR 23503", "ERROR 55000"]);
+}
+
+#[test]
+fn a_row_cannot_slip_past_a_check_or_not_null() {
+    assert_eq!(
+        outcomes("", "ALTER TABLE seats ADD CHECK (hall = 1)", &[MOVE_BEHIND_THE_SCAN]),
+        ["ERROR 23514"]
+    );
+    let (null, not_null) =
+        ("UPDATE seats SET hall = NULL WHERE id = 40", "ALTER TABLE seats ALTER hall SET NOT NULL");
+    assert_eq!(outcomes(null, not_null, &[MOVE_BEHIND_THE_SCAN]), ["ERROR 23502"]);
+}
+
+#[test]
+fn rewriting_the_child_does_not_end_a_validation() {
+    assert_eq!(outcomes("", ADD_FOREIGN_KEY, &["ALTER TABLE seats ALTER spare TYPE text"]), ["ERROR 23503"]);
+}
+
+#[test]
+fn a_validation_follows_its_parent_to_new_storage() {
+    let add_a_hall = [
+        "ALTER TABLE halls ALTER spare TYPE text",
+        "INSERT INTO halls VALUES (2)",
+        "UPDATE seats SET hall = 2",
+    ];
+    assert_eq!(outcomes("DELETE FROM seats WHERE id = 40", ADD_FOREIGN_KEY, &add_a_hall), ["built"]);
+}
+
+#[test]
+fn an_old_orphan_may_move_while_nobody_validates() {
+    let mut world = World::new();
+    let mut session = world.set_up(&format!("{TABLES}; {ADD_FOREIGN_KEY} NOT VALID"));
+    assert_eq!(world.ask(&mut session, VALIDATE), "ERROR 23503");
+    assert_eq!(world.ask(&mut session, MOVE_BEHIND_THE_SCAN), "UPDATE 1");
+}
+
+#[test]
+fn an_index_misses_no_row_that_moves() {
+    let mirror = async |[rival, _]: &mut [Connection; 2]| {
+        drop(rival.run("UPDATE seats SET id = 41 - id").await.unwrap())
+    };
+    for build in [ADD_UNIQUE_INDEX, "CREATE INDEX ON seats (code)"] {
+        let audit = "SELECT count(*), sum(id + code) FROM seats WHERE code = ANY (ARRAY(SELECT generate_series(1, 40)))";
+        let found = race("UPDATE seats SET code = id", build, mirror, async |_| {}, audit);
+        assert_eq!(Vec::from_iter(found), ["40 | 1640"]);
+    }
+}
+
+/// The last row leaves its duplicate's entry alone. Then the duplicate goes, and the build reaches the last
+/// row before its change has committed.
+#[test]
+fn a_slow_writer_leaves_no_stale_entry_in_a_unique_index() {
+    for milliseconds in 0..12 {
+        let meanwhile = async |[slow, other]: &mut [Connection; 2]| {
+            slow.ask("BEGIN; UPDATE seats SET code = 40 WHERE id = 40").await;
+            other.ask("DELETE FROM seats WHERE id = 1").await;
+        };
+        let later = async |[slow, _]: &mut [Connection; 2]| {
+            slow.wait(milliseconds).await;
+            slow.ask("COMMIT").await;
+        };
+        let entries_less_rows = "SELECT (SELECT count(*) FROM seats WHERE code IN (1, 40))
+            - (SELECT count(*) FROM seats WHERE code + 0 IN (1, 40))";
+        let mut found = race("", ADD_UNIQUE_INDEX, meanwhile, later, entries_less_rows);
+        found.remove("ERROR 23505");
+        assert_eq!(Vec::from_iter(found), ["0"], "when it commits after {milliseconds} ms");
+    }
+}
