@@ -34,7 +34,7 @@ pub struct Manifest {
     format: u16,
     pub epoch: Epoch,
     /// Of the other fields.
-    checksum: u64,
+    pub(crate) checksum: u64,
     pub(crate) parts: Vec<Part>,
 }
 

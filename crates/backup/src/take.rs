@@ -3,7 +3,7 @@
 
 use crate::archive::{Archive, Manifest, Part, Rows, Store};
 use crate::cluster::{Cluster, persist};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use protocol::message::read::{Hold, Scan};
 use protocol::{Epoch, Key, KeyRange, Node, Role, TableId};
@@ -21,7 +21,7 @@ const HOLD_INTERVAL: Duration = Duration::from_secs(10);
 pub fn take(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
     let epoch = cluster.visit(async |database| {
         archive.create()?.ensure_unused().await?;
-        persist(database, async || database.begin(Isolation::Snapshot).snapshot().await).await
+        choose_epoch(database).await
     })?;
     let buckets: Vec<u8> = (0..=u8::MAX).collect();
     let progress = crate::progress("backing up", buckets.len());
@@ -35,6 +35,16 @@ pub fn take(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
     let manifest = Manifest::new(epoch, parts.into_iter().flatten().collect());
     runtime::block_on(async { archive.open()?.put_manifest(&manifest).await })?;
     Ok(manifest)
+}
+
+/// A fresh snapshot of a cluster that is not halfway through a restore.
+async fn choose_epoch(database: &Database) -> Result<Epoch> {
+    let look = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        let marker = transaction.get(&[Key::unfinished_restore()], Reading::Untracked).await?.remove(0);
+        Ok(Some(transaction.snapshot().await?).filter(|_| marker.is_none()))
+    };
+    persist(database, look).await?.context("the cluster is being restored, so it holds only part of its data")
 }
 
 /// Has storage keep the versions of `snapshot`, however old it gets, until `done`.

@@ -2,6 +2,7 @@
 //!
 //! Invariant: every change of schema writes the next oid, so changes commit one at a time.
 
+use datum::{Error, code};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
 use protocol::{Key, KeyRange, TableId};
@@ -20,7 +21,10 @@ pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> 
     while let Some(range) = rest.take() {
         let scan = Scan { range, reverse: false, limit: 4096, filters: Vec::new() };
         for page in transaction.scan(&[scan], Reading::Untracked).await? {
-            for (_, stored) in page.rows {
+            for (key, stored) in page.rows {
+                if key == Key::unfinished_restore() {
+                    return Err(being_restored().into());
+                }
                 match Cell::take(&mut &stored[..]) {
                     Ok(Cell::Number { mantissa, .. }) => next_oid = Some(mantissa as Oid),
                     Ok(Cell::Bytes(bytes)) if let Ok(object) = postcard::from_bytes(bytes) => {
@@ -33,6 +37,11 @@ pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> 
         }
     }
     Ok(Catalog::from_stored(database, next_oid, objects)?)
+}
+
+fn being_restored() -> Error {
+    Error::new(code::CANNOT_CONNECT_NOW, "the cluster is being restored from a backup")
+        .with_hint("If the restore was interrupted, run it again.")
 }
 
 /// The key that every change of schema writes.

@@ -12,7 +12,7 @@ use protocol::row::Cell;
 use protocol::{Key, KeyRange, TableId};
 use transaction::{LockMode, Reading};
 
-use crate::catalog::{Oid, RETIRED};
+use crate::catalog::{FIRST_DATABASE, Oid, RETIRED};
 use crate::execute::TableReader;
 use crate::failure::Outcome;
 use crate::services::Services;
@@ -37,6 +37,8 @@ impl Services {
     async fn empty_one(&self) -> Outcome<bool> {
         let listed = self.aside(async |transaction| {
             let range = KeyRange::with_prefix(Key::new(0, RETIRED, &[]));
+            // This fails during a restore, which may have loaded a listing and not yet its rows.
+            self.catalog(transaction, FIRST_DATABASE).await?;
             let scan = Scan { range, reverse: false, limit: 16, filters: Vec::new() };
             Ok(transaction.scan(&[scan], Reading::Untracked).await?.remove(0).rows)
         });

@@ -136,3 +136,44 @@ fn switch_of(supervisor: u32) -> Option<u32> {
         fs::read_dir("/proc").ok()?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
     pids.find(|pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(&wanted)))
 }
+
+/// Backs up a cluster that has `orders`, a sequence and a role, and returns the command's `--from`.
+fn back_up_a_shop(directory: &std::path::Path) -> String {
+    let (shop, backup) = (Cluster::up(&directory.join("shop"), ""), directory.join("backup"));
+    let orders = "CREATE TABLE orders (id serial PRIMARY KEY, words text); CREATE USER clerk;
+        GRANT SELECT ON orders TO clerk; INSERT INTO orders (words) SELECT n FROM generate_series(1, 5000) n";
+    query(&shop.urls[0], orders);
+    shop.command("backup").arg("--to").arg(&backup).succeeds();
+    format!("--from {}", backup.display())
+}
+
+#[test]
+fn gateways_that_served_before_a_restore_serve_all_of_it_or_nothing() {
+    let (fleet, _machines) = Fleet::start();
+    let restore = format!("restore {}", back_up_a_shop(fleet.directory.path()));
+    let url = fleet.url(2).parse().unwrap();
+    runtime::block_on(async {
+        let mut migration = client::Connection::open(&url).await.unwrap();
+        let count_orders = async || client::Connection::open(&url).await?.run("SELECT FROM orders").await;
+        migration.run("BEGIN; CREATE TABLE early (n int)").await.unwrap();
+        (1..=3).for_each(|number| drop(query(&fleet.url(number), "SELECT 1")));
+
+        let mut restore = fleet.command(&restore, 1);
+        let restoring = std::thread::spawn(move || restore.succeeds());
+        while !restoring.is_finished() {
+            match count_orders().await {
+                Ok(rows) => assert_eq!(rows, 5000),
+                Err(error) => assert!(["42P01", "57P03", "40001"].contains(&error.code()), "{error}"),
+            }
+        }
+        restoring.join().unwrap();
+        assert_eq!(migration.run("COMMIT").await.unwrap_err().code(), "40001");
+    });
+
+    query(&fleet.url(2), "CREATE TABLE late (n int); INSERT INTO orders DEFAULT VALUES");
+    for number in 1..=3 {
+        let clerk = fleet.url(number).replace("ledgerline@", "clerk@");
+        assert_eq!(query(&clerk, "SELECT count(DISTINCT id) FROM orders"), "5001");
+    }
+    fleet.command(&restore, 1).fails_with("already holds data");
+}

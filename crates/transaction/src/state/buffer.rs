@@ -96,7 +96,9 @@ impl Writes {
     }
 
     pub fn changes_anything(&self) -> bool {
-        self.rows.values().any(|write| !matches!(write, Write::Touch))
+        // A touch of a row is only a lock, but a touch of a guard announces a new schema.
+        let is_guard = |key: &Key| key.table() == Some(protocol::TableId::SCHEMA);
+        self.rows.iter().any(|(key, write)| !matches!(write, Write::Touch) || is_guard(key))
     }
 
     pub fn set(&mut self, key: Key, write: Write) {
