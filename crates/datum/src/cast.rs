@@ -66,19 +66,20 @@ impl Cast {
     }
 
     pub fn volatility(&self) -> Volatility {
-        let consults_environment = |ty: Type| {
-            let ty = ty.element_or_self();
-            let through_text = [self.from, self.to].iter().any(|ty| ty.category() != Category::DateTime);
-            ty == Type::TIMESTAMPTZ
-                || ty.is_object_name()
-                || through_text && matches!(ty.category(), Category::DateTime | Category::Enumeration)
-                || ty == Type::INTERVAL && self.to.category() == Category::String
+        let [from, to] = [self.from, self.to].map(Type::element_or_self);
+        let is_through_text = [self.from, self.to].iter().any(|ty| ty.category() != Category::DateTime);
+        // The fields of a record may be of any type.
+        let always_depends = |ty: Type| matches!(ty, Type::TIMESTAMPTZ | Type::RECORD) || ty.is_object_name();
+        let text_depends = |ty: Type| matches!(ty.category(), Category::DateTime | Category::Enumeration);
+        let depends = match (from, to) {
+            _ if self.convert.is_none() => false,
+            _ if always_depends(from) || always_depends(to) => true,
+            // A time of day prints in one way only, although it can be read from 'now'.
+            (Type::TIME, _) | (Type::INTERVAL, Type::TIME) => false,
+            (Type::INTERVAL, _) => to.category() == Category::String,
+            _ => is_through_text && (text_depends(from) || text_depends(to)),
         };
-        if self.convert.is_some() && (consults_environment(self.from) || consults_environment(self.to)) {
-            Volatility::Stable
-        } else {
-            Volatility::Immutable
-        }
+        if depends { Volatility::Stable } else { Volatility::Immutable }
     }
 
     #[inline]
@@ -276,16 +277,15 @@ fn convert_number(value: Value, cast: &Cast, environment: &dyn Environment) -> R
 }
 
 fn convert_moment(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
-    let zone = environment.time_zone();
     let local = match cast.from {
         Type::DATE => calendar::date_to_timestamp(value.int())?,
-        Type::TIMESTAMPTZ => calendar::to_local(value.int(), &zone)?,
+        Type::TIMESTAMPTZ => calendar::to_local(value.int(), &environment.time_zone())?,
         _ => value.int(),
     };
     Ok(match cast.to {
         Type::DATE => calendar::timestamp_to_date(local).into(),
         Type::TIME => calendar::is_finite(local).then(|| local.rem_euclid(DAY)).into(),
-        Type::TIMESTAMPTZ => calendar::from_local(local, &zone)?.into(),
+        Type::TIMESTAMPTZ => calendar::from_local(local, &environment.time_zone())?.into(),
         _ => local.into(),
     })
 }

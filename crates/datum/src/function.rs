@@ -179,7 +179,7 @@ static TABLE: LazyLock<Table> = LazyLock::new(|| {
 ///
 /// A signature reads `name(type, type) result flags`. It may list several names, as in `ceil,ceiling`.
 /// A last parameter may be `type...`, which repeats, and any may be `type?`, which can be left out with
-/// those after it. `T` stands for each type after a `|` in turn. The flags are `stable`, `volatile`,
+/// those after it. `T` stands for each type after a `|` in turn. The flags are `stable`, `volatile`, `casting`,
 /// `lax` (sees NULLs) and `column:type`.
 pub(crate) struct Table(BTreeMap<&'static str, Vec<Overload>>);
 
@@ -189,7 +189,10 @@ struct Overload {
     variadic: bool,
     result: Type,
     strict: bool,
+
     volatility: Volatility,
+    /// It casts its arguments to text, and so is no more immutable than those casts are.
+    casts_to_text: bool,
     columns: Vec<(&'static str, Type)>,
     body: Body,
 }
@@ -232,6 +235,7 @@ impl Overload {
             variadic: false,
             result,
             strict: true,
+            casts_to_text: false,
             volatility,
             columns: vec![],
             body,
@@ -253,6 +257,7 @@ impl Overload {
         for flag in words {
             match flag {
                 "stable" => overload.volatility = Volatility::Stable,
+                "casting" => overload.casts_to_text = true,
                 "volatile" => overload.volatility = Volatility::Volatile,
                 "lax" => overload.strict = false,
                 _ => {
@@ -328,12 +333,18 @@ impl Overload {
             Type::ANYARRAY | Type::ANYCOMPATIBLEARRAY => element.array().ok_or(Failure::Missing),
             _ => Ok(element),
         };
+        let arguments: Vec<Type> = self.pairs(arguments).map(concrete).collect::<Result<_, _>>()?;
+        let casts = arguments
+            .iter()
+            .filter(|_| self.casts_to_text)
+            .filter_map(|&ty| Cast::explicit(ty, Type::TEXT).ok());
+        let volatility = casts.map(|cast| cast.volatility()).fold(self.volatility, Volatility::max);
         Ok(Function {
             name,
-            arguments: self.pairs(arguments).map(concrete).collect::<Result<_, _>>()?,
+            arguments,
             result: concrete((Type::UNKNOWN, self.result))?,
             strict: self.strict,
-            volatility: self.volatility,
+            volatility,
             kind: self.kind(),
             columns: &self.columns,
             body: self.body,

@@ -22,8 +22,8 @@ pub(super) fn define(table: &mut Table) {
 
 fn joining(table: &mut Table) {
     table.scalar("||(text, text) text", concatenate);
-    table.scalar("||(text, anynonarray) text stable", concatenate);
-    table.scalar("||(anynonarray, text) text stable", concatenate);
+    table.scalar("||(text, anynonarray) text casting", concatenate);
+    table.scalar("||(anynonarray, text) text casting", concatenate);
     table.scalar("concat(any...) text lax stable", |arguments, call| {
         Ok(texts(arguments, 0, call)?.concat().into())
     });
@@ -45,8 +45,8 @@ fn joining(table: &mut Table) {
         pad(arguments).map(|(text, fill)| format!("{text}{fill}").into())
     });
     table.scalar("quote_ident(text) text", |name, _| Ok(quote_identifier(name[0].text()).into()));
-    table.scalar("quote_literal(T) text stable | text anyelement", quoted);
-    table.scalar("quote_nullable(T) text lax stable | text anyelement", quoted);
+    table.scalar("quote_literal(T) text casting | text anyelement", quoted);
+    table.scalar("quote_nullable(T) text lax casting | text anyelement", quoted);
 }
 
 fn cast_to_text(arguments: &[Value], index: usize, call: &Call) -> Result<Value> {

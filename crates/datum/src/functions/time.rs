@@ -106,7 +106,11 @@ fn timestamps(table: &mut Table) {
             sides[0].int().checked_sub(sides[1].int()).ok_or_else(|| calendar::overflow("interval"))?;
         Ok(Interval { months: 0, days: (micros / DAY) as i32, micros: micros % DAY }.into())
     });
-    table.scalar("age(T, T) interval stable | timestamp timestamptz", |sides, call| {
+    table.scalar("age(timestamp, timestamp) interval", |sides, _| {
+        age(sides[0].int(), sides[1].int()).map(Value::from)
+    });
+    // PostgreSQL calls this one immutable too, but its answer does depend on the time zone.
+    table.scalar("age(timestamptz, timestamptz) interval stable", |sides, call| {
         let zone = call.zone();
         age(calendar::to_local(sides[0].int(), &zone)?, calendar::to_local(sides[1].int(), &zone)?)
             .map(Value::from)

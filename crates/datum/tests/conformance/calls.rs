@@ -47,7 +47,7 @@ fn literal(ty: Type, input: &str) -> String {
 }
 
 /// `character` alone would mean `character(1)`.
-fn spelling(ty: Type) -> String {
+pub fn spelling(ty: Type) -> String {
     if ty == Type::BPCHAR { ty.name().into() } else { ty.to_string() }
 }
 
@@ -99,11 +99,11 @@ fn is_operator(name: &str) -> bool {
     !name.starts_with(char::is_alphabetic)
 }
 
-fn resolve(name: &str, types: &[Type]) -> Result<Function> {
+pub fn resolve(name: &str, types: &[Type]) -> Result<Function> {
     if is_operator(name) { Function::operator(name, types) } else { Function::resolve(name, types) }
 }
 
-fn call_sql(name: &str, arguments: &[&str]) -> String {
+pub fn call_sql(name: &str, arguments: &[&str]) -> String {
     match arguments {
         [right] if is_operator(name) => format!("{name} ({right})"),
         [left, right] if is_operator(name) => format!("({left}) {name} ({right})"),
@@ -162,7 +162,7 @@ pub fn functions() -> Vec<Case> {
 }
 
 /// The types to try in place of polymorphic ones.
-fn concrete(parameters: &[Type]) -> Vec<Vec<Type>> {
+pub fn concrete(parameters: &[Type]) -> Vec<Vec<Type>> {
     let instance = |element: Type| {
         let replace = |&ty: &Type| match ty {
             Type::ANYARRAY | Type::ANYCOMPATIBLEARRAY => element.array().unwrap_or(element),
@@ -177,7 +177,7 @@ fn concrete(parameters: &[Type]) -> Vec<Vec<Type>> {
     instances
 }
 
-fn combinations<T: Clone>(columns: &[Vec<T>]) -> Vec<Vec<T>> {
+pub fn combinations<T: Clone>(columns: &[Vec<T>]) -> Vec<Vec<T>> {
     let total: usize = columns.iter().map(Vec::len).product();
     let combination = |index: usize| {
         let mut hasher = DefaultHasher::new();

@@ -2,6 +2,7 @@
 
 mod calls;
 mod samples;
+mod volatility;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};

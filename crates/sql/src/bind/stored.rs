@@ -116,7 +116,13 @@ impl Binder<'_> {
                     "a generated column cannot use another",
                 ));
             }
-            generated.push((place, self.assign(value, column)?));
+            let value = self.assign(value, column)?;
+            // Every update computes the column again, perhaps in another time zone.
+            refuse([(
+                self.moments.is_some() && value.volatility() != Volatility::Immutable,
+                "a generated column whose conversion to its type depends on the session",
+            )])?;
+            generated.push((place, value));
         }
         let key = table.indexes[0].columns().expect("a primary key is made of columns");
         let is_referenced = self.catalog.references_to(table.oid).next().is_some();

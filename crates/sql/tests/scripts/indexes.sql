@@ -149,3 +149,81 @@ WITH held AS (UPDATE grid SET c = 'held' WHERE (a, b) IN (SELECT a, b FROM grid 
 --> b:int4
 --> 5
 --> 12
+
+-- What an index or a generated column keeps must not depend on the session.
+CREATE TYPE tide AS ENUM ('low', 'high');
+--> CREATE TYPE
+CREATE TABLE moments (id int, at timestamptz, day date, span interval, words text, level tide, kind regclass);
+--> CREATE TABLE
+CREATE INDEX ON moments ((row(at)::text));
+--> ERROR 42P17
+CREATE INDEX ON moments ((ARRAY[row(at)]::text));
+--> ERROR 42P17
+CREATE INDEX ON moments ((ARRAY[row(at)]::text[]));
+--> ERROR 42P17
+CREATE INDEX ON moments ((ARRAY[at]::text));
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE row(span)::text = '';
+--> ERROR 42P17
+ALTER TABLE moments ADD shown text GENERATED ALWAYS AS (row(level)::varchar) STORED;
+--> ERROR 42P17
+CREATE INDEX ON moments ((level::text));
+--> ERROR 42P17
+CREATE INDEX ON moments ((words::tide));
+--> ERROR 42P17
+CREATE INDEX ON moments ((kind::text));
+--> ERROR 42P17
+CREATE INDEX ON moments ((words || at));
+--> ERROR 42P17
+CREATE INDEX ON moments ((words || level));
+--> ERROR 42P17
+CREATE INDEX ON moments ((words || row(at)));
+--> ERROR 42P17
+CREATE INDEX ON moments ((at::date));
+--> ERROR 42P17
+CREATE INDEX ON moments ((at + span));
+--> ERROR 42P17
+CREATE INDEX ON moments ((extract(day FROM at)));
+--> ERROR 42P17
+CREATE INDEX ON moments ((coalesce(at, day)));
+--> ERROR 42P17
+CREATE INDEX ON moments ((nullif(at, day)));
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE at > day;
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE at IN (day, day + 1);
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE at = ANY (ARRAY[day]);
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE (id, at) > (1, day);
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE at IS DISTINCT FROM day;
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE day > current_date;
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE day > localtimestamp;
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE words = current_user;
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE words = current_schema;
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE at > '2020-01-01'::date;
+--> ERROR 42P17
+CREATE INDEX ON moments (id) WHERE words = (ARRAY['2020-01-01'::timestamptz]::text);
+--> ERROR 42P17
+CREATE INDEX ON moments ((at AT TIME ZONE 'UTC'));
+--> CREATE INDEX
+CREATE INDEX ON moments ((words || id));
+--> CREATE INDEX
+
+-- A foreign key needs each of its columns in the parent's index.
+CREATE TABLE pairs (x int, y int);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON pairs (x, x);
+--> CREATE INDEX
+CREATE TABLE halves (x int, y int, FOREIGN KEY (x, y) REFERENCES pairs (x, y));
+--> ERROR 42830
+CREATE TABLE halves (x int, y int, FOREIGN KEY (x, y) REFERENCES pairs (x, x));
+--> ERROR 42830
+INSERT INTO pairs VALUES (1, 1) ON CONFLICT (x, y) DO NOTHING;
+--> ERROR 42P10
