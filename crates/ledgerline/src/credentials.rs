@@ -3,15 +3,14 @@
 //! Invariant: a secret is only ever named by its path, so none reaches a log or a list of processes.
 
 use crate::cluster_file::ClusterFile;
+use crate::privacy;
 use anyhow::{Context, Result, anyhow};
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use runtime::Security;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, DirBuilder, File};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs;
 use std::path::PathBuf;
 
 const AUTHORITY: &str = "authority.pem";
@@ -69,14 +68,17 @@ impl Credentials {
 
     fn read(&self, name: &str) -> Result<String> {
         let path = self.0.join(name);
+        if [KEY, AUTHORITY_KEY, PASSWORD].contains(&name) {
+            // The operator may have chosen to share it with a group.
+            privacy::withhold(&path, privacy::OUTSIDERS);
+        }
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
     fn write(&self, name: &str, text: &str) -> Result<()> {
         let path = self.0.join(name);
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
-        file.and_then(|mut file| file.write_all(text.as_bytes()))
-            .with_context(|| format!("cannot write {}", path.display()))
+        privacy::withhold(&path, privacy::OUTSIDERS);
+        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn has(&self, name: &str) -> bool {
@@ -102,8 +104,7 @@ pub fn run(Arguments { out, file, mut names }: Arguments) -> Result<()> {
     if let Some(file) = file {
         names.extend(ClusterFile::read(&file)?.machines.into_iter().map(|machine| machine.host));
     }
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(&out.0);
-    created.with_context(|| format!("cannot create {}", out.0.display()))?;
+    fs::create_dir_all(&out.0).with_context(|| format!("cannot create {}", out.0.display()))?;
 
     let mut parameters = CertificateParams::new(names)?;
     parameters.distinguished_name.push(DnType::CommonName, "Ledgerline node");

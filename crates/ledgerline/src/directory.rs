@@ -13,6 +13,7 @@
 //! directory that has it is never bootstrapped again.
 
 use crate::credentials::Credentials;
+use crate::privacy;
 use anyhow::{Context, Result, bail, ensure};
 use protocol::codec::{self, FORMAT_VERSION};
 use protocol::{NodeId, Role, Topology};
@@ -137,7 +138,27 @@ impl Directory {
         if after_handover(|| file.try_lock()).is_err() {
             bail!("{} is in use by another ledgerline", self.root.display());
         }
+        self.close_to_other_users()?;
         Ok(file)
+    }
+
+    /// Closes each of our entries, and with it all that is below. The directory itself is left alone if it is
+    /// shared with other files, or if the operator lets others through to the socket without letting them look.
+    fn close_to_other_users(&self) -> Result<()> {
+        const LIST_OR_WRITE: u32 = 0o066;
+        let mut is_shared = false;
+        for entry in fs::read_dir(&self.root)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if is_our_entry(&name) {
+                privacy::withhold(&self.root.join(name), privacy::ALL_BUT_OWNER);
+            } else {
+                is_shared |= name != "lost+found" && !name.starts_with(".s.PGSQL.");
+            }
+        }
+        if !is_shared && privacy::mode_of(&self.root) & LIST_OR_WRITE != 0 {
+            privacy::withhold(&self.root, privacy::ALL_BUT_OWNER);
+        }
+        Ok(())
     }
 
     pub fn is_supervised(&self) -> bool {
@@ -209,6 +230,14 @@ impl Directory {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Whether `name` is one of the files, or a node's directory, at the head of this module.
+fn is_our_entry(name: &str) -> bool {
+    let is_role = |text| ["gateway", "checker", "journal", "sequencer", "router", "storage"].contains(&text);
+    let is_node = name.rsplit_once('-').is_some_and(|(role, id)| is_role(role) && id.parse::<u64>().is_ok());
+    is_node
+        || ["lock", "topology", "running.json", "unfinished-restore"].contains(&name.trim_end_matches(".new"))
 }
 
 /// Tries to take something for as long as a dying predecessor might still hold it.

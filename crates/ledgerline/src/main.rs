@@ -9,6 +9,7 @@ mod machine;
 mod node;
 mod plan;
 mod ports;
+mod privacy;
 mod restart;
 mod scale;
 mod status;
@@ -78,6 +79,10 @@ fn main() -> ExitCode {
     let command = Command::parse();
     start_logging();
     raise_file_limit();
+    // A benchmark writes nothing but its results.
+    if !matches!(command, Command::Bench(_)) {
+        privacy::create_files_privately();
+    }
     let outcome = match command {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Up(arguments) => up::run(arguments),

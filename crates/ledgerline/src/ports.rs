@@ -23,7 +23,7 @@ pub fn listen(address: &str) -> Result<TcpListener> {
 }
 
 /// Listens on the Unix socket that PostgreSQL's clients look for when their host is `directory`.
-/// As with a port, anyone who can reach it may call, and it is for the gateway to ask who they are.
+/// The directory's mode decides who can reach it, and it is for the gateway to ask who they are.
 pub fn listen_locally(directory: &Path, port: u16) -> Result<UnixListener> {
     let path = directory.join(format!(".s.PGSQL.{port}"));
     let _ = fs::remove_file(&path);

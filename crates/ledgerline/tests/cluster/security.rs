@@ -2,6 +2,8 @@
 
 use crate::harness::*;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 use tempfile::tempdir;
 
@@ -70,4 +72,35 @@ fn a_cluster_with_credentials_refuses_whoever_lacks_them() {
     for pid in cluster.pids() {
         assert!(!fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains(&password));
     }
+}
+
+/// What `find` lists under `root` as readable or writable by another user, but for the gateway's socket.
+fn open_to_others(root: &Path, depth: &str) -> String {
+    Command::new("find").arg(root).args(["-maxdepth", depth, "-perm", "/077", "!", "-type", "s"]).succeeds()
+}
+
+#[test]
+fn other_users_can_read_no_data_no_backup_and_no_key() {
+    let directory = tempdir().unwrap();
+    let [data, keys, backup] = ["data", "keys", "backup"].map(|it| directory.path().join(it));
+    ledgerline("certificates --out").arg(&keys).succeeds();
+    let options = format!("--credentials {}", keys.display());
+    let cluster = Cluster::up(&data, &options);
+    cluster.command("backup").arg("--to").arg(&backup).succeeds();
+    drop(cluster);
+    for root in [&data, &keys, &backup] {
+        assert_eq!(open_to_others(root, "9"), "");
+    }
+
+    // As an earlier version left them.
+    Command::new("chmod").args(["-R", "go+rX"]).args([&data, &keys]).succeeds();
+    drop(Cluster::up(&data, &options));
+    assert_eq!(open_to_others(&data, "1"), "");
+    let mode_of = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    assert_eq!(["node.key", "password"].map(|name| mode_of(&keys.join(name))), [0o640; 2]);
+
+    // The operator lets other users through to the socket.
+    Command::new("chmod").arg("711").arg(&data).succeeds();
+    drop(Cluster::up(&data, &options));
+    assert_eq!(mode_of(&data), 0o711);
 }
