@@ -100,7 +100,7 @@ fn an_orphan_cannot_slip_past_a_validation() {
 fn an_orphan_cannot_slip_through_when_a_second_validation_gives_up() {
     let not_valid = format!("{ADD_FOREIGN_KEY} NOT VALID");
     let found = outcomes(&not_valid, VALIDATE, &[VALIDATE, MOVE_BEHIND_THE_SCAN]);
-    assert_eq!(found, ["ERROR 23503", "ERROR 55000"]);
+    assert_eq!(found, ["ERROR 23503", "ERROR 40001"]);
 }
 
 #[test]

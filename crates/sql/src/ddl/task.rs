@@ -135,7 +135,7 @@ impl Task {
         let catalog = context.engine.catalog(transaction, context.database).await?;
         let premise = self.premise(&catalog).ok_or_else(|| {
             let message = "another session dropped this index or constraint, or gave up validating it";
-            Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            Error::new(code::SERIALIZATION_FAILURE, message)
         })?;
         context.state.borrow_mut().catalog = catalog;
         let layout = layout_of(context, self.table())?;
