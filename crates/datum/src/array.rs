@@ -1,5 +1,8 @@
 //! Arrays. One of several dimensions is an array of rows of equal shape; subscripts start at 1.
 
+use governor::paced;
+
+use crate::large::write_quoted;
 use crate::{Environment, Error, Result, Type, Value, code, parse_text, to_text};
 
 pub(crate) const MAX_DIMENSIONS: usize = 6;
@@ -17,10 +20,15 @@ pub(crate) fn dimensions(mut array: &Value) -> Vec<usize> {
 
 /// Every element, in storage order.
 pub(crate) fn flatten(array: &Value) -> Vec<Value> {
-    match array.array() {
-        rows @ [Value::Array(_), ..] => rows.iter().flat_map(flatten).collect(),
-        elements => elements.to_vec(),
+    fn append(array: &Value, all: &mut Vec<Value>) {
+        match array.array() {
+            rows @ [Value::Array(_), ..] => rows.iter().for_each(|row| append(row, all)),
+            elements => all.extend(paced(elements).cloned()),
+        }
     }
+    let mut all = Vec::new();
+    append(array, &mut all);
+    all
 }
 
 pub(crate) fn map(array: &Value, change: &mut dyn FnMut(&Value) -> Result<Value>) -> Result<Value> {
@@ -35,7 +43,7 @@ impl Value {
     /// `ARRAY[…]`, whose elements may be arrays if they have one shape.
     pub fn new_array(elements: Vec<Value>) -> Result<Value> {
         let shape = elements.first().map(dimensions).unwrap_or_default();
-        if elements.iter().any(|element| dimensions(element) != shape) {
+        if paced(&elements).any(|element| dimensions(element) != shape) {
             let message = "multidimensional arrays must have array expressions with matching dimensions";
             return Err(Error::new(code::ARRAY_SUBSCRIPT_ERROR, message));
         }
@@ -80,7 +88,7 @@ pub fn slice(array: &Value, ty: Type, bounds: &[(i64, i64)]) -> Value {
     let Some((&(lower, upper), inner)) = bounds.split_first() else { return array.clone() };
     let Value::Array(elements) = array else { return Vec::<Value>::new().into() };
     let chosen =
-        (lower_bound(ty)..).zip(elements.iter()).filter(|(index, _)| (lower..=upper).contains(index));
+        (lower_bound(ty)..).zip(paced(elements.iter())).filter(|(index, _)| (lower..=upper).contains(index));
     Value::new_array(chosen.map(|(_, row)| slice(row, ty, inner)).collect()).expect("all rows are cut alike")
 }
 
@@ -91,7 +99,7 @@ pub(crate) fn write(
     out: &mut Vec<u8>,
 ) -> Result<()> {
     out.push(b'{');
-    for (index, element) in array.array().iter().enumerate() {
+    for (index, element) in paced(array.array()).enumerate() {
         out.extend((index > 0).then_some(b','));
         match element {
             Value::Null => out.extend(b"NULL"),
@@ -99,7 +107,7 @@ pub(crate) fn write(
             _ => {
                 let text = to_text(element, element_type, environment)?;
                 if needs_quotes(&text, "{}") || text.eq_ignore_ascii_case("null") {
-                    out.extend(format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")).bytes());
+                    write_quoted(&text, |_| b'\\', out)?;
                 } else {
                     out.extend(text.bytes());
                 }
@@ -112,7 +120,8 @@ pub(crate) fn write(
 
 pub(crate) fn needs_quotes(text: &str, brackets: &str) -> bool {
     text.is_empty()
-        || text.contains(|c: char| c.is_ascii_whitespace() || "\",\\\x0b".contains(c) || brackets.contains(c))
+        || paced(text.chars())
+            .any(|c| c.is_ascii_whitespace() || "\",\\\x0b".contains(c) || brackets.contains(c))
 }
 
 pub(crate) fn parse(input: &str, element_type: Type, environment: &dyn Environment) -> Result<Value> {
@@ -157,6 +166,7 @@ impl Parser<'_> {
         }
         let mut elements = Vec::new();
         while !self.eat('}') {
+            governor::work(1);
             if !elements.is_empty() && !self.eat(',') {
                 return Err(self.malformed());
             }

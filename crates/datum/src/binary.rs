@@ -36,6 +36,7 @@ fn take_i64(input: &mut &[u8]) -> Result<i64> {
 }
 
 pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -> Result<Value> {
+    governor::work_on_bytes(bytes.len());
     let input = &mut bytes;
     let value: Value = match ty {
         Type::INT2 => i16::from_be_bytes(take(input)?).into(),
@@ -136,6 +137,7 @@ fn read_elements(
 
 /// Appends the value's binary form. NULL has none.
 pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out: &mut Vec<u8>) -> Result<()> {
+    governor::reserve(value.string_bytes());
     match value {
         Value::Int(number) if ty.enumeration_id().is_none() => match ty.length() {
             2 => out.extend((*number as i16).to_be_bytes()),

@@ -6,7 +6,7 @@ use crate::text::{float_text, truncate_name};
 use crate::value::unpadded;
 use crate::{
     Category, Environment, Error, Interval, Json, NO_MODIFIER, Numeric, Result, Type, Value, Volatility,
-    array, code, parse_text, to_text,
+    array, code, large, parse_text, to_text,
 };
 
 /// Each context allows the casts of those before it.
@@ -84,6 +84,19 @@ impl Cast {
 
     #[inline]
     pub fn apply(&self, value: Value, environment: &dyn Environment) -> Result<Value> {
+        let bytes = value.string_bytes();
+        if bytes >= large::OFFLOADED_BYTES && (self.convert.is_some() || self.modifier >= 0) {
+            let cast = self.clone();
+            return large::offload(bytes, environment, move |environment| {
+                cast.apply_here(value.clone(), environment)
+            });
+        }
+        governor::work_on_bytes(bytes);
+        self.apply_here(value, environment)
+    }
+
+    #[inline]
+    fn apply_here(&self, value: Value, environment: &dyn Environment) -> Result<Value> {
         let value = match self.convert {
             Some(convert) if !value.is_null() => convert(value, self, environment)?,
             _ => value,

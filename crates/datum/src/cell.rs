@@ -50,7 +50,7 @@ impl Value {
         let Value::Array(elements) = self else {
             return write_binary(self, Type::INT8, &Fixed::default(), out).expect("a column holds no record");
         };
-        for element in elements.iter() {
+        for element in governor::paced(elements.iter()) {
             out.push(match element {
                 Value::Null => NULL,
                 Value::Int(_) => INTEGER,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use crate::{
-    Cast, Category, Coercion, Environment, Error, Result, Type, Value, code, common_type, functions,
+    Cast, Category, Coercion, Environment, Error, Result, Type, Value, code, common_type, functions, large,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,10 +105,17 @@ impl Function {
     pub fn call(&self, arguments: &[Value], environment: &dyn Environment) -> Result<Value> {
         let Body::Scalar(body) = self.body else { panic!("{} is not a scalar function", self.name) };
         if self.skips(arguments) {
-            Ok(Value::Null)
-        } else {
-            body(arguments, &Call { function: self, environment })
+            return Ok(Value::Null);
         }
+        let bytes = arguments.iter().map(Value::string_bytes).sum();
+        if bytes >= large::OFFLOADED_BYTES {
+            let (function, arguments) = (self.clone(), arguments.to_vec());
+            return large::offload(bytes, environment, move |environment| {
+                body(&arguments, &Call { function: &function, environment })
+            });
+        }
+        governor::work_on_bytes(bytes);
+        body(arguments, &Call { function: self, environment })
     }
 
     pub fn rows(&self, arguments: &[Value], environment: &dyn Environment) -> Result<Rows> {
@@ -150,6 +157,7 @@ pub struct Accumulator<'a> {
 
 impl Accumulator<'_> {
     pub fn add(&mut self, arguments: &[Value], environment: &dyn Environment) -> Result<()> {
+        governor::work(1);
         if self.function.skips(arguments) {
             return Ok(());
         }
@@ -377,6 +385,7 @@ impl Failure {
 }
 
 fn resolve(name: &str, arguments: &[Type], is_operator: bool) -> Result<Function, Failure> {
+    governor::work(16 + arguments.len());
     let (name, overloads) = TABLE.0.get_key_value(name).ok_or(Failure::Missing)?;
     let candidates: Vec<_> = overloads.iter().filter(|overload| overload.takes(arguments.len())).collect();
     let guess = match *arguments {

@@ -2,14 +2,17 @@
 
 use std::cmp::Ordering;
 use std::fmt::{self, Write};
+use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 
+use crate::large::PIECE_BYTES;
 use crate::{Error, Numeric, Result, Text, code};
 
 /// Bounds the recursion of everything that walks a tree.
 const MAX_DEPTH: usize = 500;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// Cloning, comparing and hashing are written out, since each must count its work.
+#[derive(Debug)]
 pub enum Json {
     Null,
     String(Text),
@@ -55,7 +58,12 @@ impl Json {
             Json::Object(members) => (&[][..], &members[..]),
             _ => Default::default(),
         };
-        elements.iter().chain(members.iter().map(|member| &member.1))
+        governor::paced(elements.iter().chain(members.iter().map(|member| &member.1)))
+    }
+
+    /// Counts the work of one pass over this node, without its children.
+    fn work_on_top(&self) {
+        governor::work_on_bytes(if let Json::String(text) = self { text.len() } else { 0 });
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -111,6 +119,7 @@ impl Json {
 }
 
 fn key_order(left: &str, right: &str) -> Ordering {
+    governor::work_on_bytes(left.len());
     (left.len(), left).cmp(&(right.len(), right))
 }
 
@@ -118,8 +127,46 @@ fn too_deep() -> Error {
     Error::new(code::STATEMENT_TOO_COMPLEX, format!("JSON is nested more than {MAX_DEPTH} levels deep"))
 }
 
+impl Clone for Json {
+    fn clone(&self) -> Json {
+        governor::work(1);
+        match self {
+            Json::Null => Json::Null,
+            Json::String(text) => Json::String(text.clone()),
+            Json::Number(number) => Json::Number(number.clone()),
+            Json::Bool(truth) => Json::Bool(*truth),
+            Json::Array(elements) => Json::Array(elements.clone()),
+            Json::Object(members) => Json::Object(members.clone()),
+        }
+    }
+}
+
+impl Hash for Json {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.work_on_top();
+        self.rank().hash(state);
+        match self {
+            Json::Null => {}
+            Json::String(text) => text.hash(state),
+            Json::Number(number) => number.hash(state),
+            Json::Bool(truth) => truth.hash(state),
+            Json::Array(elements) => elements.hash(state),
+            Json::Object(members) => members.hash(state),
+        }
+    }
+}
+
+impl PartialEq for Json {
+    fn eq(&self, other: &Json) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Json {}
+
 impl Ord for Json {
     fn cmp(&self, other: &Json) -> Ordering {
+        self.work_on_top();
         match (self, other) {
             (Json::String(left), Json::String(right)) => left.cmp(right),
             (Json::Number(left), Json::Number(right)) => left.cmp(right),
@@ -144,7 +191,16 @@ impl fmt::Display for Json {
 }
 
 fn write_string(out: &mut impl Write, text: &str) -> fmt::Result {
-    out.write_str(&serde_json::to_string(text).map_err(|_| fmt::Error)?)
+    out.write_char('"')?;
+    let mut rest = text;
+    while !rest.is_empty() {
+        let piece;
+        (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+        governor::work_on_bytes(piece.len());
+        let quoted = serde_json::to_string(piece).map_err(|_| fmt::Error)?;
+        out.write_str(&quoted[1..quoted.len() - 1])?;
+    }
+    out.write_char('"')
 }
 
 impl FromStr for Json {
@@ -191,6 +247,7 @@ impl Parser<'_> {
     }
 
     fn advance(&mut self, bytes: usize) {
+        governor::work_on_bytes(bytes);
         self.rest = self.rest[bytes..].trim_start_matches([' ', '\t', '\n', '\r']);
     }
 

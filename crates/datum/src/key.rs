@@ -84,6 +84,7 @@ fn encode_numeric(number: &Numeric, out: &mut Vec<u8>) {
 }
 
 fn encode_json(json: &Json, out: &mut Vec<u8>) {
+    governor::work(1);
     out.push(json.rank());
     match json {
         Json::Null => {}
@@ -106,6 +107,7 @@ fn encode_json(json: &Json, out: &mut Vec<u8>) {
 
 fn encode_list<'a>(elements: impl Iterator<Item = &'a Value>, out: &mut Vec<u8>) {
     for element in elements {
+        governor::reserve(element.string_bytes());
         out.push(PRESENT);
         encode(element, out);
     }

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::num::IntErrorKind;
 
+use crate::large::{PIECE_BYTES, write_quoted};
 use crate::network::Inet;
 use crate::{Environment, Error, Field, Json, Numeric, Result, Type, Value, array, calendar, cast, code};
 
@@ -24,6 +25,7 @@ pub(crate) fn truncate_name(name: &str) -> &str {
 }
 
 pub fn parse_text(ty: Type, input: &str, environment: &dyn Environment) -> Result<Value> {
+    governor::work_on_bytes(input.len());
     Ok(match ty {
         Type::INT2 | Type::INT4 | Type::INT8 | Type::XID | Type::XID8 => parse_integer(ty, input)?,
         Type::TEXT | Type::VARCHAR | Type::UNKNOWN | Type::VOID => input.into(),
@@ -160,6 +162,7 @@ pub fn to_text(value: &Value, ty: Type, environment: &dyn Environment) -> Result
 
 /// Appends the value's text. NULL has none.
 pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &mut Vec<u8>) -> Result<()> {
+    governor::reserve(value.string_bytes());
     match value {
         Value::Null => {}
         Value::Int(number) if ty.is_integer() => {
@@ -177,7 +180,13 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         Value::Bytes(bytes) if ty == Type::UUID => {
             display(out, [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-"));
         }
-        Value::Bytes(bytes) => display(out, format_args!("\\x{}", hex::encode(bytes))),
+        Value::Bytes(bytes) => {
+            out.extend(b"\\x");
+            for piece in bytes.chunks(PIECE_BYTES) {
+                governor::work(piece.len());
+                display(out, hex::encode(piece));
+            }
+        }
         Value::Array(elements) if array::is_vector(ty) => {
             display(
                 out,
@@ -186,9 +195,12 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         }
         Value::Array(_) => array::write(value, ty.element().expect("an array's type"), environment, out)?,
         Value::Record(fields) => {
-            let fields =
-                fields.iter().map(|field| field_text(field, environment)).collect::<Result<Vec<_>>>()?;
-            display(out, format_args!("({})", fields.join(",")));
+            out.push(b'(');
+            for (place, field) in fields.iter().enumerate() {
+                out.extend((place > 0).then_some(b','));
+                write_field(field, environment, out)?;
+            }
+            out.push(b')');
         }
     }
     Ok(())
@@ -223,10 +235,13 @@ fn counted_text(number: i64, ty: Type, environment: &dyn Environment) -> Result<
     })
 }
 
-fn field_text(field: &Field, environment: &dyn Environment) -> Result<String> {
+fn write_field(field: &Field, environment: &dyn Environment, out: &mut Vec<u8>) -> Result<()> {
     let text = to_text(&field.value, field.ty, environment)?;
-    let quoted = !field.value.is_null() && array::needs_quotes(&text, "()");
-    Ok(if quoted { format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\"")) } else { text })
+    if !field.value.is_null() && array::needs_quotes(&text, "()") {
+        return write_quoted(&text, |doubled| doubled, out);
+    }
+    out.extend(text.bytes());
+    Ok(())
 }
 
 /// The shortest text that reads back exactly, with an exponent if the number is very large or small.

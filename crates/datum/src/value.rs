@@ -5,10 +5,15 @@
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
-use std::rc::Rc;
+use std::sync::Arc;
+
+use governor::paced;
 
 use crate::array::dimensions;
-use crate::{Interval, Json, Numeric, Type};
+use crate::{Error, Interval, Json, Numeric, Result, Type, code};
+
+/// Bounds the recursion of everything that walks a record, dropping it included.
+const MAX_RECORD_DEPTH: usize = 500;
 
 /// Up to 15 bytes inline; longer strings are shared.
 pub type Text = ecow::EcoString;
@@ -29,13 +34,13 @@ pub enum Value {
     /// `char(n)`, whose trailing spaces do not count.
     Char(Text),
     /// `bytea`, `uuid` and `inet`.
-    Bytes(Rc<[u8]>),
+    Bytes(Arc<[u8]>),
     Interval(Interval),
     /// `jsonb`.
-    Json(Rc<Json>),
+    Json(Arc<Json>),
     /// Elements, or rows of equal shape if there are more dimensions.
-    Array(Rc<[Value]>),
-    Record(Rc<[Field]>),
+    Array(Arc<[Value]>),
+    Record(Arc<[Field]>),
 }
 
 /// Records all have one type, so each says what its fields are.
@@ -86,8 +91,38 @@ impl Value {
 
     /// Values that are equal may yet be written differently, as 1.0 and 1.00 are.
     pub fn is_identical(&self, other: &Value) -> bool {
-        let has_one_form = matches!(self, Value::Int(_) | Value::Text(_) | Value::Bytes(_));
-        self == other && (has_one_form || format!("{self:?}") == format!("{other:?}"))
+        match (self, other) {
+            _ if self != other => false,
+            (Value::Int(_) | Value::Text(_) | Value::Bytes(_), _) => true,
+            (Value::Array(own), Value::Array(other)) => {
+                own.iter().zip(other.iter()).all(|(own, other)| own.is_identical(other))
+            }
+            (Value::Record(own), Value::Record(other)) => own.iter().zip(other.iter()).all(|(own, other)| {
+                own.name == other.name && own.ty == other.ty && own.value.is_identical(&other.value)
+            }),
+            (Value::Json(own), Value::Json(other)) => own.to_string() == other.to_string(),
+            _ => format!("{self:?}") == format!("{other:?}"),
+        }
+    }
+
+    /// `ROW(…)`. A recursive query could otherwise nest records without end.
+    pub fn new_record(fields: Arc<[Field]>) -> Result<Value> {
+        let record = Value::Record(fields);
+        if record.record_depth() > MAX_RECORD_DEPTH {
+            let message = format!("a record is nested more than {MAX_RECORD_DEPTH} levels deep");
+            return Err(Error::new(code::STATEMENT_TOO_COMPLEX, message));
+        }
+        Ok(record)
+    }
+
+    fn record_depth(&self) -> usize {
+        match self {
+            Value::Array(elements) => paced(elements.iter()).map(Value::record_depth).max().unwrap_or(0),
+            Value::Record(fields) => {
+                1 + paced(fields.iter()).map(|field| field.value.record_depth()).max().unwrap_or(0)
+            }
+            _ => 0,
+        }
     }
 
     /// Roughly how much memory this value keeps alive, for memory limits.
@@ -97,8 +132,11 @@ impl Value {
                 Value::Text(text) | Value::Char(text) => text.len(),
                 Value::Bytes(bytes) => bytes.len(),
                 Value::Json(json) => json.size_bytes(),
-                Value::Array(elements) => elements.iter().map(Value::size_bytes).sum(),
-                Value::Record(fields) => fields.iter().map(|field| 2 * field.value.size_bytes()).sum(),
+                Value::Array(elements) => paced(elements.iter()).map(Value::size_bytes).sum(),
+                Value::Record(fields) => {
+                    let label_bytes = size_of::<Field>() - size_of::<Value>();
+                    paced(fields.iter()).map(|field| label_bytes + field.value.size_bytes()).sum()
+                }
                 _ => 0,
             }
     }
@@ -135,6 +173,7 @@ pub(crate) fn unpadded(text: &str) -> &str {
 impl Ord for Value {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
+        governor::work_on_bytes(self.string_bytes());
         match (self, other) {
             (Value::Int(left), Value::Int(right)) => left.cmp(right),
             (Value::Text(left), Value::Text(right)) => left.cmp(right),
@@ -147,7 +186,7 @@ impl Ord for Value {
             (Value::Json(left), Value::Json(right)) => left.cmp_documents(right),
             (Value::Array(_), Value::Array(_)) => {
                 let shape = |array| Some(dimensions(array)).map(|lengths| (lengths.len(), lengths));
-                self.elements().cmp(&other.elements()).then_with(|| shape(self).cmp(&shape(other)))
+                paced(self.elements()).cmp(other.elements()).then_with(|| shape(self).cmp(&shape(other)))
             }
             (Value::Record(left), Value::Record(right)) => {
                 left.iter().map(|field| &field.value).cmp(right.iter().map(|field| &field.value))
@@ -175,6 +214,7 @@ impl Eq for Value {}
 
 impl Hash for Value {
     fn hash<H: Hasher>(&self, state: &mut H) {
+        governor::work_on_bytes(self.string_bytes());
         match self {
             Value::Null => state.write_u8(u8::MAX),
             Value::Bool(value) => value.hash(state),
@@ -216,6 +256,6 @@ impl<T: Into<Value>> From<Option<T>> for Value {
 /// Collects a one-dimensional array.
 impl<T: Into<Value>> FromIterator<T> for Value {
     fn from_iter<I: IntoIterator<Item = T>>(elements: I) -> Value {
-        Value::Array(elements.into_iter().map(Into::into).collect())
+        Value::Array(paced(elements).map(Into::into).collect())
     }
 }

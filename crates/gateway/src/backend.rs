@@ -184,7 +184,7 @@ impl Client for Socket {
         environment: &dyn Environment,
     ) -> Result<()> {
         let start = self.output.len();
-        let written = self.message(b'D', |out| {
+        let write_row = |out: &mut Vec<u8>| {
             out.put_u16(columns.len() as u16);
             for (place, (value, column)) in values.iter().zip(columns).enumerate() {
                 let write = if formats.is_binary(place) { datum::write_binary } else { datum::write_text };
@@ -197,8 +197,10 @@ impl Client for Socket {
                 }
             }
             Ok(())
-        });
-        written.inspect_err(|_| self.output.truncate(start))
+        };
+        // Half a message must not stay in the buffer, even if the statement is stopped while writing it.
+        let written = governor::stoppable(|| self.message(b'D', write_row));
+        written.map_err(datum::stopped).flatten().inspect_err(|_| self.output.truncate(start))
     }
 
     fn complete(&mut self, Completion { tag, rows }: Completion) {

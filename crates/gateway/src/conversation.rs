@@ -4,10 +4,13 @@
 //! extended protocol nothing is done until the next Sync. However the connection ends, the session is
 //! dropped, which rolls back its transaction.
 
+use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Instant;
 
 use datum::{Error, Result, code};
+use futures_util::FutureExt;
 use sql::{Formats, Session, Status};
 
 use crate::backend::Signal;
@@ -22,8 +25,10 @@ pub async fn serve(caller: Caller, _seat: Seat, worker: Rc<Worker>) {
     let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
     let Ok(Some((socket, session, key))) = greeting.await else { return };
     worker.list(key, session.canceller(), socket.stream.clone());
+    let governor = session.governor();
     let mut conversation = Conversation { socket, session, worker: &worker, bound: None, is_busy: false };
-    let outcome = conversation.run().await;
+    let outcome = AssertUnwindSafe(governor.run(pin!(conversation.run()))).catch_unwind().await;
+    let outcome = outcome.unwrap_or_else(|_| Err(bug()));
     conversation.set_busy(false);
     let Conversation { mut socket, session, .. } = conversation;
     drop(session);
@@ -32,6 +37,12 @@ pub async fn serve(caller: Caller, _seat: Seat, worker: Rc<Worker>) {
         socket.error("FATAL", &error);
         let _ = tokio::time::timeout(STARTUP_TIME, socket.flush()).await;
     }
+}
+
+/// After a panic, which has been logged, nothing about the session can be trusted. So the session ends.
+fn bug() -> Error {
+    Error::new(code::INTERNAL_ERROR, "terminating connection because of an internal error")
+        .with_hint("This is a bug in Ledgerline. The gateway's log has the details.")
 }
 
 struct Conversation<'a> {

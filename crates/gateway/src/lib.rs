@@ -27,6 +27,9 @@ pub use tokio_rustls::TlsAcceptor;
 use crate::socket::Caller;
 use crate::worker::{Command, Crew};
 
+/// How many long parses and functions of long strings may run at once. Further ones wait.
+const HELPER_THREADS: usize = 64;
+
 pub struct Config {
     pub seed: Arc<Topology>,
     /// The process's own place in the topology.
@@ -37,6 +40,8 @@ pub struct Config {
     pub workers: usize,
     /// If set, each worker keeps to a core, from this one up.
     pub first_core: Option<usize>,
+    /// The most memory that the process may hold. Statements are stopped well before that.
+    pub memory_bytes: usize,
     pub access: Access,
     pub transactions: transaction::Config,
     /// If set, clients must use TLS and give a password.
@@ -58,6 +63,8 @@ impl Guard {
 
 /// Serves clients until something fails for good.
 pub fn run(config: Config) -> Fatal {
+    governor::set_process_limit(config.memory_bytes);
+    governor::allow_helper_threads(HELPER_THREADS);
     runtime::block_on(async {
         let (crew, mut failures) = match Crew::start(&config) {
             Ok(started) => started,
@@ -127,6 +134,7 @@ impl Node for Spokesman {
     fn report(&self) -> Report {
         let reports: Vec<_> = self.0.statuses().map(|status| status.report.clone()).collect();
         let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.0.clients() as u64)]);
+        metrics.insert("gateway_allocated_bytes".to_owned(), governor::process_bytes() as u64);
         metrics.extend(self.0.rankings().metrics());
         for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
             *metrics.entry(name.clone()).or_default() += value;

@@ -23,6 +23,8 @@ use crate::TlsAcceptor;
 const RESTING_BYTES: usize = 4 << 10;
 /// Once this much output is waiting, the session stops until the client has taken it.
 const FULL_BYTES: usize = 64 << 10;
+/// While the gateway is short of memory, a longer message ends its connection.
+const LARGE_MESSAGE_BYTES: usize = 1 << 20;
 /// A client whose machine has vanished is noticed after about four of these.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 
@@ -110,6 +112,10 @@ impl Socket {
                         self.input = BytesMut::from(&self.input[..]);
                     }
                     return Ok(frame);
+                }
+                // The buffer doubles as it grows.
+                if length > LARGE_MESSAGE_BYTES && !governor::process_has_room(2 * self.input.len()) {
+                    return Err(datum::stopped(governor::Stop::ProcessMemory));
                 }
             }
             self.flush().await?;

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
+use futures_util::future::LocalBoxFuture;
 use protocol::{Fatal, Node, Report, Topology};
 use runtime::Endpoint;
 use sql::{Canceller, Engine};
@@ -23,7 +24,7 @@ const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 /// How many of its most contended rows a worker names each time.
 const RANKED_ROWS: usize = 8;
 /// A statement whose client has hung up is cancelled after one to two of these.
-const SWEEP_EVERY: Duration = Duration::from_millis(500);
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
 pub enum Command {
     Serve(Caller, Seat),
@@ -246,6 +247,7 @@ impl Worker {
             topology: self.database.topology(),
         };
         self.rank();
+        governor::release_free_memory();
     }
 
     fn rank(&self) {
@@ -301,5 +303,9 @@ impl sql::Host for Machine {
 
     fn random(&self) -> u64 {
         rand::random()
+    }
+
+    fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        Some(Box::pin(tokio::task::yield_now()))
     }
 }

@@ -56,10 +56,13 @@ pub fn restore(Restore { directory, from, counts }: Restore) -> Result<()> {
         let unfinished = directory.unfinished_restore();
         drop(directory.lock()?);
         File::create(&unfinished)?.sync_all()?;
-        up::serve(up::Arguments { directory, port: 0, counts, credentials: None }, async |_| {
-            crate::on_thread(load).await?;
-            Ok(fs::remove_file(&unfinished)?)
-        })?;
+        up::serve(
+            up::Arguments { directory, port: 0, counts, credentials: None, tuning: Default::default() },
+            async |_| {
+                crate::on_thread(load).await?;
+                Ok(fs::remove_file(&unfinished)?)
+            },
+        )?;
         ensure!(!unfinished.exists(), "the restore was interrupted");
     }
     println!("Restored {description} in {:.1?}.", started.elapsed());

@@ -31,7 +31,13 @@ pub fn run(Arguments { port, exit }: Arguments) -> Result<()> {
     let stay = !exit && std::io::stdin().is_terminal();
     println!("Starting a cluster, with one process for each node…");
     up::serve(
-        up::Arguments { directory, port, counts: Counts::default(), credentials: None },
+        up::Arguments {
+            directory,
+            port,
+            counts: Counts::default(),
+            credentials: None,
+            tuning: Default::default(),
+        },
         async |directory| {
             let running = directory.running()?;
             let url = running.urls.into_values().next().expect("a cluster has a gateway");

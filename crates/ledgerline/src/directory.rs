@@ -54,12 +54,15 @@ pub struct Tuning {
     /// Keep the switch and each of a gateway's threads to a core. Only for a machine that runs little else
     #[arg(long)]
     pub pin: bool,
+    /// The most memory that each gateway may use. By default they share half of the machine's
+    #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(256..))]
+    pub gateway_memory: Option<u32>,
 }
 
 impl Default for Tuning {
     /// For a small virtual machine.
     fn default() -> Tuning {
-        Tuning { packets: 42_000, pin: false }
+        Tuning { packets: 42_000, pin: false, gateway_memory: None }
     }
 }
 

@@ -25,7 +25,7 @@ use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: governor::Allocator = governor::Allocator;
 
 /// A PostgreSQL-compatible database whose reads and writes scale out, without two-phase commit.
 ///

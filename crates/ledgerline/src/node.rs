@@ -55,6 +55,10 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 client_listener,
                 local_listener: local_listener.inspect_err(|error| tracing::info!("{error:#}")).ok(),
                 workers: share.gateway_workers,
+                memory_bytes: site
+                    .tuning
+                    .gateway_memory
+                    .map_or(share.gateway_memory_bytes, |megabytes| (megabytes as usize) << 20),
                 // The switch has the first.
                 first_core: site.tuning.pin.then_some(1),
                 access,
@@ -118,6 +122,7 @@ pub fn cores() -> usize {
 /// What one process may use of a host that it shares with others.
 struct Share {
     gateway_workers: usize,
+    gateway_memory_bytes: usize,
     storage_memory_bytes: usize,
 }
 
@@ -131,6 +136,7 @@ impl Share {
         let gateway_cores = cores() / 2;
         Share {
             gateway_workers: (gateway_cores / count(Role::Gateway)).max(1),
+            gateway_memory_bytes: (memory_bytes() / 2 / count(Role::Gateway)).max(512 << 20),
             storage_memory_bytes: (memory_bytes() / 3 / count(Role::Storage)).clamp(32 << 20, 4 << 30),
         }
     }

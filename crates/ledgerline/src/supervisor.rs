@@ -205,7 +205,7 @@ pub fn command(arguments: &[&str], directory: &Directory) -> std::io::Result<Com
 
 /// What a child does first.
 pub fn depend_on(supervisor: i32) -> Result<()> {
-    runtime::abort_on_panic();
+    runtime::abort_on_panic(governor::is_governed);
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(rustix::process::getppid() == Pid::from_raw(supervisor), "the supervisor is gone");
     Ok(())

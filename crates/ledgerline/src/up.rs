@@ -4,7 +4,7 @@
 
 use crate::cluster_file::{ClusterFile, Machine, Ports};
 use crate::credentials::Credentials;
-use crate::directory::{Directory, Place, Site};
+use crate::directory::{Directory, Place, Site, Tuning};
 use crate::plan::Counts;
 use crate::{machine, node, ports, scale};
 use anyhow::{Result, ensure};
@@ -23,6 +23,8 @@ pub struct Arguments {
     /// Use TLS and passwords, from this directory of `ledgerline certificates`
     #[arg(long, value_name = "DIR")]
     pub credentials: Option<Credentials>,
+    #[command(flatten)]
+    pub tuning: Tuning,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -43,7 +45,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Runs the cluster until it is told to stop, or `when_ready` returns.
 pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> Result<()>) -> Result<()> {
-    let Arguments { directory, port, counts, credentials } = arguments;
+    let Arguments { directory, port, counts, credentials, tuning } = arguments;
     let _lock = directory.lock()?;
     drop(ports::listen(&format!("127.0.0.1:{port}"))?);
     let is_reopened = directory.has_cluster();
@@ -51,7 +53,7 @@ pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> R
         node::bootstrap(&directory, &first_topology(counts)?, |_| true)?;
     }
     let loopback = ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?;
-    let site = Site { place: Place::Loopback(loopback), credentials, tuning: Default::default() };
+    let site = Site { place: Place::Loopback(loopback), credentials, tuning };
     let usual_console = (port == Ports::DEFAULT.clients)
         .then(|| TcpListener::bind((Ipv4Addr::LOCALHOST, Ports::DEFAULT.console)).ok());
     let console = usual_console.flatten().map_or_else(|| ports::listen_on_spare(port), Ok)?;

@@ -42,11 +42,14 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
 }
 
 /// Makes a panic on any thread stop the whole process, since its state can no longer be trusted.
-pub fn abort_on_panic() {
+/// Only while `is_contained` says so is a panic merely reported, and left to unwind.
+pub fn abort_on_panic(is_contained: fn() -> bool) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !is_contained() {
+            std::process::abort();
+        }
     }));
 }
 

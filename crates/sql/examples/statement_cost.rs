@@ -16,7 +16,7 @@ use sql::{Formats, Session};
 use support::{Transcript, World};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: governor::Allocator = governor::Allocator;
 
 const SESSIONS: usize = 1000;
 const ROUNDS: usize = 40;

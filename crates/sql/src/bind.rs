@@ -220,6 +220,7 @@ impl<'a> Binder<'a> {
     }
 
     fn new_slot(&mut self, name: impl Into<Text>) -> Slot {
+        governor::work(1);
         self.slots.push(SlotInfo { name: name.into(), modifier: NO_MODIFIER, origin: (0, 0), fields: &[] });
         self.slots.len() - 1
     }

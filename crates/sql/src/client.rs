@@ -16,6 +16,11 @@ pub trait Host {
     fn now_micros(&self) -> i64;
 
     fn random(&self) -> u64;
+
+    /// Waits until the thread has looked for input and served it. `None` if a turn of the database's node does that.
+    fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        None
+    }
 }
 
 /// Which of a list of values are in binary, as the protocol says it: nothing for all text, one
@@ -42,6 +47,7 @@ pub trait Client {
     /// Precedes the rows of each statement of a simple query.
     fn columns(&mut self, columns: &[OutputColumn], formats: &Formats);
 
+    /// Writing values has checkpoints. If the statement is stopped at one, no part of the row may remain.
     fn row(
         &mut self,
         values: &[Value],
@@ -105,6 +111,10 @@ impl Signal {
     pub fn raise(&self) {
         self.raised.set(true);
         self.waiter.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.raised.get()
     }
 
     pub fn lower(&self) {

@@ -159,7 +159,7 @@ async fn copy_in(
             move |error: Error| error.with_hint(format!("COPY {}, row {}", table.name, count + 1))
         };
         while decoder.next_row(&mut fields, context).map_err(on_line(count))? {
-            pace(context, 1).await;
+            pace(1);
             let mut row = Vec::new();
             defaults.output(&mut row).await?;
             places.iter().zip(fields.drain(..)).for_each(|(&place, value)| row[place] = value);

@@ -28,7 +28,6 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
-use std::time::Duration;
 
 use datum::Value;
 use futures_util::future::LocalBoxFuture;
@@ -46,8 +45,8 @@ use crate::expression::{Answers, Expr, Slot};
 use crate::failure::Outcome;
 use crate::plan::{JoinMethod, Node, Plan, Program, Scan};
 
-/// After this many rows of work, the thread's other sessions get a turn.
-const ROWS_BETWEEN_TURNS: u32 = 4096;
+/// What the governor is told that a row costs, apart from its expressions.
+const UNITS_PER_ROW: usize = 16;
 
 pub type Lookout<'a> = &'a dyn Fn(&[Value]);
 
@@ -179,6 +178,7 @@ impl<'a> Execution<'a> {
     }
 
     fn open<'b>(&'b self, plan: &'b Plan) -> Cursor<'b> {
+        pace(1);
         let input = || &plan.inputs[0];
         let operator: LocalBoxFuture<'b, Outcome<()>> = match &plan.node {
             Node::Unit => Box::pin(async {
@@ -248,11 +248,6 @@ impl<'a> Execution<'a> {
         })
     }
 
-    #[inline]
-    async fn pace(&self) {
-        pace(self.context, 1).await;
-    }
-
     fn get(&self, slot: Slot) -> Value {
         self.frame.borrow()[slot].clone()
     }
@@ -262,11 +257,13 @@ impl<'a> Execution<'a> {
     }
 
     fn save(&self, slots: &[Slot], row: &mut Vec<Value>) {
+        governor::work(slots.len());
         let frame = self.frame.borrow();
         row.extend(slots.iter().map(|&slot| frame[slot].clone()));
     }
 
     fn restore(&self, slots: &[Slot], row: &[Value]) {
+        governor::work(slots.len());
         let mut frame = self.frame.borrow_mut();
         slots.iter().zip(row).for_each(|(&slot, value)| frame[slot].clone_from(value));
     }
@@ -280,13 +277,8 @@ impl<'a> Execution<'a> {
     }
 }
 
-/// Every loop whose length the client controls calls this, which is also where a cancel takes hold.
+/// Every loop over rows calls this. Other sessions may then run, and the statement may be stopped.
 #[inline]
-pub async fn pace(context: &Context, rows: u32) {
-    let done = &context.engine.rows_since_turn;
-    done.set(done.get() + rows);
-    if done.get() >= ROWS_BETWEEN_TURNS {
-        done.set(0);
-        Box::pin(context.engine.database.sleep(Duration::ZERO)).await;
-    }
+pub fn pace(rows: usize) {
+    governor::work(UNITS_PER_ROW * rows);
 }

@@ -16,7 +16,7 @@ use crate::plan::Plan;
 /// A place in the one frame of values that all operators of a statement share.
 pub type Slot = usize;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Expr {
     pub op: Op,
     pub arguments: Vec<Expr>,
@@ -120,6 +120,13 @@ pub enum SubqueryKind {
     Set,
 }
 
+impl Clone for Expr {
+    fn clone(&self) -> Expr {
+        governor::work(1);
+        Expr { op: self.op.clone(), arguments: self.arguments.clone(), ty: self.ty }
+    }
+}
+
 impl PartialEq for Expr {
     fn eq(&self, other: &Expr) -> bool {
         self.ty == other.ty && self.is_same(other)
@@ -213,6 +220,7 @@ impl Expr {
 
     /// Equality that overlooks a cast which changes nothing.
     pub fn is_same(&self, other: &Expr) -> bool {
+        governor::work(1);
         match (&self.op, &other.op) {
             (Op::Constant(own), Op::Constant(other)) => own.is_identical(other),
             (own, theirs) => own == theirs && self.arguments == other.arguments,
@@ -221,6 +229,7 @@ impl Expr {
 
     /// Whether `test` holds for this expression or any within it.
     pub fn any(&self, test: &mut impl FnMut(&Expr) -> bool) -> bool {
+        governor::work(1);
         test(self) || self.arguments.iter().any(|argument| argument.any(test))
     }
 
@@ -229,12 +238,14 @@ impl Expr {
     }
 
     pub fn add_slots_to(&self, slots: &mut impl Extend<Slot>) {
+        governor::work(1);
         slots.extend(self.as_slot());
         self.arguments.iter().for_each(|argument| argument.add_slots_to(slots));
     }
 
     /// Visits children before their parent.
     pub fn rewrite(&mut self, change: &mut impl FnMut(&mut Expr)) {
+        governor::work(1);
         self.arguments.iter_mut().for_each(|argument| argument.rewrite(change));
         change(self);
     }
@@ -251,6 +262,7 @@ impl Expr {
     }
 
     pub fn volatility(&self) -> Volatility {
+        governor::work(1);
         self.arguments.iter().map(Expr::volatility).fold(self.op.volatility(), Volatility::max)
     }
 

@@ -32,6 +32,11 @@ impl From<transaction::Error> for Failure {
     }
 }
 
+/// Runs code that the statement's limits, or a cancel, may end at any of its checkpoints.
+pub fn stoppable<T>(code: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    governor::stoppable(code).map_err(datum::stopped)?
+}
+
 impl Failure {
     pub fn is_rerun(&self) -> bool {
         matches!(self, Failure::Transaction(error) if **error == transaction::Error::Rerun)

@@ -28,7 +28,7 @@ mod settings;
 mod system;
 
 pub use client::{Canceller, Client, Completion, Formats, Host};
-pub use parse::STACK_BYTES;
+pub use governor::STACK_BYTES;
 pub use password::Verifier;
 pub use plan::OutputColumn;
 pub use session::{Engine, Session, Status};

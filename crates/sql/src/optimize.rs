@@ -111,6 +111,7 @@ fn as_semi_join(conjunct: &Expr) -> Option<(JoinKind, Plan)> {
 
 /// The best plan that it finds for the rows of `plan` that satisfy `conjuncts`.
 fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    governor::work(4 + conjuncts.len());
     match plan.node {
         Node::Filter(mut own) => {
             own.append(&mut conjuncts);

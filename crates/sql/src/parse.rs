@@ -1,6 +1,8 @@
 //! PostgreSQL's own parser, and small helpers for its trees.
 //!
-//! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`STACK_BYTES`].
+//! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`governor::STACK_BYTES`].
+
+use std::sync::Arc;
 
 use datum::{Error, Result, code};
 use pg_query::protobuf::Token;
@@ -8,15 +10,40 @@ use pg_query::protobuf::Token;
 pub use pg_query::NodeEnum as Syntax;
 pub use pg_query::protobuf as ast;
 
-/// The stack that a thread needs to run any statement that the parser accepts.
-pub const STACK_BYTES: usize = 256 << 20;
-
 const MAX_DEPTH: usize = 4000;
+/// The parser is a C library, which has no checkpoints. It reads a longer text than this on a helper thread.
+const OFFLOADED_BYTES: usize = 2048;
+/// What the library takes for each token, to list it and to parse it. The allocator does not see that.
+const BYTES_TO_SCAN_A_TOKEN: usize = 80;
+const BYTES_TO_PARSE_A_TOKEN: usize = 400;
+/// The library measures each subtree once for every level above it. This much of that takes some seconds.
+const MAX_TOKENS_TIMES_DEPTH: usize = 200_000_000;
 
 pub fn parse(text: &str) -> Result<Vec<Syntax>> {
-    if text.len() > MAX_DEPTH && depth_bound(text)? > MAX_DEPTH {
+    governor::work(text.len());
+    if text.len() <= OFFLOADED_BYTES {
+        return parse_here(text);
+    }
+    let text: Arc<str> = text.into();
+    let (scanned, scanned_bytes) =
+        (text.clone(), 3 * text.len() + BYTES_TO_SCAN_A_TOKEN * most_tokens(&text));
+    let Size { tokens, depth } = governor::offload(scanned_bytes, move || measure(&scanned))?;
+    if depth > MAX_DEPTH || tokens * depth > MAX_TOKENS_TIMES_DEPTH {
         return Err(Error::new(code::STATEMENT_TOO_COMPLEX, "statement is nested too deeply"));
     }
+    governor::offload(3 * text.len() + BYTES_TO_PARSE_A_TOKEN * tokens, move || parse_here(&text))
+}
+
+/// An upper bound that needs no lexer: of two tokens in a row, one has something other than letters and digits.
+fn most_tokens(text: &str) -> usize {
+    let count = |piece: &[u8]| {
+        governor::work_on_bytes(piece.len());
+        piece.iter().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count()
+    };
+    text.len().min(2 * text.as_bytes().chunks(OFFLOADED_BYTES).map(count).sum::<usize>() + 2)
+}
+
+fn parse_here(text: &str) -> Result<Vec<Syntax>> {
     let statements = pg_query::parse(text, 0).map_err(from_parser)?.protobuf.stmts;
     Ok(statements.into_iter().filter_map(|statement| statement.stmt?.node).collect())
 }
@@ -28,9 +55,14 @@ fn from_parser(error: pg_query::Error) -> Error {
     }
 }
 
-/// An upper bound on the depth of the tree, found without building it. Each token may add a level,
-/// except that lists are flat.
-fn depth_bound(text: &str) -> Result<usize> {
+struct Size {
+    tokens: usize,
+    /// An upper bound on the depth of the tree. Each token may add a level, except that lists are flat.
+    depth: usize,
+}
+
+/// Measures a statement without building its tree.
+fn measure(text: &str) -> Result<Size> {
     #[derive(Default)]
     struct Group {
         /// Joins and set operations, which nest across the items of lists.
@@ -42,7 +74,8 @@ fn depth_bound(text: &str) -> Result<usize> {
     }
     let close = |group: Group| group.chain + group.deepest.max(group.item + group.inner);
     let (mut group, mut outer, mut deepest) = (Group::default(), Vec::new(), 0);
-    for token in pg_query::scan_tokens(text).map_err(from_parser)? {
+    let tokens = pg_query::scan_tokens(text).map_err(from_parser)?;
+    for token in governor::paced(&tokens) {
         match token.token() {
             Token::Ascii40 | Token::Ascii91 | Token::Case => outer.push(std::mem::take(&mut group)),
             Token::Ascii41 | Token::Ascii93 | Token::EndP if !outer.is_empty() => {
@@ -60,7 +93,7 @@ fn depth_bound(text: &str) -> Result<usize> {
             _ => group.item += 1,
         }
     }
-    Ok(deepest.max(close(group) + outer.len()))
+    Ok(Size { tokens: tokens.len(), depth: deepest.max(close(group) + outer.len()) })
 }
 
 /// Reads back what [`expression_text`] wrote.

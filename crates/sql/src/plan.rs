@@ -451,6 +451,7 @@ impl Plan {
 
     /// Visits every operator, inputs first, but not those of subqueries.
     pub fn walk(&mut self, visit: &mut impl FnMut(&mut Plan)) {
+        governor::work(1);
         self.inputs.iter_mut().for_each(|input| input.walk(visit));
         visit(self);
     }

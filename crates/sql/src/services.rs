@@ -33,7 +33,8 @@ pub struct Services {
     pub(crate) database: Database,
     pub(crate) host: Rc<dyn Host>,
     pub(crate) sequences: SequenceBlocks,
-    pub(crate) rows_since_turn: Cell<u32>,
+    /// The size of the plans made since the cache of statements was last emptied.
+    pub(crate) planned_bytes: Cell<usize>,
     /// Raised after a change of schema, for [`Self::empty_retired`].
     pub(crate) untidy: Signal,
     /// The advisory locks of each session that may have any.
@@ -58,7 +59,7 @@ impl Services {
             row_id: Cell::new((0, host.random())),
             host,
             sequences: SequenceBlocks::default(),
-            rows_since_turn: Cell::new(0),
+            planned_bytes: Cell::new(0),
             untidy: Signal::default(),
             lock_holders: RefCell::default(),
             has_lock_holders: Signal::default(),

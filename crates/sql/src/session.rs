@@ -7,6 +7,7 @@ mod alarm;
 mod control;
 mod engine;
 mod foresight;
+mod limits;
 mod login;
 mod rest;
 mod run;
@@ -33,7 +34,7 @@ use self::run::Step;
 use self::sink::Sink;
 use self::statement::Statement;
 use crate::context::Context;
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Failure, Outcome, stoppable};
 use crate::parse::{Syntax, syntax_error};
 use crate::plan::Program;
 use crate::services::TIMEOUTS;
@@ -63,6 +64,7 @@ pub struct Session {
     portals: Vec<Portal>,
     canceller: Canceller,
     alarm: Alarm,
+    governor: Rc<governor::Governor>,
     reported: Option<Rc<Settings>>,
     /// When the last provisional snapshot was waited for, if no statement has run since.
     preparation: Option<Range<Time>>,
@@ -159,6 +161,7 @@ impl Session {
         let context = Rc::new(Context::new(engine.services.clone(), process_id, startup)?);
         let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
         Ok(Session {
+            governor: limits::new_governor(&engine.services, &canceller),
             engine,
             context,
             status: Status::Idle,
@@ -201,7 +204,7 @@ impl Session {
 
     /// Runs every statement of a Query message.
     pub async fn simple(&mut self, text: &str, client: &mut dyn Client) -> Result<()> {
-        self.canceller.0.lower();
+        self.begin_request();
         self.history = None;
         let done = self.run_script(text, client).await;
         self.conclude(done).map_err(|error| in_characters(error, text))
@@ -231,6 +234,10 @@ impl Session {
                 (Ok(completion), _) => {
                     client.complete(completion);
                     next += 1;
+                    if next < statements.len() {
+                        self.check_between_statements()?;
+                        self.begin_limits();
+                    }
                 }
                 (Err(failure), Some((first, position)))
                     if (failure.is_conflict()
@@ -249,7 +256,7 @@ impl Session {
     }
 
     pub async fn prepare(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
-        self.canceller.0.lower();
+        self.begin_request();
         let done = async {
             let statements = self.engine.parse(text)?;
             if statements.len() > 1 {
@@ -365,6 +372,7 @@ impl Session {
     }
 
     pub async fn describe_statement(&mut self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
+        self.begin_request();
         let valid = self.revalidate(name).await;
         self.conclude(valid)?;
         let prepared = self.find_prepared(name)?;
@@ -389,6 +397,7 @@ impl Session {
         parameter_formats: &Formats,
         result_formats: Formats,
     ) -> Result<()> {
+        self.begin_request();
         let prepared = self.bindable(statement).await;
         let prepared = self.conclude(prepared)?;
         let (given, wanted) = (parameters.len(), prepared.parameters.len());
@@ -411,9 +420,9 @@ impl Session {
             values.push(match bytes {
                 None => Value::Null,
                 Some(bytes) if parameter_formats.is_binary(place) => {
-                    datum::parse_binary(ty, bytes, &*self.context)?
+                    stoppable(|| datum::parse_binary(ty, bytes, &*self.context))?
                 }
-                Some(bytes) => datum::parse_text(ty, datum::utf8(bytes)?, &*self.context)?,
+                Some(bytes) => stoppable(|| datum::parse_text(ty, datum::utf8(bytes)?, &*self.context))?,
             });
         }
         self.add_portal(Portal {
@@ -451,7 +460,7 @@ impl Session {
         sync_follows: bool,
         client: &mut dyn Client,
     ) -> Result<()> {
-        self.canceller.0.lower();
+        self.begin_request();
         let mut portal = self.portals.swap_remove(self.find_portal(portal)?);
         let done = self.run_portal(&mut portal, max_rows.into(), sync_follows, client).await;
         if self.open.is_some() || portal.held {
@@ -518,6 +527,7 @@ impl Session {
     pub async fn sync(&mut self, client: &mut dyn Client) -> Result<()> {
         let mut done = Ok(());
         if self.status == Status::Idle && self.open.is_some() {
+            self.begin_limits();
             done = Box::pin(self.commit_pipeline(client)).await;
         }
         self.history = None;
@@ -533,6 +543,7 @@ impl Session {
     }
 
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
+        self.engine.limit_cached_plans();
         done.map_err(|failure: Failure| {
             let error = failure.into_error(&self.context);
             self.fail();

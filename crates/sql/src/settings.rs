@@ -77,6 +77,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("session_replication_role", "origin", Kind::Only(&[])),
     ("standard_conforming_strings", "on", Kind::Only(&["true"])),
     ("statement_memory_limit", "1GB", Kind::Text),
+    ("statement_time_limit", "0", Kind::Text),
     ("statement_timeout", "0", Kind::Text),
     ("synchronize_seqscans", "on", Kind::Boolean),
     (
@@ -110,6 +111,7 @@ pub const REPORTED: &[&str] = &[
 const MILLISECONDS: &[(&str, u64)] =
     &[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 const KILOBYTES: &[(&str, u64)] = &[("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
+const LONGEST_VALUE_BYTES: usize = 512 << 10;
 /// The most settings of its own, such as `app.tenant`, that a session may make.
 pub const MOST_SETTINGS: usize = 1024;
 
@@ -136,6 +138,8 @@ pub struct Settings {
     /// Equal for settings under which a statement has the same plan.
     pub for_plans: Rc<str>,
     pub statement_timeout: Option<Duration>,
+    /// As `statement_timeout`, but only a superuser may change it.
+    pub statement_time_limit: Option<Duration>,
     pub idle_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub statement_memory_bytes: usize,
@@ -157,6 +161,7 @@ impl Settings {
             has_iso_intervals: false,
             for_plans: "".into(),
             statement_timeout: None,
+            statement_time_limit: None,
             lock_timeout: None,
             idle_timeout: None,
             statement_memory_bytes: 1 << 30,
@@ -237,7 +242,22 @@ impl Settings {
         DEFINITIONS.iter().filter_map(|definition| Some((definition.0, self.get(definition.0).ok()?)))
     }
 
+    /// Sets what the session's user asks for.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        if is_limit(name) && self.get("is_superuser")? != "on" {
+            return Err(Error::new(
+                code::INSUFFICIENT_PRIVILEGE,
+                format!("permission denied to set parameter \"{name}\""),
+            ));
+        }
+        self.impose(name, value)
+    }
+
+    /// Sets a value that somebody with the right to do so has stored.
+    pub fn impose(&mut self, name: &str, value: &str) -> Result<()> {
+        if value.len() > LONGEST_VALUE_BYTES {
+            return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "the value of a setting is too long"));
+        }
         let name = name.to_ascii_lowercase();
         let is = |other: &&str| other.eq_ignore_ascii_case(value);
         let mut value = match definition(&name) {
@@ -269,6 +289,7 @@ impl Settings {
         match name.as_str() {
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
+            "statement_time_limit" => self.statement_time_limit = timeout()?,
             "lock_timeout" => self.lock_timeout = timeout()?,
             "statement_memory_limit" => {
                 self.statement_memory_bytes = (quantity(&name, &mut value, KILOBYTES)? << 10) as usize
@@ -309,6 +330,11 @@ impl Settings {
     }
 }
 
+/// Whether only a superuser may change this setting, or its default.
+pub fn is_limit(name: &str) -> bool {
+    ["statement_memory_limit", "statement_time_limit"].iter().any(|limit| limit.eq_ignore_ascii_case(name))
+}
+
 fn definition(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
     DEFINITIONS.iter().find(|definition| definition.0.eq_ignore_ascii_case(name))
 }
@@ -320,9 +346,10 @@ pub fn proper_name(name: &str) -> &str {
 
 /// A value as `pg_settings` has it, and its unit.
 pub fn in_base_unit(name: &str, value: &str) -> (String, Option<&'static str>) {
-    let units = if name.ends_with("_timeout") { MILLISECONDS } else { KILOBYTES };
+    let is_time = name.ends_with("_timeout") || name.ends_with("_time_limit");
+    let units = if is_time { MILLISECONDS } else { KILOBYTES };
     match quantity(name, &mut value.to_owned(), units) {
-        Ok(amount) if name.ends_with("_timeout") || name.contains("_mem") => {
+        Ok(amount) if is_time || name.contains("_mem") => {
             (amount.to_string(), units.last().map(|unit| unit.0))
         }
         _ => (value.to_owned(), None),

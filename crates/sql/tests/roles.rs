@@ -358,3 +358,21 @@ fn a_database_has_privileges_and_new_objects_have_defaults() {
         clerk:   TABLE office.shut                                      => denied
     ");
 }
+
+#[test]
+fn only_a_superuser_changes_a_limit() {
+    check(
+        "
+        root:    ALTER ROLE clerk SET statement_time_limit = '1s'       => ALTER ROLE
+        root:    ALTER ROLE clerk SET statement_memory_limit = '1MB'    => ALTER ROLE
+        clerk+:  SET statement_time_limit = 0                           => denied
+        clerk+:  SELECT set_config('Statement_Memory_Limit', '1TB', true) => denied
+        clerk+:  ALTER ROLE clerk SET statement_memory_limit = '1TB'    => denied
+        clerk+:  ALTER ROLE clerk RESET statement_time_limit            => denied
+        clerk+:  ALTER ROLE clerk RESET ALL                             => ALTER ROLE
+        clerk++: RESET ALL; SET statement_timeout = '1h'                => RESET; SET
+        clerk++: SELECT pg_sleep(2)                                     => ERROR 57014
+        clerk++: SELECT g FROM generate_series(1, 100000) g ORDER BY -g => ERROR 53200
+    ",
+    );
+}

@@ -9,6 +9,7 @@ use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
 use crate::locks::checkers::Checkers;
 use crate::oneshot::{self, Receiver, Sender};
+use crate::poison::{Guard, PoisonCell};
 use crate::read::lookups::Reads;
 use crate::stream::Stream;
 use crate::{Error, Isolation, Result, Transaction};
@@ -19,7 +20,6 @@ use protocol::{
     AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Scout, Time, Topology,
     TransactionId,
 };
-use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
@@ -83,7 +83,7 @@ pub struct Database(Rc<Shared>);
 struct Shared {
     me: NodeId,
     config: Config,
-    parts: RefCell<Parts>,
+    parts: PoisonCell<Parts>,
 }
 
 struct Parts {
@@ -157,7 +157,7 @@ impl Database {
             now: Time::ZERO,
             waker: None,
         };
-        Database(Rc::new(Shared { me, config, parts: RefCell::new(parts) }))
+        Database(Rc::new(Shared { me, config, parts: PoisonCell::new(parts) }))
     }
 
     /// Costs nothing until the first read.
@@ -198,12 +198,12 @@ impl Database {
         &self.0.config
     }
 
-    fn parts(&self) -> RefMut<'_, Parts> {
-        self.0.parts.borrow_mut()
+    fn parts(&self) -> Guard<'_, Parts> {
+        self.0.parts.lock()
     }
 
     /// The parts, with a turn asked for.
-    fn parts_to_send(&self) -> RefMut<'_, Parts> {
+    fn parts_to_send(&self) -> Guard<'_, Parts> {
         let mut parts = self.parts();
         if let Some(waker) = parts.waker.take() {
             waker.wake();

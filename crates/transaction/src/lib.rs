@@ -9,6 +9,7 @@ mod commit;
 mod database;
 mod locks;
 mod oneshot;
+mod poison;
 mod read;
 mod state;
 mod stopwatch;

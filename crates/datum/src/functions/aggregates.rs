@@ -254,6 +254,8 @@ fn paired_moments(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()>
 /// `string_agg`: each value but the first follows its own row's delimiter.
 fn join(state: &[Value], call: &Call) -> Result<Value> {
     let rows = state.chunks(2).filter(|row| !row[0].is_null());
+    super::check_size(1, state.iter().map(Value::string_bytes).sum())?;
+    let rows = governor::paced(rows);
     let mut pieces = rows.flat_map(|row| [&row[1], &row[0]]).skip(1).filter_map(Value::non_null).peekable();
     Ok(match pieces.peek() {
         None => Value::Null,

@@ -1,5 +1,7 @@
 //! Functions on arrays.
 
+use governor::paced;
+
 use super::{check_size, count, rows};
 use crate::array::{dimensions, lower_bound, map};
 use crate::function::{Call, Table};
@@ -49,7 +51,7 @@ fn join(arguments: &[Value], call: &Call) -> Result<Value> {
         Value::Null => arguments.get(2)?.non_null().map(|null| Ok(null.text().to_owned())),
         _ => Some(to_text(element, ty, call.environment)),
     };
-    let texts = arguments[0].elements().iter().filter_map(text).collect::<Result<Vec<_>>>()?;
+    let texts = paced(&arguments[0].elements()).filter_map(text).collect::<Result<Vec<_>>>()?;
     check_size(texts.len(), arguments[1].text().len())?;
     Ok(texts.join(arguments[1].text()).into())
 }
@@ -72,6 +74,10 @@ fn building(table: &mut Table) {
     table.scalar(
         "||,array_cat(anycompatiblearray, anycompatiblearray) anycompatiblearray lax",
         |sides, _| {
+            check_size(
+                sides.iter().filter_map(Value::non_null).map(|side| side.array().len()).sum(),
+                size_of::<Value>(),
+            )?;
             let [left, right] = [0, 1].map(|side| dimensions(&sides[side]).len());
             match (left, right) {
                 (_, 0) if !sides[0].is_null() => Ok(sides[0].clone()),
@@ -116,7 +122,8 @@ fn building(table: &mut Table) {
                 let length = length.non_null().ok_or_else(null)?.int() as usize;
                 check_size(length, size)?;
                 size *= length;
-                Value::new_array(vec![inner.unwrap_or_else(|| all[0].clone()); length]).map(Some)
+                let element = inner.unwrap_or_else(|| all[0].clone());
+                Value::new_array(paced(std::iter::repeat_n(element, length)).collect()).map(Some)
             })
             .map(|filled| filled.unwrap_or_else(|| Vec::<Value>::new().into()))
     });
@@ -126,10 +133,7 @@ fn building(table: &mut Table) {
 fn has(array: &Value, wanted: &Value) -> impl Iterator<Item = bool> {
     let mut elements = array.elements();
     elements.sort_unstable();
-    wanted
-        .elements()
-        .into_iter()
-        .map(move |wanted| !wanted.is_null() && elements.binary_search(&wanted).is_ok())
+    paced(wanted.elements()).map(move |wanted| !wanted.is_null() && elements.binary_search(&wanted).is_ok())
 }
 
 fn positions(arguments: &[Value]) -> Result<impl Iterator<Item = i64>> {

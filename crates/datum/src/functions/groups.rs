@@ -3,14 +3,12 @@
 //! The engine's own captures follow Perl's: the first way that works. Here, from the outside in and from
 //! left to right, each part takes the longest piece, or the shortest, that leaves the rest a match.
 
-use std::cell::RefCell;
-use std::ops::Range;
+use std::cell::OnceCell;
+use std::ops::{ControlFlow, Range};
 
-use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson::{self, WhichCaptures};
-use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::ast::{Ast, Repetition, RepetitionKind, RepetitionRange};
 
+use super::automaton::{Automaton, Search};
 use super::regex::{invalid, refused};
 use crate::Result;
 
@@ -25,9 +23,9 @@ pub struct Part {
     pattern: String,
     shape: Shape,
     traits: Traits,
-    itself: Automaton,
+    itself: Lazy,
     /// In a sequence, for the parts after this one. In a loop, for any number of turns.
-    rest: Automaton,
+    rest: Lazy,
 }
 
 #[derive(Default)]
@@ -80,6 +78,7 @@ impl Part {
     }
 
     fn of(tree: &Ast, shape: Shape, traits: Traits) -> Part {
+        governor::work(tree.span().end.offset - tree.span().start.offset);
         let shape = if traits.captures { shape } else { Shape::Plain };
         Part { pattern: tree.to_string(), shape, traits, ..Part::default() }
     }
@@ -178,7 +177,7 @@ impl Part {
 pub type Spans = Vec<Option<Range<usize>>>;
 
 /// Compiled when it is first needed.
-type Automaton = RefCell<Option<Box<(DFA, Cache)>>>;
+type Lazy = OnceCell<Box<Automaton>>;
 
 struct Division<'a> {
     mode: &'a str,
@@ -259,45 +258,31 @@ impl Division<'_> {
     /// The far end of every match that begins at one edge of `span`, nearest first.
     fn run(
         &mut self,
-        automaton: &Automaton,
+        automaton: &Lazy,
         pattern: impl FnOnce() -> String,
         span: Range<usize>,
         backwards: bool,
     ) -> Result<Vec<usize>> {
-        let mut automaton = automaton.borrow_mut();
-        let (dfa, cache) = &mut **match &mut *automaton {
+        let automaton = match automaton.get() {
             Some(known) => known,
-            unknown => unknown.insert(self.compile(&pattern(), backwards)?),
-        };
-        let input = Input::new(self.text).range(span.clone()).anchored(Anchored::Yes);
-        let start = if backwards { DFA::start_state_reverse } else { DFA::start_state_forward };
-        let (mut state, mut found) = (start(dfa, cache, &input).map_err(|_| too_hard())?, Vec::new());
-        for step in 0..=span.len() {
-            self.spend(1)?;
-            // An automaton reports a match once it has seen what lies beyond.
-            let at = if backwards { span.end - step } else { span.start + step };
-            let next = match self.text.get(at.wrapping_sub(backwards.into())) {
-                Some(&byte) => dfa.next_state(cache, state, byte),
-                None => dfa.next_eoi_state(cache, state),
-            };
-            state = next.map_err(|_| too_hard())?;
-            found.extend(state.is_match().then_some(at));
-            if state.is_dead() {
-                break;
+            None => {
+                // Another session may compile it meanwhile, so this is not done within the cell.
+                let compiled = self.compile(&pattern(), backwards)?;
+                automaton.get_or_init(|| Box::new(compiled))
             }
-        }
-        Ok(found)
+        };
+        let mut found = Vec::new();
+        let bytes_read = automaton.run(self.text, span, |at| {
+            found.push(at);
+            ControlFlow::Continue(())
+        })?;
+        self.spend(bytes_read).map(|()| found)
     }
 
-    fn compile(&mut self, pattern: &str, backwards: bool) -> Result<Box<(DFA, Cache)>> {
+    fn compile(&mut self, pattern: &str, backwards: bool) -> Result<Automaton> {
         self.spend(WORK_TO_COMPILE_A_BYTE * pattern.len())?;
-        let dfa = DFA::builder()
-            .configure(DFA::config().match_kind(MatchKind::All).skip_cache_capacity_check(true))
-            .thompson(thompson::Config::new().reverse(backwards).which_captures(WhichCaptures::None))
-            .build(&format!("{}{pattern}", self.mode))
-            .map_err(|_| too_hard())?;
-        let cache = dfa.create_cache();
-        Ok(Box::new((dfa, cache)))
+        let search = if backwards { Search::Backwards } else { Search::Forwards };
+        Automaton::new(&format!("{}{pattern}", self.mode), search)
     }
 
     fn spend(&mut self, work: usize) -> Result<()> {

@@ -2,8 +2,9 @@
 
 use super::rows;
 use crate::function::{Call, Table};
+use crate::large::OFFLOADED_BYTES;
 use crate::text::KEYWORDS;
-use crate::{Result, Value};
+use crate::{Error, Result, Value, code};
 
 pub(super) fn define(table: &mut Table) {
     table.scalar("pg_typeof(any) regtype lax stable", |_, call| Ok(call.argument(0).oid().into()));
@@ -67,12 +68,18 @@ fn ranks(call: &Call) -> Vec<Value> {
 }
 
 fn inquire(arguments: &[Value], call: &Call) -> Result<Value> {
+    if arguments.iter().any(|argument| argument.string_bytes() >= OFFLOADED_BYTES) {
+        // The session answers, so no helper thread can.
+        let message = format!("an argument of {}() is too long", call.function.name);
+        return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message));
+    }
     call.environment.inquire(call.function.name, arguments)
 }
 
 const INQUIRIES: &[&str] = &[
     "version() text stable",
     "current_database,current_schema,current_user,session_user() name stable",
+    "ledgerline_force_panic() bool volatile",
     "current_schemas(bool) _name stable",
     "current_setting(text, bool?) text stable",
     "set_config(text, text, bool) text lax volatile",

@@ -1,7 +1,7 @@
 //! Functions on `json` and `jsonb`. Most are written once, for a [`Node`] that is either.
 
 use super::aggregates::collect;
-use super::{count, rows};
+use super::{check_size, count, rows};
 use crate::function::{Call, Table};
 use crate::json::raw_children;
 use crate::{Error, Field, Json, Result, Rows, Text, Type, Value, calendar, code, parse_text, to_text};
@@ -150,7 +150,7 @@ fn as_text(node: Option<Node>) -> Result<Value> {
 
 fn each(json: &[Value], kind: &str, row: impl Fn(Option<Text>, Node) -> Result<Value>) -> Result<Rows> {
     let children = Node::of(&json[0]).children_of(kind)?;
-    rows(children.into_iter().map(|(key, node)| row(key, node)).collect::<Result<Vec<_>>>()?)
+    rows(governor::paced(children).map(|(key, node)| row(key, node)).collect::<Result<Vec<_>>>()?)
 }
 
 fn document(text: &str, call: &Call) -> Result<Value> {
@@ -167,8 +167,9 @@ fn string(text: &str) -> String {
 
 /// Any SQL value as the text of a JSON document.
 fn render(value: &Value, ty: Type, call: &Call) -> Result<String> {
+    governor::work(1);
     let text = || to_text(value, ty, call.environment);
-    Ok(match value {
+    let rendered = match value {
         Value::Null => "null".into(),
         Value::Bool(truth) => truth.to_string(),
         Value::Array(elements) => {
@@ -192,7 +193,8 @@ fn render(value: &Value, ty: Type, call: &Call) -> Result<String> {
         }
         _ if ty.is_integer() || matches!(ty, Type::JSON | Type::JSONB) => text()?,
         _ => string(&text()?),
-    })
+    };
+    check_size(1, rendered.len()).map(|()| rendered)
 }
 
 /// Renders a call's arguments, or those of all an aggregate's rows.
@@ -242,6 +244,7 @@ fn is_scalar(json: &Json) -> bool {
 }
 
 fn contains(outer: &Json, inner: &Json) -> bool {
+    governor::work(1);
     match (outer, inner) {
         (Json::Object(_), Json::Object(members)) => {
             members.iter().all(|(key, wanted)| outer.member(key).is_some_and(|found| contains(found, wanted)))
@@ -344,6 +347,7 @@ fn without(json: &Json, keys: &[Value]) -> Result<Value> {
 }
 
 fn strip_nulls(json: &Json) -> Json {
+    governor::work(1);
     match json {
         Json::Array(elements) => Json::Array(elements.iter().map(strip_nulls).collect()),
         Json::Object(members) => {

@@ -4,6 +4,7 @@
 
 mod aggregates;
 mod arrays;
+mod automaton;
 mod groups;
 mod inquiries;
 mod json;
@@ -16,7 +17,8 @@ mod templates;
 mod time;
 
 use crate::function::{Call, Table};
-use crate::{Error, Field, Result, Rows, Type, Value, code, to_text};
+use crate::large::check_size;
+use crate::{Error, Field, Result, Rows, Type, Value, to_text};
 
 pub(crate) fn define(table: &mut Table) {
     comparisons(table);
@@ -88,16 +90,6 @@ fn series(
     }
     let within = move |value: &Value| if direction > 0 { *value <= stop } else { *value >= stop };
     rows(std::iter::successors(Some(start), next).take_while(within))
-}
-
-/// The largest string or array that a function may build.
-const MAX_RESULT_BYTES: usize = 256 << 20;
-
-fn check_size(count: usize, bytes_each: usize) -> Result<()> {
-    if count.saturating_mul(bytes_each) > MAX_RESULT_BYTES {
-        return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "requested length too large"));
-    }
-    Ok(())
 }
 
 impl Call<'_> {

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use super::regex::compile;
-use super::{check_size, count, rows};
+use super::{count, rows};
 use crate::function::Table;
+use crate::large::check_length;
 use crate::{Error, Result, Value, code};
 
 pub(super) fn define(table: &mut Table) {
@@ -54,6 +55,7 @@ fn like(sides: &[Value], ignore_case: bool) -> Result<bool> {
     let (mut text, mut pattern) = (sides[0].text().chars(), sides[1].text().chars());
     let mut latest_percent = None;
     loop {
+        governor::work(1);
         let same =
             |wanted: char, found: char| wanted == found || ignore_case && wanted.eq_ignore_ascii_case(&found);
         let matched = match (pattern.next(), text.clone().next()) {
@@ -137,14 +139,14 @@ fn single(flags: &str) -> Result<&str> {
 }
 
 fn is_match(arguments: &[Value], flags: &str) -> Result<bool> {
-    Ok(compile(arguments[1].text(), flags)?.is_match(arguments[0].text()))
+    compile(arguments[1].text(), flags)?.is_match(arguments[0].text())
 }
 
 /// The first match, or with the flag `g` all of them.
 fn matches(arguments: &[Value], flags: &str) -> Result<Vec<Range<usize>>> {
     let (text, compiled) = (arguments[0].text(), compile(arguments[1].text(), flags)?);
     let (mut all, mut from) = (Vec::new(), Some(0));
-    while let Some(found) = from.and_then(|from| compiled.find(text, from)) {
+    while let Some(found) = from.map_or(Ok(None), |from| compiled.find(text, from))? {
         let step =
             if found.is_empty() { text[found.end..].chars().next().map(char::len_utf8) } else { Some(0) };
         from = step.filter(|_| flags.contains('g')).map(|step| found.end + step);
@@ -184,7 +186,8 @@ fn replace(arguments: &[Value]) -> Result<String> {
                     out += span.map_or("", |span| &text[span]);
                 }
             }
-            check_size(1, out.len())?;
+            governor::work(1);
+            check_length(out.len())?;
         }
     }
     Ok(out + &text[copied..])
@@ -193,7 +196,7 @@ fn replace(arguments: &[Value]) -> Result<String> {
 /// An empty match at either end, or just after another match, does not split.
 fn split(arguments: &[Value]) -> Result<Vec<Value>> {
     let (text, mut parts, mut start) = (arguments[0].text(), Vec::new(), 0);
-    for found in matches(arguments, &format!("{}g", single(flags(arguments, 2))?))? {
+    for found in governor::paced(matches(arguments, &format!("{}g", single(flags(arguments, 2))?))?) {
         if found.end > start && found.start < text.len() {
             parts.push(text[start..found.start].into());
             start = found.end;

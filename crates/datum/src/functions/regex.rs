@@ -7,20 +7,21 @@ use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
-use regex_automata::meta::Regex;
-use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::ast;
 
+use super::automaton::{Automaton, Search};
 use super::groups::{Part, Spans};
 use crate::{Error, Result, code};
 
 pub struct Compiled {
     pattern: String,
     flags: String,
-    /// Finds where the first match starts.
-    first: Regex,
+    /// Finds where one of the matches that start first ends.
+    leftmost: Automaton,
+    /// Finds where that starts.
+    backwards: Automaton,
     /// Finds where matches from there end.
-    every: Regex,
+    forwards: Automaton,
     /// The engine's flags.
     mode: &'static str,
     group_count: usize,
@@ -32,17 +33,41 @@ thread_local! {
     static COMPILED: RefCell<Vec<Rc<Compiled>>> = const { RefCell::new(Vec::new()) };
 }
 const COMPILED_KEPT: usize = 32;
+const COMPILED_KEPT_BYTES: usize = 8 << 20;
+/// Compiling cannot be interrupted, and takes about a second for a pattern this long.
+const MAX_PATTERN_BYTES: usize = 128 << 10;
+/// A shorter pattern compiles within a few milliseconds, unless its counted repetitions multiply.
+const OFFLOADED_PATTERN_BYTES: usize = 256;
 
 pub fn compile(pattern: &str, flags: &str) -> Result<Rc<Compiled>> {
+    let is_same = |known: &&Rc<Compiled>| known.pattern == pattern && known.flags == flags;
+    if let Some(known) = COMPILED.with_borrow(|kept| kept.iter().rfind(is_same).cloned()) {
+        return Ok(known);
+    }
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err(too_complex());
+    }
+    let compiled = Rc::new(if pattern.len() < OFFLOADED_PATTERN_BYTES && pattern.matches('{').count() < 2 {
+        Compiled::new(pattern, flags)?
+    } else {
+        let (pattern, flags) = (pattern.to_owned(), flags.to_owned());
+        governor::offload(0, move || Compiled::new(&pattern, &flags))?
+    });
     COMPILED.with_borrow_mut(|kept| {
-        if let Some(known) = kept.iter().rfind(|known| known.pattern == pattern && known.flags == flags) {
-            return Ok(known.clone());
+        let bytes = |kept: &[Rc<Compiled>]| kept.iter().map(|known| known.size_bytes()).sum::<usize>();
+        while kept.len() >= COMPILED_KEPT || bytes(kept) > COMPILED_KEPT_BYTES {
+            kept.remove(0);
         }
-        let compiled = Rc::new(Compiled::new(pattern, flags)?);
-        kept.drain(..(kept.len() + 1).saturating_sub(COMPILED_KEPT));
         kept.push(compiled.clone());
-        Ok(compiled)
-    })
+    });
+    Ok(compiled)
+}
+
+pub fn too_complex() -> Error {
+    Error::new(
+        code::INVALID_REGULAR_EXPRESSION,
+        "invalid regular expression: regular expression is too complex",
+    )
 }
 
 pub fn invalid() -> Error {
@@ -58,31 +83,46 @@ impl Compiled {
         let translator = Translator::new(pattern, flags)?;
         let mode = if translator.has_lines { "(?m)" } else { "(?s)" };
         let translated = translator.translate()?;
-        let build = |kind| {
-            let config = Regex::config().match_kind(kind);
-            Regex::builder().configure(config).build(&format!("{mode}{translated}")).map_err(|_| invalid())
-        };
+        let parts = Part::new(&ast::parse::Parser::new().parse(&translated).map_err(|_| invalid())?)?;
+        let build = |search| Automaton::new(&format!("{mode}{translated}"), search);
         Ok(Compiled {
             pattern: pattern.into(),
             flags: flags.into(),
-            first: build(MatchKind::LeftmostFirst)?,
-            every: build(MatchKind::All)?,
+            leftmost: build(Search::Leftmost)?,
+            backwards: build(Search::Backwards)?,
+            forwards: build(Search::Forwards)?,
             mode,
             // A literal parenthesis has been spelled as a number.
             group_count: translated.matches('(').count() - translated.matches("(?").count(),
-            parts: Part::new(&ast::parse::Parser::new().parse(&translated).map_err(|_| invalid())?)?,
+            parts,
         })
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.first.is_match(text)
+    /// Roughly: the parts and the caches are guessed from the automata.
+    fn size_bytes(&self) -> usize {
+        8 * self.forwards.size_bytes() + self.flags.len()
+    }
+
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        Ok(self.leftmost_end(text, 0, true)?.is_some())
     }
 
     /// Of the matches that start first the longest, unless the first quantifier asks for the shortest.
-    pub fn find(&self, text: &str, from: usize) -> Option<Range<usize>> {
-        let start = self.first.search(&Input::new(text).range(from..))?.start();
-        let rest = Input::new(text).range(start..).anchored(Anchored::Yes);
-        Some(start..self.every.search_half(&rest.earliest(!self.parts.is_greedy()))?.offset())
+    pub fn find(&self, text: &str, from: usize) -> Result<Option<Range<usize>>> {
+        let Some(some_end) = self.leftmost_end(text, from, false)? else { return Ok(None) };
+        let start = self.backwards.far_end(text, from..some_end, false)?.expect("a match has a start");
+        let end = self.forwards.far_end(text, start..text.len(), !self.parts.is_greedy())?;
+        Ok(Some(start..end.expect("a match has an end")))
+    }
+
+    /// The automaton reads bytes, so it can find an empty match in the middle of a character. That is passed over.
+    fn leftmost_end(&self, text: &str, mut from: usize, is_nearest: bool) -> Result<Option<usize>> {
+        loop {
+            match self.leftmost.far_end(text, from..text.len(), is_nearest)? {
+                Some(end) if !text.is_char_boundary(end) => from = text.ceil_char_boundary(end),
+                end => return Ok(end),
+            }
+        }
     }
 
     /// The whole of a match, and then its groups.
@@ -154,7 +194,8 @@ impl Translator<'_> {
                 '(' | ')' | '|' | '*' | '+' | '?' | '.' | '^' | '$' => out.push(character),
                 '{' if self.rest.starts_with(|next: char| next.is_ascii_digit()) => {
                     let (bounds, rest) = self.rest.split_once('}').ok_or_else(invalid)?;
-                    (out, self.rest) = (format!("{out}{{{bounds}}}"), rest);
+                    out += &format!("{{{bounds}}}");
+                    self.rest = rest;
                 }
                 '[' if self.skip("[:<:]]") => out += r"(?-u:\b{start})",
                 '[' if self.skip("[:>:]]") => out += r"(?-u:\b{end})",

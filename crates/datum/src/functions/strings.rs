@@ -4,13 +4,15 @@ use std::fmt::Write;
 use std::ops::Range;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use governor::paced;
 use sha2::Digest;
 
 use super::{check_size, count, rows};
 use crate::function::{Call, Table};
+use crate::large::{PIECE_BYTES, check_length};
 use crate::text::{parse_escaped, parse_hex};
 use crate::value::unpadded;
-use crate::{Cast, Error, Result, Type, Value, code, quote_identifier, quote_literal, utf8};
+use crate::{Cast, Error, Result, Text, Type, Value, code, quote_identifier, quote_literal, utf8};
 
 pub(super) fn define(table: &mut Table) {
     joining(table);
@@ -36,7 +38,7 @@ fn joining(table: &mut Table) {
     });
     table.scalar("repeat(text, int4) text", |arguments, _| {
         let (text, times) = (arguments[0].text(), arguments[1].int().max(0) as usize);
-        check_size(times, text.len()).map(|()| text.repeat(times).into())
+        repeat(text, times).map(Value::from)
     });
     table.scalar("lpad(text, int4, text?) text", |arguments, _| {
         pad(arguments).map(|(text, fill)| (fill + text).into())
@@ -47,6 +49,17 @@ fn joining(table: &mut Table) {
     table.scalar("quote_ident(text) text", |name, _| Ok(quote_identifier(name[0].text()).into()));
     table.scalar("quote_literal(T) text casting | text anyelement", quoted);
     table.scalar("quote_nullable(T) text lax casting | text anyelement", quoted);
+}
+
+fn repeat(text: &str, times: usize) -> Result<Text> {
+    check_size(times, text.len())?;
+    let piece = text.repeat(times.min(PIECE_BYTES.div_ceil(text.len().max(1))));
+    let (length, mut repeated) = (times * text.len(), Text::with_capacity(times * text.len()));
+    while repeated.len() < length {
+        governor::work_on_bytes(piece.len());
+        repeated.push_str(&piece[..piece.len().min(length - repeated.len())]);
+    }
+    Ok(repeated)
 }
 
 fn cast_to_text(arguments: &[Value], index: usize, call: &Call) -> Result<Value> {
@@ -78,6 +91,7 @@ fn pad(arguments: &[Value]) -> Result<(&str, String)> {
     let (text, length) = (arguments[0].text(), arguments[1].int().max(0) as usize);
     check_size(length, 4)?;
     let fill = arguments.get(2).map_or(" ", Value::text).chars().cycle();
+    let fill = paced(fill);
     Ok((characters(text, 0..length), fill.take(length.saturating_sub(text.chars().count())).collect()))
 }
 
@@ -112,9 +126,13 @@ fn format(arguments: &[Value], call: &Call) -> Result<String> {
         };
         let missing =
             width.trim_start_matches('-').parse().unwrap_or(0_usize).saturating_sub(text.chars().count());
-        check_size(missing.saturating_add(out.len() + text.len()), 1)?;
-        out +=
-            &if width.starts_with('-') { text + &" ".repeat(missing) } else { " ".repeat(missing) + &text };
+        check_length(missing.saturating_add(out.len() + text.len()))?;
+        let padding = repeat(" ", missing)?;
+        out.extend(if width.starts_with('-') {
+            [text.as_str(), &padding]
+        } else {
+            [&padding, text.as_str()]
+        });
     }
     Ok(out + rest)
 }
@@ -167,7 +185,10 @@ fn kept(arguments: &[Value]) -> (usize, usize) {
 
 fn trimmed(arguments: &[Value]) -> impl Fn(char) -> bool {
     let set = arguments.get(1).map_or(" ", Value::text);
-    move |character| set.contains(character)
+    move |character| {
+        governor::work_on_bytes(set.len());
+        set.contains(character)
+    }
 }
 
 fn cutting(table: &mut Table) {
@@ -211,11 +232,11 @@ fn split(arguments: &[Value]) -> Vec<Value> {
     let parts: Vec<_> =
         match (arguments[0].non_null().map_or("", Value::text), arguments[1].non_null().map(Value::text)) {
             ("", _) => Vec::new(),
-            (text, None) => text.split_inclusive(|_| true).collect(),
+            (text, None) => paced(text.split_inclusive(|_| true)).collect(),
             (text, Some("")) => vec![text],
-            (text, Some(delimiter)) => text.split(delimiter).collect(),
+            (text, Some(delimiter)) => paced(text.split(delimiter)).collect(),
         };
-    let parts = parts.into_iter().map(Value::from);
+    let parts = paced(parts).map(Value::from);
     parts.map(|part| if arguments.get(2) == Some(&part) { Value::Null } else { part }).collect()
 }
 
@@ -243,11 +264,11 @@ fn changing(table: &mut Table) {
     table.scalar("translate(text, text, text) text", |arguments, _| {
         let [text, from, to] = [0, 1, 2].map(|index| arguments[index].text());
         let mut changes = std::collections::BTreeMap::new();
-        for (old, new) in from.chars().zip(to.chars().map(Some).chain(std::iter::repeat(None))) {
+        for (old, new) in paced(from.chars()).zip(to.chars().map(Some).chain(std::iter::repeat(None))) {
             changes.entry(old).or_insert(new);
         }
         let translate = |old| changes.get(&old).copied().unwrap_or(Some(old));
-        Ok(text.chars().filter_map(translate).collect::<String>().into())
+        Ok(paced(text.chars()).filter_map(translate).collect::<String>().into())
     });
     table.scalar("overlay(text, text, int4, int4?) text", |arguments, _| {
         let (text, new, start) = (arguments[0].text(), arguments[1].text(), arguments[2].int());
@@ -269,6 +290,7 @@ fn check_encoding(name: &Value) -> Result<()> {
 
 fn binary(table: &mut Table) {
     table.scalar("||(bytea, bytea) bytea", |sides, _| {
+        check_size(1, sides[0].bytes().len() + sides[1].bytes().len())?;
         Ok([sides[0].bytes(), sides[1].bytes()].concat().into())
     });
     table.scalar("length,octet_length(bytea) int4", |bytes, _| Ok(count(bytes[0].bytes().len())));

@@ -79,6 +79,7 @@ fn pieces(mut template: &str) -> impl Iterator<Item = Piece<'_>> {
     let mut is_quoted = false;
     std::iter::from_fn(move || {
         loop {
+            governor::work(16);
             if !is_quoted {
                 let padded = take_pattern(&mut template, "FM").is_none();
                 let take = |pattern| Some((pattern, take_pattern(&mut template, pattern)?));

@@ -7,8 +7,8 @@ mod transcendental;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::rc::Rc;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use num_bigint::BigInt;
 use num_traits::{Signed, ToPrimitive};
@@ -33,7 +33,7 @@ enum Form {
         scale: u16,
     },
     Large {
-        mantissa: Rc<BigInt>,
+        mantissa: Arc<BigInt>,
         scale: u16,
     },
     /// NaN or an infinity.
@@ -41,6 +41,7 @@ enum Form {
 }
 
 fn power_of_ten(exponent: i32) -> BigInt {
+    governor::work(exponent.unsigned_abs() as usize);
     BigInt::from(10).pow(exponent.unsigned_abs())
 }
 
@@ -71,7 +72,7 @@ impl Numeric {
     pub fn from_parts(mantissa: i128, scale: u16) -> Numeric {
         Numeric(match i64::try_from(mantissa) {
             Ok(mantissa) => Form::Small { mantissa, scale },
-            Err(_) => Form::Large { mantissa: Rc::new(mantissa.into()), scale },
+            Err(_) => Form::Large { mantissa: Arc::new(mantissa.into()), scale },
         })
     }
 
@@ -93,7 +94,7 @@ impl Numeric {
         let (mantissa, scale) = (shift(mantissa, (-scale).max(0)), scale.max(0) as u16);
         Ok(Numeric(match mantissa.to_i64() {
             Some(mantissa) => Form::Small { mantissa, scale },
-            None => Form::Large { mantissa: Rc::new(mantissa), scale },
+            None => Form::Large { mantissa: Arc::new(mantissa), scale },
         }))
     }
 
@@ -106,7 +107,11 @@ impl Numeric {
     pub(crate) fn mantissa(&self) -> BigInt {
         match &self.0 {
             Form::Small { mantissa, .. } => (*mantissa).into(),
-            Form::Large { mantissa, .. } => BigInt::clone(mantissa),
+            Form::Large { mantissa, .. } => {
+                // All arithmetic on large numbers starts here, and takes longer than linear time.
+                governor::work(mantissa.bits() as usize / 8);
+                BigInt::clone(mantissa)
+            }
             Form::Special(_) => BigInt::ZERO,
         }
     }

@@ -23,6 +23,7 @@ fn exponential(x: &BigInt, one: &BigInt) -> BigInt {
     let halvings = (x.bits() + 8).saturating_sub(one.bits());
     let (mut sum, mut term, mut index) = (BigInt::ZERO, one.clone(), 0_u32);
     while !term.is_zero() {
+        governor::work(one.bits() as usize);
         sum += &term;
         index += 1;
         term = term * x / ((one * index) << halvings);
@@ -34,6 +35,7 @@ fn exponential(x: &BigInt, one: &BigInt) -> BigInt {
 fn logarithm(mut x: BigInt, one: &BigInt) -> BigInt {
     let mut doublings = 1;
     while (&x - one).abs() * 16 > *one {
+        governor::work(one.bits() as usize);
         x = (x * one).sqrt();
         doublings += 1;
     }
@@ -41,6 +43,7 @@ fn logarithm(mut x: BigInt, one: &BigInt) -> BigInt {
     let square = &power * &power / one;
     let (mut sum, mut index) = (BigInt::ZERO, 1_u32);
     while !power.is_zero() {
+        governor::work(one.bits() as usize);
         sum += &power / index;
         power = power * &square / one;
         index += 2;

@@ -5,6 +5,7 @@ mod bad_input;
 mod benchmark;
 mod console;
 mod harness;
+mod limits;
 mod machines;
 mod peer;
 mod promises;

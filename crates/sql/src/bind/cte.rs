@@ -49,6 +49,7 @@ impl Binder<'_> {
         recursive: bool,
         is_top: bool,
     ) -> Result<Node> {
+        governor::work(self.cte_names.len());
         let statement = required(&required(&definition.ctequery)?.node)?;
         let writes = !matches!(statement, Syntax::SelectStmt(_));
         refuse([
@@ -155,6 +156,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn cte_reference(&mut self, name: Name) -> Result<Option<Query>> {
+        governor::work(self.cte_names.len());
         let found = self.cte_names.iter().rfind(|known| name.schema.is_none() && known.name == name.name);
         let Some(&CteName { cte, generation, ref columns, .. }) = found else { return Ok(None) };
         let mut outputs = columns.clone().ok_or_else(|| {

@@ -14,6 +14,7 @@ use crate::parse::{
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &ast::Node) -> Result<Expr> {
+        governor::work(4);
         let sets_before = self.level().sets.len();
         let expr = match required(&node.node)? {
             Syntax::AConst(constant) => self.literal(constant)?,

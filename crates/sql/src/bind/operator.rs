@@ -193,7 +193,7 @@ impl Binder<'_> {
         if let (Op::Compare(_), Op::Constant(Value::Array(elements))) = (&test, &mut array.op)
             && !matches!(elements.first(), Some(Value::Array(_)))
         {
-            std::rc::Rc::make_mut(elements).sort();
+            std::sync::Arc::make_mut(elements).sort();
             sorted = true;
         }
         Ok(Expr::test(Op::Quantified { test: Box::new(test), all, sorted }, vec![value, array]))

@@ -90,7 +90,7 @@ pub fn unqualified(relations: &[Relation]) -> impl Iterator<Item = &Output> {
 }
 
 pub fn only_match<'a>(columns: impl Iterator<Item = &'a Output>, name: &str) -> Result<Option<&'a Output>> {
-    let mut matches = columns.filter(|column| column.name == name);
+    let mut matches = governor::paced(columns).filter(|column| column.name == name);
     match (matches.next(), matches.next()) {
         (first, None) => Ok(first),
         _ => Err(Error::new(code::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))),
@@ -134,7 +134,9 @@ impl Binder<'_> {
 
     pub(super) fn add_relation(&mut self, relation: Relation) -> Result<()> {
         let relations = &mut self.level().relations;
-        if !relation.name.is_empty() && relations.iter().any(|other| other.name == relation.name) {
+        if !relation.name.is_empty()
+            && governor::paced(relations.iter()).any(|other| other.name == relation.name)
+        {
             let message = format!("table name \"{}\" specified more than once", relation.name);
             return Err(Error::new(code::DUPLICATE_ALIAS, message));
         }
@@ -143,7 +145,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn relation(&self, name: &str) -> Result<&Relation> {
-        let mut relations = self.levels.iter().rev().flat_map(|level| &level.relations);
+        let mut relations = governor::paced(self.levels.iter().rev().flat_map(|level| &level.relations));
         relations.find(|relation| relation.name == name).ok_or_else(|| {
             Error::new(code::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{name}\""))
         })

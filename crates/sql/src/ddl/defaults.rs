@@ -48,11 +48,18 @@ impl Editor<'_> {
         use ast::VariableSetKind::*;
         let lower_case = set.name.to_ascii_lowercase();
         let name = settings::proper_name(&lower_case);
+        let may_limit = self.require_superuser("change the default of a limit");
+        if settings::is_limit(name) {
+            may_limit.clone()?;
+        }
         let value = match set.kind() {
             VarSetValue => Some(settings::written_value(set)?),
             VarSetCurrent => Some(self.context.show(name)?),
             VarSetDefault | VarReset => None,
-            VarResetAll => return Ok(Defaults::new()),
+            VarResetAll => {
+                defaults.retain(|known| may_limit.is_err() && settings::is_limit(&known.0));
+                return Ok(defaults);
+            }
             _ => return Err(Error::unsupported("a default for SET TRANSACTION")),
         };
         let Some(value) = value else {

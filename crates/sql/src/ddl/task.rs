@@ -197,7 +197,7 @@ impl Task {
         rows: &[Vec<Value>],
     ) -> Outcome<()> {
         let table = &layout.table;
-        pace(context, rows.len() as u32).await;
+        pace(rows.len());
         match *self {
             Task::Fill { index, .. } => {
                 let index = table

@@ -98,7 +98,7 @@ pub async fn write(
     let mut scratch = context.engine.scratch.take();
     let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
     for (place, change) in changes.rows.iter().enumerate() {
-        pace(context, 1).await;
+        pace(1);
         let (old, new) = match change {
             Change::Row { old, new } => (old.as_deref(), new.as_deref()),
             Change::Add { key, additions } => {
@@ -157,7 +157,7 @@ pub async fn write(
         Box::pin(transaction.lock(&chosen, LockMode::Write, wait)).await?;
     }
     for (key, stored) in puts {
-        pace(context, 1).await;
+        pace(1);
         transaction.put(key, stored)?;
     }
     Ok(())

@@ -5,6 +5,7 @@ use protocol::HashMap;
 use smallvec::SmallVec;
 
 use super::Execution;
+use super::pace;
 use super::reader::fetch;
 use crate::expression::Expr;
 use crate::failure::Outcome;
@@ -98,7 +99,7 @@ impl Execution<'_> {
             self.evaluate_all(keys[0], &mut key).await?;
             let mut any = false;
             for &place in table.get(&key[..]).into_iter().flatten() {
-                self.pace().await;
+                pace(1);
                 rows.restore(place);
                 if self.passes(&join.condition).await? {
                     (any, paired[place]) = (true, true);

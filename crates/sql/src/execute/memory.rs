@@ -1,8 +1,11 @@
-//! Counts what a statement holds in memory. Past its limit the statement fails with 53200.
+//! Counts the rows that a statement's operators hold. Past its limit the statement fails with 53200.
+//!
+//! The governor counts all that a statement allocates. But rows from storage are allocated while the statement
+//! waits, so it cannot tell whose they are.
 
 use std::cell::Cell;
 
-use datum::{Error, Result, Value, code};
+use datum::{Result, Value};
 
 use super::Execution;
 use crate::context::Context;
@@ -35,8 +38,7 @@ impl<'a> Reservation<'a> {
         self.bytes += bytes;
         self.total.set(self.total.get() + bytes);
         if self.total.get() > self.limit {
-            let message = format!("the statement needs more than {} MB of memory", self.limit >> 20);
-            return Err(Error::new(code::OUT_OF_MEMORY, message).with_hint("See statement_memory_limit."));
+            return Err(datum::stopped(governor::Stop::StatementMemory { limit_bytes: self.limit }));
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use datum::{Error, Kind, Value, code};
 use protocol::{HashMap, HashSet};
 
-use super::Execution;
+use super::{Execution, pace};
 use crate::catalog::system::SystemTable;
 use crate::expression::{Expr, Op, Slot};
 use crate::failure::Outcome;
@@ -23,7 +23,7 @@ impl Execution<'_> {
     }
 
     pub(super) async fn emit_row(&self, slots: &[Slot], row: &[Value]) {
-        self.pace().await;
+        pace(1);
         self.restore(slots, row);
         self.emit().await;
     }
@@ -33,7 +33,7 @@ impl Execution<'_> {
         let rows = known.map_or_else(|| system::rows(table, self.context).map(std::rc::Rc::new), Ok)?;
         self.system_rows.borrow_mut().insert(table.name, rows.clone());
         for row in rows.iter() {
-            self.pace().await;
+            pace(1);
             self.set_row(first, row);
             self.emit().await;
         }

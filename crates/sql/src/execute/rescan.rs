@@ -10,6 +10,7 @@ use datum::Value;
 use protocol::HashMap;
 
 use super::Execution;
+use super::pace;
 use crate::expression::{Comparison, Expr};
 use crate::failure::Outcome;
 use crate::plan::Scan;
@@ -45,7 +46,7 @@ impl Execution<'_> {
             key.push(self.evaluate(value).await?);
         }
         for stored in table.get(&key).into_iter().flatten() {
-            self.pace().await;
+            pace(1);
             self.decode(scan, stored)?;
             if self.passes(&scan.filter).await? {
                 self.emit().await;
@@ -61,7 +62,7 @@ impl Execution<'_> {
         reader.expect(usize::MAX, 1);
         while reader.advance(self.transaction).await? {
             while let Some(stored) = reader.take_ready() {
-                self.pace().await;
+                pace(1);
                 self.decode(scan, &stored)?;
                 let mut key = Vec::new();
                 self.save(columns, &mut key);

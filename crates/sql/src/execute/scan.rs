@@ -9,6 +9,7 @@ use protocol::{Key, KeyRange, TableId};
 use smallvec::SmallVec;
 
 use super::Execution;
+use super::pace;
 use super::reader::Reader;
 use crate::expression::Comparison;
 use crate::failure::Outcome;
@@ -65,7 +66,7 @@ impl Execution<'_> {
     pub(super) async fn next_match(&self, scan: &Scan, reader: &mut Reader) -> Outcome<bool> {
         loop {
             while let Some(stored) = reader.take_ready() {
-                self.pace().await;
+                pace(1);
                 self.decode(scan, &stored)?;
                 if self.passes(&scan.filter).await? {
                     if let Some(lookout) = self.lookout.filter(|_| !self.has_found_a_row.replace(true)) {

@@ -6,10 +6,11 @@ use datum::Value;
 
 use super::Execution;
 use super::memory::Spool;
+use super::pace;
 use crate::failure::Outcome;
 use crate::plan::{Limit, Plan, SortKey};
 
-/// Runs of this many rows are sorted, and then merged, with turns for other sessions in between.
+/// Under a LIMIT, no fewer rows than this are sorted at a time.
 const RUN: usize = 4096;
 
 impl Execution<'_> {
@@ -20,41 +21,23 @@ impl Execution<'_> {
         while cursor.next().await? {
             rows.push()?;
             if rows.len() >= keep.saturating_mul(2).max(RUN) {
-                rows.retain(&self.order(&rows, &keys).await[..keep])?;
+                rows.retain(&order(&rows, &keys)[..keep])?;
             }
         }
-        for place in self.order(&rows, &keys).await {
-            self.pace().await;
+        for place in order(&rows, &keys) {
+            pace(1);
             rows.restore(place);
             self.emit().await;
         }
         Ok(())
     }
+}
 
-    /// The places of the rows in sorted order. Ties keep their order.
-    async fn order(&self, rows: &Spool<'_>, keys: &[SortKey]) -> Vec<usize> {
-        let compare = |left: &usize, right: &usize| compare_by(keys, rows.row(*left), rows.row(*right));
-        let mut order: Vec<usize> = (0..rows.len()).collect();
-        for run in order.chunks_mut(RUN) {
-            run.sort_by(compare);
-            super::pace(self.context, run.len() as u32).await;
-        }
-        let mut length = RUN;
-        while length < order.len() {
-            let mut merged = Vec::with_capacity(order.len());
-            for pair in order.chunks(2 * length) {
-                let (mut left, mut right) = pair.split_at(length.min(pair.len()));
-                while let (Some(first), Some(second)) = (left.first(), right.first()) {
-                    let side = if compare(first, second).is_le() { &mut left } else { &mut right };
-                    merged.extend(side.split_off_first());
-                    self.pace().await;
-                }
-                merged.extend(left.iter().chain(right));
-            }
-            (order, length) = (merged, 2 * length);
-        }
-        order
-    }
+/// The places of the rows in sorted order. Ties keep their order.
+fn order(rows: &Spool<'_>, keys: &[SortKey]) -> Vec<usize> {
+    let mut order: Vec<usize> = (0..rows.len()).collect();
+    order.sort_by(|&left, &right| compare_by(keys, rows.row(left), rows.row(right)));
+    order
 }
 
 /// The same keys, with each slot replaced by its place in the spool's rows.

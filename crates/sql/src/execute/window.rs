@@ -6,6 +6,7 @@ use datum::{Accumulator, Error, Result, Value, code};
 
 use super::Execution;
 use super::memory::Spool;
+use super::pace;
 use super::sort::{compare_by, compare_values, in_spool};
 use crate::failure::Outcome;
 use crate::plan::{FrameEdge, FrameUnit, Plan, SortKey, Window, WindowFunction};
@@ -81,7 +82,7 @@ impl Execution<'_> {
                         grown.unwrap_or((function.accumulator(), frame.start..frame.start));
                     for row in partition.rows[done.end..frame.end].iter().filter(|row| row.passes_filter) {
                         accumulator.add(&row.arguments, self.context)?;
-                        self.pace().await;
+                        pace(1);
                     }
                     running.insert((accumulator, frame)).0.finish(self.context)?
                 }

@@ -8,8 +8,8 @@ use protocol::row::{self, Cell, Columns};
 use protocol::{HashSet, Key};
 use transaction::{Addition, LockMode};
 
-use super::Execution;
 use super::apply::{Change, Changes, complete_row};
+use super::{Execution, pace};
 use crate::catalog::{Column, corrupt};
 use crate::expression::{Comparison, Expr, Op};
 use crate::failure::{Failure, Outcome};
@@ -76,7 +76,7 @@ impl Execution<'_> {
             self.transaction.lock(&keys, LockMode::Write, self.lock_wait()).await?;
         }
         for (place, key) in keys.into_iter().enumerate() {
-            self.pace().await;
+            pace(1);
             rows.restore(place);
             let old = self.frame.borrow()[layout.slots(write.first)].to_vec();
             let change = match update {
@@ -192,7 +192,7 @@ impl Execution<'_> {
         // The unique keys that this statement has written.
         let mut taken = HashSet::default();
         for (keys, row) in proposals {
-            self.pace().await;
+            pace(1);
             let existing: Vec<_> = found.by_ref().take(keys.len()).flatten().collect();
             let existing = existing.into_iter().find(|(key, _)| !self.changed.borrow().contains(key));
             let change = match (keys.iter().any(|(_, key)| taken.contains(key)), existing, &clause.update) {

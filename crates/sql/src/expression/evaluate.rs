@@ -118,6 +118,7 @@ impl<'a, 'e> Evaluator<'a, 'e> {
     }
 
     fn compound(&mut self, expr: &'e Expr) -> Step<Value> {
+        governor::work(expr.arguments.len());
         let arguments = &expr.arguments[..];
         Ok(match &expr.op {
             Op::Constant(_) | Op::Parameter(_) | Op::Slot(_) => unreachable!("these are at hand"),
@@ -178,6 +179,7 @@ impl<'a, 'e> Evaluator<'a, 'e> {
     }
 
     fn noted(&mut self, expr: &'e Expr) -> Step<Value> {
+        governor::work(self.notes.len());
         if let Some((_, value)) = self.notes.iter().rfind(|(node, _)| std::ptr::eq(*node, expr)) {
             return Ok(value.clone());
         }
@@ -220,7 +222,7 @@ impl<'a, 'e> Evaluator<'a, 'e> {
             }
         }
         let flattened = (!sorted && matches!(items.first(), Some(Value::Array(_)))).then(|| array.elements());
-        let results = flattened.as_deref().unwrap_or(items).iter().map(|item| match test {
+        let results = governor::paced(flattened.as_deref().unwrap_or(items)).map(|item| match test {
             Op::Compare(comparison) => Ok(compare(*comparison, value, item)),
             Op::CompareRows(comparison) => Ok(compare_rows(*comparison, value, item)),
             Op::Call(function) => function.call(&[value.clone(), item.clone()], self.environment),
@@ -241,7 +243,7 @@ fn structure(expr: &Expr, values: &[Value]) -> Result<Value> {
                 ty: argument.ty,
                 value: value.clone(),
             };
-            Value::Record(fields.map(field).collect())
+            Value::new_record(fields.map(field).collect())?
         }
         _ if values.iter().any(Value::is_null) => Value::Null,
         Op::Field(place) => match &values[0] {

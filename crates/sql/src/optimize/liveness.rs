@@ -82,6 +82,7 @@ fn mark_repeated(plan: &mut Plan) {
 
 /// `needed` holds the slots that are read above `plan`.
 fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
+    governor::work(1 + needed.len());
     plan.live = plan.written().intersection(needed).copied().collect();
     let mut below = plan.node.parts().read();
     if !matches!(plan.node, Node::Aggregate { .. }) {

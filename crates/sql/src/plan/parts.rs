@@ -21,6 +21,7 @@ impl Parts<'_> {
 
 impl Node {
     pub fn parts(&mut self) -> Parts<'_> {
+        governor::work(4);
         let mut parts = Parts::default();
         let Parts { expressions, reads, writes } = &mut parts;
         match self {

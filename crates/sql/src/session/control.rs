@@ -89,7 +89,8 @@ impl Session {
         let Some(open) = &self.open else { return Ok(()) };
         let committed = async {
             if !self.context.deferred.borrow().is_empty() {
-                Box::pin(execute::check_deferred(&self.context, &open.transaction, |_| false)).await?;
+                let checks = execute::check_deferred(&self.context, &open.transaction, |_| false);
+                Box::pin(self.interruptible(checks)).await?;
             }
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
                 Box::pin(self.context.locks.fence(&open.transaction)).await?;

@@ -9,12 +9,16 @@ use transaction::Database;
 
 use super::statement::{Script, Statement};
 use crate::client::Host;
+use crate::failure::stoppable;
 use crate::parse::parse;
 use crate::services::Services;
 
 /// When the texts in the cache of statements come to this many bytes, it is emptied. Prepared
 /// statements keep their plans regardless.
 const CACHED_TEXT_BYTES: usize = 256 << 10;
+
+/// It is also emptied once plans of this size have been made. A short text can fold into a huge constant.
+const PLANNED_BYTES: usize = 16 << 20;
 
 /// There is one for each thread that runs sessions.
 pub struct Engine {
@@ -50,7 +54,8 @@ impl Engine {
         if let Some(statements) = self.statements.borrow().get(text) {
             return Ok(statements.clone());
         }
-        let statements: Rc<[_]> = parse(text)?.into_iter().map(Statement::new).collect();
+        let statements: Rc<[_]> =
+            stoppable(|| Ok(governor::paced(parse(text)?).map(Statement::new).collect()))?;
         if self.make_room_for(text) {
             self.statements.borrow_mut().insert(text.into(), statements.clone());
         }
@@ -62,13 +67,26 @@ impl Engine {
         if text.len() > CACHED_TEXT_BYTES / 16 {
             return false;
         }
-        self.cached_text_bytes.set(self.cached_text_bytes.get() + text.len());
-        if self.cached_text_bytes.get() > CACHED_TEXT_BYTES {
-            self.statements.borrow_mut().clear();
-            self.unfit.borrow_mut().clear();
-            self.cached_text_bytes.set(text.len());
+        if self.cached_text_bytes.get() + text.len() > CACHED_TEXT_BYTES {
+            self.empty_cache();
         }
+        self.cached_text_bytes.set(self.cached_text_bytes.get() + text.len());
         true
+    }
+
+    /// To be called after each request that may have made a plan.
+    #[inline]
+    pub(crate) fn limit_cached_plans(&self) {
+        if self.services.planned_bytes.get() > PLANNED_BYTES {
+            self.empty_cache();
+        }
+    }
+
+    fn empty_cache(&self) {
+        self.statements.borrow_mut().clear();
+        self.unfit.borrow_mut().clear();
+        self.cached_text_bytes.set(0);
+        self.services.planned_bytes.set(0);
     }
 
     pub(crate) fn is_unfit(&self, template: &str) -> bool {

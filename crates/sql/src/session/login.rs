@@ -79,7 +79,7 @@ fn settings_at_login(
     for (name, value) in catalog.defaults(context.login, context.database) {
         let applied = match name.as_str() {
             "role" => context.assume(&mut settings, user, value, catalog),
-            _ => settings.set(name, value),
+            _ => settings.impose(name, value),
         };
         // A default that has gone bad must not lock out the one who could mend it.
         if let Err(error) = applied {

@@ -17,7 +17,7 @@ use super::sink::Sink;
 use super::{Portal, Session};
 use crate::OutputColumn;
 use crate::context::Context;
-use crate::execute::{Execution, Reservation};
+use crate::execute::{Execution, Reservation, pace};
 use crate::failure::{Failure, Outcome};
 use crate::parse::refuse;
 use crate::plan::Program;
@@ -94,10 +94,14 @@ impl Rest {
         let made = match self.sequel.as_deref_mut() {
             None => return Ok(None),
             Some(Sequel::Failed(failure)) => return Err(std::mem::replace(failure, broken())),
-            Some(Sequel::Running { query, row }) => poll_fn(|task| match query.as_mut().poll(task) {
-                Poll::Ready(ended) => Poll::Ready(ended.map(|()| None)),
-                Poll::Pending => row.take().map_or(Poll::Pending, |row| Poll::Ready(Ok(Some(row)))),
-            }),
+            Some(Sequel::Running { query, row }) => {
+                poll_fn(|task| match governor::stoppable(|| query.as_mut().poll(task)) {
+                    // A query that has been stopped must never be polled again.
+                    Err(stop) => Poll::Ready(Err(datum::stopped(stop).into())),
+                    Ok(Poll::Ready(ended)) => Poll::Ready(ended.map(|()| None)),
+                    Ok(Poll::Pending) => row.take().map_or(Poll::Pending, |row| Poll::Ready(Ok(Some(row)))),
+                })
+            }
         };
         let made = made.await;
         if !matches!(made, Ok(Some(_))) {
@@ -151,6 +155,7 @@ impl Rest {
             let row = if self.rows.is_empty() { self.make_row().await? } else { self.rows.pop_front() };
             let Some(row) = row else { break };
             *count += 1;
+            pace(1);
             let Some(columns) = columns else { continue };
             sink.send(&row, columns, context)?;
             if sink.kept.is_some() {

@@ -1,10 +1,7 @@
 //! Runs one statement, and runs it or its transaction again when that is called for.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
-use std::pin::pin;
 use std::rc::Rc;
-use std::task::Poll;
 
 use datum::{Error, Value, code};
 use transaction::Transaction;
@@ -159,28 +156,6 @@ impl Session {
         let done = done.await;
         transaction.end_statement();
         done
-    }
-
-    /// Gives `work` up if the client cancels it or `statement_timeout` passes. Never used for a commit.
-    pub(super) async fn interruptible<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
-        let mut work = pin!(work);
-        let timeout = self.context.settings().statement_timeout;
-        let deadline = timeout.map(|time| self.context.statement_time.get() + time.as_micros() as i64);
-        let cancelled = |why| {
-            Poll::Ready(Err(
-                Error::new(code::QUERY_CANCELED, format!("canceling statement due to {why}")).into()
-            ))
-        };
-        poll_fn(|task| match work.as_mut().poll(task) {
-            Poll::Pending if self.canceller.0.poll(task).is_ready() => cancelled("user request"),
-            Poll::Pending
-                if deadline.is_some_and(|at| self.alarm.poll(at, &self.context.engine, task).is_ready()) =>
-            {
-                cancelled("statement timeout")
-            }
-            polled => polled,
-        })
-        .await
     }
 
     /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has

@@ -11,6 +11,7 @@ use super::foresight::Habits;
 use crate::bind;
 use crate::catalog::Catalog;
 use crate::context::Context;
+use crate::failure::stoppable;
 use crate::parse::Syntax;
 use crate::plan::Program;
 
@@ -102,7 +103,10 @@ impl Statement {
         if let Some(program) = self.cached_plan(parameters, &catalog, context) {
             return Ok(program);
         }
-        let program = Rc::new(bind::compile(self.query().unwrap_or(&self.syntax), parameters, context)?);
+        let (query, memory_before) = (self.query().unwrap_or(&self.syntax), governor::memory_left());
+        let program = Rc::new(stoppable(|| bind::compile(query, parameters, context))?);
+        let plan_bytes = memory_before.saturating_sub(governor::memory_left());
+        context.engine.planned_bytes.update(|bytes| bytes + plan_bytes);
         if context.rights.are_reduced() {
             return Ok(program);
         }

@@ -9,7 +9,7 @@ use datum::{Type, Value};
 
 use super::statement::Script;
 use super::{Prepared, Session, Status};
-use crate::failure::Outcome;
+use crate::failure::{Outcome, stoppable};
 
 /// A longer list is worth planning for: it is sorted once, and then bisected.
 const MOST_LITERALS: usize = 64;
@@ -17,6 +17,9 @@ const MOST_LITERALS: usize = 64;
 /// After these words a number may be a column's position, or matter to the plan.
 const LAST_WORDS: [&str; 4] = ["order", "group", "distinct", "limit"];
 const FIRST_WORDS: [&str; 5] = ["select", "insert", "update", "delete", "with"];
+
+/// A longer text has too many literals, or literals so long that reading them needs the governor.
+const LONGEST_TEXT: usize = 256 << 10;
 
 #[derive(Default)]
 struct Template<'a> {
@@ -52,7 +55,8 @@ impl Session {
             true => datum::parse_text(ty, &literal.replace("''", "'"), &*self.context).ok(),
             false => datum::parse_text(ty, literal, &*self.context).ok(),
         };
-        let values = literals.iter().zip(&program.parameters).map(value).collect::<Option<_>>();
+        let values =
+            stoppable(|| Ok(literals.iter().zip(&program.parameters).map(value).collect::<Option<_>>()))?;
         let settings = self.context.settings().clone();
         let prepared =
             Prepared { statement: None, parameters: types, columns: None, settings, is_deferred: false };
@@ -66,7 +70,7 @@ impl Template<'_> {
         let is_word = |letter: char| letter.is_ascii_alphanumeric() || letter == '_' || !letter.is_ascii();
         let is_any = |words: &[&str], word: &str| words.iter().any(|known| known.eq_ignore_ascii_case(word));
         let mut rest = text.trim_start().trim_end_matches([' ', '\n', ';']);
-        if !is_any(&FIRST_WORDS, rest.split(|letter| !is_word(letter)).next()?) {
+        if rest.len() > LONGEST_TEXT || !is_any(&FIRST_WORDS, rest.split(|letter| !is_word(letter)).next()?) {
             return None;
         }
         let (mut template, mut replaces) =

@@ -18,6 +18,13 @@ impl Sight<'_> {
             "current_user" => self.context.settings().current_user().into(),
             "session_user" => self.context.settings().session_user().into(),
             "current_schema" => self.searched_schemas().next().into(),
+            // Shows an operator, or a test, what a bug in a statement costs.
+            "ledgerline_force_panic" if self.context.show("is_superuser")? == "on" => {
+                panic!("a superuser has asked for a panic")
+            }
+            "ledgerline_force_panic" => {
+                return Err(Error::new(code::INSUFFICIENT_PRIVILEGE, "must be superuser to force a panic"));
+            }
             "current_schemas" => arguments[0]
                 .bool()
                 .then_some("pg_catalog")

@@ -1,0 +1,142 @@
+//! Runs code that has few checkpoints or none on a thread of its own, where the system preempts it.
+//!
+//! The statement waits on its fiber, so it can be stopped at once. Its helper is then abandoned, and ends at
+//! its next checkpoint or when it is done. So the caller must still bound the work, to some seconds.
+
+use std::cell::OnceCell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use crate::fiber::{self, Running};
+use crate::memory::{self, Usage};
+use crate::{STACK_BYTES, Stop, checkpoint};
+
+/// How often a statement that waits for a helper looks at its limits.
+const WAIT: Duration = Duration::from_millis(10);
+
+/// How many more helpers may start. While there is none, statements wait.
+static VACANCIES: AtomicUsize = AtomicUsize::new(0);
+static IS_ALLOWED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static JOB: OnceCell<Arc<Job>> = const { OnceCell::new() };
+}
+
+/// What a helper knows of the statement that it works for.
+struct Job {
+    is_abandoned: AtomicBool,
+    is_stoppable: bool,
+    /// When the helper started.
+    usage: Usage,
+    limit_bytes: usize,
+}
+
+/// Lets [`offload`] use up to `most` threads at once. Until then it runs its code in place.
+pub fn allow_helper_threads(most: usize) {
+    VACANCIES.store(most, Ordering::Relaxed);
+    IS_ALLOWED.store(true, Ordering::Relaxed);
+}
+
+/// Returns what `code` returns, while this thread serves other sessions. That costs some tens of microseconds.
+/// `unseen_bytes` is what the code will take without the allocator's knowledge, as a C library does.
+pub fn offload<T: Send + 'static>(unseen_bytes: usize, code: impl FnOnce() -> T + Send + 'static) -> T {
+    if !IS_ALLOWED.load(Ordering::Relaxed) || fiber::with_running(|_| ()).is_none() {
+        checkpoint::reserve(unseen_bytes);
+        return code();
+    }
+    fiber::with_running(|running| run_on_helper(running, unseen_bytes, code))
+        .expect("it was running just now")
+}
+
+fn run_on_helper<T: Send + 'static>(
+    running: &Running,
+    unseen_bytes: usize,
+    code: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let vacancy = loop {
+        running.enforce_limits(unseen_bytes);
+        match Vacancy::take(unseen_bytes) {
+            Some(vacancy) => break vacancy,
+            None => running.suspend(WAIT),
+        }
+    };
+    let governor = running.governor;
+    let job = Arc::new(Job {
+        is_abandoned: AtomicBool::new(false),
+        is_stoppable: governor.is_stoppable.get(),
+        usage: governor.account.usage(),
+        limit_bytes: governor.limits().memory_bytes,
+    });
+    let _abandon = AbandonOnDrop(job.clone());
+    let ((sender, receiver), waker) = (mpsc::sync_channel(1), running.waker.clone());
+    let help = move || {
+        JOB.with(|own| drop(own.set(job)));
+        let ended = catch_unwind(AssertUnwindSafe(code));
+        memory::stop_batching();
+        // If the statement has gone, the result is freed here.
+        drop(sender.send((ended, memory::thread_bytes())));
+        drop((sender, vacancy));
+        waker.wake();
+    };
+    let started = std::thread::Builder::new().name("helper".into()).stack_size(STACK_BYTES).spawn(help);
+    if started.is_err() {
+        assert!(governor.is_stoppable.get(), "the system cannot start a thread");
+        checkpoint::unwind(Stop::ProcessMemory);
+    }
+    loop {
+        running.suspend(WAIT);
+        if let Ok((ended, bytes)) = receiver.try_recv() {
+            memory::adopt(bytes);
+            return ended.unwrap_or_else(|payload| resume_unwind(payload));
+        }
+        running.enforce_limits(0);
+    }
+}
+
+pub(crate) fn is_helping() -> bool {
+    JOB.try_with(|job| job.get().is_some()).unwrap_or(false)
+}
+
+/// On a helper's thread, stops the code if the statement has gone or has too much memory.
+pub(crate) fn checkpoint(more_bytes: usize) {
+    let check = |job: &Arc<Job>| match job.is_abandoned.load(Ordering::Relaxed) {
+        true => Err(Stop::Cancelled),
+        false if job.is_stoppable => {
+            job.usage.plus(memory::thread_bytes()).check(more_bytes, job.limit_bytes)
+        }
+        false => Ok(()),
+    };
+    if let Ok(Some(Err(stop))) = JOB.try_with(|job| job.get().map(check)) {
+        checkpoint::unwind(stop);
+    }
+}
+
+struct AbandonOnDrop(Arc<Job>);
+
+impl Drop for AbandonOnDrop {
+    fn drop(&mut self) {
+        self.0.is_abandoned.store(true, Ordering::Relaxed);
+    }
+}
+
+/// The right to run one helper. Until it is dropped, the helper's unseen memory counts for the process.
+struct Vacancy {
+    unseen_bytes: usize,
+}
+
+impl Vacancy {
+    fn take(unseen_bytes: usize) -> Option<Vacancy> {
+        VACANCIES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1)).ok()?;
+        memory::count_for_process(unseen_bytes as isize);
+        Some(Vacancy { unseen_bytes })
+    }
+}
+
+impl Drop for Vacancy {
+    fn drop(&mut self) {
+        memory::count_for_process(-(self.unseen_bytes as isize));
+        VACANCIES.fetch_add(1, Ordering::Relaxed);
+    }
+}

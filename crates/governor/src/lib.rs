@@ -1,0 +1,122 @@
+//! Holds each statement to its share of time, memory and stack, so that one client cannot hurt the others.
+//!
+//! Many sessions share a thread, and most of what a statement does is ordinary synchronous code: binding,
+//! planning, functions. That code has one duty, which is to call [`work`] wherever a client decides how
+//! often it loops or how deep it recurses. It needs no handle, no `async` and no `Result`, and the call costs
+//! a subtraction. After enough work, or enough allocation, the call becomes a *checkpoint*:
+//!
+//! - If the statement has had the thread for a time slice, it is **preempted**. [`Governor::run`] polls
+//!   it on a fiber, which is a stack of its own, so it can be set aside in the middle of any call.
+//! - If it is cancelled, late, too large or too deep, it is **stopped**: the stack unwinds to the nearest
+//!   [`stoppable`], which returns the reason. Outside a `stoppable`, as in a commit, nothing is ever stopped.
+//!
+//! | to | use |
+//! |---|---|
+//! | loop or recurse as often as a client says | [`work`], [`work_on_bytes`], or [`paced`] on an iterator |
+//! | allocate much at once | [`reserve`], first |
+//! | call a library that may run long, and has no checkpoints | [`offload`] |
+//! | decide whether to spill, or to take more in | [`memory_left`], [`process_has_room`] |
+//!
+//! The one rule: **other sessions may run at any checkpoint**, just as at an `await`. So never reach one
+//! while holding a lock, or a borrow of something that sessions share. Comparing, hashing and printing
+//! values all have checkpoints.
+//!
+//! Memory is measured by [`Allocator`]. A program that does not install it, such as the simulator, has no
+//! memory limits. There, too, time comes from the [`Host`] and no thread is started, so a run repeats exactly.
+
+mod checkpoint;
+mod fiber;
+mod helper;
+mod memory;
+
+use std::cell::Cell;
+use std::pin::Pin;
+use std::time::Duration;
+
+pub use checkpoint::{is_governed, memory_left, paced, reserve, stoppable, work, work_on_bytes};
+pub use fiber::STACK_BYTES;
+pub use helper::{allow_helper_threads, offload};
+pub use memory::{Allocator, process_bytes, process_has_room, release_free_memory, set_process_limit};
+
+/// A wait that the [`Host`] provides.
+pub type Pause = Pin<Box<dyn Future<Output = ()>>>;
+
+/// What a governor needs from the thread that runs its session.
+pub trait Host {
+    /// Microseconds on the clock of [`Limits::deadline_micros`].
+    fn now_micros(&self) -> i64;
+
+    /// Waits for `duration`, and in any case until the thread's other work has had a turn.
+    fn pause(&self, duration: Duration) -> Pause;
+
+    /// Whether somebody has asked for the running statement to end.
+    fn is_cancelled(&self) -> bool;
+}
+
+/// What one statement may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// When it must have ended, by [`Host::now_micros`].
+    pub deadline_micros: Option<i64>,
+    /// How much more it may have allocated than freed.
+    pub memory_bytes: usize,
+}
+
+impl Limits {
+    /// Only the process's own limits apply.
+    pub const NONE: Limits = Limits { deadline_micros: None, memory_bytes: usize::MAX };
+}
+
+/// Why a statement was stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// See [`Host::is_cancelled`].
+    Cancelled,
+    /// Its deadline has passed.
+    TimedOut,
+    /// It needs more than [`Limits::memory_bytes`].
+    StatementMemory { limit_bytes: usize },
+    /// The process is short of memory, and this statement or its session holds much of it.
+    ProcessMemory,
+    /// It has recursed too deeply.
+    Stack,
+}
+
+/// One session's limits, and what it has used.
+pub struct Governor {
+    host: Box<dyn Host>,
+    limits: Cell<Limits>,
+    account: memory::Account,
+    /// The session is within a [`stoppable`].
+    is_stoppable: Cell<bool>,
+}
+
+impl Governor {
+    /// It has no limits until [`Self::begin_statement`].
+    pub fn new(host: impl Host + 'static) -> Governor {
+        Governor {
+            host: Box::new(host),
+            limits: Cell::new(Limits::NONE),
+            account: memory::Account::default(),
+            is_stoppable: Cell::new(false),
+        }
+    }
+
+    /// Sets the limits of the session's next statement, whose memory is counted from here.
+    #[inline]
+    pub fn begin_statement(&self, limits: Limits) {
+        self.limits.set(limits);
+        self.account.begin_statement();
+    }
+
+    /// Those of the statement that began last.
+    #[inline]
+    pub fn limits(&self) -> Limits {
+        self.limits.get()
+    }
+
+    /// Runs `future` so that its checkpoints take effect. Within another `run` it adds nothing.
+    pub fn run<'a, F: Future>(&'a self, future: Pin<&'a mut F>) -> impl Future<Output = F::Output> {
+        fiber::Governed::new(self, future)
+    }
+}

@@ -1,0 +1,254 @@
+//! Counts what the process, each thread and each session has allocated and not freed.
+//!
+//! The process's count is exact, to within [`BATCH_BYTES`] for each thread. A session's is an estimate: it is
+//! charged for what its thread allocates and frees while it runs, but rows from storage are allocated
+//! between its turns, and requests are freed there.
+
+#![expect(unsafe_code, reason = "an allocator is unsafe to implement")]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering};
+
+use mimalloc::MiMalloc;
+
+use crate::{Stop, checkpoint};
+
+/// A thread adds to the process's count in steps of this size. Each step up also brings on a checkpoint.
+const BATCH_BYTES: isize = 256 << 10;
+/// Once half of the process's limit is in use, no statement may hold more than this.
+const LARGE_STATEMENT_BYTES: usize = 16 << 20;
+/// Once three quarters are, a session that holds more than this may only end its transaction. The last
+/// quarter is for small sessions, for growth between checkpoints, and for the allocator's own waste.
+const LARGE_SESSION_BYTES: usize = 4 << 20;
+
+/// A block this large is mapped and unmapped by the system. It then grows without being copied, and leaves the
+/// process as soon as it is freed.
+const HUGE_BYTES: usize = 32 << 20;
+/// When the process's count has fallen by this much, a thread gives its free pages back.
+const RELEASE_BYTES: usize = 64 << 20;
+
+static PROCESS_BYTES: AtomicIsize = AtomicIsize::new(0);
+static PROCESS_LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+thread_local! {
+    /// This thread's part of [`PROCESS_BYTES`].
+    static PUBLISHED: Cell<isize> = const { Cell::new(0) };
+    /// What it has yet to add.
+    static UNPUBLISHED: Cell<isize> = const { Cell::new(0) };
+    /// The highest count of the process that [`release_free_memory`] has seen since it last acted.
+    static HIGHEST_SEEN: Cell<usize> = const { Cell::new(0) };
+    /// How much [`UNPUBLISHED`] may be, either way.
+    static BATCH: Cell<isize> = const { Cell::new(BATCH_BYTES) };
+}
+
+/// The global allocator that makes memory limits work. It never refuses: the next checkpoint does.
+pub struct Allocator;
+
+// SAFETY: a block's size alone decides which allocator has it, and counting neither allocates nor unwinds.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        charge(layout.size());
+        unsafe { if layout.size() < HUGE_BYTES { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        charge(layout.size());
+        unsafe {
+            if layout.size() < HUGE_BYTES {
+                MiMalloc.alloc_zeroed(layout)
+            } else {
+                System.alloc_zeroed(layout)
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        if (layout.size() < HUGE_BYTES) != (new_size < HUGE_BYTES) {
+            return unsafe {
+                let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                    self.dealloc(block, layout);
+                }
+                moved
+            };
+        }
+        match new_size.checked_sub(layout.size()) {
+            Some(growth) => charge(growth),
+            None => refund(layout.size() - new_size),
+        }
+        unsafe {
+            if new_size < HUGE_BYTES {
+                MiMalloc.realloc(block, layout, new_size)
+            } else {
+                System.realloc(block, layout, new_size)
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        refund(layout.size());
+        unsafe {
+            if layout.size() < HUGE_BYTES {
+                MiMalloc.dealloc(block, layout)
+            } else {
+                System.dealloc(block, layout)
+            }
+        }
+    }
+}
+
+/// Call this now and then on each thread that runs sessions. The allocator would otherwise keep what a large
+/// statement has freed, on every thread that has run one.
+pub fn release_free_memory() {
+    let (now, highest) = (process_bytes(), HIGHEST_SEEN.get());
+    if highest > now + RELEASE_BYTES {
+        HIGHEST_SEEN.set(now);
+        // SAFETY: it has no preconditions.
+        unsafe { libmimalloc_sys::mi_collect(true) };
+    } else {
+        HIGHEST_SEEN.set(highest.max(now));
+    }
+}
+
+#[inline]
+pub(crate) fn charge(bytes: usize) {
+    UNPUBLISHED.set(UNPUBLISHED.get().wrapping_add_unsigned(bytes));
+    if UNPUBLISHED.get() > BATCH.get() {
+        publish();
+        checkpoint::hasten();
+    }
+}
+
+#[inline]
+pub(crate) fn refund(bytes: usize) {
+    UNPUBLISHED.set(UNPUBLISHED.get().wrapping_sub_unsigned(bytes));
+    if UNPUBLISHED.get() < BATCH.get().wrapping_neg() {
+        publish();
+    }
+}
+
+#[cold]
+fn publish() {
+    let bytes = UNPUBLISHED.replace(0);
+    PUBLISHED.set(PUBLISHED.get().wrapping_add(bytes));
+    count_for_process(bytes);
+}
+
+pub(crate) fn count_for_process(bytes: isize) {
+    PROCESS_BYTES.fetch_add(bytes, Ordering::Relaxed);
+}
+
+/// What this thread has allocated, less what it has freed.
+#[inline]
+pub(crate) fn thread_bytes() -> isize {
+    PUBLISHED.get().wrapping_add(UNPUBLISHED.get())
+}
+
+/// For a thread that will end soon: from now on, all that it allocates and frees is counted at once, down to
+/// the destructors of its thread-local values.
+pub(crate) fn stop_batching() {
+    BATCH.set(0);
+    publish();
+}
+
+/// Makes this thread answer for memory that another has allocated, and already added to the process's count.
+pub(crate) fn adopt(bytes: isize) {
+    PUBLISHED.set(PUBLISHED.get().wrapping_add(bytes));
+}
+
+/// What the process has allocated and not freed.
+#[inline]
+pub fn process_bytes() -> usize {
+    PROCESS_BYTES.load(Ordering::Relaxed).max(0) as usize
+}
+
+/// Sets the most memory that the process should ever hold.
+pub fn set_process_limit(bytes: usize) {
+    PROCESS_LIMIT.store(bytes, Ordering::Relaxed);
+}
+
+/// Whether the process can spare `bytes` without making memory scarce for small sessions.
+#[inline]
+pub fn process_has_room(bytes: usize) -> bool {
+    process_bytes().saturating_add(bytes) <= PROCESS_LIMIT.load(Ordering::Relaxed) / 4 * 3
+}
+
+/// Whether large sessions must not grow at all.
+#[inline]
+pub(crate) fn is_scarce() -> bool {
+    !process_has_room(0)
+}
+
+/// How much a statement holds, and how much its session does.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    pub statement_bytes: usize,
+    pub session_bytes: usize,
+}
+
+impl Usage {
+    #[inline]
+    pub fn plus(self, bytes: isize) -> Usage {
+        Usage {
+            statement_bytes: self.statement_bytes.saturating_add_signed(bytes),
+            session_bytes: self.session_bytes.saturating_add_signed(bytes),
+        }
+    }
+
+    /// Whether the statement may go on, and take `more` bytes.
+    pub fn check(self, more: usize, limit_bytes: usize) -> Result<(), Stop> {
+        // The estimate can drift upwards, but nobody holds more than there is.
+        let wanted = self.statement_bytes.min(process_bytes()).saturating_add(more);
+        if wanted > limit_bytes {
+            return Err(Stop::StatementMemory { limit_bytes });
+        }
+        let is_large_statement = wanted > LARGE_STATEMENT_BYTES;
+        let is_large_session = self.session_bytes.saturating_add(more) > LARGE_SESSION_BYTES;
+        let is_half_full = process_bytes().saturating_add(more) > PROCESS_LIMIT.load(Ordering::Relaxed) / 2;
+        if is_large_statement && is_half_full || is_large_session && is_scarce() {
+            return Err(Stop::ProcessMemory);
+        }
+        Ok(())
+    }
+}
+
+/// A session's [`Usage`], kept by reading the thread's count whenever the session starts and stops running.
+#[derive(Default)]
+pub(crate) struct Account {
+    usage: Cell<Usage>,
+    /// While the session runs, the thread's count when `usage` was last brought up to date.
+    mark: Cell<Option<isize>>,
+}
+
+impl Account {
+    #[inline]
+    pub fn open(&self) {
+        self.mark.set(Some(thread_bytes()));
+    }
+
+    #[inline]
+    pub fn close(&self) {
+        self.usage();
+        self.mark.set(None);
+    }
+
+    #[inline]
+    pub fn usage(&self) -> Usage {
+        if let Some(mark) = self.mark.get() {
+            self.usage.set(self.usage.get().plus(thread_bytes().wrapping_sub(mark)));
+            self.open();
+        }
+        self.usage.get()
+    }
+
+    #[inline]
+    pub fn begin_statement(&self) {
+        self.usage.set(Usage { statement_bytes: 0, ..self.usage() });
+    }
+}

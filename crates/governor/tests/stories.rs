@@ -1,0 +1,133 @@
+//! Statements as plain closures, on a clock that moves only when the story says so.
+
+use std::cell::Cell;
+use std::hint::black_box;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::mpsc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use governor::{Governor, Host, Limits, Pause, Stop, offload, stoppable, work};
+
+#[global_allocator]
+static ALLOCATOR: governor::Allocator = governor::Allocator;
+
+#[derive(Clone, Default)]
+struct World {
+    now_micros: Rc<Cell<i64>>,
+    is_cancelled: Rc<Cell<bool>>,
+}
+
+impl Host for World {
+    fn now_micros(&self) -> i64 {
+        self.now_micros.get()
+    }
+
+    fn pause(&self, _: Duration) -> Pause {
+        Box::pin(async {})
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.is_cancelled.get()
+    }
+}
+
+/// Runs `statement`, and calls `meanwhile` whenever it gives up the thread.
+fn run<T>(limits: Limits, statement: impl FnOnce() -> T, mut meanwhile: impl FnMut(&World)) -> T {
+    let world = World::default();
+    let governor = Governor::new(world.clone());
+    governor.begin_statement(limits);
+    let statement = pin!(async { statement() });
+    let mut governed = pin!(governor.run(statement));
+    loop {
+        match governed.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(result) => return result,
+            Poll::Pending => meanwhile(&world),
+        }
+    }
+}
+
+fn spin() {
+    loop {
+        work(1);
+    }
+}
+
+#[test]
+fn an_endless_loop_lets_others_run_and_obeys_a_cancel_or_a_deadline() {
+    let cancel = |world: &World| world.is_cancelled.set(true);
+    assert_eq!(run(Limits::NONE, || stoppable(spin), cancel), Err(Stop::Cancelled));
+    let limits = Limits { deadline_micros: Some(5), ..Limits::NONE };
+    let tick = |world: &World| world.now_micros.update(|now| now + 1);
+    assert_eq!(run(limits, || stoppable(spin), tick), Err(Stop::TimedOut));
+}
+
+#[test]
+fn nothing_is_stopped_outside_a_stoppable() {
+    let commit = || (0..1_000_000).inspect(|_| work(1)).count();
+    assert_eq!(run(Limits::NONE, commit, |world| world.is_cancelled.set(true)), 1_000_000);
+}
+
+#[test]
+fn a_statement_is_charged_for_what_it_holds_and_not_for_what_others_do() {
+    let limits = Limits { memory_bytes: 8 << 20, ..Limits::NONE };
+    let megabytes = || (0..100).map(|_| black_box(vec![1u8; 1 << 20])).inspect(|_| work(100_000));
+    let mut of_others = Vec::new();
+    let passing = run(limits, || stoppable(|| megabytes().count()), |_| of_others.push(vec![1u8; 16 << 20]));
+    assert_eq!((passing, of_others.is_empty()), (Ok(100), false));
+    let too_much = Err(Stop::StatementMemory { limit_bytes: 8 << 20 });
+    assert_eq!(run(limits, || stoppable(|| megabytes().collect::<Vec<_>>().len()), |_| {}), too_much);
+}
+
+#[test]
+fn endless_recursion_is_stopped() {
+    fn descend(depth: u64) -> u64 {
+        work(1);
+        if black_box(true) { black_box(descend(depth + 1)) + depth } else { 0 }
+    }
+    assert_eq!(run(Limits::NONE, || stoppable(|| descend(0)), |_| {}), Err(Stop::Stack));
+}
+
+#[test]
+fn dropping_a_preempted_statement_drops_what_it_holds() {
+    let (governor, held) = (Governor::new(World::default()), Rc::new(()));
+    {
+        let statement = pin!(async {
+            let _held = held.clone();
+            stoppable(spin)
+        });
+        let mut governed = pin!(governor.run(statement));
+        assert!(governed.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert_eq!(Rc::strong_count(&held), 2);
+    }
+    assert_eq!((Rc::strong_count(&held), governor::is_governed()), (1, false));
+}
+
+#[test]
+fn a_panic_is_not_taken_for_a_stop() {
+    let buggy = || run(Limits::NONE, || stoppable(|| panic!("a bug")), |_| {});
+    assert!(std::panic::catch_unwind(buggy).is_err());
+    assert!(!governor::is_governed());
+}
+
+#[test]
+fn a_statement_ends_without_waiting_for_its_helper() {
+    governor::allow_helper_threads(1);
+    assert_eq!(run(Limits::NONE, || offload(0, || 6 * 7), |_| {}), 42);
+
+    let ((release, released), (start, started)) = (mpsc::channel::<()>(), mpsc::channel());
+    let deaf_and_then_endless = move || {
+        start.send(()).unwrap();
+        released.recv().unwrap_err();
+        spin();
+    };
+    let cancel = |world: &World| world.is_cancelled.set(started.try_recv().is_ok());
+    assert_eq!(
+        run(Limits::NONE, || stoppable(|| offload(0, deaf_and_then_endless)), cancel),
+        Err(Stop::Cancelled)
+    );
+    // The only helper is free again once it has reached a checkpoint.
+    drop(release);
+    assert_eq!(run(Limits::NONE, || offload(0, || 6 * 7), |_| {}), 42);
+}
