@@ -30,6 +30,9 @@ pub enum Reading {
     Required(Columns),
     /// Candidates for `SKIP LOCKED`, which is allowed to miss rows.
     Untracked,
+    /// The catalog, which is read whole and mostly not used. No isolation level tracks this read, and
+    /// the guards of tables stand in for it.
+    Schema,
 }
 
 impl From<Columns> for Reading {

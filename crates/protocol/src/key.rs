@@ -24,7 +24,7 @@ pub struct TableId(pub u32);
 impl TableId {
     /// One key for each gateway. Entries mark it, and nothing is stored.
     pub const RECEIPTS: TableId = TableId(1);
-    /// One key in each bucket, marked by every change of schema.
+    /// The guards of tables, and the keys that announce other changes of schema. Nothing is stored.
     pub const SCHEMA: TableId = TableId(2);
     /// Whether a transaction committed, for those whose id a client asked for.
     pub const OUTCOMES: TableId = TableId(3);

@@ -67,7 +67,7 @@ fn an_old_insert_does_not_pass_a_change_of_its_table() {
         rival.change_schema(TABLE);
         rival.put(key(9), row(7))
     };
-    assert_eq!(put_across_a_takeover(1, change_table), Err(Error::SnapshotTooOld));
+    assert_eq!(put_across_a_takeover(1, change_table), Err(Error::SchemaChanged));
 }
 
 #[test]

@@ -2,9 +2,10 @@
 //! those rows, and a [`Catalog`] leaves out what belongs to any but its own.
 //!
 //! Invariant: a [`Catalog`] that has been shared never changes. DDL edits a copy and writes the
-//! difference, always including the oid counter, so changes of schema commit one at a time.
+//! difference, which conflicts only with changes of related objects.
 
 mod object;
+mod oids;
 mod role;
 pub mod system;
 
@@ -17,6 +18,7 @@ use datum::{Error, Result, code};
 use protocol::TableId;
 
 pub use object::*;
+pub use oids::*;
 pub use role::*;
 
 use crate::parse::Name;
@@ -28,6 +30,10 @@ pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
 /// The storage of dropped tables and indexes that has yet to be emptied.
 pub const RETIRED: TableId = TableId(CATALOG.0 + 2);
 pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
+/// The one row that holds the first oid that nobody has reserved.
+pub const OID_COUNTER: TableId = TableId(CATALOG.0 + 4);
+/// Keys that stand for the names of objects. Nothing is stored under them.
+pub const NAMES: TableId = TableId(CATALOG.0 + 5);
 
 /// Stands in for the schema of databases' names.
 pub const DATABASES: Oid = 2;
@@ -35,8 +41,6 @@ pub const DATABASES: Oid = 2;
 pub const FIRST_DATABASE: Oid = 5;
 pub const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
 pub const PUBLIC_SCHEMA: Oid = 2200;
-/// As in PostgreSQL, where tools take smaller oids to be built in.
-const FIRST_OID: Oid = 16_384;
 
 #[derive(Debug)]
 pub struct Catalog {
@@ -46,7 +50,10 @@ pub struct Catalog {
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
     /// The objects of other databases.
     elsewhere: Rc<BTreeSet<Oid>>,
-    next_oid: Oid,
+    /// Empty, except in the copy that DDL edits.
+    pub oids: Oids,
+    /// It shows changes that its transaction has yet to commit.
+    pub is_private: bool,
     /// By table: its bound expressions, whose type only the planner knows.
     derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
 }
@@ -69,14 +76,14 @@ impl Default for Catalog {
 impl Clone for Catalog {
     fn clone(&self) -> Catalog {
         let (objects, names, elsewhere) = (self.objects.clone(), self.names.clone(), self.elsewhere.clone());
-        Catalog { objects, names, elsewhere, derived: RefCell::default(), ..*self }
+        Catalog { objects, names, elsewhere, oids: Oids::default(), derived: RefCell::default(), ..*self }
     }
 }
 
 impl Catalog {
     pub(crate) fn empty(database: Oid) -> Catalog {
-        let (objects, names, elsewhere, derived) = Default::default();
-        Catalog { database, objects, names, elsewhere, next_oid: FIRST_OID, derived }
+        let (objects, names, elsewhere, oids, derived) = Default::default();
+        Catalog { database, objects, names, elsewhere, oids, is_private: false, derived }
     }
 
     /// In this database or any other.
@@ -179,8 +186,7 @@ impl Catalog {
     }
 
     pub(crate) fn allocate_oid(&mut self) -> Oid {
-        self.next_oid += 1;
-        self.next_oid - 1
+        self.oids.draw()
     }
 
     /// Adds or replaces. The caller has made sure that the names are free.
@@ -191,8 +197,7 @@ impl Catalog {
         let names = self.names.entry(schema).or_default();
         names.insert(name.to_owned(), oid);
         if let Object::Table(table) = &object {
-            let indexes = table.indexes.iter().filter(|index| index.kind != IndexKind::RowId);
-            names.extend(indexes.map(|index| (index.name.clone(), oid)));
+            names.extend(table.index_names().map(|name| (name.to_owned(), oid)));
         }
         self.objects.insert(oid, object);
     }
@@ -204,28 +209,21 @@ impl Catalog {
         }
     }
 
-    /// The catalog of `database`, from the stored objects of all databases. A cluster whose schema
-    /// has never changed has stored nothing, not even `next_oid`.
-    pub fn from_stored(database: Oid, next_oid: Option<Oid>, mut objects: Vec<Object>) -> Result<Catalog> {
-        let mut catalog = Catalog { next_oid: next_oid.unwrap_or(FIRST_OID), ..Catalog::empty(database) };
+    /// The catalog of `database`, from the stored objects of all databases and the rights to them.
+    pub fn from_stored(
+        database: Oid,
+        mut objects: Vec<Object>,
+        rights: Vec<(Oid, Rights)>,
+    ) -> Result<Catalog> {
+        let mut catalog = Catalog::empty(database);
         let is_own_schema = |object: &Object| matches!(object, Object::Schema(it) if it.database == database);
         objects.extract_if(.., |it| is_own_schema(it) || it.is_shared()).for_each(|it| catalog.put(it));
         let (own, others): (Vec<_>, _) = objects.into_iter().partition(|it| catalog.exists(it.identity().1));
         own.into_iter().for_each(|object| catalog.put(object));
         catalog.elsewhere = Rc::new(others.iter().map(Object::oid).collect());
-        let catalog = if catalog.next_oid == FIRST_OID { Catalog::default() } else { catalog };
+        rights.into_iter().try_for_each(|(object, rights)| catalog.add_rights(object, rights))?;
         let dropped = || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped");
         catalog.exists(database).then_some(catalog).ok_or_else(dropped)
-    }
-
-    /// The oid that the next object will get.
-    pub fn next_oid(&self) -> Oid {
-        self.next_oid
-    }
-
-    /// False for the catalog of a new cluster, whose objects are first stored with the first change.
-    pub fn is_stored(&self) -> bool {
-        self.next_oid != FIRST_OID
     }
 
     /// What a higher layer has worked out from `table` and left with [`Self::keep_derived`].

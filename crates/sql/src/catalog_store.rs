@@ -1,42 +1,55 @@
-//! Reads and writes the catalog, which is a row for each object and one for the next oid.
+//! The catalog as rows: one for each object, and one for the rights to each object that has any.
 //!
-//! Invariant: every change of schema writes the next oid, so changes commit one at a time.
+//! Rights are stored by object, although they are kept in memory by role, so that making or granting
+//! two objects never writes the same row. The rows of a new cluster are implied until they are
+//! overwritten, for the same reason.
 
+mod difference;
+mod oids;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use datum::{Error, code};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
-use protocol::{Key, KeyRange, TableId};
+use protocol::{Key, KeyRange};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use transaction::{Reading, Transaction};
 
-use crate::catalog::{CATALOG, Catalog, ForeignKey, Object, Oid, RETIRED, corrupt};
+pub use self::difference::Difference;
+
+use crate::catalog::{CATALOG, Catalog, Oid, RETIRED, corrupt};
 use crate::failure::Outcome;
 
-/// The row that holds the next oid.
-const COUNTER: Oid = 0;
+/// Follows the oid in the key of a row of rights.
+const RIGHTS_SUFFIX: u8 = b'r';
 
-/// The catalog of `database` at the transaction's snapshot.
+/// The catalog of `database` at the transaction's snapshot, with the transaction's own changes.
 pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
-    let (mut next_oid, mut objects) = (None, Vec::new());
+    let mut rows = implied_rows();
     let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
     while let Some(range) = rest.take() {
         let scan = Scan { range, reverse: false, limit: 4096, filters: Vec::new() };
-        for page in transaction.scan(&[scan], Reading::Untracked).await? {
-            for (key, stored) in page.rows {
-                if key == Key::unfinished_restore() {
-                    return Err(being_restored().into());
-                }
-                match Cell::take(&mut &stored[..]) {
-                    Ok(Cell::Number { mantissa, .. }) => next_oid = Some(mantissa as Oid),
-                    Ok(Cell::Bytes(bytes)) if let Ok(object) = postcard::from_bytes(bytes) => {
-                        objects.push(object)
-                    }
-                    _ => return Err(corrupt("the catalog cannot be read").into()),
-                }
-            }
+        for page in transaction.scan(&[scan], Reading::Schema).await? {
+            rows.extend(page.rows);
             rest = page.rest;
         }
     }
-    Ok(Catalog::from_stored(database, next_oid, objects)?)
+    if rows.contains_key(&Key::unfinished_restore()) {
+        return Err(being_restored().into());
+    }
+    let (mut objects, mut rights) = (Vec::new(), Vec::new());
+    for (key, row) in rows {
+        match key.columns().split_first_chunk() {
+            Some((oid, [RIGHTS_SUFFIX])) => {
+                rights.extend(decode(&row)?.map(|found| (Oid::from_be_bytes(*oid), found)));
+            }
+            _ => objects.extend(decode(&row)?),
+        }
+    }
+    Ok(Catalog::from_stored(database, objects, rights)?)
 }
 
 fn being_restored() -> Error {
@@ -44,51 +57,50 @@ fn being_restored() -> Error {
         .with_hint("If the restore was interrupted, run it again.")
 }
 
-/// The key that every change of schema writes.
-pub fn counter_key() -> Key {
-    key(COUNTER)
-}
-
-/// Writes how `catalog` differs from `before`.
-pub fn save(catalog: &mut Catalog, before: &Catalog, transaction: &Transaction) -> Outcome<()> {
-    catalog.allocate_oid();
-    transaction.put(key(COUNTER), row::from_cells([Cell::integer(catalog.next_oid().into())]))?;
-    save_objects(catalog, before, transaction)
-}
-
-/// The transaction must also [`save`] some catalog.
-pub fn save_objects(catalog: &Catalog, before: &Catalog, transaction: &Transaction) -> Outcome<()> {
-    let stored = if before.is_stored() { before } else { &Catalog::empty(before.database) };
-    transaction.change_schema(CATALOG);
-    let kept: protocol::HashSet<Oid> = catalog.storages().collect();
-    before
-        .storages()
-        .filter(|storage| !kept.contains(storage))
-        .try_for_each(|storage| retire(transaction, storage))?;
-    for object in stored.objects().filter(|object| catalog.get(object.oid()) != Some(object)) {
-        let oid = object.oid();
-        transaction.delete(key(oid))?;
-        if let Object::Table(_) = object {
-            transaction.change_schema(TableId(oid));
-        }
-    }
-    for object in catalog.objects().filter(|object| stored.get(object.oid()) != Some(object)) {
-        let oid = object.oid();
-        let bytes = postcard::to_stdvec(object).expect("objects can be serialized");
-        transaction.put(key(oid), row::from_cells([Cell::Bytes(&bytes)]))?;
-        // Those who write a parent must know of every key that refers to it.
-        if let Object::Table(table) = object {
-            let known =
-                |key: &&ForeignKey| before.references_to(key.parent).any(|(_, old)| old.oid == key.oid);
-            let added = table.foreign_keys.iter().filter(|key| !known(key));
-            added.for_each(|key| transaction.change_schema(TableId(key.parent)));
+/// Puts rows of the catalog, and deletes those that are `None`.
+fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>>) -> Outcome<()> {
+    // Only a restore changes the catalog as a whole.
+    transaction.guard_schema(CATALOG);
+    let implied = implied_rows();
+    for (key, row) in rows {
+        match row {
+            Some(row) => transaction.put(key, row)?,
+            None if implied.contains_key(&key) => transaction.put(key, row::from_cells([Cell::Null]))?,
+            None => transaction.delete(key)?,
         }
     }
     Ok(())
 }
 
-fn key(oid: Oid) -> Key {
+fn implied_rows() -> BTreeMap<Key, Bytes> {
+    let catalog = Catalog::default();
+    let objects = catalog.objects().map(|object| (object_key(object.oid()), encode(object)));
+    let rights = catalog.rights().into_iter().map(|(oid, rights)| (rights_key(oid), encode(&rights)));
+    objects.chain(rights).collect()
+}
+
+fn object_key(oid: Oid) -> Key {
     Key::new(0, CATALOG, &oid.to_be_bytes())
+}
+
+fn rights_key(oid: Oid) -> Key {
+    let mut key = object_key(oid);
+    key.extend(&[RIGHTS_SUFFIX]);
+    key
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    let bytes = postcard::to_stdvec(value).expect("the catalog can be serialized");
+    row::from_cells([Cell::Bytes(&bytes)])
+}
+
+/// `None` for the row that hides one of a new cluster's.
+fn decode<T: DeserializeOwned>(mut row: &[u8]) -> datum::Result<Option<T>> {
+    match Cell::take(&mut row) {
+        Ok(Cell::Null) => Ok(None),
+        Ok(Cell::Bytes(bytes)) if let Ok(value) = postcard::from_bytes(bytes) => Ok(Some(value)),
+        _ => Err(corrupt("the catalog cannot be read")),
+    }
 }
 
 /// Lists `storage` as no longer used, so that it is emptied in the background.

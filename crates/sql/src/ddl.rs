@@ -21,14 +21,14 @@ mod text;
 use std::rc::Rc;
 
 use datum::{Error, Result, code};
-use transaction::Transaction;
+use transaction::{Transaction, Wait};
 
 pub use self::table::create_table_as;
 pub use self::task::Task;
 
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Object, Oid, Privileges, Table, undefined_relation};
-use crate::catalog_store;
+use crate::catalog_store::Difference;
 use crate::context::Context;
 use crate::failure::Outcome;
 use crate::parse::{Name, Syntax, ast, refuse, required, unpack, unsupported};
@@ -39,6 +39,8 @@ struct Editor<'a> {
     context: &'a Context,
     transaction: &'a Transaction,
     catalog: Catalog,
+    /// The edits to other databases than the session's.
+    elsewhere: Difference,
     /// What must be done once the catalog is published.
     tasks: Vec<Task>,
     /// The statement may leave one task until after its commit.
@@ -98,12 +100,22 @@ pub async fn run(
     Ok((tag, unfinished))
 }
 
+impl Drop for Editor<'_> {
+    fn drop(&mut self) {
+        self.context.engine.return_oids(std::mem::take(&mut self.catalog.oids));
+    }
+}
+
 impl<'a> Editor<'a> {
     fn new(context: &'a Context, transaction: &'a Transaction) -> Editor<'a> {
+        let mut catalog = Catalog::clone(&context.catalog());
+        catalog.oids = context.engine.borrow_oids();
+        catalog.is_private = true;
         Editor {
             context,
             transaction,
-            catalog: Catalog::clone(&context.catalog()),
+            catalog,
+            elsewhere: Difference::default(),
             tasks: Vec::new(),
             online: false,
         }
@@ -114,6 +126,9 @@ impl<'a> Editor<'a> {
     }
 
     /// Writes the edits so far, makes them the transaction's catalog, and does their tasks.
+    ///
+    /// It may ask for the statement to be run again, after waiting for oids or for a rival change.
+    /// Rights are checked first, so a statement that is refused or changes nothing holds up nobody.
     async fn publish(&mut self) -> Outcome<()> {
         let before = self.context.catalog();
         if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
@@ -121,12 +136,25 @@ impl<'a> Editor<'a> {
         }
         self.authorize()?;
         self.settle_texts(&before)?;
-        catalog_store::save(&mut self.catalog, &before, self.transaction)?;
+        if let Some(needed) = self.catalog.oids.shortage() {
+            self.context.engine.reserve_oids(needed).await?;
+            return Err(self.transaction.restart_statement().into());
+        }
+        self.save(&before).await?;
         self.context.state.borrow_mut().catalog = Rc::new(self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {
             task.run(self.context, self.transaction).await?;
         }
         Ok(())
+    }
+
+    async fn save(&mut self, before: &Catalog) -> Outcome<()> {
+        let mut difference = std::mem::take(&mut self.elsewhere);
+        difference.add(before, &self.catalog);
+        let is_superuser = before.is_superuser(self.context.role());
+        let wait = self.context.settings().lock_timeout.map_or(Wait::Forever, Wait::For);
+        difference.lock(self.transaction, is_superuser, wait).await?;
+        difference.write(self.transaction)
     }
 
     fn find(&self, name: Name) -> Option<&Object> {

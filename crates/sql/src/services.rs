@@ -35,6 +35,7 @@ pub struct Services {
     pub(crate) sequences: SequenceBlocks,
     /// The size of the plans made since the cache of statements was last emptied.
     pub(crate) planned_bytes: Cell<usize>,
+    pub(crate) unused_oids: Cell<std::ops::Range<Oid>>,
     /// Raised after a change of schema, for [`Self::empty_retired`].
     pub(crate) untidy: Signal,
     /// The advisory locks of each session that may have any.
@@ -60,6 +61,7 @@ impl Services {
             host,
             sequences: SequenceBlocks::default(),
             planned_bytes: Cell::new(0),
+            unused_oids: Cell::default(),
             untidy: Signal::default(),
             lock_holders: RefCell::default(),
             has_lock_holders: Signal::default(),
@@ -90,6 +92,7 @@ impl Services {
 
     /// The catalog at the snapshot of a transaction that has not changed it.
     pub(crate) async fn catalog(&self, transaction: &Transaction, database: Oid) -> Outcome<Rc<Catalog>> {
+        transaction.advance_schema();
         let version = transaction.schema_version().await?;
         match self.cached_catalog(version, database) {
             Some(catalog) => Ok(catalog),

@@ -16,7 +16,7 @@ use std::rc::Rc;
 
 use datum::{Result, Value};
 
-pub use self::definitions::{keep_meaning, mentions};
+pub use self::definitions::{keep_meaning, mentions, names_in};
 use crate::catalog::Catalog;
 use crate::catalog::system::{
     INFORMATION_SCHEMA, PG_CATALOG, SYSTEM_SCHEMAS, SystemTable, TABLES, relation_oid,

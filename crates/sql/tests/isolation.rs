@@ -1,60 +1,20 @@
 //! The table of anomalies in `docs/isolation.md`, and what happens on hot rows.
-//!
-//! Each line of a story is `session statement => answer`. Sessions are letters, each on its own
-//! gateway. An answer of `…` means that the statement waits, and `session … => answer` collects it.
 
 mod support;
 
-use std::collections::BTreeMap;
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
-use std::task::Poll;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::FutureExt;
-use futures_util::future::{LocalBoxFuture, MaybeDone, join, join_all, maybe_done, select};
-use support::{Connection, World};
+use futures_util::future::{join, join_all, maybe_done, select};
+use support::World;
 
-const LEVELS: [&str; 3] = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
 const SETUP: &str = "
     CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0), note text);
     CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t, code text UNIQUE);
     INSERT INTO t VALUES (1, 10), (2, 20)";
 
-/// An answer may have two forms, `below SERIALIZABLE / at it`.
 fn tell(story: &str) {
-    for level in LEVELS {
-        let mut world = World::new();
-        world.set_up(SETUP);
-        let mut sessions = BTreeMap::<&str, MaybeDone<LocalBoxFuture<(Connection, String)>>>::new();
-        for line in story.trim().lines() {
-            let (step, expected) = line.split_once("=>").unwrap_or((line, "*"));
-            let (name, text) = step.trim().split_once(' ').unwrap();
-            if text != "…" {
-                let text = text.replace("BEGIN", &format!("BEGIN ISOLATION LEVEL {level}"));
-                let idle = sessions.get_mut(name).map(|last| Pin::new(last).take_output().unwrap().0);
-                let mut connection = idle.unwrap_or_else(|| world.connect());
-                let running = async move {
-                    let answer = connection.ask(&text).await;
-                    (connection, answer)
-                };
-                sessions.insert(name, maybe_done(Box::pin(running)));
-            }
-            let patience = Duration::from_millis(if expected.trim() == "…" { 100 } else { 1500 });
-            let mut patience = pin!(world.cluster.clock().sleep(patience));
-            let answer = world.cluster.block_on(poll_fn(|task| {
-                sessions.values_mut().for_each(|session| _ = session.poll_unpin(task));
-                match &sessions[name] {
-                    MaybeDone::Done((_, answer)) => Poll::Ready(answer.clone()),
-                    _ => patience.as_mut().poll(task).map(|()| "…".to_owned()),
-                }
-            }));
-            let forms: Vec<_> = expected.split('/').map(str::trim).collect();
-            let expected = forms[if level == "SERIALIZABLE" { forms.len() - 1 } else { 0 }];
-            let is_fine = expected == "*" && !answer.starts_with("ERROR") && answer != "…";
-            assert!(is_fine || answer == expected, "at {level}: {} gave {answer}", line.trim());
-        }
-    }
+    support::story::tell(SETUP, story);
 }
 
 #[test]
@@ -301,25 +261,6 @@ fn a_parent_may_change_but_not_vanish_under_a_new_child() {
         a BEGIN; DELETE FROM t WHERE id = 2
         b ALTER TABLE child ALTER code TYPE varchar(9); INSERT INTO child VALUES (2, 2)
         a COMMIT                                    => ERROR 40001",
-    );
-}
-
-#[test]
-fn changes_of_schema_take_turns() {
-    tell(
-        "
-        a BEGIN; CREATE TABLE one ()
-        b BEGIN
-        b CREATE TABLE two ()                       => …
-        c BEGIN
-        c CREATE TABLE one ()                       => …
-        a COMMIT
-        b …                                         => CREATE TABLE
-        b COMMIT
-        c …                                         => ERROR 42P07
-        a BEGIN; SELECT count(*) FROM one
-        b DROP TABLE one
-        a CREATE TABLE three ()                     => ERROR 40001",
     );
 }
 

@@ -7,8 +7,9 @@ pub(crate) mod journals;
 pub(crate) mod outcome;
 
 use crate::commit::attempts::{Attempt, Fate};
+use crate::state::State;
 use crate::state::buffer::{Target, Write};
-use crate::state::{State, guard_key};
+use crate::state::schema::{Guard, guard_key};
 use crate::{Error, Isolation, Result, Transaction, Wait};
 use protocol::message::check::{Access, ClaimMode, Footprint, Refusal};
 use protocol::row::{Columns, Delta};
@@ -31,6 +32,7 @@ impl Transaction {
     /// Returns the commit's epoch, or `None` if there was nothing to write. Drop the transaction
     /// afterwards, whatever the result.
     pub async fn commit(&self) -> Result<Option<Epoch>> {
+        self.state().schema.check_current()?;
         self.record_outcome();
         if !self.state().writes.changes_anything() {
             return Ok(None);
@@ -191,7 +193,7 @@ impl State {
         }
         // The id outlives the statement that asked for it, so no refresh may pass over its outcome.
         keys.extend(self.public_id.map(|id| (outcome::key_of(id), Access::reading(Columns::ALL))));
-        for &table in &self.guarded {
+        for &Guard { table, .. } in self.schema.guards.iter().filter(|guard| validated || guard.required) {
             // Any bucket will do, so take one whose checker is asked anyway.
             let written = keys.iter().find(|(key, _)| key.table() == Some(table)).or(keys.first());
             if let Some(bucket) = written.map(|(key, _)| key.bucket()) {

@@ -11,7 +11,7 @@ use crate::locks::checkers::Checkers;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::lookups::Reads;
-use crate::stream::Stream;
+use crate::stream::{SchemaLog, Stream};
 use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::{Either, select};
 use protocol::message::check::FromChecker;
@@ -250,11 +250,11 @@ impl Database {
     /// As far as this gateway has heard. Only a snapshot's version is sure to be current.
     pub fn newest_schema_version(&self) -> Option<Epoch> {
         let stream = &self.parts().stream;
-        stream.position().map(|position| stream.schema_version(position))
+        stream.position().map(|position| stream.schema_log.version(position))
     }
 
-    pub(crate) fn schema_version(&self, snapshot: Epoch) -> Epoch {
-        self.parts().stream.schema_version(snapshot)
+    pub(crate) fn schema_log<T>(&self, look: impl FnOnce(&SchemaLog) -> T) -> T {
+        look(&self.parts().stream.schema_log)
     }
 
     pub(crate) fn read(&self, snapshot: Epoch, lookup: Lookup, waited: Duration) -> Receiver<Result<Answer>> {

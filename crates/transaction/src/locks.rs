@@ -88,6 +88,11 @@ impl Transaction {
         Ok(None)
     }
 
+    /// How many keys the transaction has locked.
+    pub fn locks_held(&self) -> usize {
+        self.state().places.held()
+    }
+
     /// Leaves the rows and the turn where the statement will look for them, so that as a rule it
     /// runs again without a round trip. Everyone behind it in the queue is spared that wait too.
     async fn prepare_rerun(&self, keys: &[&Key], mode: ClaimMode, news: News) -> Result<()> {

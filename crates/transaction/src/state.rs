@@ -1,22 +1,25 @@
 //! Reading at a snapshot, and buffering writes.
 //!
-//! Invariant: everything that a transaction has read, bar [`Reading::Untracked`], is what it would
-//! read at its present snapshot. A refresh moves the snapshot only after checkers confirm that.
+//! Invariant: everything that a transaction has read, bar [`Reading::Untracked`] and
+//! [`Reading::Schema`], is what it would read at its present snapshot. A refresh moves the snapshot only
+//! after checkers confirm that.
 
 pub(crate) mod buffer;
 mod refresh;
 mod reread;
+pub(crate) mod schema;
 
 use crate::admission::Pass;
 use crate::locks::positions::Places;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::state::schema::SchemaUse;
 use crate::{Database, Error, Reading, Result};
 use bytes::Bytes;
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
 use protocol::row::Columns;
-use protocol::{Epoch, Key, KeyRange, TableId, Time, TransactionId};
+use protocol::{Epoch, Key, KeyRange, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
@@ -35,6 +38,8 @@ pub enum Isolation {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Savepoint {
     writes: usize,
+    /// The epoch of the caller's catalog. `None` if the transaction had no snapshot yet.
+    catalog_epoch: Option<Epoch>,
 }
 
 /// Dropping a transaction rolls it back. Dropping any of its futures is harmless.
@@ -60,7 +65,7 @@ pub(crate) struct State {
     pub reads: ReadSet,
     pub writes: Writes,
     pub nearby: Nearby,
-    pub guarded: SmallVec<[TableId; 4]>,
+    pub schema: SchemaUse,
     pub places: Places,
     pub public_id: Option<u64>,
     statement_reads: usize,
@@ -71,6 +76,7 @@ impl State {
     pub fn note(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
         let (columns, required) = match reading {
             Reading::Required(columns) => (columns, true),
+            Reading::Schema => return,
             _ if self.tracking_stopped => return self.reads.give_up(),
             Reading::Columns(columns) => (columns, false),
             Reading::Untracked if self.isolation == Isolation::Serializable => (Columns::ALL, false),
@@ -162,27 +168,6 @@ impl Transaction {
         Ok(())
     }
 
-    /// Snapshots of one [`Database`] that have the same version have the same schema. It does not
-    /// count this transaction's own changes, and a refresh never alters it.
-    pub async fn schema_version(&self) -> Result<Epoch> {
-        Ok(self.database.schema_version(self.snapshot().await?))
-    }
-
-    /// The commit fails if the schema of `table` has changed since the snapshot.
-    pub fn guard_schema(&self, table: TableId) {
-        let guarded = &mut self.state().guarded;
-        if !guarded.contains(&table) {
-            guarded.push(table);
-        }
-    }
-
-    /// Must go with every write to the catalog. It gives every gateway a new schema version, and
-    /// fails the transactions that guard `table` and have not yet committed.
-    pub fn change_schema(&self, table: TableId) {
-        let mut state = self.state();
-        (0..=u8::MAX).for_each(|bucket| state.writes.touch(&guard_key(bucket, table)));
-    }
-
     /// Marks the place to which [`Error::Rerun`] goes back.
     pub fn begin_statement(&self) {
         let mut state = self.state();
@@ -195,6 +180,12 @@ impl Transaction {
     /// long as a commit would.
     pub fn expect_writes(&self) {
         self.state().statement_is_writing = true;
+    }
+
+    /// Undoes the statement so far, and returns the error that has it run again.
+    pub fn restart_statement(&self) -> Error {
+        self.state().undo_statement();
+        Error::Rerun
     }
 
     /// Counts `time` against the statement's patience for reads, and returns what is left of that.
@@ -213,7 +204,11 @@ impl Transaction {
     }
 
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint { writes: self.state().writes.mark() }
+        let state = self.state();
+        Savepoint {
+            writes: state.writes.mark(),
+            catalog_epoch: state.schema.catalog_epoch.or(state.snapshot),
+        }
     }
 
     /// Undoes writes. Reads still count, since the client may have seen them.
@@ -224,6 +219,9 @@ impl Transaction {
             state.note(Reading::Columns(Columns::ALL), || Target::Key(key));
         }
         state.statement_writes = state.statement_writes.min(savepoint.writes);
+        // An imported snapshot is older than the one that the transaction began with.
+        let first_snapshot = state.snapshot.map(|snapshot| snapshot.min(state.id.began));
+        state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);
         self.leave_unwritten_places(&mut state);
     }
 
@@ -304,6 +302,7 @@ impl Transaction {
         items: &[T],
         lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
     ) -> Result<SmallVec<[Option<Answer>; 2]>> {
+        self.state().schema.check_current()?;
         let mut give_up = None;
         'lookups: loop {
             let snapshot = self.snapshot().await?;
@@ -365,6 +364,16 @@ impl Transaction {
         self.state().note(Reading::Required(columns), || Target::Key(key));
     }
 
+    /// The commit fails, at any isolation level, if any key in this range is written or touched first.
+    pub fn require_range(&self, range: KeyRange) {
+        self.state().note(Reading::Required(Columns::ALL), || Target::Range(range));
+    }
+
+    /// Conflicts as a write of `key` would, but leaves whatever is stored there.
+    pub fn touch(&self, key: &Key) {
+        self.state().writes.touch(key);
+    }
+
     pub fn put(&self, key: Key, row: Bytes) -> Result<()> {
         if row.len() > MAX_ROW_BYTES {
             return Err(Error::TooLarge("writes a row of more than 64 MiB"));
@@ -417,8 +426,4 @@ fn existence_key(row: &Key) -> Key {
 /// The inverse of [`existence_key`].
 fn row_beside(existence_key: &Key) -> Key {
     Key::from(&existence_key[..existence_key.len() - 1])
-}
-
-pub(crate) fn guard_key(bucket: u8, table: TableId) -> Key {
-    Key::new(bucket, TableId::SCHEMA, &table.0.to_be_bytes())
 }

@@ -3,8 +3,13 @@
 //! Invariant: no transaction is given a snapshot that this stream has not reached. So the schema
 //! version of every snapshot is known without reading the catalog.
 
+mod schema_log;
+
+pub use schema_log::SchemaLog;
+
 use crate::commit::attempts::Attempts;
 use crate::oneshot::Sender;
+use crate::state::schema::guarded_table;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use protocol::message::cut::Cut;
@@ -14,17 +19,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber};
 
-/// Older changes are forgotten, and a snapshot from before them is its own version.
-const SCHEMA_CHANGES_KEPT: usize = 1024;
-
 pub struct Stream {
     pub subscriber: Subscriber,
     receipt_key: Key,
     /// `None` until the subscription has started.
     position: Option<Epoch>,
     advanced: Time,
-    /// Where the subscription started, then each epoch in which the schema changed.
-    schema_versions: VecDeque<Epoch>,
+    pub schema_log: SchemaLog,
     /// Oldest first. There is at most one for each transaction.
     waiters: VecDeque<Waiter>,
     /// No waiter runs out of patience before this. The oldest need not be the first to.
@@ -55,7 +56,7 @@ impl Stream {
             receipt_key: Key::new(Key::bucket_for(&name), TableId::RECEIPTS, &name),
             position: None,
             advanced: Time::ZERO,
-            schema_versions: VecDeque::new(),
+            schema_log: SchemaLog::default(),
             waiters: VecDeque::new(),
             next_limit: Time::NEVER,
             stopwatch: Stopwatch::default(),
@@ -92,10 +93,6 @@ impl Stream {
         self.position.is_some() && now - self.advanced < 10 * Cut::IDLE_INTERVAL
     }
 
-    pub fn schema_version(&self, snapshot: Epoch) -> Epoch {
-        self.schema_versions.iter().rev().copied().find(|&version| version <= snapshot).unwrap_or(snapshot)
-    }
-
     pub fn await_fresh(&mut self, waited: Duration, sender: Sender<Result<(Epoch, Duration)>>) {
         let wants = Wants::Ticket(self.subscriber.request_snapshot());
         self.waiters.push_back(Waiter { wants, since: None, waited, sender });
@@ -121,7 +118,7 @@ impl Stream {
             match event {
                 Event::Batch { after, through, epochs, .. } => {
                     if self.position.is_none() {
-                        self.schema_versions = VecDeque::from([after]);
+                        self.schema_log = SchemaLog::starting_after(after);
                     }
                     epochs
                         .iter()
@@ -152,11 +149,8 @@ impl Stream {
         for change in changes.iter() {
             if change.key == &self.receipt_key[..] {
                 attempts.committed(change.attempt, epoch, now);
-            } else if change.operation != Operation::Mark && self.schema_versions.back() != Some(&epoch) {
-                if self.schema_versions.len() == SCHEMA_CHANGES_KEPT {
-                    self.schema_versions.pop_front();
-                }
-                self.schema_versions.push_back(epoch);
+            } else if change.operation != Operation::Mark {
+                self.schema_log.record(epoch, guarded_table(change.key));
             }
         }
     }

@@ -217,7 +217,7 @@ impl<'a> Audited<'a> {
             Reading::Columns(columns) => (columns, false),
             Reading::Required(columns) => (columns, true),
             Reading::Untracked if conduct.serializable => (Columns::ALL, false),
-            Reading::Untracked => return,
+            Reading::Untracked | Reading::Schema => return,
         };
         let at = conduct.snapshot;
         conduct.reads.push(Read { range, columns, at, required });

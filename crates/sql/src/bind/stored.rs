@@ -126,7 +126,9 @@ impl Binder<'_> {
         }
         let key = table.indexes[0].columns().expect("a primary key is made of columns");
         let is_referenced = self.catalog.references_to(table.oid).next().is_some();
-        Ok(Layout { table: table.clone(), indexes, checks, generated, key, is_referenced })
+        let enumerations = table.columns.iter().filter_map(Column::enumeration);
+        let definitions = [table.oid].into_iter().chain(enumerations).map(TableId).collect();
+        Ok(Layout { table: table.clone(), indexes, checks, generated, key, is_referenced, definitions })
     }
 
     /// An expression that needs nothing but a row.

@@ -320,6 +320,11 @@ impl Table {
         texts
     }
 
+    /// The names that its indexes take up in its schema.
+    pub fn index_names(&self) -> impl Iterator<Item = &str> {
+        self.indexes.iter().filter(|index| index.kind != IndexKind::RowId).map(|index| index.name.as_str())
+    }
+
     /// The names of all its constraints.
     pub fn constraint_names(&self) -> impl Iterator<Item = &String> {
         let indexes = self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &index.name);
@@ -341,6 +346,11 @@ impl Column {
             state: ColumnState::Visible,
             comment: None,
         }
+    }
+
+    /// The enum that it holds, or holds an array of.
+    pub fn enumeration(&self) -> Option<Oid> {
+        self.ty.element_or_self().enumeration_id()
     }
 
     pub fn is_identity(&self) -> bool {

@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::BitOr;
+use std::rc::Rc;
 
 use datum::{Error, Result, code};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA};
+use super::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, corrupt};
 
 /// Stands in for the schema of roles' names.
 pub const ROLES: Oid = 1;
@@ -41,7 +42,10 @@ pub struct Role {
     /// Of SCRAM-SHA-256, in PostgreSQL's format. The founder's starts as the cluster's password.
     pub verifier: Option<String>,
     pub member_of: BTreeSet<Oid>,
+    /// Stored by object, as are the grants.
+    #[serde(skip)]
     pub owns: BTreeSet<Oid>,
+    #[serde(skip)]
     pub grants: BTreeMap<Oid, Privileges>,
     /// The most sessions that it may have, on all gateways together.
     pub connection_limit: Option<u32>,
@@ -49,6 +53,13 @@ pub struct Role {
     pub defaults: BTreeMap<Oid, Defaults>,
     /// From `ALTER DEFAULT PRIVILEGES`: what others get on the objects that this role creates.
     pub default_grants: BTreeMap<DefaultGrant, Privileges>,
+}
+
+/// Who owns an object, unless the founder does, and who else may use it.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rights {
+    pub owner: Option<Oid>,
+    pub grants: BTreeMap<Oid, Privileges>,
 }
 
 /// To whom a role's future objects are opened.
@@ -214,6 +225,37 @@ impl Catalog {
         self.roles().find(|role| role.owns.contains(&object)).map_or(FOUNDER, |role| role.oid)
     }
 
+    /// By object, in every database.
+    pub fn rights(&self) -> BTreeMap<Oid, Rights> {
+        let mut rights = BTreeMap::<Oid, Rights>::new();
+        for role in self.roles() {
+            for &object in &role.owns {
+                rights.entry(object).or_default().owner = Some(role.oid);
+            }
+            for (&object, &privileges) in &role.grants {
+                rights.entry(object).or_default().grants.insert(role.oid, privileges);
+            }
+        }
+        rights
+    }
+
+    pub(super) fn add_rights(&mut self, object: Oid, Rights { owner, grants }: Rights) -> Result<()> {
+        if let Some(owner) = owner {
+            self.stored_role(owner)?.owns.insert(object);
+        }
+        for (grantee, privileges) in grants {
+            self.stored_role(grantee)?.grants.insert(object, privileges);
+        }
+        Ok(())
+    }
+
+    fn stored_role(&mut self, oid: Oid) -> datum::Result<&mut Role> {
+        match self.objects.get_mut(&oid) {
+            Some(Object::Role(role)) => Ok(Rc::make_mut(role)),
+            _ => Err(corrupt(&format!("the catalog gives rights to role {oid}, which does not exist"))),
+        }
+    }
+
     pub fn is_superuser(&self, role: Oid) -> bool {
         self.role(role).is_some_and(|role| role.superuser)
     }
@@ -256,6 +298,17 @@ impl Catalog {
         self.require_under(roles, role, Privileges::USAGE, schema)?;
         let held = roles.privileges(role, oid).contains(wanted);
         held.then_some(()).ok_or_else(|| denied(format!("permission denied for {} {name}", object.kind())))
+    }
+
+    /// As [`Self::loses_rights_in`], but only for the rights that `role` has.
+    pub fn role_loses_rights_in(&self, role: Oid, later: &Catalog) -> bool {
+        let groups = self.memberships(role);
+        let loses = |group: &Role| later.role(group.oid).is_none_or(|then| group.loses_rights_in(then));
+        match (later.is_superuser(role), groups.contains(&FOUNDER)) {
+            (true, _) => false,
+            (false, true) => self.loses_rights_in(later),
+            (false, false) => groups.into_iter().filter_map(|group| self.role(group)).any(loses),
+        }
     }
 
     /// Whether any role has lost a right between this catalog and `later`.

@@ -44,6 +44,11 @@ impl Rights {
     pub fn are_reduced(&self) -> bool {
         self.reduced.borrow().is_some()
     }
+
+    /// Whether `role` itself has lost a right.
+    pub fn are_reduced_for(&self, role: Oid) -> bool {
+        self.reduced.borrow().as_ref().is_some_and(|it| it.at_snapshot.role_loses_rights_in(role, &it.newest))
+    }
 }
 
 impl Context {

@@ -46,7 +46,7 @@ impl Editor<'_> {
     pub(super) fn authorize(&mut self) -> Result<()> {
         let (actor, before) = self.actor();
         // The checks below, and those of each statement, go by the roles at the snapshot.
-        if self.context.rights.are_reduced() {
+        if self.context.rights.are_reduced_for(self.context.role()) {
             let message = "privileges were revoked during the transaction";
             return Err(Error::new(code::SERIALIZATION_FAILURE, message));
         }

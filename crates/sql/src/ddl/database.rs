@@ -43,7 +43,7 @@ impl Editor<'_> {
         });
         let mut contents = Catalog::empty(oid);
         contents.put(Schema::public(public, oid));
-        catalog_store::save_objects(&contents, &Catalog::empty(oid), self.transaction)?;
+        self.elsewhere.add(&Catalog::empty(oid), &contents);
         Ok("CREATE DATABASE")
     }
 
@@ -93,7 +93,7 @@ impl Editor<'_> {
         let contents = catalog_store::load(self.transaction, oid).await?;
         let mut emptied = Catalog::empty(oid);
         contents.objects().filter(|object| object.is_shared()).for_each(|object| emptied.put(object.clone()));
-        catalog_store::save_objects(&emptied, &contents, self.transaction)?;
+        self.elsewhere.add(&contents, &emptied);
         self.catalog.remove(oid);
         Ok("DROP DATABASE")
     }

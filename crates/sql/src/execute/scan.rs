@@ -13,7 +13,7 @@ use super::pace;
 use super::reader::Reader;
 use crate::expression::Comparison;
 use crate::failure::Outcome;
-use crate::plan::{KeyBounds, KeyValues, Pushed, Scan};
+use crate::plan::{KeyBounds, KeyValues, Layout, Pushed, Scan};
 
 /// A range of a first column that holds no more integers than this is read value by value, since
 /// otherwise every bucket has to be asked.
@@ -86,8 +86,14 @@ impl Execution<'_> {
         scan.layout.decode(stored, scan.decoded.iter().copied(), &mut self.frame.borrow_mut()[scan.first..])
     }
 
+    /// Must come before any read of a table's rows, so that the transaction notices a change of the table.
+    pub(super) fn use_definitions(&self, layout: &Layout) {
+        layout.definitions.iter().for_each(|&definition| self.transaction.use_schema(definition));
+    }
+
     /// A reader for the outer values that are now in the frame, as one of `sharing` read together.
     pub(super) async fn reader(&self, scan: &Scan, sharing: usize) -> Outcome<Reader> {
+        self.use_definitions(&scan.layout);
         let access = &scan.access;
         let mut reader = Reader::new(scan.reading);
         (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);

@@ -150,7 +150,7 @@ async fn set(
     let set = context.engine.aside(async |transaction| {
         if read(transaction, sequence).await?.lent {
             // A new schema version is how every thread hears that its block is void.
-            transaction.change_schema(SEQUENCES);
+            transaction.announce_schema();
         }
         write(transaction, sequence, position)
     });

@@ -20,6 +20,7 @@ const LARGEST_MANTISSA: i128 = 10i128.pow(36);
 
 impl Execution<'_> {
     pub(super) fn write<'b>(&'b self, write: &'b Write, input: &'b Plan) -> LocalBoxFuture<'b, Outcome<()>> {
+        self.use_definitions(&write.layout);
         match &write.action {
             Action::Insert { values, on_conflict: None } => Box::pin(self.insert(write, values, input)),
             Action::Insert { values, on_conflict: Some(clause) } => {

@@ -31,6 +31,8 @@ pub struct Layout {
     pub key: Vec<usize>,
     /// Whether any foreign key refers to this table.
     pub is_referenced: bool,
+    /// The definitions by which its rows are read: its own, and those of its columns' enums.
+    pub definitions: Vec<TableId>,
 }
 
 #[derive(Debug)]

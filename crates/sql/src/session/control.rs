@@ -3,12 +3,11 @@
 use std::rc::Rc;
 
 use datum::{Error, Result, code};
-use transaction::{Isolation, LockMode, Savepoint, Transaction, Wait};
+use transaction::{Isolation, Savepoint, Transaction};
 
 use super::foresight::Foresight;
 use super::statement::Statement;
 use super::{Session, Status};
-use crate::catalog_store;
 use crate::context::Revocable;
 use crate::execute;
 use crate::failure::Outcome;
@@ -61,24 +60,28 @@ impl Session {
         self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh)
     }
 
-    /// As [`Self::load_catalog`], for a change of schema. Of two that overlap only one could commit, so
-    /// they take turns. One that has seen nothing yet starts afresh when its turn comes.
-    pub(super) async fn queue_for_catalog(&mut self) -> Outcome<Rc<Transaction>> {
-        let has_seen = self.context.has_snapshot.get();
-        let wait = self.context.settings().lock_timeout.map_or(Wait::Forever, Wait::For);
-        loop {
-            let transaction = self.load_catalog().await?;
-            transaction.begin_statement();
-            let turn =
-                async { Ok(transaction.lock(&[catalog_store::counter_key()], LockMode::Write, wait).await?) };
-            match self.interruptible(turn).await {
-                Ok(()) => return Ok(transaction),
-                Err(failure) if failure.is_conflict() && !has_seen => {}
-                Err(failure) => return Err(failure),
+    /// Runs a change of schema, again on the newer catalog whenever it has had to wait for another.
+    pub(super) async fn edit_catalog<T>(
+        &mut self,
+        mut edit: impl AsyncFnMut(&Session, &Transaction) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let transaction = self.load_catalog().await?;
+        transaction.begin_statement();
+        let notices = self.context.notices.borrow().len();
+        let done = loop {
+            let catalog = self.context.catalog();
+            match self.interruptible(edit(self, &transaction)).await {
+                Err(failure) if failure.is_rerun() => {}
+                done => break done,
             }
-            self.begin().transaction = Rc::new(self.context.engine.database.begin(Isolation::Snapshot));
-            self.context.has_snapshot.set(false);
-        }
+            self.context.state.borrow_mut().catalog = catalog;
+            self.context.notices.borrow_mut().truncate(notices);
+            if let Err(failure) = self.load_catalog().await {
+                break Err(failure);
+            }
+        };
+        transaction.end_statement();
+        done
     }
 
     /// Ends the transaction, whether or not it commits.

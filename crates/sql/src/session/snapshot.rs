@@ -14,6 +14,7 @@ use std::time::Duration;
 use transaction::{Isolation, Transaction};
 
 use super::Session;
+use crate::catalog_store;
 use crate::failure::Outcome;
 
 /// A statement that is run this soon after it was prepared is, to the driver's user, the same read.
@@ -47,6 +48,8 @@ impl Session {
             self.context.rights.start_at(transaction.schema_version().await?);
             self.context.has_snapshot.set(true);
             self.preparation = None;
+        } else if transaction.advance_schema() {
+            Box::pin(self.follow_schema(&transaction)).await?;
         }
         if let Some(open) = self.open.as_ref().filter(|_| self.context.has_stale_rights()) {
             Box::pin(self.context.review_rights(open.before.catalog.clone())).await?;
@@ -63,8 +66,27 @@ impl Session {
             if is_first {
                 self.preparation = Some(began..self.context.engine.database.now());
             }
+        } else if transaction.advance_schema() {
+            Box::pin(self.follow_schema(&transaction)).await?;
         }
         Ok(transaction)
+    }
+
+    /// Replaces the catalog, once a refresh has moved the snapshot past a change of schema.
+    async fn follow_schema(&mut self, transaction: &Transaction) -> Outcome<()> {
+        let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
+        let (mut catalog, version) = (None, transaction.schema_version().await?);
+        if context.catalog().is_private {
+            let mut own = catalog_store::load(transaction, context.database).await?;
+            own.is_private = true;
+            catalog = Some(Rc::new(own));
+        }
+        let committed = context.engine.catalog(&transaction.without_own_writes(), context.database).await?;
+        context.state.borrow_mut().catalog = catalog.unwrap_or_else(|| committed.clone());
+        // Rights are from now on compared with these.
+        open.before.catalog = committed;
+        context.rights.start_at(version);
+        Ok(())
     }
 
     async fn read_catalog(&mut self) -> Outcome<()> {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use datum::{Error, NO_MODIFIER, Result, Type, code};
+use transaction::Transaction;
 
 use super::rest::Rest;
 use super::sink::Sink;
@@ -119,11 +120,11 @@ impl Session {
             }
             Syntax::CreateTableAsStmt(create) => {
                 self.run_portals_ahead().await?;
-                self.queue_for_catalog().await?;
-                let (transaction, program) = self.plan(call).await?;
-                let created =
-                    ddl::create_table_as(&self.context, &transaction, create, &program, call.parameters);
-                return self.interruptible(created).await;
+                let created = self.edit_catalog(async |session, transaction| {
+                    let (context, program) = (&session.context, session.program(call)?);
+                    ddl::create_table_as(context, transaction, create, &program, call.parameters).await
+                });
+                return created.await;
             }
             other => self.change_schema(other, is_alone).await?,
         };
@@ -132,13 +133,15 @@ impl Session {
 
     async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
         self.run_portals_ahead().await?;
-        let transaction = match statement {
-            Syntax::VacuumStmt(_) | Syntax::LockStmt(_) => self.preview_catalog().await?,
-            _ => self.queue_for_catalog().await?,
+        let change = async |session: &Session, transaction: &Transaction| {
+            ddl::run(&session.context, transaction, statement, is_alone).await
         };
-        let (tag, unfinished) =
-            self.interruptible(ddl::run(&self.context, &transaction, statement, is_alone)).await?;
-        drop(transaction);
+        let (tag, unfinished) = if matches!(statement, Syntax::VacuumStmt(_) | Syntax::LockStmt(_)) {
+            let transaction = self.preview_catalog().await?;
+            change(self, &transaction).await?
+        } else {
+            self.edit_catalog(change).await?
+        };
         if let Some(task) = unfinished {
             self.commit().await?;
             let done = self.interruptible(task.run_online(&self.context)).await;

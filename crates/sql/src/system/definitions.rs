@@ -12,7 +12,7 @@ use serde_json::Value as Tree;
 use super::outline::{Constraint, Rule, action_names};
 use super::{Sight, relation_oid};
 use crate::catalog::*;
-use crate::parse::{Name, parse};
+use crate::parse::{Name, parse, split_identifiers};
 
 const SELECT: &str = "SELECT ";
 
@@ -37,6 +37,13 @@ pub fn mentions(text: &str) -> Mentions {
     // The parser's trees have no general visitor, but as JSON they need none.
     mentions.visit(&serde_json::to_value(statement.unwrap_or_default()).unwrap_or_default(), shift);
     mentions
+}
+
+/// The types and the relations that stored text finds by name, each as the parts of its name.
+pub fn names_in(text: &str) -> Vec<Vec<String>> {
+    let Mentions { types, classes, .. } = mentions(text);
+    let classes = classes.into_iter().map(|(_, name, _)| split_identifiers(&name, '.'));
+    types.into_iter().map(|(_, parts)| parts).chain(classes).collect()
 }
 
 impl Mentions {

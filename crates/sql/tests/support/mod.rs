@@ -2,6 +2,8 @@
 
 #![allow(dead_code)]
 
+pub mod story;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;

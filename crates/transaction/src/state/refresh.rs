@@ -27,11 +27,9 @@ impl Transaction {
         if self.state().pinned || !self.state().reads.is_complete() {
             return Err(Error::Conflict(key));
         }
-        let version = self.schema_version().await?;
+        let from = self.snapshot().await?;
         self.database.reach(to).await?;
-        if self.database.schema_version(to) != version {
-            return Err(Error::SchemaChanged);
-        }
+        self.check_guards(from, to)?;
         let (config, mut compared) = (self.database.config(), Compared::new());
         let give_up = self.database.now() + config.read_patience;
         while let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
@@ -48,6 +46,7 @@ impl Transaction {
         }
         let mut state = self.state();
         compared.into_iter().for_each(|(key, counters)| state.writes.rebase(&key, counters));
+        state.schema.catalog_epoch.get_or_insert(from);
         state.move_snapshot(to);
         self.database.count(|counters| counters.refreshes += 1);
         Ok(())

@@ -38,9 +38,7 @@ impl Transaction {
             self.state().dependences().ok_or(Error::SnapshotTooOld)?.into_iter().unzip();
         let old_snapshot = self.snapshot().await?;
         let (new_snapshot, _) = self.database.fresh_epoch(Duration::ZERO).await?;
-        if self.database.schema_version(new_snapshot) != self.database.schema_version(old_snapshot) {
-            return Err(Error::SnapshotTooOld);
-        }
+        self.check_guards(old_snapshot, new_snapshot)?;
         let [before, after] = [old_snapshot, new_snapshot].map(|epoch| self.database.begin_reading_at(epoch));
         for (keys, dependences) in keys.chunks(COMPARED_AT_ONCE).zip(dependences.chunks(COMPARED_AT_ONCE)) {
             self.state().places.note_activity();
@@ -67,8 +65,8 @@ impl Transaction {
 }
 
 impl Database {
-    /// A transaction that only reads, at an epoch that this gateway's stream has reached, on behalf of a commit.
-    fn begin_reading_at(&self, snapshot: Epoch) -> Transaction {
+    /// A transaction that only reads, at an epoch that this gateway's stream has reached, on behalf of a writer.
+    pub(super) fn begin_reading_at(&self, snapshot: Epoch) -> Transaction {
         let reader = self.begin_errand();
         reader.state().move_snapshot(snapshot);
         reader.stop_tracking();

@@ -1,0 +1,45 @@
+//! The oids that new objects get.
+
+use std::ops::Range;
+
+use super::Oid;
+
+/// As in PostgreSQL, where tools take smaller oids to be built in.
+pub const FIRST_OID: Oid = 16_384;
+/// The oids from here on are the types of enums.
+pub const END_OF_OIDS: Oid = 1 << 30;
+
+/// The oids that an edit of the catalog may give out.
+///
+/// An edit cannot wait for more, and does not know beforehand how many it needs. So it may overdraw: it
+/// then gets placeholders, and is made again once enough are reserved. A statement that is refused
+/// therefore reserves nothing.
+#[derive(Clone, Debug, Default)]
+pub struct Oids {
+    unused: Range<Oid>,
+    drawn: Oid,
+    is_overdrawn: bool,
+}
+
+impl Oids {
+    pub fn new(unused: Range<Oid>) -> Oids {
+        Oids { unused, ..Oids::default() }
+    }
+
+    pub fn into_unused(self) -> Range<Oid> {
+        self.unused
+    }
+
+    pub(super) fn draw(&mut self) -> Oid {
+        self.drawn += 1;
+        self.unused.next().unwrap_or_else(|| {
+            self.is_overdrawn = true;
+            END_OF_OIDS + self.drawn
+        })
+    }
+
+    /// How many the edit needs in all, if it has been given placeholders.
+    pub fn shortage(&self) -> Option<Oid> {
+        self.is_overdrawn.then_some(self.drawn)
+    }
+}

@@ -1,0 +1,294 @@
+//! Who notices a change of schema: those who use the changed object, and nobody else.
+
+mod support;
+
+const SETUP: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, n int);
+    CREATE TABLE other (id int PRIMARY KEY, n int);
+    INSERT INTO t VALUES (1, 10), (2, 20);
+    INSERT INTO other VALUES (1, 1);
+    CREATE TYPE mood AS ENUM ('calm');
+    CREATE SEQUENCE numbers;
+    CREATE SCHEMA empty;
+    CREATE USER alice;
+    CREATE USER mallory;
+    CREATE ROLE unused;
+    GRANT CREATE ON SCHEMA public TO alice";
+
+fn tell(story: &str) {
+    support::story::tell(SETUP, story);
+}
+
+#[test]
+fn a_change_elsewhere_fails_no_waiter() {
+    for change in [
+        "CREATE TABLE z ()",
+        "ALTER TABLE other ADD COLUMN extra int",
+        "CREATE INDEX ON other (n)",
+        "DROP TABLE other",
+        "CREATE DATABASE elsewhere",
+        "GRANT SELECT ON t TO alice",
+        "CREATE VIEW v AS SELECT * FROM t",
+    ] {
+        tell(&format!(
+            "
+            a BEGIN; UPDATE t SET n = 11 WHERE id = 1
+            b BEGIN; SELECT n FROM t WHERE id = 2
+            b UPDATE t SET n = n * 2 WHERE id = 1   => …
+            c {change}
+            a COMMIT
+            b …                                     => UPDATE 1
+            b COMMIT
+            c SELECT n FROM t WHERE id = 1          => 22"
+        ));
+    }
+}
+
+/// Each session has a new gateway, so `a` reads the catalog within its transaction.
+#[test]
+fn a_change_elsewhere_fails_no_writer() {
+    tell(
+        "
+        a BEGIN; UPDATE t SET n = 11 WHERE id = 1
+        b CREATE TABLE z (); TRUNCATE other
+        a COMMIT                                    => COMMIT",
+    );
+}
+
+#[test]
+fn a_waiter_goes_on_with_the_schema_of_its_new_snapshot() {
+    tell(
+        "
+        a BEGIN; UPDATE t SET n = 11 WHERE id = 1
+        b BEGIN; CREATE TABLE own (i int); INSERT INTO own VALUES (7); SAVEPOINT s
+        b UPDATE t SET n = n * 2 WHERE id = 1       => …
+        c TRUNCATE other; ALTER TABLE other ADD UNIQUE (n); INSERT INTO other VALUES (5, 5)
+        a COMMIT
+        b …                                         => UPDATE 1
+        b SELECT id FROM other UNION ALL TABLE own  => 5; 7
+        b ROLLBACK TO s
+        b INSERT INTO other VALUES (6, 5)           => ERROR 23505
+        b ROLLBACK TO s
+        b INSERT INTO other VALUES (6, 6); COMMIT
+        c SELECT id FROM other WHERE n = 6          => 6",
+    );
+}
+
+#[test]
+fn a_snapshot_does_not_move_past_a_change_of_a_table_that_was_read() {
+    tell(
+        "
+        a BEGIN; UPDATE t SET n = 11 WHERE id = 1
+        b BEGIN; SELECT count(*) FROM other
+        b UPDATE t SET n = 12 WHERE id = 1          => …
+        c TRUNCATE other
+        a COMMIT
+        b …                                         => ERROR 40001",
+    );
+}
+
+/// The statement was planned before it waited, and comes to the other table only afterwards.
+#[test]
+fn a_statement_that_waited_uses_no_outdated_definition() {
+    tell(
+        "
+        a BEGIN; UPDATE t SET n = 11 WHERE id = 1
+        b BEGIN
+        b UPDATE t SET n = 12 WHERE id = 1 RETURNING (SELECT count(*) FROM other) => …
+        c TRUNCATE other
+        a COMMIT
+        b …                                         => ERROR 40001",
+    );
+}
+
+#[test]
+fn emptying_a_table_counts_as_writing_it() {
+    tell(
+        "
+        a SELECT 1
+        a BEGIN; SELECT count(*) FROM other
+        b BEGIN; SELECT count(*) FROM t; TRUNCATE other; COMMIT
+        a INSERT INTO t VALUES (3, 30)
+        a COMMIT                                    => COMMIT / ERROR 40001",
+    );
+}
+
+#[test]
+fn unrelated_changes_neither_wait_nor_fail() {
+    tell(
+        "
+        a BEGIN; CREATE TABLE one (id serial PRIMARY KEY, m mood); GRANT SELECT ON one TO mallory
+        b BEGIN; CREATE TABLE two (id serial PRIMARY KEY, m mood); GRANT SELECT ON two TO mallory
+        c BEGIN; SELECT count(*) FROM t
+        alice BEGIN; CREATE TABLE three (i int)
+        d ALTER TABLE other ADD COLUMN extra int; CREATE ROLE fresh; ALTER ROLE alice CREATEDB
+        d CREATE TABLE four (); ALTER TABLE four OWNER TO alice
+        c CREATE INDEX ON t (n); CREATE SCHEMA s
+        d GRANT SELECT ON other TO unused
+        d REVOKE SELECT ON other FROM unused
+        alice CREATE INDEX ON three (i)
+        b COMMIT
+        a COMMIT
+        alice COMMIT
+        c COMMIT
+        mallory SELECT count(*) FROM one, two       => 0
+        alice DROP TABLE three, four
+        d SELECT count(*) - count(DISTINCT oid) FROM pg_class => 0",
+    );
+}
+
+#[test]
+fn a_snapshot_that_cannot_move_is_good_enough_for_an_unrelated_change() {
+    tell(
+        "
+        a BEGIN; SELECT count(*) FROM other
+        b ALTER TABLE other ADD COLUMN extra int
+        a CREATE TABLE one (id serial PRIMARY KEY)  => CREATE TABLE
+        a COMMIT                                    => COMMIT / ERROR 40001",
+    );
+}
+
+#[test]
+fn the_first_changes_of_a_cluster_do_not_conflict() {
+    support::story::tell(
+        "SELECT 1",
+        "
+        a BEGIN; CREATE TABLE one ()
+        b BEGIN; CREATE TABLE two ()
+        a COMMIT
+        b COMMIT
+        c DROP SCHEMA public CASCADE
+        a CREATE TABLE public.three ()              => ERROR 3F000",
+    );
+}
+
+/// Pairs of changes that clash, and what each answers when it comes second.
+const CLASHES: &[[(&str, &str); 2]] = &[
+    [("CREATE TABLE x ()", "ERROR 42P07"), ("CREATE SEQUENCE x", "ERROR 42P07")],
+    [("CREATE INDEX x ON t (n)", "ERROR 42P07"), ("ALTER TABLE other RENAME TO x", "ERROR 42P07")],
+    [("CREATE ROLE x", "ERROR 42710"), ("CREATE USER x", "ERROR 42710")],
+    [("CREATE SCHEMA x", "ERROR 42P06"), ("ALTER SCHEMA empty RENAME TO x", "ERROR 42P06")],
+    [("DROP TABLE t", "ERROR 2BP01"), ("CREATE TABLE x (id int REFERENCES t)", "ERROR 42P01")],
+    [("DROP TABLE t", "ERROR 2BP01"), ("CREATE VIEW x AS TABLE t", "ERROR 42P01")],
+    [("ALTER TABLE t DROP n", "ERROR 2BP01"), ("CREATE VIEW x AS SELECT n FROM t", "ERROR 42703")],
+    [("DROP TABLE t", "DROP TABLE"), ("GRANT SELECT ON t TO alice", "ERROR 42P01")],
+    [("DROP TABLE t", "DROP TABLE"), ("ALTER SEQUENCE numbers OWNED BY t.n", "ERROR 42P01")],
+    [("DROP TYPE mood", "ERROR 2BP01"), ("ALTER TABLE t ADD m mood[]", "ERROR 42704")],
+    [("DROP SCHEMA empty", "ERROR 2BP01"), ("CREATE TABLE empty.x ()", "ERROR 3F000")],
+    [("DROP ROLE unused", "ERROR 2BP01"), ("GRANT SELECT ON t TO unused", "ERROR 42704")],
+    [("DROP ROLE unused", "ERROR 2BP01"), ("CREATE SCHEMA x AUTHORIZATION unused", "CREATE SCHEMA")],
+    [("DROP ROLE unused", "DROP ROLE"), ("GRANT unused TO alice", "ERROR 42704")],
+    [("ALTER TABLE t ADD x int", "ALTER TABLE"), ("ALTER TABLE t ADD y int", "ALTER TABLE")],
+    [("GRANT SELECT ON t TO alice", "GRANT"), ("GRANT INSERT ON t TO unused", "GRANT")],
+];
+
+#[test]
+fn changes_that_clash_take_turns() {
+    for &[one, another] in CLASHES {
+        for [(first, _), (second, answer)] in [[one, another], [another, one]] {
+            let end = if answer.starts_with("ERROR") { "ROLLBACK" } else { "COMMIT" };
+            tell(&format!(
+                "
+                a BEGIN; {first}
+                b BEGIN; SELECT 1
+                b {second}                          => …
+                a COMMIT
+                b …                                 => {answer}
+                b COMMIT                            => {end}"
+            ));
+        }
+    }
+}
+
+/// A transaction that has seen too much to move its snapshot, or whose locks have lapsed, relies on this.
+#[test]
+fn of_two_changes_that_clash_one_fails_although_neither_waits() {
+    for &[(one, _), (another, _)] in CLASHES {
+        for [first, second] in [[one, another], [another, one]] {
+            tell(&format!(
+                "
+                c CREATE TABLE pin (id int PRIMARY KEY)
+                b BEGIN; SELECT count(*) FROM pin
+                a INSERT INTO pin VALUES (1); {first}
+                b {second}; COMMIT                  => ERROR 40001"
+            ));
+        }
+    }
+}
+
+#[test]
+fn a_name_in_stored_sql_keeps_its_meaning() {
+    let mention = "CREATE TABLE empty.x (n int DEFAULT nextval('numbers'))";
+    for rival in
+        ["DROP SEQUENCE numbers", "ALTER SEQUENCE numbers RENAME TO y", "CREATE SEQUENCE empty.numbers"]
+    {
+        for [first, second] in [[mention, rival], [rival, mention]] {
+            tell(&format!(
+                "
+                a BEGIN; {first}
+                b BEGIN; {second}
+                b COMMIT
+                a COMMIT                            => ERROR 40001"
+            ));
+        }
+    }
+}
+
+#[test]
+fn two_changes_cannot_close_a_cycle_between_them() {
+    tell(
+        "
+        c CREATE VIEW v1 AS SELECT 1 AS i; CREATE VIEW v2 AS TABLE v1
+        c CREATE VIEW v3 AS SELECT 1 AS i; CREATE VIEW v4 AS TABLE v3
+        a BEGIN; CREATE OR REPLACE VIEW v1 AS TABLE v4
+        b CREATE OR REPLACE VIEW v3 AS TABLE v2     => …
+        a COMMIT
+        b …                                         => ERROR 42P17
+        c CREATE ROLE r1; CREATE ROLE r2 IN ROLE r1; CREATE ROLE r3; CREATE ROLE r4 IN ROLE r3
+        a BEGIN; GRANT r4 TO r1
+        b GRANT r2 TO r3
+        a COMMIT                                    => ERROR 40001",
+    );
+}
+
+#[test]
+fn nothing_is_created_in_a_database_that_is_dropped() {
+    for create in ["CREATE TABLE x ()", "CREATE SCHEMA x"] {
+        let mut world = support::World::new();
+        let mut admin = world.set_up("CREATE DATABASE doomed");
+        let mut inside = world.connect_to("doomed", "ledgerline").unwrap();
+        world.ask(&mut inside, "BEGIN; SELECT 1");
+        assert_eq!(world.ask(&mut admin, "DROP DATABASE doomed"), "DROP DATABASE");
+        assert_eq!(world.ask(&mut inside, &format!("{create}; COMMIT")), "ERROR 3D000");
+    }
+}
+
+#[test]
+fn a_user_without_rights_holds_up_no_change() {
+    tell(
+        "
+        mallory BEGIN; DROP TABLE IF EXISTS nosuch
+        mallory SAVEPOINT s
+        mallory DROP TABLE t                        => ERROR 42501
+        a ALTER TABLE t ADD extra int; CREATE TABLE nosuch ()
+        mallory ROLLBACK TO s
+        mallory ALTER ROLE mallory PASSWORD 'mine'; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO unused
+        a DROP ROLE unused
+        a ALTER ROLE mallory NOLOGIN PASSWORD NULL
+        mallory COMMIT                              => ERROR 40001
+        mallory BEGIN; ALTER ROLE mallory PASSWORD 'mine'
+        a DROP ROLE mallory
+        mallory COMMIT                              => ERROR 40001",
+    );
+}
+
+#[test]
+fn a_statement_may_need_more_oids_than_a_block_has() {
+    let columns: Vec<_> = (0..200).map(|column| format!("c{column} int UNIQUE")).collect();
+    let mut world = support::World::new();
+    let mut session =
+        world.set_up(&format!("CREATE TABLE small (); CREATE TABLE wide ({})", columns.join(", ")));
+    let oids =
+        "SELECT count(DISTINCT oid), max(oid::bigint) < 20000 FROM pg_class WHERE relname LIKE 'wide%'";
+    assert_eq!(world.ask(&mut session, oids), "201 | t");
+}

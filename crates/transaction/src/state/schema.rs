@@ -1,0 +1,131 @@
+//! Ordering a transaction against changes of the tables that it uses, and against no others.
+//!
+//! Each table has a *guard* key in every bucket, and a change of the table touches all 256. A commit
+//! validates one of them, in a bucket that it writes anyway, so it asks no further checker. Every
+//! gateway streams the guards of one bucket, so it knows which tables changed when.
+//!
+//! The caller works from a catalog, which a refresh may leave behind the snapshot.
+//!
+//! Invariant: no table that the transaction has used changed between the epoch of that catalog and
+//! the snapshot. A refresh that would break this fails, and so does a use that would. From the
+//! snapshot to the commit, the checkers answer for the guards.
+
+use crate::state::State;
+use crate::{Error, Result, Transaction};
+use protocol::{Epoch, Key, TableId};
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// What a transaction assumes about the schema.
+#[derive(Default)]
+pub(crate) struct SchemaUse {
+    /// The epoch of the caller's catalog, if a refresh has moved the snapshot on from there.
+    pub catalog_epoch: Option<Epoch>,
+    pub guards: SmallVec<[Guard; 4]>,
+    /// A table was used by a definition that it no longer has, so the transaction can only fail.
+    is_outdated: bool,
+}
+
+/// A table whose definition the transaction has used.
+pub(crate) struct Guard {
+    pub table: TableId,
+    /// Every commit validates it. Otherwise it is validated whenever reads are.
+    pub required: bool,
+}
+
+impl SchemaUse {
+    pub fn check_current(&self) -> Result<()> {
+        if self.is_outdated { Err(Error::SchemaChanged) } else { Ok(()) }
+    }
+}
+
+impl Transaction {
+    /// Snapshots of one [`crate::Database`] that have the same version have the same schema. It does not
+    /// count this transaction's own changes, and a refresh alters it only by way of [`Self::advance_schema`].
+    pub async fn schema_version(&self) -> Result<Epoch> {
+        let snapshot = self.snapshot().await?;
+        let catalog_epoch = self.state().schema.catalog_epoch;
+        Ok(self.database.schema_log(|log| log.version(catalog_epoch.unwrap_or(snapshot))))
+    }
+
+    /// Says that from now on the caller uses the catalog as of the present snapshot. Returns whether that
+    /// differs from the one that it had. A rollback to a savepoint undoes this.
+    pub fn advance_schema(&self) -> bool {
+        let State { snapshot, schema, .. } = &mut *self.state();
+        let (Some(old), Some(new)) = (schema.catalog_epoch.take(), *snapshot) else { return false };
+        self.database.schema_log(|log| log.version(old) != log.version(new))
+    }
+
+    /// A reader at the same snapshot, for loading the catalog that other transactions may share.
+    pub fn without_own_writes(&self) -> Transaction {
+        self.database.begin_reading_at(self.state().snapshot.expect("the catalog has been loaded before"))
+    }
+
+    /// Must come before reading `table`. Its definition then counts as one of the transaction's reads.
+    pub fn use_schema(&self, table: TableId) {
+        self.guard(table, false);
+    }
+
+    /// Must come before writing `table`. At any isolation level, the commit fails if its definition changes.
+    pub fn guard_schema(&self, table: TableId) {
+        self.guard(table, true);
+    }
+
+    fn guard(&self, table: TableId, required: bool) {
+        let State { snapshot, schema, .. } = &mut *self.state();
+        if let (Some(from), Some(to)) = (schema.catalog_epoch, *snapshot) {
+            schema.is_outdated |= self.database.schema_log(|log| log.may_have_changed(table, from, to));
+        }
+        match schema.guards.iter_mut().find(|guard| guard.table == table) {
+            Some(guard) => guard.required |= required,
+            None => schema.guards.push(Guard { table, required }),
+        }
+    }
+
+    /// Must go with a change of the definition of `table`. It gives every gateway a new schema version,
+    /// and fails the transactions that guard `table` and have not yet committed.
+    pub fn change_schema(&self, table: TableId) {
+        let mut state = self.state();
+        (0..=u8::MAX).for_each(|bucket| state.writes.touch(&guard_key(bucket, table)));
+    }
+
+    /// Gives every gateway a new schema version, and conflicts with nobody, since the keys that it touches
+    /// are named after this transaction. Must go with any other write to the catalog, after the snapshot.
+    pub fn announce_schema(&self) {
+        let name = protocol::codec::encode(&self.id());
+        let name = [&[0; size_of::<TableId>()], &name[..]].concat();
+        let mut state = self.state();
+        (0..=u8::MAX).for_each(|bucket| state.writes.touch(&Key::new(bucket, TableId::SCHEMA, &name)));
+    }
+
+    /// Fails with [`Error::Rerun`] if the schema has changed since the caller's catalog. The snapshot has then
+    /// moved past the change, unless something that the transaction has seen keeps it where it is.
+    pub async fn catch_up_with_schema(&self) -> Result<()> {
+        let (latest, _) = self.database.fresh_epoch(Duration::ZERO).await?;
+        if self.schema_version().await? == self.database.schema_log(|log| log.version(latest)) {
+            return Ok(());
+        }
+        let rerun = self.restart_statement();
+        match self.refresh(Key::default(), latest).await {
+            Ok(()) | Err(Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => Err(rerun),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Fails if a table that the transaction has used changed between `from` and `to`.
+    pub(super) fn check_guards(&self, from: Epoch, to: Epoch) -> Result<()> {
+        let guards = &self.state().schema.guards;
+        let has_changed =
+            |guard: &Guard| self.database.schema_log(|log| log.may_have_changed(guard.table, from, to));
+        if guards.iter().any(has_changed) { Err(Error::SchemaChanged) } else { Ok(()) }
+    }
+}
+
+pub(crate) fn guard_key(bucket: u8, table: TableId) -> Key {
+    Key::new(bucket, TableId::SCHEMA, &table.0.to_be_bytes())
+}
+
+/// The table that a key in [`TableId::SCHEMA`] guards, or `None` if the key is only an announcement.
+pub(crate) fn guarded_table(key: &[u8]) -> Option<TableId> {
+    Some(TableId(u32::from_be_bytes(key[Key::PREFIX_LENGTH..].try_into().ok()?)))
+}
