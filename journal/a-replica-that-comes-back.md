@@ -17,7 +17,7 @@ that never had it.
 
 Copying from a peer that does not lead is what lets a whole group restart by itself. It is safe because
 a more up-to-date log holds every committed entry of a less up-to-date one. The rule is in
-`crates/consensus/src/group/recovery.rs`, and every start takes the same path, so the rare case is
+`crates/base/consensus/src/group/recovery.rs`, and every start takes the same path, so the rare case is
 tested by the common one.
 
 The price: with one replica dead and another restarted, a group waits until the dead one returns or an
@@ -39,7 +39,7 @@ on those two alone. They wait for an operator instead. Two *old* disks cannot be
 
 ## What testing found
 
-`crates/consensus/tests/group` runs *storms*: ten simulated seconds of crashes, torn writes, partitions,
+`crates/base/consensus/tests/group` runs *storms*: ten simulated seconds of crashes, torn writes, partitions,
 late duplicates, lost disks and changes of membership. The first 10,300 seeds found three bugs.
 
 - A leader can inherit its own removal. The `raft` crate leads on, and panics (4 of 300 seeds).

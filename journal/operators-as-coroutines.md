@@ -19,7 +19,7 @@ and starts over. That keeps one evaluator rather than two.
 
 ## What a statement costs
 
-`cargo run --release -p sql --example statement_cost` counts the time inside sessions, with 1,000 of them taking turns.
+`cargo run --release -p session --example statement_cost` counts the time inside sessions, with 1,000 of them taking turns.
 It includes the transaction's side of a read or a commit, and no sockets. Medians in µs, on a shared machine with a load
 average of 118; a second run was up to half as slow again for the last four rows.
 

@@ -29,7 +29,7 @@ The busiest node against the mean, for each second after the event turns hot:
 | Model, 1,000 with 3 TB | 83.0 | 82.7 | 82.7 | 83.5 | 38.4 | 21.3 | 7.4 | 2.8 | 1.7 | 1.6 |
 | 48 real processes, 1,000 commits/s | 2.8 | 2.9 | 2.7 | 3.0 | 1.8 | 1.5 | 1.5 | 1.6 | 1.5 | 1.5 |
 
-The model is `crates/placement/tests/stories`, and the last row `benchmarks/elasticity hot` on a busy machine. In the model, 20 dead machines of
+The model is `crates/operate/placement/tests/stories`, and the last row `benchmarks/elasticity hot` on a busy machine. In the model, 20 dead machines of
 the 1,000 are made good 12 s after they are given up, and after the rush the 300 nodes are back to their 100 ranges.
 
 ## Machines that mirror each other

@@ -57,7 +57,7 @@ It is the same number of hops (journal, router, sequencer, router), and it has t
 - A router that is slow or out of credit holds the cut back, unless its twin keeps up. So back-pressure needs no mechanism of its own.
 - A router may lack an entry that its twin reported. It keeps a little of what it has merged, so that its twin can fetch it.
 
-We did not build the other way, so this rests on the argument and on two stories in `crates/router/tests`, not on a measurement.
+We did not build the other way, so this rests on the argument and on two stories in `crates/commit/router/tests`, not on a measurement.
 
 ## What is left: the other roles
 

@@ -1,7 +1,7 @@
 # Values without types, and how we know that they are PostgreSQL's
 
 A silently different answer is the worst bug that we can have, and there are hundreds of functions to get
-wrong. The libraries that were tried beforehand wrap integers and divide decimals differently, so `datum` is
+wrong. The libraries that were tried beforehand wrap integers and divide decimals differently, so `types` is
 our own, on `num-bigint`, `jiff` for zones and `regex-automata`.
 
 ## The shape
@@ -15,7 +15,7 @@ Each function is one line of a table, such as `"round(numeric, int4?) numeric"`,
 a table, a test can walk it: every overload with every combination of awkward arguments, and every mix of
 argument types to see which overload is chosen.
 
-    POSTGRES_URL=… cargo test --release -p datum --test conformance -- --ignored --nocapture
+    POSTGRES_URL=… cargo test --release -p types --test conformance -- --ignored --nocapture
 
 ## What that found
 

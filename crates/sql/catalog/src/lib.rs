@@ -1,0 +1,255 @@
+//! The catalog: rows in ordinary keys, read whole and cached by schema version. The databases share
+//! those rows, and a [`Catalog`] leaves out what belongs to any but its own.
+//!
+//! It describes schemas, tables, views, sequences, roles and their privileges, and resolves names to
+//! them. It must never know a plan, a session or a transaction: expressions are kept as text, which
+//! the planner binds, and the executor loads and saves the rows.
+//!
+//! Invariant: a [`Catalog`] that has been shared never changes. DDL edits a copy and writes the
+//! difference, which conflicts only with changes of related objects.
+
+mod object;
+mod oids;
+mod password;
+mod role;
+pub mod system;
+
+use std::any::Any;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use parser::Name;
+use protocol::TableId;
+use types::{Error, Result, code};
+
+pub use object::*;
+pub use oids::*;
+pub use password::Verifier;
+pub use role::*;
+
+/// The objects of the catalog.
+pub const CATALOG: TableId = TableId::FIRST_FOR_SQL;
+/// The positions of sequences.
+pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
+/// The storage of dropped tables and indexes that has yet to be emptied.
+pub const RETIRED: TableId = TableId(CATALOG.0 + 2);
+pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
+/// The one row that holds the first oid that nobody has reserved.
+pub const OID_COUNTER: TableId = TableId(CATALOG.0 + 4);
+/// Keys that stand for the names of objects. Nothing is stored under them.
+pub const NAMES: TableId = TableId(CATALOG.0 + 5);
+
+/// Stands in for the schema of databases' names.
+pub(crate) const DATABASES: Oid = 2;
+/// It cannot be dropped, and has a second name because tools expect `postgres` to be there.
+pub const FIRST_DATABASE: Oid = 5;
+pub(crate) const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
+pub const PUBLIC_SCHEMA: Oid = 2200;
+
+#[derive(Debug)]
+pub struct Catalog {
+    pub database: Oid,
+    objects: BTreeMap<Oid, Object>,
+    /// By schema and name. An index's name leads to its table.
+    names: BTreeMap<Oid, BTreeMap<String, Oid>>,
+    /// The objects of other databases.
+    elsewhere: Rc<BTreeSet<Oid>>,
+    /// Empty, except in the copy that DDL edits.
+    pub oids: Oids,
+    /// It shows changes that its transaction has yet to commit.
+    pub is_private: bool,
+    /// By table: its bound expressions, whose type only the planner knows.
+    derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
+}
+
+impl Default for Catalog {
+    /// That of a new cluster.
+    fn default() -> Catalog {
+        let mut catalog = Catalog::empty(FIRST_DATABASE);
+        catalog.put(Database {
+            oid: FIRST_DATABASE,
+            name: FIRST_DATABASE_NAMES[0].into(),
+            ..Database::default()
+        });
+        catalog.put(Schema::public(PUBLIC_SCHEMA, FIRST_DATABASE));
+        Role::founding().into_iter().for_each(|role| catalog.put(role));
+        catalog
+    }
+}
+
+impl Clone for Catalog {
+    fn clone(&self) -> Catalog {
+        let (objects, names, elsewhere) = (self.objects.clone(), self.names.clone(), self.elsewhere.clone());
+        Catalog { objects, names, elsewhere, oids: Oids::default(), derived: RefCell::default(), ..*self }
+    }
+}
+
+impl Catalog {
+    pub fn empty(database: Oid) -> Catalog {
+        let (objects, names, elsewhere, oids, derived) = Default::default();
+        Catalog { database, objects, names, elsewhere, oids, is_private: false, derived }
+    }
+
+    /// In this database or any other.
+    pub fn exists(&self, oid: Oid) -> bool {
+        self.objects.contains_key(&oid) || self.elsewhere.contains(&oid)
+    }
+
+    pub fn database_oid(&self, name: &str) -> Result<Oid> {
+        let first = FIRST_DATABASE_NAMES.contains(&name).then_some(FIRST_DATABASE);
+        let missing =
+            || Error::new(code::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
+        first.or_else(|| self.named(DATABASES, name).map(Object::oid)).ok_or_else(missing)
+    }
+
+    pub fn database_by_oid(&self, oid: Oid) -> Option<&Database> {
+        if let Object::Database(database) = self.get(oid)? { Some(database) } else { None }
+    }
+
+    /// False if the name starts with that of another database.
+    pub fn is_home_of(&self, name: Name) -> bool {
+        name.database.is_none_or(|database| self.database_oid(database) == Ok(self.database))
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.objects.values()
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Rc<Table>> {
+        self.objects().filter_map(|object| if let Object::Table(table) = object { Some(table) } else { None })
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = &Rc<View>> {
+        self.objects().filter_map(|object| if let Object::View(view) = object { Some(view) } else { None })
+    }
+
+    pub fn sequences(&self) -> impl Iterator<Item = &Rc<Sequence>> {
+        self.objects()
+            .filter_map(|object| if let Object::Sequence(found) = object { Some(found) } else { None })
+    }
+
+    pub fn get(&self, oid: Oid) -> Option<&Object> {
+        self.objects.get(&oid)
+    }
+
+    /// For an oid that the catalog itself gave.
+    pub fn table(&self, oid: Oid) -> &Rc<Table> {
+        match self.get(oid) {
+            Some(Object::Table(table)) => table,
+            other => panic!("oid {oid} should be a table, not {other:?}"),
+        }
+    }
+
+    /// Each foreign key that refers to `parent`, with the table that has it.
+    pub fn references_to(&self, parent: Oid) -> impl Iterator<Item = (&Rc<Table>, &ForeignKey)> {
+        let keys = self.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)));
+        keys.filter(move |(_, key)| key.parent == parent)
+    }
+
+    /// What has this name in a schema, or for an index, its table. Schemas themselves are in schema zero.
+    pub fn named(&self, schema: Oid, name: &str) -> Option<&Object> {
+        self.get(*self.names.get(&schema)?.get(name)?)
+    }
+
+    pub fn schema_oid(&self, name: &str) -> Result<Oid> {
+        let missing = || Error::new(code::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"));
+        self.named(0, name).map(Object::oid).ok_or_else(missing)
+    }
+
+    pub fn schema_name(&self, oid: Oid) -> &str {
+        self.get(oid).map_or("", |schema| schema.identity().2)
+    }
+
+    /// Where the names in stored text are looked up, since it must mean the same in every session.
+    pub fn path_for_stored(&self, schema: Oid) -> Rc<[String]> {
+        Rc::new([self.schema_name(schema).to_owned(), "public".to_owned()])
+    }
+
+    /// As [`Self::named`], in the name's own schema or else along `path`.
+    pub fn find(&self, name: Name, path: &[String]) -> Option<&Object> {
+        let within = |schema: &str| self.named(self.named(0, schema)?.oid(), name.name);
+        match name.schema {
+            Some(schema) => within(schema).filter(|_| self.is_home_of(name)),
+            None => path.iter().find_map(|schema| within(schema)),
+        }
+    }
+
+    /// The oid of a table, index, view or sequence.
+    pub fn relation_oid(&self, name: Name, path: &[String]) -> Option<Oid> {
+        match self.find(name, path)? {
+            Object::Table(table) if table.name != name.name => {
+                table.indexes.iter().find(|index| index.name == name.name).map(|index| index.oid)
+            }
+            Object::Enum(_) => None,
+            object => Some(object.oid()),
+        }
+    }
+
+    pub fn storages(&self) -> impl Iterator<Item = Oid> {
+        self.tables().flat_map(|table| &table.indexes).map(|index| index.storage)
+    }
+
+    pub fn allocate_oid(&mut self) -> Oid {
+        self.oids.draw()
+    }
+
+    /// Adds or replaces. The caller has made sure that the names are free.
+    pub fn put(&mut self, object: impl Into<Object>) {
+        let object = object.into();
+        let (oid, schema, name) = object.identity();
+        self.remove(oid);
+        let names = self.names.entry(schema).or_default();
+        names.insert(name.to_owned(), oid);
+        if let Object::Table(table) = &object {
+            names.extend(table.index_names().map(|name| (name.to_owned(), oid)));
+        }
+        self.objects.insert(oid, object);
+    }
+
+    pub fn remove(&mut self, oid: Oid) {
+        self.derived.get_mut().clear();
+        if let Some(object) = self.objects.remove(&oid) {
+            self.names.entry(object.identity().1).or_default().retain(|_, named| *named != oid);
+        }
+    }
+
+    /// The catalog of `database`, from the stored objects of all databases and the rights to them.
+    pub fn from_stored(
+        database: Oid,
+        mut objects: Vec<Object>,
+        rights: Vec<(Oid, Rights)>,
+    ) -> Result<Catalog> {
+        let mut catalog = Catalog::empty(database);
+        let is_own_schema = |object: &Object| matches!(object, Object::Schema(it) if it.database == database);
+        objects.extract_if(.., |it| is_own_schema(it) || it.is_shared()).for_each(|it| catalog.put(it));
+        let (own, others): (Vec<_>, _) = objects.into_iter().partition(|it| catalog.exists(it.identity().1));
+        own.into_iter().for_each(|object| catalog.put(object));
+        catalog.elsewhere = Rc::new(others.iter().map(Object::oid).collect());
+        rights.into_iter().try_for_each(|(object, rights)| catalog.add_rights(object, rights))?;
+        let dropped = || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped");
+        catalog.exists(database).then_some(catalog).ok_or_else(dropped)
+    }
+
+    /// What a higher layer has worked out from `table` and left with [`Self::keep_derived`].
+    pub fn derived<T: Any>(&self, table: Oid) -> Option<Rc<T>> {
+        self.derived.borrow().get(&table)?.clone().downcast().ok()
+    }
+
+    /// Keeps `value` until the catalog is edited.
+    pub fn keep_derived(&self, table: Oid, value: Rc<dyn Any>) {
+        self.derived.borrow_mut().insert(table, value);
+    }
+}
+
+pub fn undefined_relation(name: impl std::fmt::Display) -> Error {
+    let name = name.to_string();
+    if name.starts_with("pg_") || name.starts_with("information_schema.") {
+        return Error::unsupported(format_args!("the system table {name}"));
+    }
+    Error::new(code::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+pub fn corrupt(what: &str) -> Error {
+    Error::new(code::DATA_CORRUPTED, what)
+}

@@ -1,0 +1,406 @@
+//! What the catalog stores. Expressions and queries are kept as SQL text.
+
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use types::Type;
+
+use super::{DATABASES, Defaults, ROLES, Role};
+
+/// Identifies an object. The ids of stored rows, `protocol::TableId`, come from the same counter.
+pub type Oid = u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Schema(Rc<Schema>),
+    Table(Rc<Table>),
+    View(Rc<View>),
+    Sequence(Rc<Sequence>),
+    Enum(Rc<Enum>),
+    Role(Rc<Role>),
+    Database(Rc<Database>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Database {
+    pub oid: Oid,
+    pub name: String,
+    /// The most sessions that it may have, on all gateways together.
+    pub connection_limit: Option<u32>,
+    /// From `ALTER DATABASE … SET`, which only its owner may say.
+    pub defaults: Defaults,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub database: Oid,
+    pub name: String,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    /// A column keeps its place for life, even when dropped.
+    pub columns: Vec<Column>,
+    /// The first holds the rows: it is the primary key, or else a hidden index on a hidden column.
+    pub indexes: Vec<Index>,
+    pub checks: Vec<Check>,
+    pub foreign_keys: Vec<ForeignKey>,
+    pub constraint_comments: std::collections::BTreeMap<Oid, Option<String>>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    #[serde(with = "type_as_oid")]
+    pub ty: Type,
+    pub modifier: i32,
+    pub not_null: bool,
+    pub default: Option<String>,
+    pub generated: Generated,
+    /// The cell that stands in for this column in rows that were written before it was added.
+    pub missing: Option<Vec<u8>>,
+    pub state: ColumnState,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ColumnState {
+    Visible,
+    Dropped,
+    RowId,
+}
+
+/// Where a column's values come from. In each case, `default` is the expression.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Generated {
+    No,
+    IdentityByDefault,
+    IdentityAlways,
+    Stored,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    pub oid: Oid,
+    /// Where its entries are. TRUNCATE and a rewrite start afresh elsewhere.
+    pub storage: Oid,
+    pub name: String,
+    pub kind: IndexKind,
+    pub keys: Vec<IndexKey>,
+    pub included: Vec<usize>,
+    pub predicate: Option<String>,
+    pub nulls_distinct: bool,
+    /// Writers maintain every index. Readers use only those that have been filled.
+    pub ready: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexKind {
+    Plain,
+    Unique,
+    UniqueConstraint,
+    PrimaryKey,
+    RowId,
+}
+
+/// Entries are always stored ascending, and read backwards when that helps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexKey {
+    pub source: KeySource,
+    pub descending: bool,
+    pub nulls_first: bool,
+    pub operator_class: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum KeySource {
+    Column(usize),
+    Expression(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub oid: Oid,
+    pub name: String,
+    pub expression: String,
+    /// Rows older than the constraint are known to satisfy it.
+    pub validated: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub oid: Oid,
+    pub name: String,
+    pub columns: Vec<usize>,
+    pub parent: Oid,
+    pub parent_columns: Vec<usize>,
+    /// The parent's unique index on those columns.
+    pub parent_index: Oid,
+    pub on_delete: ReferentialAction,
+    pub on_update: ReferentialAction,
+    pub match_full: bool,
+    pub deferrable: bool,
+    pub initially_deferred: bool,
+    pub validity: Validity,
+}
+
+/// What is known of the rows that are older than a foreign key. Newer rows always satisfy it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Validity {
+    /// Old rows may be orphans, and can be updated as long as their foreign key stays the same.
+    NotValid,
+    Valid,
+    /// A scan is checking the old rows, so a writer that moves one of them checks it in the scan's stead.
+    /// The number tells this spell of validation from a later one.
+    Validating(Oid),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReferentialAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub query: String,
+    pub columns: Vec<Column>,
+    pub sources: Vec<ViewSource>,
+    pub comment: Option<String>,
+}
+
+/// What a name in a view meant when the view was made, so that it goes on meaning that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewSource {
+    pub written: String,
+    pub oid: Oid,
+    /// The name of each of its columns, by place.
+    pub columns: Vec<String>,
+    pub used: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    #[serde(with = "type_as_oid")]
+    pub ty: Type,
+    pub start: i64,
+    pub increment: i64,
+    pub minimum: i64,
+    pub maximum: i64,
+    pub cache: i64,
+    pub cycle: bool,
+    /// The table and column that it is dropped with.
+    pub owner: Option<(Oid, usize)>,
+    /// Names the row that holds its position. That row is changed outside the transaction, so a
+    /// restart, which may be rolled back, takes a new name.
+    pub incarnation: u64,
+    /// The first value of this incarnation.
+    pub first: i64,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enum {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    /// (rank, label), by rank.
+    pub labels: Vec<(i64, String)>,
+    pub comment: Option<String>,
+}
+
+impl Object {
+    pub fn oid(&self) -> Oid {
+        self.identity().0
+    }
+
+    /// Its oid, its schema (zero for a schema) and its name.
+    pub fn identity(&self) -> (Oid, Oid, &str) {
+        match self {
+            Object::Schema(schema) => (schema.oid, 0, &schema.name),
+            Object::Table(table) => (table.oid, table.schema, &table.name),
+            Object::View(view) => (view.oid, view.schema, &view.name),
+            Object::Sequence(sequence) => (sequence.oid, sequence.schema, &sequence.name),
+            Object::Enum(enumeration) => (enumeration.oid, enumeration.schema, &enumeration.name),
+            Object::Role(role) => (role.oid, ROLES, &role.name),
+            Object::Database(database) => (database.oid, DATABASES, &database.name),
+        }
+    }
+
+    /// Whether every database has it.
+    pub fn is_shared(&self) -> bool {
+        matches!(self, Object::Role(_) | Object::Database(_))
+    }
+
+    /// All the SQL that it holds.
+    pub fn texts_mut(&mut self) -> Vec<&mut String> {
+        match self {
+            Object::Table(table) => Rc::make_mut(table).expressions_mut(),
+            Object::View(view) => vec![&mut Rc::make_mut(view).query],
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Object::Schema(_) => "schema",
+            Object::Table(_) => "table",
+            Object::View(_) => "view",
+            Object::Sequence(_) => "sequence",
+            Object::Enum(_) => "type",
+            Object::Role(_) => "role",
+            Object::Database(_) => "database",
+        }
+    }
+}
+
+macro_rules! into_object {
+    ($($kind:ident),*) => {$(
+        impl From<$kind> for Object {
+            fn from(object: $kind) -> Object {
+                Object::$kind(Rc::new(object))
+            }
+        }
+    )*};
+}
+
+into_object!(Schema, Table, View, Sequence, Enum, Role, Database);
+
+impl Schema {
+    pub fn public(oid: Oid, database: Oid) -> Schema {
+        Schema { oid, database, name: "public".into(), comment: Some("standard public schema".into()) }
+    }
+}
+
+impl Table {
+    /// The columns that SQL can see, with their places.
+    pub fn visible(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| column.state == ColumnState::Visible)
+    }
+
+    pub fn place_of(&self, name: &str) -> types::Result<usize> {
+        self.visible().find(|(_, column)| column.name == name).map(|(place, _)| place).ok_or_else(|| {
+            let message = format!("column \"{name}\" of relation \"{}\" does not exist", self.name);
+            types::Error::new(types::code::UNDEFINED_COLUMN, message)
+        })
+    }
+
+    /// The number that clients know a column by: its place, not counting a hidden key.
+    pub fn attribute_number(&self, place: usize) -> i16 {
+        self.columns[..=place].iter().filter(|column| column.state != ColumnState::RowId).count() as i16
+    }
+
+    /// The text of every default, check, and index's key or predicate.
+    pub fn expressions_mut(&mut self) -> Vec<&mut String> {
+        let mut texts: Vec<_> = self.checks.iter_mut().map(|check| &mut check.expression).collect();
+        texts.extend(self.columns.iter_mut().flat_map(|column| &mut column.default));
+        for index in &mut self.indexes {
+            texts.extend(&mut index.predicate);
+            texts.extend(index.keys.iter_mut().filter_map(|key| match &mut key.source {
+                KeySource::Expression(text) => Some(text),
+                KeySource::Column(_) => None,
+            }));
+        }
+        texts
+    }
+
+    /// The names that its indexes take up in its schema.
+    pub fn index_names(&self) -> impl Iterator<Item = &str> {
+        self.indexes.iter().filter(|index| index.kind != IndexKind::RowId).map(|index| index.name.as_str())
+    }
+
+    /// The names of all its constraints.
+    pub fn constraint_names(&self) -> impl Iterator<Item = &String> {
+        let indexes = self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &index.name);
+        let checks = self.checks.iter().map(|check| &check.name);
+        indexes.chain(checks).chain(self.foreign_keys.iter().map(|key| &key.name))
+    }
+}
+
+impl Column {
+    pub fn new(name: impl Into<String>, ty: Type, modifier: i32) -> Column {
+        Column {
+            name: name.into(),
+            ty,
+            modifier,
+            not_null: false,
+            default: None,
+            generated: Generated::No,
+            missing: None,
+            state: ColumnState::Visible,
+            comment: None,
+        }
+    }
+
+    /// The enum that it holds, or holds an array of.
+    pub fn enumeration(&self) -> Option<Oid> {
+        self.ty.element_or_self().enumeration_id()
+    }
+
+    pub fn is_identity(&self) -> bool {
+        matches!(self.generated, Generated::IdentityAlways | Generated::IdentityByDefault)
+    }
+}
+
+impl Index {
+    pub fn is_unique(&self) -> bool {
+        self.kind != IndexKind::Plain
+    }
+
+    pub fn is_constraint(&self) -> bool {
+        matches!(self.kind, IndexKind::UniqueConstraint | IndexKind::PrimaryKey)
+    }
+
+    /// Its key columns, if none is an expression.
+    pub fn columns(&self) -> Option<Vec<usize>> {
+        let column =
+            |key: &IndexKey| if let KeySource::Column(place) = key.source { Some(place) } else { None };
+        self.keys.iter().map(column).collect()
+    }
+}
+
+impl IndexKey {
+    pub fn column(place: usize) -> IndexKey {
+        IndexKey {
+            source: KeySource::Column(place),
+            descending: false,
+            nulls_first: false,
+            operator_class: None,
+        }
+    }
+}
+
+impl Enum {
+    pub fn ty(&self) -> Type {
+        Type::enumeration(self.oid)
+    }
+}
+
+mod type_as_oid {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+    use types::Type;
+
+    pub(crate) fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u32(ty.oid())
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Type, D::Error> {
+        Type::from_oid(u32::deserialize(deserializer)?).ok_or_else(|| de::Error::custom("unknown type"))
+    }
+}

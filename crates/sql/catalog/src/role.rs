@@ -1,0 +1,339 @@
+//! Roles, and what they may do.
+//!
+//! Invariant: who owns an object and who may use it are kept with the roles, not with the object, so a
+//! GRANT never disturbs the writers of a table. Oids are never reused, so what a role still says about a
+//! dropped object is harmless.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::BitOr;
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use types::{Error, Result, code};
+
+use super::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, corrupt};
+
+/// Stands in for the schema of roles' names.
+pub(crate) const ROLES: Oid = 1;
+/// PUBLIC, of which every role is a member.
+pub const EVERYONE: Oid = 9;
+/// The first superuser, who owns all that no other role does.
+pub const FOUNDER: Oid = 10;
+pub const FOUNDER_NAME: &str = "ledgerline";
+/// `pg_monitor`, which monitoring tools ask for.
+const MONITOR: Oid = 3373;
+/// `pg_read_all_stats`. Its members see what every session is doing.
+pub(crate) const READ_ALL_STATS: Oid = 3375;
+/// `pg_signal_backend`. Its members may stop any session but a superuser's.
+pub(crate) const SIGNAL_BACKEND: Oid = 4200;
+/// In place of a database or a schema, for what holds in all of them.
+pub const EVERYWHERE: Oid = 0;
+
+/// The values that settings have when a session starts, by name, in the order in which they were given.
+pub type Defaults = Vec<(String, String)>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: Oid,
+    pub name: String,
+    pub superuser: bool,
+    pub login: bool,
+    pub creates_databases: bool,
+    /// Of SCRAM-SHA-256, in PostgreSQL's format. The founder's starts as the cluster's password.
+    pub verifier: Option<String>,
+    pub member_of: BTreeSet<Oid>,
+    /// Stored by object, as are the grants.
+    #[serde(skip)]
+    pub owns: BTreeSet<Oid>,
+    #[serde(skip)]
+    pub grants: BTreeMap<Oid, Privileges>,
+    /// The most sessions that it may have, on all gateways together.
+    pub connection_limit: Option<u32>,
+    /// From `ALTER ROLE … SET`, by database or [`EVERYWHERE`].
+    pub defaults: BTreeMap<Oid, Defaults>,
+    /// From `ALTER DEFAULT PRIVILEGES`: what others get on the objects that this role creates.
+    pub default_grants: BTreeMap<DefaultGrant, Privileges>,
+}
+
+/// Who owns an object, unless the founder does, and who else may use it.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rights {
+    pub owner: Option<Oid>,
+    pub grants: BTreeMap<Oid, Privileges>,
+}
+
+/// To whom a role's future objects are opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DefaultGrant {
+    pub database: Oid,
+    /// Or [`EVERYWHERE`].
+    pub schema: Oid,
+    pub class: Class,
+    pub grantee: Oid,
+}
+
+/// The kinds of object that can have default privileges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    TablesAndViews,
+    Sequences,
+    Schemas,
+}
+
+impl Class {
+    pub fn of(object: &Object) -> Option<Class> {
+        match object {
+            Object::Table(_) | Object::View(_) => Some(Class::TablesAndViews),
+            Object::Sequence(_) => Some(Class::Sequences),
+            Object::Schema(_) => Some(Class::Schemas),
+            Object::Enum(_) | Object::Role(_) | Object::Database(_) => None,
+        }
+    }
+
+    /// All that can be held on such an object.
+    pub fn privileges(self) -> Privileges {
+        match self {
+            Class::TablesAndViews => Privileges::ON_TABLES,
+            Class::Sequences => Privileges::ON_SEQUENCES,
+            Class::Schemas => Privileges::ON_SCHEMAS,
+        }
+    }
+}
+
+impl Role {
+    pub(super) fn founding() -> [Role; 5] {
+        let named = |oid, name: &str| Role { oid, name: name.into(), ..Role::default() };
+        let grants =
+            BTreeMap::from([(PUBLIC_SCHEMA, Privileges::USAGE), (FIRST_DATABASE, Privileges::OPEN_DATABASE)]);
+        [
+            Role { grants, ..named(EVERYONE, "public") },
+            Role { superuser: true, login: true, ..named(FOUNDER, FOUNDER_NAME) },
+            Role { member_of: [READ_ALL_STATS].into(), ..named(MONITOR, "pg_monitor") },
+            named(READ_ALL_STATS, "pg_read_all_stats"),
+            named(SIGNAL_BACKEND, "pg_signal_backend"),
+        ]
+    }
+
+    /// Whether `later`, the same role at a later time, lacks any right that this has.
+    fn loses_rights_in(&self, later: &Role) -> bool {
+        let keeps = |(object, held): (&Oid, &Privileges)| {
+            later.grants.get(object).is_some_and(|it| it.contains(*held))
+        };
+        self.superuser && !later.superuser
+            || self.creates_databases && !later.creates_databases
+            || !self.member_of.is_subset(&later.member_of)
+            || !self.owns.is_subset(&later.owns)
+            || !self.grants.iter().all(keeps)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privileges(u16);
+
+/// By bit: the letter in an access list, and the word.
+const NAMES: [(char, &str); 11] = [
+    ('a', "INSERT"),
+    ('r', "SELECT"),
+    ('w', "UPDATE"),
+    ('d', "DELETE"),
+    ('D', "TRUNCATE"),
+    ('x', "REFERENCES"),
+    ('t', "TRIGGER"),
+    ('U', "USAGE"),
+    ('C', "CREATE"),
+    ('T', "TEMPORARY"),
+    ('c', "CONNECT"),
+];
+
+impl Privileges {
+    pub const NONE: Privileges = Privileges(0);
+    pub const INSERT: Privileges = Privileges(1);
+    pub const SELECT: Privileges = Privileges(1 << 1);
+    pub const UPDATE: Privileges = Privileges(1 << 2);
+    pub const DELETE: Privileges = Privileges(1 << 3);
+    pub const TRUNCATE: Privileges = Privileges(1 << 4);
+    pub const REFERENCES: Privileges = Privileges(1 << 5);
+    pub const USAGE: Privileges = Privileges(1 << 7);
+    pub const CREATE: Privileges = Privileges(1 << 8);
+    const TEMPORARY: Privileges = Privileges(1 << 9);
+    pub const CONNECT: Privileges = Privileges(1 << 10);
+    /// What everyone has on a new database.
+    pub const OPEN_DATABASE: Privileges = Privileges(Self::TEMPORARY.0 | Self::CONNECT.0);
+    pub const ON_DATABASES: Privileges = Privileges(Self::OPEN_DATABASE.0 | Self::CREATE.0);
+    pub const ON_TABLES: Privileges = Privileges(Self::USAGE.0 - 1);
+    pub const ON_SEQUENCES: Privileges = Privileges(Self::SELECT.0 | Self::UPDATE.0 | Self::USAGE.0);
+    pub const ON_SCHEMAS: Privileges = Privileges(Self::USAGE.0 | Self::CREATE.0);
+
+    /// All that can be held on this kind of object.
+    pub fn on(object: &Object) -> Privileges {
+        match object {
+            Object::Database(_) => Self::ON_DATABASES,
+            _ => Class::of(object).map_or(Self::NONE, Class::privileges),
+        }
+    }
+
+    pub fn named(word: &str) -> Result<Privileges> {
+        let word = if word.eq_ignore_ascii_case("TEMP") { "TEMPORARY" } else { word };
+        let unknown =
+            || Error::new(code::INVALID_PARAMETER_VALUE, format!("unrecognized privilege type \"{word}\""));
+        NAMES
+            .iter()
+            .position(|name| name.1.eq_ignore_ascii_case(word))
+            .map(|bit| Privileges(1 << bit))
+            .ok_or_else(unknown)
+    }
+
+    pub fn each(self) -> impl Iterator<Item = (char, &'static str)> {
+        NAMES.into_iter().enumerate().filter(move |(bit, _)| self.0 >> bit & 1 == 1).map(|(_, name)| name)
+    }
+
+    pub fn contains(self, other: Privileges) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn without(self, other: Privileges) -> Privileges {
+        Privileges(self.0 & !other.0)
+    }
+}
+
+impl BitOr for Privileges {
+    type Output = Privileges;
+
+    fn bitor(self, other: Privileges) -> Privileges {
+        Privileges(self.0 | other.0)
+    }
+}
+
+pub fn denied(message: impl Into<String>) -> Error {
+    Error::new(code::INSUFFICIENT_PRIVILEGE, message)
+}
+
+impl Catalog {
+    pub fn role(&self, oid: Oid) -> Option<&Role> {
+        if let Object::Role(role) = self.get(oid)? { Some(role) } else { None }
+    }
+
+    pub fn role_named(&self, name: &str) -> Option<&Role> {
+        self.role(self.named(ROLES, name)?.oid())
+    }
+
+    pub fn roles(&self) -> impl Iterator<Item = &Role> {
+        self.names.get(&ROLES).into_iter().flat_map(BTreeMap::values).filter_map(|&oid| self.role(oid))
+    }
+
+    pub fn owner(&self, object: Oid) -> Oid {
+        self.roles().find(|role| role.owns.contains(&object)).map_or(FOUNDER, |role| role.oid)
+    }
+
+    /// By object, in every database.
+    pub fn rights(&self) -> BTreeMap<Oid, Rights> {
+        let mut rights = BTreeMap::<Oid, Rights>::new();
+        for role in self.roles() {
+            for &object in &role.owns {
+                rights.entry(object).or_default().owner = Some(role.oid);
+            }
+            for (&object, &privileges) in &role.grants {
+                rights.entry(object).or_default().grants.insert(role.oid, privileges);
+            }
+        }
+        rights
+    }
+
+    pub(super) fn add_rights(&mut self, object: Oid, Rights { owner, grants }: Rights) -> Result<()> {
+        if let Some(owner) = owner {
+            self.stored_role(owner)?.owns.insert(object);
+        }
+        for (grantee, privileges) in grants {
+            self.stored_role(grantee)?.grants.insert(object, privileges);
+        }
+        Ok(())
+    }
+
+    fn stored_role(&mut self, oid: Oid) -> types::Result<&mut Role> {
+        match self.objects.get_mut(&oid) {
+            Some(Object::Role(role)) => Ok(Rc::make_mut(role)),
+            _ => Err(corrupt(&format!("the catalog gives rights to role {oid}, which does not exist"))),
+        }
+    }
+
+    pub fn is_superuser(&self, role: Oid) -> bool {
+        self.role(role).is_some_and(|role| role.superuser)
+    }
+
+    /// The role itself, and every role that it is a member of, however indirectly.
+    pub fn memberships(&self, role: Oid) -> BTreeSet<Oid> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), vec![role, EVERYONE]);
+        while let Some(next) = unvisited.pop() {
+            if found.insert(next) {
+                unvisited.extend(self.role(next).into_iter().flat_map(|role| &role.member_of));
+            }
+        }
+        found
+    }
+
+    pub fn acts_as(&self, role: Oid, other: Oid) -> bool {
+        self.is_superuser(role) || self.memberships(role).contains(&other)
+    }
+
+    pub fn privileges(&self, role: Oid, object: Oid) -> Privileges {
+        if self.is_superuser(role) || self.acts_as(role, self.owner(object)) {
+            return Privileges(u16::MAX);
+        }
+        let grants = self
+            .memberships(role)
+            .into_iter()
+            .filter_map(|group| self.role(group)?.grants.get(&object).copied());
+        grants.fold(Privileges::NONE, BitOr::bitor)
+    }
+
+    /// Using an object also takes USAGE on its schema.
+    pub fn require(&self, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
+        self.require_under(self, role, wanted, oid)
+    }
+
+    /// As [`Self::require`] for an object of this catalog, but by the roles of another.
+    pub fn require_under(&self, roles: &Catalog, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
+        let Some(object) = self.get(oid) else { return Ok(()) };
+        let (_, schema, name) = object.identity();
+        self.require_under(roles, role, Privileges::USAGE, schema)?;
+        let held = roles.privileges(role, oid).contains(wanted);
+        held.then_some(()).ok_or_else(|| denied(format!("permission denied for {} {name}", object.kind())))
+    }
+
+    /// As [`Self::loses_rights_in`], but only for the rights that `role` has.
+    pub fn role_loses_rights_in(&self, role: Oid, later: &Catalog) -> bool {
+        let groups = self.memberships(role);
+        let loses = |group: &Role| later.role(group.oid).is_none_or(|then| group.loses_rights_in(then));
+        match (later.is_superuser(role), groups.contains(&FOUNDER)) {
+            (true, _) => false,
+            (false, true) => self.loses_rights_in(later),
+            (false, false) => groups.into_iter().filter_map(|group| self.role(group)).any(loses),
+        }
+    }
+
+    /// Whether any role has lost a right between this catalog and `later`.
+    pub fn loses_rights_in(&self, later: &Catalog) -> bool {
+        // No role lists what the founder owns, so what it gives away shows only at the new owner.
+        let takes_from_founder = |role: &Role| {
+            let had = self.role(role.oid);
+            role.owns.iter().any(|oid| self.exists(*oid) && had.is_none_or(|had| !had.owns.contains(oid)))
+        };
+        self.roles().any(|role| later.role(role.oid).is_none_or(|then| role.loses_rights_in(then)))
+            || later.roles().any(takes_from_founder)
+    }
+
+    /// What a role's new session in a database is to set. A later value overrides an earlier one.
+    pub fn defaults(&self, role: Oid, database: Oid) -> impl Iterator<Item = &(String, String)> {
+        let of_role = |role, place| self.role(role)?.defaults.get(&place);
+        let of_database = self.database_by_oid(database).map(|database| &database.defaults);
+        let layers =
+            [of_role(EVERYONE, EVERYWHERE), of_database, of_role(role, EVERYWHERE), of_role(role, database)];
+        layers.into_iter().flatten().flatten()
+    }
+
+    pub fn require_ownership(&self, role: Oid, object: &Object) -> Result<()> {
+        let (oid, _, name) = object.identity();
+        let owns = self.acts_as(role, self.owner(oid));
+        owns.then_some(()).ok_or_else(|| denied(format!("must be owner of {} {name}", object.kind())))
+    }
+}

@@ -1,0 +1,110 @@
+//! The catalog as rows: one for each object, and one for the rights to each object that has any.
+//!
+//! Rights are stored by object, although they are kept in memory by role, so that making or granting
+//! two objects never writes the same row. The rows of a new cluster are implied until they are
+//! overwritten, for the same reason.
+
+mod difference;
+mod oids;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use catalog::{CATALOG, Catalog, Oid, RETIRED, corrupt};
+use protocol::message::read::Scan;
+use protocol::row::{self, Cell};
+use protocol::{Key, KeyRange};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use transaction::{Reading, Transaction};
+use types::{Error, code};
+
+pub use self::difference::Difference;
+
+use crate::failure::Outcome;
+
+/// Follows the oid in the key of a row of rights.
+const RIGHTS_SUFFIX: u8 = b'r';
+
+/// The catalog of `database` at the transaction's snapshot, with the transaction's own changes.
+pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
+    let mut rows = implied_rows();
+    let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
+    while let Some(range) = rest.take() {
+        let scan = Scan { range, reverse: false, limit: 4096, filters: Vec::new() };
+        for page in transaction.scan(&[scan], Reading::Schema).await? {
+            rows.extend(page.rows);
+            rest = page.rest;
+        }
+    }
+    if rows.contains_key(&Key::unfinished_restore()) {
+        return Err(being_restored().into());
+    }
+    let (mut objects, mut rights) = (Vec::new(), Vec::new());
+    for (key, row) in rows {
+        match key.columns().split_first_chunk() {
+            Some((oid, [RIGHTS_SUFFIX])) => {
+                rights.extend(decode(&row)?.map(|found| (Oid::from_be_bytes(*oid), found)));
+            }
+            _ => objects.extend(decode(&row)?),
+        }
+    }
+    Ok(Catalog::from_stored(database, objects, rights)?)
+}
+
+fn being_restored() -> Error {
+    Error::new(code::CANNOT_CONNECT_NOW, "the cluster is being restored from a backup")
+        .with_hint("If the restore was interrupted, run it again.")
+}
+
+/// Puts rows of the catalog, and deletes those that are `None`.
+fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>>) -> Outcome<()> {
+    // Only a restore changes the catalog as a whole.
+    transaction.guard_schema(CATALOG);
+    let implied = implied_rows();
+    for (key, row) in rows {
+        match row {
+            Some(row) => transaction.put(key, row)?,
+            None if implied.contains_key(&key) => transaction.put(key, row::from_cells([Cell::Null]))?,
+            None => transaction.delete(key)?,
+        }
+    }
+    Ok(())
+}
+
+fn implied_rows() -> BTreeMap<Key, Bytes> {
+    let catalog = Catalog::default();
+    let objects = catalog.objects().map(|object| (object_key(object.oid()), encode(object)));
+    let rights = catalog.rights().into_iter().map(|(oid, rights)| (rights_key(oid), encode(&rights)));
+    objects.chain(rights).collect()
+}
+
+fn object_key(oid: Oid) -> Key {
+    Key::new(0, CATALOG, &oid.to_be_bytes())
+}
+
+fn rights_key(oid: Oid) -> Key {
+    let mut key = object_key(oid);
+    key.extend(&[RIGHTS_SUFFIX]);
+    key
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    let bytes = postcard::to_stdvec(value).expect("the catalog can be serialized");
+    row::from_cells([Cell::Bytes(&bytes)])
+}
+
+/// `None` for the row that hides one of a new cluster's.
+fn decode<T: DeserializeOwned>(mut row: &[u8]) -> types::Result<Option<T>> {
+    match Cell::take(&mut row) {
+        Ok(Cell::Null) => Ok(None),
+        Ok(Cell::Bytes(bytes)) if let Ok(value) = postcard::from_bytes(bytes) => Ok(Some(value)),
+        _ => Err(corrupt("the catalog cannot be read")),
+    }
+}
+
+/// Lists `storage` as no longer used, so that it is emptied in the background.
+fn retire(transaction: &Transaction, storage: Oid) -> Outcome<()> {
+    let listing = Key::new(0, RETIRED, &storage.to_be_bytes());
+    Ok(transaction.put(listing, row::from_cells([Cell::integer(storage.into())]))?)
+}

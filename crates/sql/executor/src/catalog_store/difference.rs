@@ -1,0 +1,227 @@
+//! What a change of schema writes, and what keeps it apart from the changes that it must not overlap.
+//!
+//! Two changes that edit the same object write the same row. Every other way in which they can clash goes
+//! through a *name*: both create it, or one drops, renames or reshapes what it stands for while the other
+//! builds on that. So a change *alters* some names and *relies on* others.
+//!
+//! | | locks the name | touches | requires unchanged |
+//! |---|---|---|---|
+//! | to alter a name | exclusively | the name's key | every key under it |
+//! | to rely on a name | shared | a key of its own under the name's | the name's key |
+//!
+//! Invariant: of two changes that overlap, where one alters a name that the other alters or relies on, at
+//! most one commits. Those that only rely on a name pass each other. The locks merely turn that failure
+//! into a wait. All of this is derived from the catalogs before and after, so no statement can forget it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use catalog::{Catalog, Column, NAMES, Object, Oid, Rights};
+use parser::Name;
+use protocol::row::Columns;
+use protocol::{HashSet, Key, KeyRange, TableId};
+use transaction::{LockMode, Transaction, Wait};
+
+use super::{encode, object_key, retire, rights_key};
+use crate::failure::Outcome;
+use crate::system::names_in;
+
+/// How some catalogs differ from what they were.
+#[derive(Default)]
+pub struct Difference {
+    /// `None` for a row to delete.
+    rows: BTreeMap<Key, Option<Bytes>>,
+    /// Those of `rows` that others may be changing too, since their objects are not new. Roles are kept apart.
+    contested_rows: BTreeSet<Key>,
+    role_rows: BTreeSet<Key>,
+    /// Rows that must stay as they are, but are not written.
+    required_rows: BTreeSet<Key>,
+    altered: BTreeSet<Key>,
+    relied_on: BTreeSet<Key>,
+    /// Relied on by stored SQL and default privileges. These are not locked, since anybody may mention a name.
+    mentioned: BTreeSet<Key>,
+    /// The tables and enums whose users must notice.
+    redefined: BTreeSet<Oid>,
+    retired: Vec<Oid>,
+}
+
+impl Difference {
+    /// Adds how `after` differs from `before`, a catalog of the same database.
+    pub fn add(&mut self, before: &Catalog, after: &Catalog) {
+        let oids: BTreeSet<Oid> = before.objects().chain(after.objects()).map(Object::oid).collect();
+        for oid in oids.into_iter().filter(|&oid| before.get(oid) != after.get(oid)) {
+            let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(encode));
+            // A role may differ only in its rights, which have rows of their own.
+            if old != new {
+                self.rows.insert(object_key(oid), new);
+                self.note_alterations(oid, before, after);
+                if let Some(object) = after.get(oid) {
+                    self.note_reliance(object, before, after);
+                    self.note_mentions(object, after);
+                }
+            }
+        }
+        self.add_rights(before, after);
+        let kept: HashSet<Oid> = after.storages().collect();
+        self.retired.extend(before.storages().filter(|storage| !kept.contains(storage)));
+    }
+
+    fn note_alterations(&mut self, oid: Oid, before: &Catalog, after: &Catalog) {
+        let [old_names, new_names] = [before, after].map(|catalog| all_name_keys(catalog, oid));
+        self.altered.extend(old_names.symmetric_difference(&new_names).cloned());
+        match before.get(oid) {
+            None => {}
+            // Others rely only on these being there under their names.
+            Some(Object::Role(_)) => _ = self.role_rows.insert(object_key(oid)),
+            Some(Object::Schema(_) | Object::Database(_)) => _ = self.contested_rows.insert(object_key(oid)),
+            Some(old) => {
+                self.altered.extend(key_of_name(before, oid));
+                self.redefined.extend(matches!(old, Object::Table(_) | Object::Enum(_)).then_some(oid));
+            }
+        }
+    }
+
+    /// Notes what an object that is new or has changed is built on.
+    fn note_reliance(&mut self, object: &Object, before: &Catalog, after: &Catalog) {
+        let mut foundations = BTreeSet::from([object.identity().1]);
+        match object {
+            Object::Schema(schema) => foundations.extend([schema.database]),
+            Object::Table(table) => {
+                foundations.extend(table.columns.iter().filter_map(Column::enumeration));
+                for key in &table.foreign_keys {
+                    foundations.insert(key.parent);
+                    // Those who write a parent must know of every key that refers to it.
+                    if before.references_to(key.parent).all(|(_, old)| old.oid != key.oid) {
+                        self.redefined.insert(key.parent);
+                        self.altered.extend(key_of_name(after, key.parent));
+                    }
+                }
+            }
+            Object::View(view) => {
+                foundations.extend(view.columns.iter().filter_map(Column::enumeration));
+                // Indirect sources count too, or two changes could close a cycle of views between them.
+                foundations.extend(all_sources(after, view.oid));
+            }
+            Object::Sequence(sequence) => foundations.extend(sequence.owner.map(|(table, _)| table)),
+            Object::Role(role) => {
+                let grantees = role.default_grants.keys().map(|grant| grant.grantee);
+                self.mentioned.extend(grantees.filter_map(|grantee| key_of_name(after, grantee)));
+                let is_new =
+                    |group: &&Oid| before.role(role.oid).is_none_or(|old| !old.member_of.contains(group));
+                for &group in role.member_of.iter().filter(is_new) {
+                    foundations.insert(group);
+                    // Likewise for a cycle of memberships.
+                    self.required_rows.extend(after.memberships(group).into_iter().map(object_key));
+                }
+            }
+            _ => {}
+        }
+        self.relied_on.extend(foundations.into_iter().filter_map(|oid| key_of_name(after, oid)));
+    }
+
+    /// Notes every place where a name in the object's SQL is looked for, whether or not it is found there.
+    fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
+        let path = catalog.path_for_stored(object.identity().1);
+        for parts in object.clone().texts_mut().into_iter().flat_map(|text| names_in(text)) {
+            let parts: Vec<_> = parts.iter().map(String::as_str).collect();
+            let Ok(name) = Name::from_parts(&parts) else { continue };
+            let schemas = name.schema.map_or_else(|| path.to_vec(), |schema| vec![schema.to_owned()]);
+            for schema in schemas {
+                self.mentioned.insert(name_key(catalog.database, &schema));
+                self.mentioned.extend(catalog.schema_oid(&schema).map(|oid| name_key(oid, name.name)));
+            }
+        }
+    }
+
+    fn add_rights(&mut self, before: &Catalog, after: &Catalog) {
+        let (old, new) = (before.rights(), after.rights());
+        for &oid in old.keys().chain(new.keys()).filter(|oid| old.get(oid) != new.get(oid)) {
+            self.rows.insert(rights_key(oid), new.get(&oid).map(encode));
+            self.contested_rows.extend(before.exists(oid).then(|| rights_key(oid)));
+            if let Some(Rights { owner, grants }) = new.get(&oid) {
+                let foundations = owner.iter().chain(grants.keys()).chain([&oid]);
+                self.relied_on.extend(foundations.filter_map(|&oid| key_of_name(after, oid)));
+            }
+        }
+    }
+
+    /// Waits for the open transactions whose changes clash with this one. If one of them commits, this
+    /// fails with [`transaction::Error::Rerun`], and the edit must be made again on the newer catalog.
+    ///
+    /// Anybody may change her own password. If she could hold her role's row by that, she could keep
+    /// a superuser from locking her out. So only a superuser's change locks the rows of roles.
+    pub async fn lock(&self, transaction: &Transaction, is_superuser: bool, wait: Wait) -> Outcome<()> {
+        let role_rows = self.role_rows.iter().filter(|_| is_superuser);
+        let exclusive: Vec<_> =
+            self.altered.iter().chain(&self.contested_rows).chain(role_rows).cloned().collect();
+        let shared: Vec<_> = self.relied_on.difference(&self.altered).cloned().collect();
+        let held = transaction.locks_held();
+        transaction.lock(&exclusive, LockMode::Write, wait).await?;
+        transaction.lock(&shared, LockMode::Share, wait).await?;
+        // A change that only relied on one of our names has left its key alone, so the lock did not tell of it.
+        // The next run asks for the same locks, none being named after a new oid, and so gets past here.
+        if transaction.locks_held() > held {
+            transaction.catch_up_with_schema().await?;
+        }
+        Ok(())
+    }
+
+    pub fn write(self, transaction: &Transaction) -> Outcome<()> {
+        if self.rows.is_empty() {
+            return Ok(());
+        }
+        for name in &self.altered {
+            transaction.touch(name);
+            transaction.require_range(KeyRange::with_prefix(name.clone()));
+        }
+        let own_suffix = protocol::codec::encode(&transaction.id());
+        for name in self.relied_on.union(&self.mentioned).filter(|name| !self.altered.contains(*name)) {
+            transaction.require(name.clone(), Columns::ALL);
+            let mut own_key = name.clone();
+            own_key.extend(&own_suffix);
+            transaction.touch(&own_key);
+        }
+        self.required_rows.into_iter().for_each(|key| transaction.require(key, Columns::ALL));
+        self.redefined.iter().for_each(|&oid| transaction.change_schema(TableId(oid)));
+        if self.redefined.is_empty() {
+            transaction.announce_schema();
+        }
+        self.retired.into_iter().try_for_each(|storage| retire(transaction, storage))?;
+        super::write(transaction, self.rows)
+    }
+}
+
+/// The key for `name` within a schema or a database, or among the roles or the databases. It ends in a
+/// zero byte, which no name contains, so no name's key starts with another's.
+fn name_key(scope: Oid, name: &str) -> Key {
+    let columns = [&scope.to_be_bytes(), name.as_bytes(), &[0]].concat();
+    Key::new(Key::bucket_for(&columns), NAMES, &columns)
+}
+
+/// The key for the name that an object has.
+fn key_of_name(catalog: &Catalog, oid: Oid) -> Option<Key> {
+    Some(match catalog.get(oid)? {
+        Object::Schema(schema) => name_key(schema.database, &schema.name),
+        object => name_key(object.identity().1, object.identity().2),
+    })
+}
+
+/// The keys for an object's own name, and for its indexes' names.
+fn all_name_keys(catalog: &Catalog, oid: Oid) -> BTreeSet<Key> {
+    let mut keys = BTreeSet::from_iter(key_of_name(catalog, oid));
+    if let Some(Object::Table(table)) = catalog.get(oid) {
+        keys.extend(table.index_names().map(|name| name_key(table.schema, name)));
+    }
+    keys
+}
+
+/// Every relation that a view reads, directly or through other views.
+fn all_sources(catalog: &Catalog, view: Oid) -> BTreeSet<Oid> {
+    let (mut found, mut unvisited) = (BTreeSet::new(), vec![view]);
+    while let Some(next) = unvisited.pop() {
+        if let Some(Object::View(view)) = catalog.get(next) {
+            unvisited.extend(view.sources.iter().map(|source| source.oid).filter(|&oid| found.insert(oid)));
+        }
+    }
+    found
+}

@@ -1,0 +1,225 @@
+//! The part of a session that a running statement can see and change.
+
+mod rights;
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
+use types::{Error, Result, Value, code};
+
+pub use self::rights::Rights;
+use crate::services::Services;
+use crate::services::advisory::Locks;
+use crate::settings::{self, Settings};
+
+pub struct Context {
+    pub services: Rc<Services>,
+    pub process_id: i32,
+    pub user: String,
+    /// The role that `user` logged in as. Without passwords, a user who is no role is the founder.
+    pub login: Oid,
+    pub gave_password: bool,
+    pub rights: Rights,
+    pub database: Oid,
+    /// As the client asked for it.
+    pub database_name: String,
+    /// What RESET goes back to.
+    pub initial_settings: Rc<Settings>,
+    pub state: RefCell<Revocable>,
+    /// Settings such as `app.tenant` that have ever been set. Once that is undone they are empty, not unknown.
+    own_settings: RefCell<BTreeSet<String>>,
+    pub transaction_time: Cell<i64>,
+    pub statement_time: Cell<i64>,
+    /// The level as the client named it.
+    pub isolation: Cell<&'static str>,
+    /// The transaction has read something, so its level is fixed.
+    pub has_snapshot: Cell<bool>,
+    pub deferred: RefCell<Vec<Obligation>>,
+    /// A query is making rows that may never be fetched.
+    is_ahead_of_client: Cell<bool>,
+
+    /// For `currval`, with the most recently used sequence last.
+    pub sequence_values: RefCell<Vec<(Oid, i64)>>,
+    pub locks: Rc<Locks>,
+    pub notices: RefCell<Vec<(&'static str, Error)>>,
+}
+
+/// What a rollback puts back.
+#[derive(Clone)]
+pub struct Revocable {
+    /// The transaction's, or between transactions the last that the session saw.
+    pub catalog: Rc<Catalog>,
+    pub settings: Rc<Settings>,
+    /// The settings without those of SET LOCAL.
+    pub lasting_settings: Rc<Settings>,
+    pub read_only: bool,
+    /// What SET CONSTRAINTS has said, in order: of which constraint or all, and whether it is deferred.
+    pub constraint_modes: Vec<(Option<Oid>, bool)>,
+}
+
+/// Which table was changed, which decides how a violation is worded.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Side {
+    Child,
+    Parent,
+}
+
+/// Values of a foreign key whose check has been put off until commit.
+#[derive(Clone)]
+pub struct Obligation {
+    pub constraint: Oid,
+    pub side: Side,
+    pub keys: BTreeSet<Vec<Value>>,
+}
+
+pub struct AheadOfClient<'a>(&'a Context);
+
+impl Drop for AheadOfClient<'_> {
+    fn drop(&mut self) {
+        self.0.is_ahead_of_client.set(false);
+    }
+}
+
+impl Context {
+    pub fn new(services: Rc<Services>, process_id: i32, startup: &[(String, String)]) -> Result<Context> {
+        let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
+        let user = given("user").unwrap_or_default();
+        let settings = Rc::new(Settings::new(&user)?);
+        let (catalog, constraint_modes, deferred, sequence_values, notices) = Default::default();
+        let state = Revocable {
+            catalog,
+            settings: settings.clone(),
+            lasting_settings: settings.clone(),
+            read_only: false,
+            constraint_modes,
+        };
+        Ok(Context {
+            locks: Locks::new(services.host.random()),
+            services,
+            process_id,
+            login: settings.identity.session,
+            gave_password: false,
+            rights: Rights::default(),
+            database: FIRST_DATABASE,
+            database_name: given("database").filter(|name| !name.is_empty()).unwrap_or(user.clone()),
+            user,
+            isolation: Cell::new(settings.isolation),
+            initial_settings: settings,
+            state: RefCell::new(state),
+            own_settings: RefCell::default(),
+            transaction_time: Cell::new(0),
+            statement_time: Cell::new(0),
+            has_snapshot: Cell::new(false),
+            deferred,
+            is_ahead_of_client: Cell::new(false),
+            sequence_values,
+            notices,
+        })
+    }
+
+    pub fn catalog(&self) -> Rc<Catalog> {
+        self.state.borrow().catalog.clone()
+    }
+
+    pub fn settings(&self) -> Ref<'_, Rc<Settings>> {
+        Ref::map(self.state.borrow(), |state| &state.settings)
+    }
+
+    pub fn show(&self, name: &str) -> Result<String> {
+        Ok(match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" => self.isolation.get().into(),
+            "transaction_read_only" => settings::on_or_off(self.state.borrow().read_only),
+            "transaction_deferrable" => return Err(Error::unsupported("showing transaction_deferrable")),
+            own if self.own_settings.borrow().contains(own) => {
+                self.settings().get(name).unwrap_or_default().into()
+            }
+            _ => self.settings().get(name)?.into(),
+        })
+    }
+
+    /// Without a value, resets.
+    pub fn set(&self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let too_late = |what: &str| {
+            Err(Error::new(code::ACTIVE_SQL_TRANSACTION, format!("{what} must be set before any query")))
+        };
+        if Context::is_identity(name) {
+            return self.set_identity(name, value, local, &self.catalog());
+        }
+        let mut state = self.state.borrow_mut();
+        match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" => {
+                let level = value.map_or(Ok(state.settings.isolation), settings::isolation_level)?;
+                if self.has_snapshot.get() && level != self.isolation.get() {
+                    return too_late("the isolation level");
+                }
+                self.isolation.set(level);
+            }
+            "transaction_read_only" => {
+                let read_only = value.map_or(Ok(false), |value| settings::boolean(name, value))?;
+                if self.has_snapshot.get() && state.read_only && !read_only {
+                    return too_late("transaction read-write mode");
+                }
+                state.read_only = read_only;
+            }
+            // Every read-only transaction already has the safe snapshot that DEFERRABLE waits for.
+            "transaction_deferrable" => {}
+            _ => {
+                let value = value.or(self.initial_settings.get(name).ok()).unwrap_or_default();
+                Rc::make_mut(&mut state.settings).set(name, value)?;
+                if name.contains('.') && self.own_settings.borrow().len() < settings::MOST_SETTINGS {
+                    self.own_settings.borrow_mut().insert(name.to_ascii_lowercase());
+                }
+                if !local {
+                    Rc::make_mut(&mut state.lasting_settings).set(name, value)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_writable(&self, what: &str) -> Result<()> {
+        if self.state.borrow().read_only {
+            return Err(Error::new(
+                code::READ_ONLY_SQL_TRANSACTION,
+                format!("cannot execute {what} in a read-only transaction"),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Side effects are refused until the guard is dropped.
+    pub fn get_ahead_of_client(&self) -> AheadOfClient<'_> {
+        self.is_ahead_of_client.set(true);
+        AheadOfClient(self)
+    }
+
+    pub(crate) fn check_effect(&self) -> Result<()> {
+        let what = "a side effect or SKIP LOCKED in a cursor whose rows must be made before they are fetched";
+        if self.is_ahead_of_client.get() { Err(Error::unsupported(what)) } else { Ok(()) }
+    }
+
+    pub fn is_deferred(&self, key: &ForeignKey) -> bool {
+        let modes = &self.state.borrow().constraint_modes;
+        let said = modes.iter().rfind(|(constraint, _)| constraint.is_none_or(|oid| oid == key.oid));
+        key.deferrable && said.map_or(key.initially_deferred, |mode| mode.1)
+    }
+
+    pub fn notice(&self, message: String) {
+        if self.settings().shows_notices {
+            self.notices.borrow_mut().push(("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, message)));
+        }
+    }
+
+    pub fn warn(&self, code: &'static str, message: &str) {
+        self.notices.borrow_mut().push(("WARNING", Error::new(code, message)));
+    }
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        self.locks.in_use.set(false);
+        self.locks.unlock_all();
+    }
+}

@@ -1,0 +1,161 @@
+//! Who a session is, and what it may do.
+//!
+//! Invariant: a statement needs its rights twice: at its transaction's snapshot, and in the newest catalog
+//! that its thread has heard of. So neither an open transaction nor an imported snapshot outlives a REVOKE.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use catalog::{Catalog, EVERYONE, FOUNDER, Oid, Privileges, denied};
+use protocol::Epoch;
+use types::{Error, Result, code};
+
+use super::Context;
+use crate::failure::Outcome;
+use crate::settings::{Identity, NO_ROLE, Settings};
+
+/// What has become of the roles since the transaction's snapshot.
+#[derive(Default)]
+pub struct Rights {
+    /// The schema version up to which this is known.
+    known_until: Cell<Epoch>,
+    /// Present if some role has lost a right.
+    reduced: RefCell<Option<Reduction>>,
+}
+
+struct Reduction {
+    at_snapshot: Rc<Catalog>,
+    newest: Rc<Catalog>,
+}
+
+impl Rights {
+    /// Starts afresh, for a transaction whose snapshot has this schema version.
+    pub fn start_at(&self, version: Epoch) {
+        self.known_until.set(version);
+        self.forget();
+    }
+
+    /// The transaction has ended.
+    pub fn forget(&self) {
+        self.reduced.take();
+    }
+
+    /// Whether some role has lost a right, so that a plan made at the snapshot proves nothing.
+    pub fn are_reduced(&self) -> bool {
+        self.reduced.borrow().is_some()
+    }
+
+    /// Whether `role` itself has lost a right.
+    pub fn are_reduced_for(&self, role: Oid) -> bool {
+        self.reduced.borrow().as_ref().is_some_and(|it| it.at_snapshot.role_loses_rights_in(role, &it.newest))
+    }
+}
+
+impl Context {
+    /// The role whose rights count.
+    pub fn role(&self) -> Oid {
+        self.settings().identity.current
+    }
+
+    /// Whether the schema has changed since the rights were last looked at. The founder cannot lose any.
+    #[inline]
+    pub fn has_stale_rights(&self) -> bool {
+        (self.login != FOUNDER || self.role() != FOUNDER)
+            && self.services.database.newest_schema_version() > Some(self.rights.known_until.get())
+    }
+
+    /// Compares the roles of `at_snapshot` with those of the present.
+    pub async fn review_rights(&self, at_snapshot: Rc<Catalog>) -> Outcome<()> {
+        let newest = self.services.aside(async |transaction| {
+            Ok((
+                transaction.schema_version().await?,
+                self.services.catalog(transaction, self.database).await?,
+            ))
+        });
+        let (version, newest) = newest.await?;
+        self.rights.known_until.set(version);
+        self.rights
+            .reduced
+            .replace(at_snapshot.loses_rights_in(&newest).then_some(Reduction { at_snapshot, newest }));
+        Ok(())
+    }
+
+    /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
+    pub fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
+        catalog.require(role, wanted, object)?;
+        match &*self.rights.reduced.borrow() {
+            // The newest catalog knows nothing of what this transaction has made itself.
+            Some(Reduction { at_snapshot, newest }) => {
+                at_snapshot.require_under(newest, role, wanted, object)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the session has these privileges.
+    pub fn may(&self, wanted: Privileges, object: Oid) -> bool {
+        self.require(&self.catalog(), self.role(), wanted, object).is_ok()
+    }
+
+    /// Whether `test` is true of the roles, both in `catalog` and now.
+    pub fn is_true(&self, catalog: &Catalog, test: impl Fn(&Catalog) -> bool) -> bool {
+        test(catalog) && self.rights.reduced.borrow().as_ref().is_none_or(|reduced| test(&reduced.newest))
+    }
+
+    /// Whether this setting says who the session is.
+    pub fn is_identity(name: &str) -> bool {
+        name.eq_ignore_ascii_case("role") || name.eq_ignore_ascii_case("session_authorization")
+    }
+
+    /// SET ROLE or SET SESSION AUTHORIZATION. Without a value, resets.
+    pub fn set_identity(
+        &self,
+        name: &str,
+        value: Option<&str>,
+        local: bool,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        let before = self.settings().clone();
+        let (user, role) = if name.eq_ignore_ascii_case("role") {
+            (None, value.unwrap_or(self.initial_settings.role()))
+        } else {
+            (Some(value.unwrap_or(&self.user)), NO_ROLE)
+        };
+        let session = user.map_or(Ok(before.identity.session), |user| self.role_to_assume(user, catalog))?;
+        if user.is_some() && session != self.login && !self.is_true(catalog, |it| it.is_superuser(self.login))
+        {
+            return Err(denied("permission denied to set session authorization"));
+        }
+        let mut state = self.state.borrow().clone();
+        let user = user.unwrap_or(before.session_user());
+        self.assume(Rc::make_mut(&mut state.settings), (session, user), role, catalog)?;
+        if !local {
+            self.assume(Rc::make_mut(&mut state.lasting_settings), (session, user), role, catalog)?;
+        }
+        self.state.replace(state);
+        Ok(())
+    }
+
+    /// Makes `settings` those of a session user, given by oid and name, who acts as `role`.
+    pub fn assume(
+        &self,
+        settings: &mut Settings,
+        (session, user): (Oid, &str),
+        role: &str,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        let current = if role == NO_ROLE { session } else { self.role_to_assume(role, catalog)? };
+        if !self.is_true(catalog, |it| it.acts_as(session, current)) {
+            return Err(denied(format!("permission denied to set role \"{role}\"")));
+        }
+        settings.assume(Identity { session, current }, user, role, catalog.is_superuser(current))
+    }
+
+    fn role_to_assume(&self, name: &str, catalog: &Catalog) -> Result<Oid> {
+        let oid =
+            if name == self.user { Some(self.login) } else { catalog.role_named(name).map(|it| it.oid) };
+        oid.filter(|&oid| oid != EVERYONE).ok_or_else(|| {
+            Error::new(code::INVALID_PARAMETER_VALUE, format!("role \"{name}\" does not exist"))
+        })
+    }
+}

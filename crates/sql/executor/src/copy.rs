@@ -1,0 +1,185 @@
+//! COPY between a table and the client.
+
+mod format;
+
+use catalog::{Generated, Privileges, Table};
+use parser::{ast, refuse, required, strings};
+use planner::bind::{self, Binder, check_distinct};
+use planner::expression::Expr;
+use planner::optimize;
+use planner::plan::{Plan, Program};
+use transaction::Transaction;
+use types::{Error, Value};
+
+use self::format::{Decoder, Format};
+use crate::client::Client;
+use crate::context::Context;
+use crate::execute::{Change, Changes, Execution, apply, complete_row, pace};
+use crate::failure::Outcome;
+
+/// Rows are written this many at a time, with one round trip to see that their keys are free.
+const BATCH_ROWS: usize = 8192;
+
+/// Returns how many rows were copied.
+pub async fn run(
+    context: &Context,
+    transaction: &Transaction,
+    copy: &ast::CopyStmt,
+    client: &mut dyn Client,
+) -> Outcome<u64> {
+    refuse([
+        (!copy.filename.is_empty(), "COPY with a file or program on the server"),
+        (copy.where_clause.is_some(), "COPY with WHERE"),
+    ])?;
+    let format = Format::new(&copy.options)?;
+    if copy.is_from {
+        transaction.expect_writes();
+        let copied = copy_in(context, transaction, copy, &format, client).await;
+        transaction.end_statement();
+        return copied;
+    }
+    let (program, names) = match &copy.query {
+        Some(query) => {
+            let program = bind::compile(required(&query.node)?, &[], context)?;
+            refuse([(
+                program.writes || !program.parameters.is_empty(),
+                "COPY of a query that writes or has parameters",
+            )])?;
+            let names = program
+                .columns
+                .iter()
+                .flat_map(|columns| columns.iter())
+                .map(|column| column.name.as_str().into())
+                .collect();
+            (program, names)
+        }
+        None => {
+            let layout = Binder::new(context, &context.catalog())
+                .table_for(Privileges::SELECT, required(&copy.relation)?)?;
+            let (places, columns) = (places(&layout.table, copy)?, &layout.table.columns);
+            let outputs = places.iter().map(|&place| Expr::slot(place, columns[place].ty)).collect();
+            let mut program = Program::internal(Plan::scan(layout.clone(), 0), outputs, layout.width());
+            optimize::program(&mut program);
+            (program, places.iter().map(|&place| columns[place].name.as_str().into()).collect())
+        }
+    };
+    copy_out(context, transaction, &program, names, &format, client).await
+}
+
+fn places(table: &Table, copy: &ast::CopyStmt) -> types::Result<Vec<usize>> {
+    let is_stored = |place: &usize| table.columns[*place].generated != Generated::Stored;
+    if copy.attlist.is_empty() {
+        return Ok(table.visible().map(|(place, _)| place).filter(is_stored).collect());
+    }
+    let places = strings(&copy.attlist)?
+        .into_iter()
+        .map(|name| table.place_of(name))
+        .collect::<Result<Vec<_>, _>>()?;
+    if !places.iter().all(is_stored) {
+        return Err(Error::new(
+            types::code::INVALID_COLUMN_REFERENCE,
+            "generated columns cannot be used in COPY",
+        ));
+    }
+    check_distinct(table, &places).map(|()| places)
+}
+
+async fn copy_out(
+    context: &Context,
+    transaction: &Transaction,
+    program: &Program,
+    names: Vec<Value>,
+    format: &Format,
+    client: &mut dyn Client,
+) -> Outcome<u64> {
+    let types: Vec<_> = program.outputs.iter().map(|output| output.ty).collect();
+    let execution = Execution::new(context, transaction, program, &[]);
+    let (mut cursor, mut row, mut line, mut count) = (execution.start(), Vec::new(), Vec::new(), 0);
+    client.begin_copy_out(types.len(), format.is_binary());
+    let send = |client: &mut dyn Client, line: &mut Vec<u8>| {
+        if !line.is_empty() {
+            client.write_copy_data(line);
+        }
+        line.clear();
+    };
+    format.write_header(&names, context, &mut line)?;
+    if !format.is_binary() {
+        send(client, &mut line);
+    }
+    while cursor.next().await? {
+        execution.output(&mut row).await?;
+        format.write_row(&row, &types, context, &mut line)?;
+        send(client, &mut line);
+        count += 1;
+        if client.is_full() {
+            client.flush().await?;
+        }
+    }
+    format.write_trailer(&mut line);
+    send(client, &mut line);
+    client.end_copy_out();
+    Ok(count)
+}
+
+async fn copy_in(
+    context: &Context,
+    transaction: &Transaction,
+    copy: &ast::CopyStmt,
+    format: &Format,
+    client: &mut dyn Client,
+) -> Outcome<u64> {
+    context.check_writable("COPY FROM")?;
+    let catalog = context.catalog();
+    let binder = Binder::new(context, &catalog);
+    let layout = binder.table_for(Privileges::INSERT, required(&copy.relation)?)?;
+    let (table, places) = (&layout.table, places(&layout.table, copy)?);
+    let default = |(place, column)| {
+        if places.contains(&place) {
+            Ok(Expr::null(types::Type::UNKNOWN))
+        } else {
+            binder.default_value(table, column)
+        }
+    };
+    let defaults = Program::internal(
+        Plan::default(),
+        table.columns.iter().enumerate().map(default).collect::<Result<_, _>>()?,
+        0,
+    );
+    let defaults = Execution::new(context, transaction, &defaults, &[]);
+    // A row may refer to a later one, so a table that refers to itself is checked at the end.
+    let batch_rows =
+        if table.foreign_keys.iter().any(|key| key.parent == table.oid) { usize::MAX } else { BATCH_ROWS };
+    let mut decoder = Decoder::new(format, places.iter().map(|&place| &table.columns[place]).collect());
+    let (mut rows, mut fields, mut count, mut memory) = (Vec::new(), Vec::new(), 0, defaults.reservation());
+    client.begin_copy_in(places.len(), format.is_binary());
+    loop {
+        let data = client.read_copy_data().await?;
+        decoder.feed(data.as_deref())?;
+        let on_line = |count: u64| {
+            move |error: Error| error.with_hint(format!("COPY {}, row {}", table.name, count + 1))
+        };
+        while decoder.next_row(&mut fields, context).map_err(on_line(count))? {
+            pace(1);
+            let mut row = Vec::new();
+            defaults.output(&mut row).await?;
+            places.iter().zip(fields.drain(..)).for_each(|(&place, value)| row[place] = value);
+            complete_row(&layout, &mut row, context).map_err(on_line(count))?;
+            memory.add_row(&row)?;
+            rows.push(Change::Row { old: None, new: Some(row) });
+            count += 1;
+        }
+        if rows.len() >= batch_rows || data.is_none() {
+            apply(
+                context,
+                transaction,
+                vec![Changes { layout: layout.clone(), rows: std::mem::take(&mut rows) }],
+                None,
+            )
+            .await?;
+            memory.clear();
+        }
+        if data.is_none() {
+            return Ok(count);
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! Changes of schema, which are ordinary transactions.
+//!
+//! A statement edits a copy of the catalog and publishes it to its own transaction. What it then has
+//! to do to existing rows is a [`Task`]. Within a transaction a task requires the table to stay
+//! unchanged until commit. A statement that stands alone instead commits first, so that every writer
+//! enforces the new index or constraint, and deals with the old rows afterwards, stopping nobody.
+
+mod access;
+mod alter;
+mod constraint;
+mod database;
+mod defaults;
+mod drop;
+mod object;
+mod rename;
+mod sequence;
+mod table;
+mod task;
+mod text;
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Object, Oid, Privileges, Table, undefined_relation};
+use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
+use planner::bind::Binder;
+use transaction::{Transaction, Wait};
+use types::{Error, Result, code};
+
+pub use self::table::create_table_as;
+pub use self::task::Task;
+
+use crate::catalog_store::Difference;
+use crate::context::Context;
+use crate::failure::Outcome;
+
+const LONGEST_NAME: usize = 63;
+
+struct Editor<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    catalog: Catalog,
+    /// The edits to other databases than the session's.
+    elsewhere: Difference,
+    /// What must be done once the catalog is published.
+    tasks: Vec<Task>,
+    /// The statement may leave one task until after its commit.
+    online: bool,
+}
+
+/// Returns the command's tag, and a task to finish after committing if the statement `is_alone`.
+pub async fn run(
+    context: &Context,
+    transaction: &Transaction,
+    statement: &Syntax,
+    is_alone: bool,
+) -> Outcome<(&'static str, Option<Task>)> {
+    let mut editor = Editor::new(context, transaction);
+    let tag = match statement {
+        Syntax::VacuumStmt(vacuum) => return Ok((editor.vacuum(vacuum)?, None)),
+        Syntax::LockStmt(lock) => return Ok((editor.lock(lock)?, None)),
+        Syntax::CreateStmt(create) => editor.create_table(create)?,
+        Syntax::IndexStmt(index) => {
+            require_alone(is_alone || !index.concurrent, "CREATE INDEX CONCURRENTLY")?;
+            editor.online = is_alone;
+            editor.create_index(index)?
+        }
+        Syntax::AlterTableStmt(alter) => Box::pin(editor.alter_table(alter, is_alone)).await?,
+        Syntax::DropStmt(drop) => editor.drop_objects(drop)?,
+        Syntax::TruncateStmt(truncate) => editor.truncate(truncate)?,
+        Syntax::RenameStmt(rename) => editor.rename(rename)?,
+        Syntax::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
+        Syntax::CreateSeqStmt(create) => editor.create_sequence(create)?,
+        Syntax::AlterSeqStmt(alter) => editor.alter_sequence(alter)?,
+        Syntax::ViewStmt(view) => editor.create_view(view)?,
+        Syntax::CreateSchemaStmt(create) => editor.create_schema(create)?,
+        Syntax::CreateEnumStmt(create) => editor.create_enum(create)?,
+        Syntax::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
+        Syntax::CommentStmt(comment) => editor.comment(comment)?,
+        Syntax::CreatedbStmt(create) => editor.create_database(create, is_alone)?,
+        Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,
+        // Every PostgreSQL database has it, so dumps of a schema ask for it whether or not they use it.
+        Syntax::CreateExtensionStmt(create) if create.extname == "plpgsql" && create.if_not_exists => {
+            "CREATE EXTENSION"
+        }
+        Syntax::CreateRoleStmt(create) => editor.create_role(create)?,
+        Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
+        Syntax::AlterRoleSetStmt(alter) => editor.set_role_default(alter)?,
+        Syntax::AlterDatabaseSetStmt(alter) => editor.set_database_default(alter)?,
+        Syntax::AlterDatabaseStmt(alter) => editor.alter_database(alter)?,
+        Syntax::AlterDefaultPrivilegesStmt(alter) => editor.alter_default_privileges(alter)?,
+        Syntax::DropRoleStmt(drop) => editor.drop_roles(drop)?,
+        Syntax::GrantRoleStmt(grant) => editor.grant_roles(grant)?,
+        Syntax::GrantStmt(grant) => editor.grant(grant)?,
+        Syntax::AlterOwnerStmt(alter) => editor.alter_owner(alter)?,
+        other => return Err(unsupported(other).into()),
+    };
+    context.check_writable(tag)?;
+    let unfinished = if editor.online { editor.tasks.pop() } else { None };
+    editor.publish().await?;
+    Ok((tag, unfinished))
+}
+
+impl Drop for Editor<'_> {
+    fn drop(&mut self) {
+        self.context.services.return_oids(std::mem::take(&mut self.catalog.oids));
+    }
+}
+
+impl<'a> Editor<'a> {
+    fn new(context: &'a Context, transaction: &'a Transaction) -> Editor<'a> {
+        let mut catalog = Catalog::clone(&context.catalog());
+        catalog.oids = context.services.borrow_oids();
+        catalog.is_private = true;
+        Editor {
+            context,
+            transaction,
+            catalog,
+            elsewhere: Difference::default(),
+            tasks: Vec::new(),
+            online: false,
+        }
+    }
+
+    fn binder(&self) -> Binder<'_> {
+        Binder::new(self.context, &self.catalog)
+    }
+
+    /// Writes the edits so far, makes them the transaction's catalog, and does their tasks.
+    ///
+    /// It may ask for the statement to be run again, after waiting for oids or for a rival change.
+    /// Rights are checked first, so a statement that is refused or changes nothing holds up nobody.
+    async fn publish(&mut self) -> Outcome<()> {
+        let before = self.context.catalog();
+        if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
+            return Ok(());
+        }
+        self.authorize()?;
+        self.settle_texts(&before)?;
+        if let Some(needed) = self.catalog.oids.shortage() {
+            self.context.services.reserve_oids(needed).await?;
+            return Err(self.transaction.restart_statement().into());
+        }
+        self.save(&before).await?;
+        self.context.state.borrow_mut().catalog = Rc::new(self.catalog.clone());
+        for task in std::mem::take(&mut self.tasks) {
+            task.run(self.context, self.transaction).await?;
+        }
+        Ok(())
+    }
+
+    async fn save(&mut self, before: &Catalog) -> Outcome<()> {
+        let mut difference = std::mem::take(&mut self.elsewhere);
+        difference.add(before, &self.catalog);
+        let is_superuser = before.is_superuser(self.context.role());
+        let wait = self.context.settings().lock_timeout.map_or(Wait::Forever, Wait::For);
+        difference.lock(self.transaction, is_superuser, wait).await?;
+        difference.write(self.transaction)
+    }
+
+    fn find(&self, name: Name) -> Option<&Object> {
+        self.catalog.find(name, &self.context.settings().search_path())
+    }
+
+    /// A copy to edit, and then to put back.
+    fn table(&self, relation: &ast::RangeVar) -> Result<Table> {
+        let name = Name::of(relation);
+        match self.find(name).ok_or_else(|| undefined_relation(name))? {
+            Object::Table(table) if table.name == name.name => Ok(Table::clone(table)),
+            Object::View(_) => Err(Error::unsupported(format_args!("this statement on the view \"{name}\""))),
+            _ => Err(wrong_kind(name, "table")),
+        }
+    }
+
+    /// As [`Self::table`], for a statement that only the owner may make, even if it would change nothing.
+    fn own_table(&self, relation: &ast::RangeVar) -> Result<Table> {
+        let table = self.table(relation)?;
+        self.require_own(table.oid).map(|()| table)
+    }
+
+    /// Whether to skip a statement that says IF EXISTS.
+    fn is_absent(&self, name: Name, if_exists: bool) -> bool {
+        let absent = if_exists && self.find(name).is_none();
+        absent.then(|| self.context.notice(format!("\"{name}\" does not exist, skipping")));
+        absent
+    }
+
+    fn schema_for(&self, name: Name) -> Result<Oid> {
+        refuse([(!self.catalog.is_home_of(name), "a reference to another database")])?;
+        if let Some(schema) = name.schema {
+            return self.catalog.schema_oid(schema);
+        }
+        let first = self
+            .context
+            .settings()
+            .search_path()
+            .iter()
+            .find_map(|schema| self.catalog.schema_oid(schema).ok());
+        first.ok_or_else(|| Error::new(code::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))
+    }
+
+    /// The schema to create a relation in, or `None` if it is there and the statement allows that.
+    fn place_for(&self, relation: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
+        refuse([(
+            relation.relpersistence == "t" || relation.schemaname == "pg_temp",
+            "a temporary relation",
+        )])?;
+        let schema = self.schema_for(Name::of(relation))?;
+        self.require(Privileges::CREATE, schema)?;
+        Ok(self.is_free(schema, &relation.relname, if_not_exists)?.then_some(schema))
+    }
+
+    fn is_free(&self, schema: Oid, name: &str, if_not_exists: bool) -> Result<bool> {
+        let (code, kind) = match self.catalog.named(schema, name) {
+            None => return Ok(true),
+            Some(Object::Schema(_)) => (code::DUPLICATE_SCHEMA, "schema"),
+            Some(Object::Enum(_)) => (code::DUPLICATE_OBJECT, "type"),
+            Some(_) => (code::DUPLICATE_TABLE, "relation"),
+        };
+        if !if_not_exists {
+            return Err(Error::new(code, format!("{kind} \"{name}\" already exists")));
+        }
+        self.context.notice(format!("{kind} \"{name}\" already exists, skipping"));
+        Ok(false)
+    }
+
+    /// A name such as `orders_account_id_key`, shortened and numbered as PostgreSQL would.
+    fn invent_name(&self, table: &Table, columns: &[&str], label: &str) -> String {
+        let is_taken = |name: &String| {
+            self.catalog.named(table.schema, name).is_some()
+                || table
+                    .indexes
+                    .iter()
+                    .map(|index| &index.name)
+                    .chain(table.constraint_names())
+                    .any(|known| known == name)
+        };
+        let numbered = |number: usize| {
+            let label = if number == 0 { label.to_owned() } else { format!("{label}{number}") };
+            let (mut first, mut second) = (table.name.clone(), columns.join("_"));
+            while first.len() + second.len() + label.len() + 1 + usize::from(!second.is_empty())
+                > LONGEST_NAME
+            {
+                if first.len() > second.len() {
+                    first.pop()
+                } else {
+                    second.pop()
+                };
+            }
+            if second.is_empty() { format!("{first}_{label}") } else { format!("{first}_{second}_{label}") }
+        };
+        (0..).map(numbered).find(|name| !is_taken(name)).expect("some number is free")
+    }
+
+    /// Storage tidies itself, and the planner keeps no statistics.
+    fn vacuum(&self, vacuum: &ast::VacuumStmt) -> Result<&'static str> {
+        for relation in &vacuum.rels {
+            self.table(required(&unpack!(relation, VacuumRelation)?.relation)?)?;
+        }
+        Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
+    }
+
+    /// The weakest lock only keeps a table from vanishing, which a snapshot does already.
+    fn lock(&self, lock: &ast::LockStmt) -> Result<&'static str> {
+        refuse([(
+            lock.mode != pg_query::LockMode::AccessShareLock as i32,
+            "LOCK TABLE other than IN ACCESS SHARE MODE",
+        )])?;
+        for relation in &lock.relations {
+            let name = Name::of(unpack!(relation, RangeVar)?);
+            self.require(Privileges::SELECT, self.find(name).ok_or_else(|| undefined_relation(name))?.oid())?;
+        }
+        Ok("LOCK TABLE")
+    }
+}
+
+fn require_alone(is_alone: bool, what: &str) -> Result<()> {
+    let message = || format!("{what} cannot run inside a transaction block");
+    is_alone.then_some(()).ok_or_else(|| Error::new(code::ACTIVE_SQL_TRANSACTION, message()))
+}
+
+fn wrong_kind(name: Name, kind: &str) -> Error {
+    Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}"))
+}
+
+/// Accepts the storage parameters that only tune PostgreSQL's heap.
+fn check_storage_options(options: &[ast::Node]) -> Result<()> {
+    for option in options {
+        let name = &unpack!(option, DefElem)?.defname;
+        if name != "fillfactor" && !name.starts_with("autovacuum_") {
+            return Err(Error::unsupported(format_args!("the option {name}")));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,331 @@
+//! ALTER TABLE.
+
+use std::rc::Rc;
+
+use catalog::{Generated, IndexKind, Table, Validity};
+use parser::{
+    Name, Syntax, ast, expression_text, parse_expression, refuse, required, syntax_error, unpack, unsupported,
+};
+use planner::expression::Expr;
+use types::{Error, Result, Value, code};
+
+use super::constraint::check_key_types;
+use super::table::{check_column_type, identity_kind};
+use super::task::Task;
+use super::{Editor, check_storage_options};
+use crate::failure::Outcome;
+use crate::system::{Sight, mentions};
+
+/// For a command that has the rows rewritten: the columns that change, computed from the old row.
+type Rewrite = Option<Vec<(usize, Expr)>>;
+
+impl Editor<'_> {
+    pub(super) async fn alter_table(
+        &mut self,
+        alter: &ast::AlterTableStmt,
+        is_alone: bool,
+    ) -> Outcome<&'static str> {
+        let relation = required(&alter.relation)?;
+        if self.is_absent(Name::of(relation), alter.missing_ok) {
+            return Ok("ALTER TABLE");
+        }
+        self.context.check_writable("ALTER TABLE")?;
+        let mut commands = alter
+            .cmds
+            .iter()
+            .map(|command| Ok(&**unpack!(command, AlterTableCmd)?))
+            .collect::<Result<Vec<_>>>()?;
+        commands.sort_by_key(|command| turn(command));
+        check_retypings_are_apart(&commands)?;
+        for command in commands {
+            // Each command sees the rows as the last left them.
+            self.publish().await?;
+            if let Some(owner) = &command.newowner {
+                self.change_relation_owner(Name::of(relation), owner)?;
+                continue;
+            }
+            refuse([(
+                alter.objtype() != ast::ObjectType::ObjectTable,
+                "this change of an index, view or sequence",
+            )])?;
+            let mut table = self.own_table(relation)?;
+            self.online = is_alone
+                && alter.cmds.len() == 1
+                && matches!(
+                    command.subtype(),
+                    ast::AlterTableType::AtAddConstraint | ast::AlterTableType::AtValidateConstraint
+                );
+            let old = self.binder().layout(self.catalog.table(table.oid))?;
+            let rewrite = self.command(&mut table, command)?;
+            if let Some(changed) =
+                rewrite.or((table.indexes[0].oid != old.table.indexes[0].oid).then(Vec::new))
+            {
+                let mut values = self.carried_values(&old.table, &table)?;
+                changed.into_iter().for_each(|(place, value)| values[place] = value);
+                table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
+                table.columns.iter_mut().for_each(|column| column.missing = None);
+                // Writing the rows afresh fills every index, and tests all but foreign keys.
+                self.tasks.retain(|task| matches!(task, Task::Validate { .. }));
+                self.tasks.insert(0, Task::Rewrite { old, values });
+                self.online = false;
+            }
+            self.catalog.put(table);
+        }
+        Ok("ALTER TABLE")
+    }
+
+    /// Each column's value in a rewritten row, unless the command says otherwise.
+    fn carried_values(&self, old: &Table, new: &Table) -> Result<Vec<Expr>> {
+        let value = |(place, column): (usize, &catalog::Column)| match old.columns.get(place) {
+            Some(known) if known.state == catalog::ColumnState::Visible => Ok(Expr::slot(place, known.ty)),
+            _ => self.binder().default_value(new, column),
+        };
+        new.columns.iter().enumerate().map(value).collect()
+    }
+
+    fn command(&mut self, table: &mut Table, command: &ast::AlterTableCmd) -> Result<Rewrite> {
+        use ast::AlterTableType::*;
+        let (definition, cascade) =
+            (|| required(&command.def), command.behavior() == ast::DropBehavior::DropCascade);
+        let skip = |why: Error| {
+            if command.missing_ok {
+                self.context.notice(format!("{}, skipping", why.message));
+                Ok(())
+            } else {
+                Err(why)
+            }
+        };
+        match command.subtype() {
+            AtAddColumn => {
+                let definition = unpack!(definition()?, ColumnDef)?;
+                match super::table::check_column_is_new(table, &definition.colname) {
+                    Ok(()) => return self.append_column(table, definition),
+                    Err(exists) => skip(exists)?,
+                }
+            }
+            AtDropColumn => match table.place_of(&command.name) {
+                Ok(place) => self.drop_column(table, place, cascade)?,
+                Err(missing) => skip(missing)?,
+            },
+            AtAddConstraint => self.add_constraint(table, unpack!(definition()?, Constraint)?, false)?,
+            AtDropConstraint => match constraint_oid(table, &command.name) {
+                Ok(oid) => self.drop_part(table, oid, cascade)?,
+                Err(missing) => skip(missing)?,
+            },
+            AtValidateConstraint => {
+                let constraint = constraint_oid(table, &command.name)?;
+                if table.indexes.iter().any(|index| index.oid == constraint) {
+                    return Err(super::wrong_kind(Name::bare(&command.name), "check or foreign key"));
+                }
+                if !self.online {
+                    super::task::mark_done(table, constraint);
+                }
+                if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.oid == constraint)
+                    && key.validity == Validity::NotValid
+                {
+                    key.validity = Validity::Validating(self.catalog.allocate_oid());
+                }
+                self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: false });
+            }
+            AtSetRelOptions | AtResetRelOptions => {
+                check_storage_options(&unpack!(definition()?, List)?.items)?
+            }
+            AtAlterColumnType => {
+                return self.change_type(
+                    table,
+                    table.place_of(&command.name)?,
+                    unpack!(definition()?, ColumnDef)?,
+                );
+            }
+            AtColumnDefault | AtSetNotNull | AtDropNotNull | AtAddIdentity | AtSetIdentity
+            | AtDropIdentity => {
+                self.alter_column(table, table.place_of(&command.name)?, command)?;
+            }
+            other => {
+                return Err(Error::unsupported(format_args!(
+                    "ALTER TABLE … {}",
+                    unsupported(&other).message.trim_end_matches(" is not supported")
+                )));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Old rows are left alone if they would all get the same value.
+    fn append_column(&mut self, table: &mut Table, definition: &ast::ColumnDef) -> Result<Rewrite> {
+        let (place, constraints) = (table.columns.len(), self.add_column(table, definition)?);
+        let default = self.binder().default_value(table, &table.columns[place])?;
+        let varies = default.is_volatile() || table.columns[place].generated == Generated::Stored;
+        let value = if varies { Value::Null } else { default.compute(&[], self.context)? };
+        if !value.is_null() {
+            table.columns[place].missing =
+                Some(protocol::row::from_cells([value.to_cell(&mut Vec::new())]).to_vec());
+        } else if table.columns[place].not_null {
+            self.tasks.push(Task::NotNull { table: table.oid, column: place });
+        }
+        constraints.iter().try_for_each(|constraint| self.add_constraint(table, constraint, false))?;
+        Ok(varies.then(Vec::new))
+    }
+
+    fn alter_column(&mut self, table: &mut Table, place: usize, command: &ast::AlterTableCmd) -> Result<()> {
+        use ast::AlterTableType::*;
+        let is_key = table.indexes[0].kind == IndexKind::PrimaryKey
+            && table.indexes[0].columns().is_some_and(|key| key.contains(&place));
+        let column = &mut table.columns[place];
+        let is_identity = column.is_identity();
+        let unfit = |why: &str| {
+            Err(Error::new(
+                code::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                format!("column \"{}\" {why}", command.name),
+            ))
+        };
+        match command.subtype() {
+            AtColumnDefault if column.generated != Generated::No => {
+                return Err(syntax_error(format!(
+                    "column \"{}\" is an identity or generated column",
+                    command.name
+                )));
+            }
+            AtColumnDefault => {
+                column.default = command
+                    .def
+                    .as_deref()
+                    .map(|value| self.store_expression(value, table.schema))
+                    .transpose()?
+            }
+            AtSetNotNull if column.not_null => {}
+            AtSetNotNull => {
+                column.not_null = true;
+                self.tasks.push(Task::NotNull { table: table.oid, column: place });
+            }
+            AtDropNotNull if is_key || is_identity => {
+                let message =
+                    format!("column \"{}\" is in a primary key or is an identity column", command.name);
+                return Err(Error::new(code::INVALID_TABLE_DEFINITION, message));
+            }
+            AtDropNotNull => column.not_null = false,
+            AtAddIdentity if !column.not_null || column.default.is_some() => {
+                return unfit("must be NOT NULL and have no default");
+            }
+            AtAddIdentity => {
+                let identity = unpack!(required(&command.def)?, Constraint)?;
+                self.number_from_sequence(table, place, identity_kind(identity), &identity.options)?;
+            }
+            AtDropIdentity if !is_identity && command.missing_ok => {}
+            _ if !is_identity => return unfit("is not an identity column"),
+            AtDropIdentity => {
+                (column.default, column.generated) = (None, Generated::No);
+                self.owned_sequences(table.oid, Some(place))
+                    .into_iter()
+                    .for_each(|sequence| self.catalog.remove(sequence.oid));
+            }
+            _ => self.alter_identity(table, place, &unpack!(required(&command.def)?, List)?.items)?,
+        }
+        Ok(())
+    }
+
+    fn change_type(
+        &mut self,
+        table: &mut Table,
+        place: usize,
+        definition: &ast::ColumnDef,
+    ) -> Result<Rewrite> {
+        definition
+            .coll_clause
+            .iter()
+            .try_for_each(|collate| planner::bind::check_collation(&collate.collname))?;
+        refuse([(
+            !self.views_using(table.oid, Some(place)).is_empty(),
+            "altering the type of a column that a view uses",
+        )])?;
+        let generated = &self.binder().layout(self.catalog.table(table.oid))?.generated;
+        let is_generated = table.columns[place].generated == Generated::Stored;
+        refuse([
+            (
+                generated.iter().any(|(_, value)| value.reads(|slot| slot == place)),
+                "altering the type of a column that a generated column uses",
+            ),
+            (is_generated && definition.raw_default.is_some(), "USING for a generated column"),
+        ])?;
+        let (ty, modifier) = self.binder().type_name(required(&definition.type_name)?)?;
+        check_column_type(&table.columns[place].name, ty)?;
+        let mut binder = self.binder().over_table(table);
+        let old = table.columns[place].clone();
+        let value = match &definition.raw_default {
+            Some(using) => {
+                let using = parse_expression(&self.store_expression(using, table.schema)?)?;
+                binder.row_expression("transform expression", &using)?
+            }
+            None => Expr::slot(place, old.ty),
+        };
+        // A default that is a bare string was read as the old type, and is cast from that.
+        if let Some(text) = table.columns[place].default.as_mut().filter(|_| ty != old.ty)
+            && let Some(Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. })) =
+                parse_expression(text)?.node
+        {
+            let old_type = Sight::of(self.context).name_for_cast(old.ty);
+            *text = self.store(&format!("{text}::{old_type}"), table.schema)?;
+        }
+        (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
+        let value = binder.assign(value, &table.columns[place])?;
+        let is_wider_text = value.arguments.first().and_then(Expr::as_slot) == Some(place)
+            && matches!(value.op, planner::expression::Op::Cast(_))
+            && [old.ty, ty] == [types::Type::VARCHAR; 2]
+            && (0..=modifier).contains(&old.modifier);
+        if old.is_identity() {
+            self.retype_sequences(table, place)?;
+        }
+        let is_unchanged = value.as_slot() == Some(place) || is_wider_text;
+        let this = Rc::new(table.clone());
+        let current = |oid| if oid == this.oid { &this } else { self.catalog.table(oid) };
+        let own = this.foreign_keys.iter().filter(|key| key.columns.contains(&place)).map(|key| (&this, key));
+        let others =
+            self.catalog.references_to(this.oid).filter(|(_, key)| key.parent_columns.contains(&place));
+        for (child, key) in own.chain(others) {
+            check_key_types(current(child.oid), key, current(key.parent))?;
+            self.tasks.extend((!is_unchanged).then_some(Task::Validate {
+                table: child.oid,
+                constraint: key.oid,
+                is_new: false,
+            }));
+        }
+        Ok((!is_unchanged).then(|| vec![(place, value)]))
+    }
+}
+
+/// PostgreSQL runs a statement's commands in this order, whichever they are written in.
+fn turn(command: &ast::AlterTableCmd) -> u8 {
+    use ast::AlterTableType::*;
+    match command.subtype() {
+        AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity => 0,
+        AtColumnDefault if command.def.is_none() => 0,
+        AtAlterColumnType => 1,
+        AtAddColumn => 2,
+        _ => 3,
+    }
+}
+
+/// PostgreSQL computes all of them from the old row, and we one after another.
+fn check_retypings_are_apart(commands: &[&ast::AlterTableCmd]) -> Result<()> {
+    let mut retyped = Vec::new();
+    for command in commands.iter().filter(|it| it.subtype() == ast::AlterTableType::AtAlterColumnType) {
+        let using = unpack!(required(&command.def)?, ColumnDef)?.raw_default.as_deref().map(expression_text);
+        let read = mentions(&using.transpose()?.unwrap_or_default()).columns;
+        let overlaps = read.iter().chain([&command.name]).any(|column| retyped.contains(&column));
+        refuse([(overlaps, "reading a column whose type the same statement alters")])?;
+        retyped.push(&command.name);
+    }
+    Ok(())
+}
+
+pub fn constraint_oid(table: &Table, name: &str) -> Result<u32> {
+    let indexes =
+        table.indexes.iter().filter(|index| index.is_constraint()).map(|index| (&index.name, index.oid));
+    let checks = table.checks.iter().map(|check| (&check.name, check.oid));
+    let found = indexes
+        .chain(checks)
+        .chain(table.foreign_keys.iter().map(|key| (&key.name, key.oid)))
+        .find(|known| known.0 == name);
+    let message = || format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
+    found.map(|known| known.1).ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, message()))
+}

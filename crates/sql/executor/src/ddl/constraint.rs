@@ -1,0 +1,323 @@
+//! Indexes and constraints.
+
+use std::collections::BTreeSet;
+
+use catalog::{Check, ForeignKey, Index, IndexKey, IndexKind, KeySource, ReferentialAction, Table, Validity};
+use parser::{Name, Syntax, ast, parse_expression, refuse, required, strings, unpack, unsupported};
+use planner::bind::{check_collation, check_distinct, column_name, nulls_first};
+use planner::plan::Slots;
+use types::{Cast, Coercion, Error, Result, code};
+
+use super::task::Task;
+use super::{Editor, check_storage_options};
+
+fn places(table: &Table, names: &[ast::Node]) -> Result<Vec<usize>> {
+    strings(names)?.into_iter().map(|name| table.place_of(name)).collect()
+}
+
+fn names<'a>(table: &'a Table, places: impl IntoIterator<Item = &'a usize>) -> Vec<&'a str> {
+    places.into_iter().map(|&place| table.columns[place].name.as_str()).collect()
+}
+
+impl Editor<'_> {
+    pub(super) fn create_index(&mut self, create: &ast::IndexStmt) -> Result<&'static str> {
+        refuse([(!create.table_space.is_empty(), "a tablespace")])?;
+        if !matches!(create.access_method.as_str(), "btree" | "hash") {
+            return Err(Error::unsupported(format_args!("an index using {}", create.access_method)));
+        }
+        check_storage_options(&create.options)?;
+        let mut table = self.own_table(required(&create.relation)?)?;
+        let (mut keys, mut labels) = (Vec::new(), Vec::new());
+        for element in &create.index_params {
+            let element = unpack!(element, IndexElem)?;
+            keys.push(index_key(self, &table, element)?);
+            labels.push(
+                element
+                    .expr
+                    .as_deref()
+                    .map(column_name)
+                    .map_or(&*element.name, |(name, firm)| if firm { name } else { "expr" }),
+            );
+        }
+        let included = create
+            .index_including_params
+            .iter()
+            .map(|element| table.place_of(&unpack!(element, IndexElem)?.name));
+        let included = included.collect::<Result<Vec<_>>>()?;
+        labels.extend(names(&table, &included));
+        let name = if create.idxname.is_empty() {
+            self.invent_name(&table, &labels, "idx")
+        } else {
+            create.idxname.clone()
+        };
+        if self.is_free(table.schema, &name, create.if_not_exists)? {
+            let predicate = create
+                .where_clause
+                .as_deref()
+                .map(|test| self.store_expression(test, table.schema))
+                .transpose()?;
+            let index =
+                self.new_index(name, if create.unique { IndexKind::Unique } else { IndexKind::Plain }, keys);
+            self.add_index(
+                &mut table,
+                Index { included, predicate, nulls_distinct: !create.nulls_not_distinct, ..index },
+            );
+            self.catalog.put(table);
+        }
+        Ok("CREATE INDEX")
+    }
+
+    fn add_index(&mut self, table: &mut Table, index: Index) {
+        self.tasks.push(Task::Fill { table: table.oid, index: index.oid });
+        table.indexes.push(Index { ready: !self.online, ..index });
+    }
+
+    /// A primary key takes the place of the table's first index, and the caller moves the rows.
+    pub(super) fn add_constraint(
+        &mut self,
+        table: &mut Table,
+        constraint: &ast::Constraint,
+        is_new_table: bool,
+    ) -> Result<()> {
+        use ast::ConstrType::*;
+        let kind = constraint.contype();
+        refuse([
+            (
+                constraint.deferrable && kind != ConstrForeign,
+                "a deferrable constraint other than a foreign key",
+            ),
+            (constraint.without_overlaps || constraint.fk_with_period, "a temporal constraint"),
+            (!constraint.is_enforced && matches!(kind, ConstrCheck | ConstrForeign), "NOT ENFORCED"),
+            (!constraint.fk_del_set_cols.is_empty(), "a column list for ON DELETE SET"),
+        ])?;
+        check_constraint_is_new(table, &constraint.conname)?;
+        let validates = is_new_table || !constraint.skip_validation;
+        let (oid, validated) = (self.catalog.allocate_oid(), validates && !self.online);
+        let name = |editor: &Self, columns: &[&str], label| match constraint.conname.as_str() {
+            "" => editor.invent_name(table, columns, label),
+            given => given.to_owned(),
+        };
+        match kind {
+            ConstrPrimary | ConstrUnique => return self.add_key(table, constraint),
+            ConstrCheck => {
+                let (test, mut read) = (required(&constraint.raw_expr)?, Slots::new());
+                let expression = self.store_expression(test, table.schema)?;
+                self.binder()
+                    .over_table(table)
+                    .row_expression("check constraint", &parse_expression(&expression)?)?
+                    .add_slots_to(&mut read);
+                let name = name(self, &names(table, read.iter().filter(|_| read.len() == 1)), "check");
+                // PostgreSQL tests them, and so reports the first that fails, in the order of their names.
+                let place = table.checks.partition_point(|check| check.name < name);
+                table.checks.insert(place, Check { oid, name, expression, validated });
+            }
+            ConstrForeign => {
+                let key = self.foreign_key(table, constraint)?;
+                let name = name(self, &names(table, &key.columns), "fkey");
+                let validity = match (validates, self.online) {
+                    (false, _) => Validity::NotValid,
+                    (true, false) => Validity::Valid,
+                    (true, true) => Validity::Validating(oid),
+                };
+                table.foreign_keys.push(ForeignKey { oid, name, validity, ..key });
+            }
+            other => return Err(unsupported(&other)),
+        }
+        self.tasks.extend(validates.then_some(Task::Validate {
+            table: table.oid,
+            constraint: oid,
+            is_new: true,
+        }));
+        Ok(())
+    }
+
+    fn add_key(&mut self, table: &mut Table, constraint: &ast::Constraint) -> Result<()> {
+        let is_primary = constraint.contype() == ast::ConstrType::ConstrPrimary;
+        if is_primary && table.indexes.first().is_some_and(|first| first.kind == IndexKind::PrimaryKey) {
+            let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name);
+            return Err(Error::new(code::INVALID_TABLE_DEFINITION, message));
+        }
+        let kind = if is_primary { IndexKind::PrimaryKey } else { IndexKind::UniqueConstraint };
+        let existing = Some(&constraint.indexname)
+            .filter(|name| !name.is_empty())
+            .map(|name| promotable(table, name))
+            .transpose()?;
+        let columns = match existing {
+            Some(place) => table.indexes[place].columns().unwrap_or_default(),
+            None => places(table, &constraint.keys)?,
+        };
+        check_distinct(table, &columns)?;
+        let included = places(table, &constraint.including)?;
+        let name = match (constraint.conname.as_str(), existing) {
+            ("", Some(_)) => constraint.indexname.clone(),
+            ("", None) if is_primary => self.invent_name(table, &[], "pkey"),
+            ("", None) => self.invent_name(table, &names(table, columns.iter().chain(&included)), "key"),
+            (given, _) => given.to_owned(),
+        };
+        if name != constraint.indexname {
+            self.is_free(table.schema, &name, false)?;
+        }
+        let index = match existing {
+            Some(place) => Index { name, kind, ..table.indexes.remove(place) },
+            None => {
+                let index =
+                    self.new_index(name, kind, columns.iter().copied().map(IndexKey::column).collect());
+                Index { included, nulls_distinct: !constraint.nulls_not_distinct, ..index }
+            }
+        };
+        if is_primary {
+            columns.iter().for_each(|&place| table.columns[place].not_null = true);
+            table.indexes.splice(..table.indexes.len().min(1), [index]);
+        } else if existing.is_some() {
+            table.indexes.push(index);
+        } else {
+            self.add_index(table, index);
+        }
+        Ok(())
+    }
+
+    fn foreign_key(&self, table: &Table, constraint: &ast::Constraint) -> Result<ForeignKey> {
+        let written = required(&constraint.pktable)?;
+        let is_own = written.relname == table.name
+            && self.find(Name::of(written)).is_none_or(|found| found.oid() == table.oid);
+        let parent = if is_own { table.clone() } else { self.table(written)? };
+        let (columns, mut parent_columns) =
+            (places(table, &constraint.fk_attrs)?, places(&parent, &constraint.pk_attrs)?);
+        if parent_columns.is_empty() {
+            let primary = Some(&parent.indexes[0])
+                .filter(|first| first.kind == IndexKind::PrimaryKey)
+                .and_then(Index::columns);
+            let message = || format!("there is no primary key for referenced table \"{}\"", parent.name);
+            parent_columns = primary.ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, message()))?;
+        }
+        if columns.len() != parent_columns.len() {
+            return Err(Error::new(
+                code::INVALID_FOREIGN_KEY,
+                "number of referencing and referenced columns for foreign key disagree",
+            ));
+        }
+        if BTreeSet::from_iter(&parent_columns).len() < parent_columns.len() {
+            let message = "foreign key referenced-columns list must not contain duplicates";
+            return Err(Error::new(code::INVALID_FOREIGN_KEY, message));
+        }
+        let is_exact = |index: &&Index| {
+            let own = index.columns().filter(|own| own.len() == parent_columns.len());
+            let is_whole = index.is_unique() && index.ready && index.predicate.is_none();
+            is_whole && own.is_some_and(|own| parent_columns.iter().all(|place| own.contains(place)))
+        };
+        let message = || {
+            format!(
+                "there is no unique constraint matching given keys for referenced table \"{}\"",
+                parent.name
+            )
+        };
+        let parent_index = parent
+            .indexes
+            .iter()
+            .find(is_exact)
+            .ok_or_else(|| Error::new(code::INVALID_FOREIGN_KEY, message()))?
+            .oid;
+        let action = |letter: &str| match letter {
+            "r" => ReferentialAction::Restrict,
+            "c" => ReferentialAction::Cascade,
+            "n" => ReferentialAction::SetNull,
+            "d" => ReferentialAction::SetDefault,
+            _ => ReferentialAction::NoAction,
+        };
+        let key = ForeignKey {
+            oid: 0,
+            name: String::new(),
+            columns,
+            parent: parent.oid,
+            parent_columns,
+            parent_index,
+            on_delete: action(&constraint.fk_del_action),
+            on_update: action(&constraint.fk_upd_action),
+            match_full: constraint.fk_matchtype == "f",
+            deferrable: constraint.deferrable,
+            initially_deferred: constraint.initdeferred,
+            validity: Validity::Valid,
+        };
+        let assigns = key.on_update == ReferentialAction::Cascade
+            || [key.on_update, key.on_delete]
+                .iter()
+                .any(|action| matches!(action, ReferentialAction::SetNull | ReferentialAction::SetDefault));
+        let is_generated =
+            key.columns.iter().any(|&place| table.columns[place].generated == catalog::Generated::Stored);
+        refuse([(assigns && is_generated, "a foreign key whose action sets a generated column")])?;
+        check_key_types(table, &key, &parent).map(|()| key)
+    }
+}
+
+/// A child's values are used as they are to find the parent.
+pub fn check_key_types(child: &Table, key: &ForeignKey, parent: &Table) -> Result<()> {
+    for (&own, &other) in key.columns.iter().zip(&key.parent_columns) {
+        let (own, other) = (child.columns[own].ty, parent.columns[other].ty);
+        let casts: Vec<_> = [(own, other), (other, own)]
+            .iter()
+            .filter_map(|&(from, to)| Cast::find(from, to, Coercion::Implicit))
+            .collect();
+        if casts.is_empty() {
+            let detail = format!("Key columns are of incompatible types: {own} and {other}.");
+            return Err(Error::new(code::DATATYPE_MISMATCH, "foreign key constraint cannot be implemented")
+                .with_detail(detail));
+        }
+        if !casts.iter().any(Cast::is_noop) {
+            return Err(Error::unsupported(format_args!("a foreign key from {own} to {other}")));
+        }
+    }
+    Ok(())
+}
+
+pub fn check_constraint_is_new(table: &Table, name: &str) -> Result<()> {
+    let message = || format!("constraint \"{name}\" for relation \"{}\" already exists", table.name);
+    if table.constraint_names().any(|known| known == name) {
+        Err(Error::new(code::DUPLICATE_OBJECT, message()))
+    } else {
+        Ok(())
+    }
+}
+
+/// The place of an index that can become a constraint.
+fn promotable(table: &Table, name: &str) -> Result<usize> {
+    let place = table.indexes.iter().position(|index| index.name == name);
+    let place = place
+        .ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, format!("index \"{name}\" does not exist")))?;
+    let index = &table.indexes[place];
+    if index.kind != IndexKind::Unique
+        || !index.ready
+        || index.predicate.is_some()
+        || index.columns().is_none()
+    {
+        return Err(Error::new(
+            code::WRONG_OBJECT_TYPE,
+            format!("index \"{name}\" cannot be used for a constraint"),
+        ));
+    }
+    Ok(place)
+}
+
+fn index_key(editor: &Editor, table: &Table, element: &ast::IndexElem) -> Result<IndexKey> {
+    if !element.collation.is_empty() {
+        check_collation(&element.collation)?;
+    }
+    // Under the C collation these order text just as the default does.
+    let operator_class = strings(&element.opclass)?.pop().map(str::to_owned);
+    if let Some(class) = operator_class.as_ref().filter(|class| !class.ends_with("_pattern_ops")) {
+        return Err(Error::unsupported(format_args!("operator class {class}")));
+    }
+    let source = match element.expr.as_deref() {
+        None => KeySource::Column(table.place_of(&element.name)?),
+        Some(expr @ ast::Node { node: Some(Syntax::ColumnRef(_)) }) => {
+            KeySource::Column(table.place_of(column_name(expr).0)?)
+        }
+        Some(expr) => KeySource::Expression(editor.store_expression(expr, table.schema)?),
+    };
+    let descending = element.ordering() == ast::SortByDir::SortbyDesc;
+    Ok(IndexKey {
+        source,
+        descending,
+        nulls_first: nulls_first(element.nulls_ordering(), descending),
+        operator_class,
+    })
+}

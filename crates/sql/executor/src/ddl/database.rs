@@ -1,0 +1,127 @@
+//! CREATE DATABASE and DROP DATABASE. A database is a set of schemas, which only its own sessions see.
+
+use catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Privileges, Schema, denied};
+use parser::{ast, literal_text, text_option, unpack};
+use types::{Error, Result, code};
+
+use super::{Editor, require_alone};
+use crate::catalog_store;
+use crate::failure::Outcome;
+
+impl Editor<'_> {
+    pub(super) fn create_database(
+        &mut self,
+        create: &ast::CreatedbStmt,
+        is_alone: bool,
+    ) -> Outcome<&'static str> {
+        require_alone(is_alone, "CREATE DATABASE")?;
+        let (mut owner, before) = self.actor();
+        if !before.role(owner).is_some_and(|role| role.superuser || role.creates_databases) {
+            return Err(denied("permission denied to create database").into());
+        }
+        let mut connection_limit = None;
+        for option in &create.options {
+            let option = unpack!(option, DefElem)?;
+            match option.defname.as_str() {
+                _ if option.arg.is_none() => {}
+                "owner" => owner = self.new_owner(&role_spec(text_option(option)?))?,
+                "connection_limit" => connection_limit = parse_connection_limit(option)?,
+                name => check_option(name, &text_option(option)?)?,
+            }
+        }
+        let name = create.dbname.clone();
+        if self.catalog.database_oid(&name).is_ok() {
+            return Err(
+                Error::new(code::DUPLICATE_DATABASE, format!("database \"{name}\" already exists")).into()
+            );
+        }
+        let (oid, public) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
+        self.catalog.put(Database { oid, name, connection_limit, defaults: Vec::new() });
+        [oid, public].into_iter().for_each(|object| self.give(object, owner));
+        self.edit_role(EVERYONE, |role| {
+            role.grants.extend([(oid, Privileges::OPEN_DATABASE), (public, Privileges::USAGE)])
+        });
+        let mut contents = Catalog::empty(oid);
+        contents.put(Schema::public(public, oid));
+        self.elsewhere.add(&Catalog::empty(oid), &contents);
+        Ok("CREATE DATABASE")
+    }
+
+    /// A copy to edit, and then to put back. Only its owner may.
+    pub(super) fn own_database(&self, name: &str) -> Result<Database> {
+        let oid = self.catalog.database_oid(name)?;
+        self.require_own(oid)?;
+        Ok(self.catalog.database_by_oid(oid).expect("the name led to it").clone())
+    }
+
+    pub(super) fn alter_database(&mut self, alter: &ast::AlterDatabaseStmt) -> Result<&'static str> {
+        let mut database = self.own_database(&alter.dbname)?;
+        for option in &alter.options {
+            let option = unpack!(option, DefElem)?;
+            match option.defname.as_str() {
+                "connection_limit" => database.connection_limit = parse_connection_limit(option)?,
+                name => return Err(Error::unsupported(format_args!("the database option {name}"))),
+            }
+        }
+        self.catalog.put(database);
+        Ok("ALTER DATABASE")
+    }
+
+    /// Nobody knows which sessions are in it, so this is always WITH (FORCE): their next transaction fails.
+    pub(super) async fn drop_database(
+        &mut self,
+        drop: &ast::DropdbStmt,
+        is_alone: bool,
+    ) -> Outcome<&'static str> {
+        require_alone(is_alone, "DROP DATABASE")?;
+        let oid = match self.catalog.database_oid(&drop.dbname) {
+            Err(missing) if drop.missing_ok => {
+                self.context.notice(format!("{}, skipping", missing.message));
+                return Ok("DROP DATABASE");
+            }
+            found => found?,
+        };
+        let (actor, before) = self.actor();
+        before.get(oid).into_iter().try_for_each(|database| before.require_ownership(actor, database))?;
+        if oid == FIRST_DATABASE || oid == before.database {
+            return Err(Error::new(
+                code::OBJECT_IN_USE,
+                "cannot drop the first database, or the one that is open",
+            )
+            .into());
+        }
+        let contents = catalog_store::load(self.transaction, oid).await?;
+        let mut emptied = Catalog::empty(oid);
+        contents.objects().filter(|object| object.is_shared()).for_each(|object| emptied.put(object.clone()));
+        self.elsewhere.add(&contents, &emptied);
+        self.catalog.remove(oid);
+        Ok("DROP DATABASE")
+    }
+}
+
+/// `CONNECTION LIMIT -1` means that there is none.
+pub fn parse_connection_limit(option: &ast::DefElem) -> Result<Option<u32>> {
+    let Some(limit) = option.arg.as_deref().map(literal_text).transpose()?.filter(|limit| limit != "-1")
+    else {
+        return Ok(None);
+    };
+    let invalid = |_| Error::new(code::INVALID_PARAMETER_VALUE, format!("invalid connection limit: {limit}"));
+    limit.parse().map(Some).map_err(invalid)
+}
+
+fn role_spec(rolename: String) -> ast::RoleSpec {
+    ast::RoleSpec { roletype: ast::RoleSpecType::RolespecCstring.into(), rolename, location: -1 }
+}
+
+/// Accepts the options that ask for what every database is anyway.
+fn check_option(name: &str, value: &str) -> Result<()> {
+    match (name, value.to_ascii_lowercase().as_str()) {
+        ("encoding", "utf8" | "utf-8" | "unicode")
+        | ("locale" | "lc_collate" | "lc_ctype", "c" | "posix")
+        | ("locale_provider", "libc")
+        | ("template", "template0" | "template1")
+        | ("tablespace", "pg_default")
+        | ("strategy", _) => Ok(()),
+        _ => Err(Error::unsupported(format_args!("a database with {name} = {value}"))),
+    }
+}

@@ -1,0 +1,348 @@
+//! DROP and TRUNCATE, and what depends on what.
+
+use std::rc::Rc;
+
+use catalog::{Column, ColumnState, ForeignKey, Generated, Object, Oid, Sequence, Table};
+use parser::{Name, Syntax, ast, required, strings, unpack, unsupported};
+use planner::expression::Expr;
+use types::{Error, Result, Type, Value, code};
+
+use super::{Editor, wrong_kind};
+
+/// The name in a statement that may be about any kind of object.
+pub fn object_name(node: &ast::Node) -> Result<Vec<&str>> {
+    match required(&node.node)? {
+        Syntax::List(list) => strings(&list.items).map_err(|_| Error::unsupported("this kind of object")),
+        Syntax::TypeName(ty) => strings(&ty.names),
+        Syntax::String(name) => Ok(vec![&name.sval]),
+        other => Err(unsupported(other)),
+    }
+}
+
+/// Removes an index or a constraint.
+pub fn remove_part(table: &mut Table, oid: Oid) {
+    table.indexes.retain(|index| index.oid != oid);
+    table.checks.retain(|check| check.oid != oid);
+    table.foreign_keys.retain(|key| key.oid != oid);
+}
+
+fn depended_on(cascade: bool, what: &str, dependant: &str) -> Result<()> {
+    let error = Error::new(
+        code::DEPENDENT_OBJECTS_STILL_EXIST,
+        format!("cannot drop {what} because other objects depend on it"),
+    );
+    let hint = "Use DROP ... CASCADE to drop the dependent objects too.";
+    if cascade {
+        Ok(())
+    } else {
+        Err(error.with_detail(format!("{dependant} depends on {what}")).with_hint(hint))
+    }
+}
+
+impl Editor<'_> {
+    /// The object of this kind, or for an index its table. `None` if nothing has the name.
+    /// Whatever a statement is about to do with it, only its owner may.
+    pub(super) fn object(&self, kind: ast::ObjectType, name: Name) -> Result<Option<Object>> {
+        use ast::ObjectType::*;
+        let found = if kind == ObjectSchema { self.catalog.named(0, name.name) } else { self.find(name) };
+        found.iter().try_for_each(|found| self.require_own(found.oid()))?;
+        let is_index = found.is_some_and(|found| found.identity().2 != name.name);
+        match (kind, found) {
+            (ObjectSchema | ObjectTable | ObjectIndex | ObjectView | ObjectSequence | ObjectType, None) => {
+                Ok(None)
+            }
+            (ObjectSchema, Some(Object::Schema(_)))
+            | (ObjectView, Some(Object::View(_)))
+            | (ObjectSequence, Some(Object::Sequence(_)))
+            | (ObjectType, Some(Object::Enum(_))) => Ok(found.cloned()),
+            (ObjectTable | ObjectIndex, Some(Object::Table(_))) if is_index == (kind == ObjectIndex) => {
+                Ok(found.cloned())
+            }
+            (ObjectTable | ObjectIndex | ObjectView | ObjectSequence | ObjectType, _) => {
+                Err(wrong_kind(name, &kind_name(kind)))
+            }
+            _ => Err(unsupported(&kind)),
+        }
+    }
+
+    pub(super) fn drop_objects(&mut self, drop: &ast::DropStmt) -> Result<&'static str> {
+        use ast::ObjectType::*;
+        let (kind, cascade) = (drop.remove_type(), drop.behavior() == ast::DropBehavior::DropCascade);
+        let tag = match kind {
+            ObjectTable => "DROP TABLE",
+            ObjectIndex => "DROP INDEX",
+            ObjectView => "DROP VIEW",
+            ObjectSequence => "DROP SEQUENCE",
+            ObjectType => "DROP TYPE",
+            ObjectSchema => "DROP SCHEMA",
+            other => {
+                return Err(Error::unsupported(format_args!("DROP {}", kind_name(other).to_uppercase())));
+            }
+        };
+        let mut doomed = Vec::new();
+        for object in &drop.objects {
+            let name = Name::from_parts(&object_name(object)?)?;
+            match self.object(kind, name)? {
+                Some(Object::Table(table)) if kind == ObjectIndex => {
+                    self.drop_index(Table::clone(&table), name.name, cascade)?
+                }
+                Some(object) => doomed.push(object.oid()),
+                None if drop.missing_ok => {
+                    self.context.notice(format!("{}, skipping", missing(kind, name).message))
+                }
+                None => return Err(missing(kind, name)),
+            }
+        }
+        doomed.iter().try_for_each(|&oid| self.drop_object(oid, cascade, &doomed))?;
+        Ok(tag)
+    }
+
+    /// What is `doomed` anyway is no obstacle.
+    fn drop_object(&mut self, oid: Oid, cascade: bool, doomed: &[Oid]) -> Result<()> {
+        let Some(object) = self.catalog.get(oid).cloned() else { return Ok(()) };
+        let what = format!("{} {}", object.kind(), object.identity().2);
+        let mut dependants = self.views_using(oid, None);
+        dependants.extend(self.catalog.objects().filter(|other| other.identity().1 == oid).map(Object::oid));
+        match &object {
+            Object::Table(_) => {
+                self.drop_references(&what, |child, key| key.parent == oid && child != oid, cascade, doomed)?
+            }
+            Object::Sequence(sequence) => self.drop_defaults(&what, sequence, cascade)?,
+            Object::Enum(enumeration) => {
+                let is_of_type = |column: &Column| column.ty.element_or_self() == enumeration.ty();
+                dependants.extend(
+                    self.catalog
+                        .views()
+                        .filter(|view| view.columns.iter().any(is_of_type))
+                        .map(|view| view.oid),
+                );
+                self.drop_columns(&what, is_of_type, cascade)?;
+            }
+            Object::View(_) | Object::Schema(_) | Object::Role(_) | Object::Database(_) => {}
+        }
+        self.drop_dependants(&what, dependants, cascade, doomed)?;
+        self.catalog.remove(oid);
+        let owned = self.owned_sequences(oid, None);
+        owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, doomed))
+    }
+
+    fn drop_dependants(
+        &mut self,
+        what: &str,
+        dependants: Vec<Oid>,
+        cascade: bool,
+        doomed: &[Oid],
+    ) -> Result<()> {
+        for oid in dependants {
+            let Some(dependant) = self.catalog.get(oid) else { continue };
+            depended_on(
+                cascade || doomed.contains(&oid),
+                what,
+                &format!("{} {}", dependant.kind(), dependant.identity().2),
+            )?;
+            self.drop_object(oid, cascade, doomed)?;
+        }
+        Ok(())
+    }
+
+    fn drop_references(
+        &mut self,
+        what: &str,
+        depends: impl Fn(Oid, &ForeignKey) -> bool,
+        cascade: bool,
+        doomed: &[Oid],
+    ) -> Result<()> {
+        for child in self.catalog.tables().cloned().collect::<Vec<_>>() {
+            let Some(key) = child.foreign_keys.iter().find(|key| depends(child.oid, key)) else { continue };
+            depended_on(
+                cascade || doomed.contains(&child.oid),
+                what,
+                &format!("constraint {} on table {}", key.name, child.name),
+            )?;
+            let mut child = Table::clone(&child);
+            let oid = child.oid;
+            child.foreign_keys.retain(|key| !depends(oid, key));
+            self.catalog.put(child);
+        }
+        Ok(())
+    }
+
+    /// The table and place of each column whose default draws on a sequence.
+    fn users_of(&self, sequence: &Sequence) -> Vec<(Oid, usize)> {
+        let names_it = &mut |expr: &Expr| {
+            expr.ty == Type::REGCLASS && expr.as_constant() == Some(&Value::from(sequence.oid))
+        };
+        let columns = self
+            .catalog
+            .tables()
+            .flat_map(|table| table.visible().map(move |(place, column)| (table, place, column)));
+        let likely = columns
+            .filter(|(.., column)| column.default.as_ref().is_some_and(|text| text.contains("nextval")));
+        let users = likely.filter(|(table, _, column)| {
+            self.binder().default_value(table, column).is_ok_and(|value| value.any(names_it))
+        });
+        users.map(|(table, place, _)| (table.oid, place)).collect()
+    }
+
+    fn drop_defaults(&mut self, what: &str, sequence: &Sequence, cascade: bool) -> Result<()> {
+        for (table, place) in self.users_of(sequence) {
+            let mut table = Table::clone(self.catalog.table(table));
+            depended_on(
+                cascade,
+                what,
+                &format!("default value for column {} of table {}", table.columns[place].name, table.name),
+            )?;
+            (table.columns[place].default, table.columns[place].generated) = (None, Generated::No);
+            self.catalog.put(table);
+        }
+        Ok(())
+    }
+
+    fn drop_columns(&mut self, what: &str, depends: impl Fn(&Column) -> bool, cascade: bool) -> Result<()> {
+        for oid in self.catalog.tables().map(|table| table.oid).collect::<Vec<_>>() {
+            let mut table = Table::clone(self.catalog.table(oid));
+            for place in table
+                .visible()
+                .filter(|(_, column)| depends(column))
+                .map(|(place, _)| place)
+                .collect::<Vec<_>>()
+            {
+                depended_on(
+                    cascade,
+                    what,
+                    &format!("column {} of table {}", table.columns[place].name, table.name),
+                )?;
+                let is_key = table.indexes[0].columns().is_some_and(|key| key.contains(&place));
+                parser::refuse([(is_key, "dropping the type of a primary key before its table")])?;
+                self.drop_column(&mut table, place, true)?;
+                self.catalog.put(table.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// The views that read a relation, or one of its columns.
+    pub(super) fn views_using(&self, relation: Oid, column: Option<usize>) -> Vec<Oid> {
+        let uses = |source: &catalog::ViewSource| {
+            source.oid == relation && column.is_none_or(|place| source.used.contains(&place))
+        };
+        self.catalog.views().filter(|view| view.sources.iter().any(uses)).map(|view| view.oid).collect()
+    }
+
+    pub(super) fn owned_sequences(&self, table: Oid, column: Option<usize>) -> Vec<Rc<Sequence>> {
+        let is_owner = |owner: (Oid, usize)| owner.0 == table && column.is_none_or(|place| place == owner.1);
+        self.catalog.sequences().filter(|sequence| sequence.owner.is_some_and(is_owner)).cloned().collect()
+    }
+
+    fn drop_index(&mut self, mut table: Table, name: &str, cascade: bool) -> Result<()> {
+        let index =
+            table.indexes.iter().find(|index| index.name == name).expect("the name led to this table");
+        let oid = index.oid;
+        depended_on(
+            !index.is_constraint(),
+            &format!("index {name}"),
+            &format!("constraint {name} on table {}", table.name),
+        )?;
+        self.drop_part(&mut table, oid, cascade)?;
+        self.catalog.put(table);
+        Ok(())
+    }
+
+    /// Drops an index or a constraint. Without its primary key, a table's rows have to be moved.
+    pub(super) fn drop_part(&mut self, table: &mut Table, oid: Oid, cascade: bool) -> Result<()> {
+        self.drop_references(
+            &format!("a key of table {}", table.name),
+            |_, key| key.parent_index == oid,
+            cascade,
+            &[],
+        )?;
+        table.foreign_keys.retain(|key| key.parent_index != oid);
+        if table.indexes[0].oid == oid {
+            self.key_by_row_id(table);
+        }
+        remove_part(table, oid);
+        Ok(())
+    }
+
+    /// The cells stay in old rows, unread.
+    pub(super) fn drop_column(&mut self, table: &mut Table, place: usize, cascade: bool) -> Result<()> {
+        let what = format!("column {} of table {}", table.columns[place].name, table.name);
+        let layout = self.binder().layout(&Rc::new(table.clone()))?;
+        let reads = |expr: &Expr| expr.reads(|slot| slot == place);
+        self.drop_dependants(&what, self.views_using(table.oid, Some(place)), cascade, &[])?;
+        for (generated, _) in layout.generated.iter().filter(|(_, value)| reads(value)) {
+            depended_on(cascade, &what, &format!("column {}", table.columns[*generated].name))?;
+            self.drop_column(table, *generated, cascade)?;
+        }
+        for (index, own) in layout.table.indexes.iter().zip(&layout.indexes) {
+            if own.keys.iter().chain(&own.predicate).any(reads) || index.included.contains(&place) {
+                self.drop_part(table, index.oid, cascade)?;
+            }
+        }
+        layout
+            .table
+            .checks
+            .iter()
+            .zip(&layout.checks)
+            .filter(|(_, test)| reads(test))
+            .for_each(|(check, _)| remove_part(table, check.oid));
+        table.foreign_keys.retain(|key| !key.columns.contains(&place));
+        table.columns[place] =
+            Column { state: ColumnState::Dropped, ..Column::new("", Type::BOOL, types::NO_MODIFIER) };
+        self.catalog.put(table.clone());
+        let owned = self.owned_sequences(table.oid, Some(place));
+        owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, &[]))
+    }
+
+    pub(super) fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<&'static str> {
+        let mut tables = truncate
+            .relations
+            .iter()
+            .map(|name| Ok(self.table(unpack!(name, RangeVar)?)?.oid))
+            .collect::<Result<Vec<_>>>()?;
+        let unlisted = |tables: &[Oid]| {
+            let mut children = tables.iter().flat_map(|&table| self.catalog.references_to(table));
+            children.find(|(child, _)| !tables.contains(&child.oid)).map(|(child, _)| child.clone())
+        };
+        while let Some(child) = unlisted(&tables) {
+            if truncate.behavior() != ast::DropBehavior::DropCascade {
+                let error = Error::new(
+                    code::FEATURE_NOT_SUPPORTED,
+                    "cannot truncate a table referenced in a foreign key constraint",
+                );
+                return Err(error.with_hint(format!(
+                    "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                    child.name
+                )));
+            }
+            tables.push(child.oid);
+        }
+        for oid in tables {
+            let mut table = Table::clone(self.catalog.table(oid));
+            table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
+            self.catalog.put(table);
+            for sequence in self.owned_sequences(oid, None).into_iter().filter(|_| truncate.restart_seqs) {
+                let incarnation = self.context.services.host.random();
+                self.catalog.put(Sequence {
+                    incarnation,
+                    first: sequence.start,
+                    ..Sequence::clone(&sequence)
+                });
+            }
+        }
+        Ok("TRUNCATE TABLE")
+    }
+}
+
+fn kind_name(kind: ast::ObjectType) -> String {
+    kind.as_str_name().trim_start_matches("OBJECT_").replace('_', " ").to_lowercase()
+}
+
+pub fn missing(kind: ast::ObjectType, name: Name) -> Error {
+    let code = match kind {
+        ast::ObjectType::ObjectSchema => code::INVALID_SCHEMA_NAME,
+        ast::ObjectType::ObjectIndex | ast::ObjectType::ObjectType => code::UNDEFINED_OBJECT,
+        _ => code::UNDEFINED_TABLE,
+    };
+    Error::new(code, format!("{} \"{name}\" does not exist", kind_name(kind)))
+}

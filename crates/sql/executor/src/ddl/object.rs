@@ -1,0 +1,227 @@
+//! Views, schemas, enums and comments.
+
+use std::rc::Rc;
+
+use catalog::{Enum, Object, Schema, View};
+use parser::{Name, ast, refuse, required, statement_text, strings, syntax_error};
+use types::{Error, Result, code};
+
+use super::Editor;
+use super::drop::{missing, object_name};
+
+/// The ranks of an enum's labels start this far apart, so that labels can be added between them.
+const RANK_GAP: i64 = 1 << 32;
+
+impl Editor<'_> {
+    pub(super) fn create_view(&mut self, create: &ast::ViewStmt) -> Result<&'static str> {
+        let has_check = create.with_check_option() > ast::ViewCheckOption::NoCheckOption;
+        refuse([(has_check || !create.options.is_empty(), "a view with options")])?;
+        let (relation, query) = (required(&create.view)?, required(&required(&create.query)?.node)?);
+        let (mut columns, sources) = self.binder().describe_view(query)?;
+        let aliases = strings(&create.aliases)?;
+        if aliases.len() > columns.len() {
+            return Err(syntax_error("CREATE VIEW specifies more column names than columns"));
+        }
+        columns.iter_mut().zip(aliases).for_each(|(column, name)| column.name = name.into());
+        if let Some(place) = (0..columns.len())
+            .find(|&place| columns[..place].iter().any(|other| other.name == columns[place].name))
+        {
+            return Err(Error::new(
+                code::DUPLICATE_COLUMN,
+                format!("column \"{}\" specified more than once", columns[place].name),
+            ));
+        }
+        let schema = self.schema_for(Name::of(relation))?;
+        let oid = match self.catalog.named(schema, &relation.relname) {
+            Some(Object::View(old)) if create.replace => {
+                let kept = old.columns.iter().zip(&columns).filter(|(old, new)| {
+                    old.name == new.name && (old.ty, old.modifier) == (new.ty, new.modifier)
+                });
+                if kept.count() < old.columns.len() {
+                    return Err(Error::new(
+                        code::INVALID_TABLE_DEFINITION,
+                        "cannot drop, rename or retype columns of a view",
+                    ));
+                }
+                if sources.iter().any(|source| self.reads_view(source.oid, old.oid)) {
+                    return Err(Error::new(
+                        code::INVALID_OBJECT_DEFINITION,
+                        format!("view \"{}\" would read itself", old.name),
+                    ));
+                }
+                old.oid
+            }
+            _ => self.place_for(relation, false).map(|_| self.catalog.allocate_oid())?,
+        };
+        let (name, query) = (relation.relname.clone(), self.store(&statement_text(query)?, schema)?);
+        self.catalog.put(View { oid, schema, name, query, columns, sources, comment: None });
+        Ok("CREATE VIEW")
+    }
+
+    fn reads_view(&self, relation: u32, view: u32) -> bool {
+        relation == view
+            || matches!(self.catalog.get(relation), Some(Object::View(own)) if own.sources.iter().any(|source| self.reads_view(source.oid, view)))
+    }
+
+    pub(super) fn create_schema(&mut self, create: &ast::CreateSchemaStmt) -> Result<&'static str> {
+        refuse([(
+            !create.schema_elts.is_empty() || create.schemaname.is_empty(),
+            "this form of CREATE SCHEMA",
+        )])?;
+        check_schema_name(&create.schemaname)?;
+        if self.is_free(0, &create.schemaname, create.if_not_exists)? {
+            let oid = self.catalog.allocate_oid();
+            self.catalog.put(Schema {
+                oid,
+                database: self.catalog.database,
+                name: create.schemaname.clone(),
+                comment: None,
+            });
+            if let Some(owner) = &create.authrole {
+                self.give(oid, self.new_owner(owner)?);
+            }
+        }
+        Ok("CREATE SCHEMA")
+    }
+
+    pub(super) fn create_enum(&mut self, create: &ast::CreateEnumStmt) -> Result<&'static str> {
+        let name = Name::from_nodes(&create.type_name)?;
+        let schema = self.schema_for(name)?;
+        self.is_free(schema, name.name, false)
+            .map_err(|_| Error::new(code::DUPLICATE_OBJECT, format!("type \"{name}\" already exists")))?;
+        let mut enumeration = Enum {
+            oid: self.catalog.allocate_oid(),
+            schema,
+            name: name.name.into(),
+            labels: Vec::new(),
+            comment: None,
+        };
+        for label in strings(&create.vals)? {
+            let end = enumeration.labels.len();
+            insert_label(&mut enumeration, end, label)?;
+        }
+        self.catalog.put(enumeration);
+        Ok("CREATE TYPE")
+    }
+
+    pub(super) fn alter_enum(&mut self, alter: &ast::AlterEnumStmt) -> Result<&'static str> {
+        let (kind, name) = (ast::ObjectType::ObjectType, Name::from_nodes(&alter.type_name)?);
+        let Some(Object::Enum(enumeration)) = self.object(kind, name)? else {
+            return Err(missing(kind, name));
+        };
+        let mut enumeration = Enum::clone(&enumeration);
+        let place_of = |label: &str| {
+            let place = enumeration.labels.iter().position(|known| known.1 == label);
+            place.ok_or_else(|| {
+                Error::new(
+                    code::INVALID_PARAMETER_VALUE,
+                    format!("\"{label}\" is not an existing enum label"),
+                )
+            })
+        };
+        if !alter.old_val.is_empty() {
+            let place = place_of(&alter.old_val)?;
+            check_label_is_new(&enumeration, &alter.new_val)?;
+            enumeration.labels[place].1.clone_from(&alter.new_val);
+            // Stored expressions name labels, so they must not name this one.
+            let quoted = types::quote_literal(&alter.old_val);
+            let names_it = |text: &&mut String| {
+                text.contains(&quoted)
+                    || text.contains('{')
+                        && text.split(['{', '}', ',', '"']).any(|element| element.trim() == alter.old_val)
+            };
+            let is_user = |object: &Object| object.clone().texts_mut().iter().any(names_it);
+            refuse([(
+                self.catalog.objects().any(is_user),
+                "renaming a label that a default, constraint, index or view may use",
+            )])?;
+        } else if !(alter.skip_if_new_val_exists && place_of(&alter.new_val).is_ok()) {
+            let place = match alter.new_val_neighbor.as_str() {
+                "" => enumeration.labels.len(),
+                neighbour => place_of(neighbour)? + usize::from(alter.new_val_is_after),
+            };
+            insert_label(&mut enumeration, place, &alter.new_val)?;
+        }
+        self.catalog.put(enumeration);
+        Ok("ALTER TYPE")
+    }
+
+    pub(super) fn comment(&mut self, statement: &ast::CommentStmt) -> Result<&'static str> {
+        let mut parts = object_name(required(&statement.object)?)?;
+        let (kind, part) = match statement.objtype() {
+            ast::ObjectType::ObjectColumn | ast::ObjectType::ObjectTabconstraint => {
+                (ast::ObjectType::ObjectTable, parts.pop())
+            }
+            kind => (kind, None),
+        };
+        let name = Name::from_parts(&parts)?;
+        let view =
+            self.find(name).filter(|object| part.is_some() && matches!(object, Object::View(_))).cloned();
+        let mut object =
+            view.map_or_else(|| self.object(kind, name)?.ok_or_else(|| missing(kind, name)), Ok)?;
+        let comment = match &mut object {
+            Object::Table(table) if statement.objtype() == ast::ObjectType::ObjectTabconstraint => {
+                let oid = super::alter::constraint_oid(table, part.unwrap_or_default())?;
+                Rc::make_mut(table).constraint_comments.entry(oid).or_default()
+            }
+            Object::View(view) if let Some(part) = part => {
+                let column = Rc::make_mut(view).columns.iter_mut().find(|column| column.name == part);
+                &mut column
+                    .ok_or_else(|| {
+                        Error::new(code::UNDEFINED_COLUMN, format!("column \"{part}\" does not exist"))
+                    })?
+                    .comment
+            }
+            Object::Table(table) => {
+                let (place, table) =
+                    (part.map(|name| table.place_of(name)).transpose()?, Rc::make_mut(table));
+                match (place, table.indexes.iter_mut().find(|index| index.name == name.name)) {
+                    (Some(place), _) => &mut table.columns[place].comment,
+                    (_, Some(index)) => &mut index.comment,
+                    _ => &mut table.comment,
+                }
+            }
+            Object::Schema(schema) => &mut Rc::make_mut(schema).comment,
+            Object::View(view) => &mut Rc::make_mut(view).comment,
+            Object::Sequence(sequence) => &mut Rc::make_mut(sequence).comment,
+            Object::Enum(enumeration) => &mut Rc::make_mut(enumeration).comment,
+            Object::Role(_) | Object::Database(_) => return Err(Error::unsupported("a comment on this")),
+        };
+        *comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
+        self.catalog.put(object);
+        Ok("COMMENT")
+    }
+}
+
+pub fn check_schema_name(name: &str) -> Result<()> {
+    let is_reserved = name.starts_with("pg_") || name == "information_schema";
+    if is_reserved {
+        Err(Error::new(code::RESERVED_NAME, format!("unacceptable schema name \"{name}\"")))
+    } else {
+        Ok(())
+    }
+}
+
+fn check_label_is_new(enumeration: &Enum, label: &str) -> Result<()> {
+    let exists = enumeration.labels.iter().any(|known| known.1 == label);
+    if exists {
+        Err(Error::new(code::DUPLICATE_OBJECT, format!("enum label \"{label}\" already exists")))
+    } else {
+        Ok(())
+    }
+}
+
+fn insert_label(enumeration: &mut Enum, place: usize, label: &str) -> Result<()> {
+    check_label_is_new(enumeration, label)?;
+    let rank_at = |place: Option<usize>| enumeration.labels.get(place?).map(|label| label.0);
+    let rank = match (rank_at(place.checked_sub(1)), rank_at(Some(place))) {
+        (Some(before), Some(after)) if after - before < 2 => {
+            return Err(Error::unsupported("adding yet another label between these two"));
+        }
+        (Some(before), Some(after)) => before.midpoint(after),
+        (None, Some(after)) => after - RANK_GAP,
+        (before, None) => before.unwrap_or(0) + RANK_GAP,
+    };
+    enumeration.labels.insert(place, (rank, label.into()));
+    Ok(())
+}

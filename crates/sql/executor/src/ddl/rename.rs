@@ -1,0 +1,142 @@
+//! RENAME and SET SCHEMA. Stored text follows a column here, and all else in [`super::text`].
+
+use std::rc::Rc;
+
+use catalog::{Object, Oid, Table, undefined_relation};
+use parser::{Name, ast, rename_column, required};
+use types::{Error, Result};
+
+use super::Editor;
+use super::alter::constraint_oid;
+use super::constraint::check_constraint_is_new;
+use super::drop::{missing, object_name};
+use super::object::check_schema_name;
+use super::table::check_column_is_new;
+
+fn tag(kind: ast::ObjectType) -> &'static str {
+    match kind {
+        ast::ObjectType::ObjectIndex => "ALTER INDEX",
+        ast::ObjectType::ObjectView => "ALTER VIEW",
+        ast::ObjectType::ObjectSequence => "ALTER SEQUENCE",
+        ast::ObjectType::ObjectType => "ALTER TYPE",
+        ast::ObjectType::ObjectSchema => "ALTER SCHEMA",
+        _ => "ALTER TABLE",
+    }
+}
+
+impl Editor<'_> {
+    /// ALTER TABLE may name any kind of relation.
+    fn subject(&self, kind: ast::ObjectType, name: Name) -> Result<Object> {
+        match kind {
+            ast::ObjectType::ObjectTable => {
+                let object = self.find(name).ok_or_else(|| undefined_relation(name))?;
+                self.require_own(object.oid()).map(|()| object.clone())
+            }
+            _ => self.object(kind, name)?.ok_or_else(|| missing(kind, name)),
+        }
+    }
+
+    pub(super) fn rename(&mut self, rename: &ast::RenameStmt) -> Result<&'static str> {
+        let (kind, new) = (rename.rename_type(), &rename.newname);
+        let name = match (&rename.relation, &rename.object) {
+            (Some(relation), _) => Name::of(relation),
+            (_, Some(object)) => Name::from_parts(&object_name(object)?)?,
+            _ => Name::bare(&rename.subname),
+        };
+        match kind {
+            ast::ObjectType::ObjectDatabase => return Err(Error::unsupported("renaming a database")),
+            _ if self.is_absent(name, rename.missing_ok) => {}
+            ast::ObjectType::ObjectColumn => {
+                self.rename_column(self.own_table(required(&rename.relation)?)?, &rename.subname, new)?
+            }
+            ast::ObjectType::ObjectTabconstraint => {
+                let table = self.own_table(required(&rename.relation)?)?;
+                self.rename_part(constraint_oid(&table, &rename.subname)?, table, new)?;
+            }
+            _ => match &self.subject(kind, name)? {
+                Object::Table(table)
+                    if let Some(index) = table.indexes.iter().find(|index| index.name == name.name) =>
+                {
+                    self.rename_part(index.oid, Table::clone(table), new)?;
+                }
+                object => self.relocate(object.oid(), object.identity().1, new)?,
+            },
+        }
+        Ok(tag(kind))
+    }
+
+    pub(super) fn set_schema(&mut self, alter: &ast::AlterObjectSchemaStmt) -> Result<&'static str> {
+        let name = match &alter.relation {
+            Some(relation) => Name::of(relation),
+            None => Name::from_parts(&object_name(required(&alter.object)?)?)?,
+        };
+        if !self.is_absent(name, alter.missing_ok) {
+            let (object, schema) =
+                (self.subject(alter.object_type(), name)?, self.catalog.schema_oid(&alter.newschema)?);
+            if schema == object.identity().1 {
+                return Ok(tag(alter.object_type()));
+            }
+            for sequence in self.owned_sequences(object.oid(), None) {
+                self.relocate(sequence.oid, schema, &sequence.name)?;
+            }
+            self.relocate(object.oid(), schema, object.identity().2)?;
+        }
+        Ok(tag(alter.object_type()))
+    }
+
+    /// Gives an object another name or schema.
+    fn relocate(&mut self, oid: Oid, schema: Oid, name: &str) -> Result<()> {
+        self.is_free(schema, name, false)?;
+        let mut object = self.catalog.get(oid).expect("the caller found it").clone();
+        let is_renamed_table = matches!(&object, Object::Table(table) if table.name != name);
+        match &mut object {
+            Object::Role(_) | Object::Database(_) => return Err(Error::unsupported("renaming this")),
+            Object::Schema(own) => Rc::make_mut(own).name = check_schema_name(name).map(|()| name.into())?,
+            Object::Table(table) => {
+                let mut moving = table.indexes.iter().filter(|_| schema != table.schema);
+                moving.try_for_each(|index| self.is_free(schema, &index.name, false).map(drop))?;
+                let table = Rc::make_mut(table);
+                (table.schema, table.name) = (schema, name.into());
+            }
+            Object::View(view) => {
+                (Rc::make_mut(view).schema, Rc::make_mut(view).name) = (schema, name.into())
+            }
+            Object::Sequence(own) => {
+                (Rc::make_mut(own).schema, Rc::make_mut(own).name) = (schema, name.into())
+            }
+            Object::Enum(own) => (Rc::make_mut(own).schema, Rc::make_mut(own).name) = (schema, name.into()),
+        }
+        self.catalog.put(object.clone());
+        let self_named =
+            |why: Error| Error::unsupported("renaming a table that names itself").with_detail(&why.message);
+        if is_renamed_table {
+            self.binder().check_stored(&object).map(drop).map_err(self_named)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn rename_part(&mut self, oid: Oid, mut table: Table, new: &str) -> Result<()> {
+        check_constraint_is_new(&table, new)?;
+        for index in table.indexes.iter_mut().filter(|index| index.oid == oid) {
+            self.is_free(table.schema, new, false)?;
+            index.name = new.into();
+        }
+        table.checks.iter_mut().filter(|check| check.oid == oid).for_each(|check| check.name = new.into());
+        table.checks.sort_by(|left, right| left.name.cmp(&right.name));
+        table.foreign_keys.iter_mut().filter(|key| key.oid == oid).for_each(|key| key.name = new.into());
+        self.catalog.put(table);
+        Ok(())
+    }
+
+    fn rename_column(&mut self, mut table: Table, old: &str, new: &str) -> Result<()> {
+        let place = table.place_of(old)?;
+        check_column_is_new(&table, new)?;
+        table.columns[place].name = new.into();
+        for text in table.expressions_mut() {
+            *text = rename_column(text, old, new)?;
+        }
+        self.catalog.put(table);
+        Ok(())
+    }
+}

@@ -1,0 +1,233 @@
+//! CREATE TABLE, and the definitions of columns.
+
+use catalog::{Column, ColumnState, Generated, Index, IndexKey, IndexKind, Table};
+use parser::{Name, Syntax, ast, node, refuse, required, strings, syntax_error, unpack, unsupported};
+use planner::bind::check_collation;
+use planner::plan::Program;
+use transaction::Transaction;
+use types::{Category, Error, NO_MODIFIER, Result, Type, Value, code};
+
+use super::{Editor, check_storage_options, task};
+use crate::client::Completion;
+use crate::context::Context;
+use crate::failure::Outcome;
+
+const MOST_COLUMNS: usize = 1600;
+
+impl Editor<'_> {
+    pub(super) fn create_table(&mut self, create: &ast::CreateStmt) -> Result<&'static str> {
+        refuse([
+            (create.partspec.is_some() || create.partbound.is_some(), "partitioning"),
+            (!create.inh_relations.is_empty(), "inheritance"),
+            (create.of_typename.is_some(), "a typed table"),
+            (create.oncommit() > ast::OnCommitAction::OncommitNoop, "ON COMMIT"),
+            (!create.tablespacename.is_empty(), "a tablespace"),
+        ])?;
+        check_storage_options(&create.options)?;
+        let Some(mut table) = self.new_table(required(&create.relation)?, create.if_not_exists)? else {
+            return Ok("CREATE TABLE");
+        };
+        let mut constraints = Vec::new();
+        for element in &create.table_elts {
+            match required(&element.node)? {
+                Syntax::ColumnDef(definition) => constraints.extend(self.add_column(&mut table, definition)?),
+                Syntax::Constraint(constraint) => constraints.push(ast::Constraint::clone(constraint)),
+                other => return Err(unsupported(other)),
+            }
+        }
+        // A foreign key may refer to a key that is written after it.
+        let turn = |constraint: &ast::Constraint| match constraint.contype() {
+            ast::ConstrType::ConstrPrimary => 0,
+            ast::ConstrType::ConstrForeign => 2,
+            _ => 1,
+        };
+        constraints.sort_by_key(turn);
+        if constraints.first().is_none_or(|first| turn(first) != 0) {
+            self.key_by_row_id(&mut table);
+        }
+        constraints.iter().try_for_each(|constraint| self.add_constraint(&mut table, constraint, true))?;
+        // There are no rows to see to.
+        self.tasks.clear();
+        self.catalog.put(table);
+        Ok("CREATE TABLE")
+    }
+
+    fn new_table(&mut self, relation: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Table>> {
+        let schema = self.place_for(relation, if_not_exists)?;
+        Ok(schema.map(|schema| Table {
+            oid: self.catalog.allocate_oid(),
+            schema,
+            name: relation.relname.clone(),
+            ..Table::default()
+        }))
+    }
+
+    /// Makes a hidden column the key under which the table's rows are stored.
+    pub(super) fn key_by_row_id(&mut self, table: &mut Table) {
+        let place =
+            table.columns.iter().position(|column| column.state == ColumnState::RowId).unwrap_or_else(|| {
+                table
+                    .columns
+                    .push(Column { state: ColumnState::RowId, ..Column::new("", Type::UUID, NO_MODIFIER) });
+                table.columns.len() - 1
+            });
+        let index = self.new_index("row id".into(), IndexKind::RowId, vec![IndexKey::column(place)]);
+        table.indexes.splice(..table.indexes.len().min(1), [index]);
+    }
+
+    pub(super) fn new_index(&mut self, name: String, kind: IndexKind, keys: Vec<IndexKey>) -> Index {
+        let (oid, included) = (self.catalog.allocate_oid(), Vec::new());
+        Index {
+            oid,
+            storage: oid,
+            name,
+            kind,
+            keys,
+            included,
+            predicate: None,
+            nulls_distinct: true,
+            ready: true,
+            comment: None,
+        }
+    }
+
+    /// Returns the column's keys and checks, as if they had been written for the table.
+    pub(super) fn add_column(
+        &mut self,
+        table: &mut Table,
+        definition: &ast::ColumnDef,
+    ) -> Result<Vec<ast::Constraint>> {
+        use ast::ConstrType::*;
+        definition.coll_clause.iter().try_for_each(|collate| check_collation(&collate.collname))?;
+        let written = required(&definition.type_name)?;
+        let serial = serial_type(written)?;
+        let (ty, modifier) =
+            serial.map_or_else(|| self.binder().type_name(written), |ty| Ok((ty, NO_MODIFIER)))?;
+        let place = push_column(table, Column::new(&definition.colname, ty, modifier))?;
+        if serial.is_some() {
+            self.number_from_sequence(table, place, Generated::No, &[])?;
+        }
+        let mut constraints = Vec::<ast::Constraint>::new();
+        for constraint in &definition.constraints {
+            let (constraint, column) = (unpack!(constraint, Constraint)?, &mut table.columns[place]);
+            let own_name = vec![node(Syntax::String(ast::String { sval: column.name.clone() }))];
+            match (constraint.contype(), constraints.last_mut()) {
+                (ConstrDefault | ConstrGenerated | ConstrIdentity, _) if column.default.is_some() => {
+                    return Err(syntax_error(format!(
+                        "multiple default values specified for column \"{}\"",
+                        column.name
+                    )));
+                }
+                (ConstrNull | ConstrAttrNotDeferrable | ConstrAttrImmediate, _) => {}
+                (ConstrNotnull, _) => column.not_null = true,
+                (ConstrDefault, _) => {
+                    column.default =
+                        Some(self.store_expression(required(&constraint.raw_expr)?, table.schema)?)
+                }
+                (ConstrGenerated, _) => {
+                    refuse([(constraint.generated_kind != "s", "a virtual generated column")])?;
+                    (column.default, column.generated) = (
+                        Some(self.store_expression(required(&constraint.raw_expr)?, table.schema)?),
+                        Generated::Stored,
+                    );
+                }
+                (ConstrIdentity, _) => {
+                    self.number_from_sequence(table, place, identity_kind(constraint), &constraint.options)?
+                }
+                (ConstrCheck | ConstrPrimary | ConstrUnique, _) => {
+                    constraints.push(ast::Constraint { keys: own_name, ..*constraint.clone() })
+                }
+                (ConstrForeign, _) => {
+                    constraints.push(ast::Constraint { fk_attrs: own_name, ..*constraint.clone() })
+                }
+                (ConstrAttrDeferrable, Some(last)) => last.deferrable = true,
+                (ConstrAttrDeferred, Some(last)) => (last.deferrable, last.initdeferred) = (true, true),
+                (other, _) => return Err(unsupported(&other)),
+            }
+        }
+        Ok(constraints)
+    }
+}
+
+pub fn identity_kind(constraint: &ast::Constraint) -> Generated {
+    if constraint.generated_when == "a" { Generated::IdentityAlways } else { Generated::IdentityByDefault }
+}
+
+fn serial_type(written: &ast::TypeName) -> Result<Option<Type>> {
+    Ok(match Name::from_nodes(&written.names)?.name {
+        _ if !written.array_bounds.is_empty() => None,
+        "smallserial" | "serial2" => Some(Type::INT2),
+        "serial" | "serial4" => Some(Type::INT4),
+        "bigserial" | "serial8" => Some(Type::INT8),
+        _ => None,
+    })
+}
+
+pub fn check_column_type(name: &str, ty: Type) -> Result<()> {
+    if matches!(ty.category(), Category::Pseudo | Category::Unknown) {
+        return Err(Error::new(
+            code::INVALID_TABLE_DEFINITION,
+            format!("column \"{name}\" has pseudo-type {ty}"),
+        ));
+    }
+    Ok(())
+}
+
+pub fn check_column_is_new(table: &Table, name: &str) -> Result<()> {
+    let message = || format!("column \"{name}\" of relation \"{}\" already exists", table.name);
+    if table.place_of(name).is_ok() { Err(Error::new(code::DUPLICATE_COLUMN, message())) } else { Ok(()) }
+}
+
+fn push_column(table: &mut Table, column: Column) -> Result<usize> {
+    check_column_is_new(table, &column.name)?;
+    check_column_type(&column.name, column.ty)?;
+    if table.columns.len() >= MOST_COLUMNS {
+        return Err(Error::new(
+            code::TOO_MANY_COLUMNS,
+            format!("tables can have at most {MOST_COLUMNS} columns"),
+        ));
+    }
+    table.columns.push(column);
+    Ok(table.columns.len() - 1)
+}
+
+pub async fn create_table_as(
+    context: &Context,
+    transaction: &Transaction,
+    create: &ast::CreateTableAsStmt,
+    query: &Program,
+    parameters: &[Value],
+) -> Outcome<Completion> {
+    let into = required(&create.into)?;
+    refuse([
+        (create.objtype() != ast::ObjectType::ObjectTable, "a materialized view"),
+        (into.on_commit() > ast::OnCommitAction::OncommitNoop, "ON COMMIT"),
+        (query.writes, "CREATE TABLE AS a query that writes or locks"),
+    ])?;
+    check_storage_options(&into.options)?;
+    context.check_writable("CREATE TABLE AS")?;
+    let without_rows = Completion { tag: "CREATE TABLE AS", rows: None };
+    let mut editor = Editor::new(context, transaction);
+    let Some(mut table) = editor.new_table(required(&into.rel)?, create.if_not_exists)? else {
+        return Ok(without_rows);
+    };
+    let mut names = strings(&into.col_names)?.into_iter();
+    for column in query.columns.as_deref().unwrap_or_default() {
+        push_column(
+            &mut table,
+            Column::new(names.next().unwrap_or(&column.name), column.ty, column.modifier),
+        )?;
+    }
+    if names.next().is_some() {
+        return Err(syntax_error("too many column names were specified").into());
+    }
+    editor.key_by_row_id(&mut table);
+    let oid = table.oid;
+    editor.catalog.put(table);
+    editor.publish().await?;
+    if into.skip_data {
+        return Ok(without_rows);
+    }
+    let rows = task::copy_rows(context, transaction, query, parameters, oid).await?;
+    Ok(Completion { tag: "SELECT", rows: Some(rows) })
+}

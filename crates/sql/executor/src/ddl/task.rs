@@ -1,0 +1,297 @@
+//! What a change of schema has to do to the rows that are already there.
+//!
+//! An online task scans the table in the order of its primary key, with a new snapshot for each batch.
+//!
+//! Invariant: every row is either met by the scan or dealt with by a writer. A writer deals with a row
+//! whose indexed or constrained values it changes, and with one whose primary key it changes, because
+//! that may carry the row from ahead of the scan to behind it.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Object, Oid, Table, Validity};
+use planner::bind::Binder;
+use planner::expression::Expr;
+use planner::optimize;
+use planner::plan::{Layout, Node, Plan, Program};
+use protocol::row::Columns;
+use protocol::{HashSet, KeyRange, TableId};
+use transaction::{Reading, Transaction};
+use types::{Error, Value, code};
+
+use super::Editor;
+use crate::context::{Context, Side};
+use crate::execute::{
+    Change, Changes, Execution, TableReader, complete_row, pace, unique_violation, verify, write_rows,
+};
+use crate::failure::{Failure, Outcome};
+
+const BATCH_ROWS: usize = 8192;
+
+pub enum Task {
+    /// Give every row its entry in a new index.
+    Fill {
+        table: Oid,
+        index: Oid,
+    },
+    /// See that every row satisfies a CHECK or a foreign key.
+    Validate {
+        table: Oid,
+        constraint: Oid,
+        /// If it fails, the constraint goes.
+        is_new: bool,
+    },
+    NotNull {
+        table: Oid,
+        column: usize,
+    },
+    /// Copy every row from where it was, computing each column from the old row.
+    Rewrite {
+        old: Rc<Layout>,
+        values: Vec<Expr>,
+    },
+}
+
+fn layout_of(context: &Context, table: Oid) -> types::Result<Rc<Layout>> {
+    let catalog = context.catalog();
+    Binder::new(context, &catalog).layout(catalog.table(table))
+}
+
+/// Says of an index or a constraint that it covers the old rows too.
+pub fn mark_done(table: &mut Table, oid: Oid) {
+    table.indexes.iter_mut().for_each(|index| index.ready |= index.oid == oid);
+    table.checks.iter_mut().for_each(|check| check.validated |= check.oid == oid);
+    table.foreign_keys.iter_mut().filter(|key| key.oid == oid).for_each(|key| key.validity = Validity::Valid);
+}
+
+/// Frees the writers of a table from checking the rows that they move, after a validation has failed.
+fn stop_validating(table: &mut Table, oid: Oid) {
+    let keys = table.foreign_keys.iter_mut().filter(|key| key.oid == oid && key.validity != Validity::Valid);
+    keys.for_each(|key| key.validity = Validity::NotValid);
+}
+
+/// What the finished batches of an online task rely on. If it changes, the scan starts over.
+#[derive(PartialEq)]
+struct Premise {
+    /// A rewrite of the table gives the rows new storage, and perhaps new keys.
+    storage: Oid,
+    /// Of a foreign key. Between two spells of validation, a row may have moved unchecked.
+    validity: Option<Validity>,
+}
+
+/// How far an online task has got.
+struct Progress {
+    premise: Premise,
+    unscanned: Vec<KeyRange>,
+}
+
+impl Task {
+    fn table(&self) -> Oid {
+        match self {
+            Task::Fill { table, .. } | Task::Validate { table, .. } | Task::NotNull { table, .. } => *table,
+            Task::Rewrite { old, .. } => old.table.oid,
+        }
+    }
+
+    /// Within the transaction that made the change, which fails if the table is written meanwhile.
+    pub(super) async fn run(self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+        if let Task::Rewrite { old, values } = self {
+            let mut program = Program::internal(Plan::scan(old.clone(), 0), values, old.width());
+            optimize::program(&mut program);
+            if let Node::Scan(scan) = &mut program.plan.node {
+                scan.reading = Reading::Required(Columns::ALL);
+            }
+            return copy_rows(context, transaction, &program, &[], old.table.oid).await.map(drop);
+        }
+        let layout = layout_of(context, self.table())?;
+        let mut reader = TableReader::new(&layout, Reading::Required(Columns::ALL));
+        while let Some(rows) = reader.next(transaction, &layout).await? {
+            self.batch(context, transaction, &layout, &rows).await?;
+        }
+        Ok(())
+    }
+
+    /// After the change has committed, a transaction for each batch. These need not require the rows
+    /// to stay unchanged: a writer checks its own rows, and deletes the entry that it makes wrong.
+    pub async fn run_online(&self, context: &Context) -> Outcome<()> {
+        let mut progress = None;
+        loop {
+            let batch =
+                async |transaction: &Transaction| self.advance(context, transaction, progress.as_ref()).await;
+            let advanced = context.services.patiently(batch).await?;
+            if advanced.unscanned.is_empty() {
+                return Ok(());
+            }
+            progress = Some(advanced);
+        }
+    }
+
+    /// Does the next batch, under the schema of its own snapshot: other changes go on meanwhile.
+    async fn advance(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        so_far: Option<&Progress>,
+    ) -> Outcome<Progress> {
+        let catalog = context.services.catalog(transaction, context.database).await?;
+        let premise = self.premise(&catalog).ok_or_else(|| {
+            let message = "another session dropped this index or constraint, or gave up validating it";
+            Error::new(code::SERIALIZATION_FAILURE, message)
+        })?;
+        context.state.borrow_mut().catalog = catalog;
+        let layout = layout_of(context, self.table())?;
+        let mut reader = TableReader::new(&layout, Reading::Untracked);
+        if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
+            reader.position().clone_from(&so_far.unscanned);
+        }
+        let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
+        self.batch(context, transaction, &layout, &rows).await?;
+        Ok(Progress { premise, unscanned: std::mem::take(reader.position()) })
+    }
+
+    /// `None` if writers no longer do their part of this task.
+    fn premise(&self, catalog: &Catalog) -> Option<Premise> {
+        let (Task::Fill { index: oid, .. } | Task::Validate { constraint: oid, .. }) = *self else {
+            unreachable!("only indexes and constraints are built online");
+        };
+        let Some(Object::Table(table)) = catalog.get(self.table()) else { return None };
+        let validity = table.foreign_keys.iter().find(|key| key.oid == oid).map(|key| key.validity);
+        let is_upheld = table.indexes.iter().any(|index| index.oid == oid)
+            || table.checks.iter().any(|check| check.oid == oid)
+            || validity.is_some_and(|validity| validity != Validity::NotValid);
+        is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity })
+    }
+
+    /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
+    pub async fn conclude(&self, context: &Context, done: Outcome<()>) -> Outcome<()> {
+        let (Task::Fill { index: oid, .. } | Task::Validate { constraint: oid, .. }) = *self else {
+            return done;
+        };
+        let succeeded = done.is_ok();
+        let concluded = context.services.patiently(async |transaction| {
+            context.state.borrow_mut().catalog =
+                context.services.catalog(transaction, context.database).await?;
+            let mut editor = Editor::new(context, transaction);
+            let Some(Object::Table(table)) = editor.catalog.get(self.table()) else { return Ok(()) };
+            let mut table = Table::clone(table);
+            if succeeded {
+                mark_done(&mut table, oid);
+            } else if matches!(self, Task::Validate { is_new: false, .. }) {
+                stop_validating(&mut table, oid);
+            } else {
+                super::drop::remove_part(&mut table, oid);
+            }
+            editor.catalog.put(table);
+            editor.publish().await
+        });
+        let concluded = concluded.await;
+        context.services.untidy.raise();
+        // The first transaction has committed, so the statement must not be run again.
+        done.and(concluded).map_err(|failure| Failure::Sql(failure.into_error(context)))
+    }
+
+    async fn batch(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        layout: &Layout,
+        rows: &[Vec<Value>],
+    ) -> Outcome<()> {
+        let table = &layout.table;
+        pace(rows.len());
+        match *self {
+            Task::Fill { index, .. } => {
+                let index = table
+                    .indexes
+                    .iter()
+                    .position(|known| known.oid == index)
+                    .expect("it has just been added");
+                fill(context, transaction, layout, index, rows).await?;
+            }
+            Task::Validate { constraint, .. } => {
+                for key in table.foreign_keys.iter().filter(|key| key.oid == constraint) {
+                    let keys =
+                        rows.iter().map(|row| key.columns.iter().map(|&place| row[place].clone()).collect());
+                    verify(context, transaction, table, key, Side::Child, keys.collect()).await?;
+                }
+                for (check, test) in
+                    table.checks.iter().zip(&layout.checks).filter(|(check, _)| check.oid == constraint)
+                {
+                    for row in rows {
+                        if test.compute(row, context)? == Value::Bool(false) {
+                            let message = format!(
+                                "check constraint \"{}\" of relation \"{}\" is violated by some row",
+                                check.name, table.name
+                            );
+                            return Err(Error::new(code::CHECK_VIOLATION, message).into());
+                        }
+                    }
+                }
+            }
+            Task::NotNull { column, .. } if rows.iter().any(|row| row[column].is_null()) => {
+                let message = format!(
+                    "column \"{}\" of relation \"{}\" contains null values",
+                    table.columns[column].name, table.name
+                );
+                return Err(Error::new(code::NOT_NULL_VIOLATION, message).into());
+            }
+            Task::NotNull { .. } | Task::Rewrite { .. } => {}
+        }
+        Ok(())
+    }
+}
+
+async fn fill(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    index: usize,
+    rows: &[Vec<Value>],
+) -> Outcome<()> {
+    let (mut scratch, mut entries) = (Vec::new(), Vec::new());
+    for row in rows {
+        let stored = Layout::encode_entry(&layout.row_key(row, &mut scratch));
+        entries.extend(layout.entry(index, row, context, &mut scratch)?.map(|entry| (entry, stored, row)));
+    }
+    let unique = || entries.iter().filter(|(entry, ..)| entry.unique);
+    let keys: Vec<_> = unique().map(|(entry, ..)| entry.key.clone()).collect();
+    let mut seen = HashSet::default();
+    for ((entry, own, row), found) in unique().zip(transaction.get(&keys, Columns::ALL).await?) {
+        if found.is_some_and(|found| found != *own) || !seen.insert(&entry.key) {
+            let mut error = unique_violation(layout, index, row, context);
+            error.message = format!("could not create unique index \"{}\"", layout.table.indexes[index].name);
+            error.detail =
+                error.detail.take().map(|detail| detail.replace("already exists", "is duplicated"));
+            return Err(error.into());
+        }
+    }
+    transaction.guard_schema(TableId(layout.table.oid));
+    Ok(entries.into_iter().try_for_each(|(entry, stored, _)| transaction.put(entry.key, stored))?)
+}
+
+/// Writes a query's rows into an empty table. If they are a column short, that is the row id.
+pub(super) async fn copy_rows(
+    context: &Context,
+    transaction: &Transaction,
+    query: &Program,
+    parameters: &[Value],
+    table: Oid,
+) -> Outcome<u64> {
+    let execution = Execution::new(context, transaction, query, parameters);
+    let (mut cursor, mut count) = (execution.start(), 0);
+    let mut changes = Changes { layout: layout_of(context, table)?, rows: Vec::new() };
+    loop {
+        changes.rows.clear();
+        while changes.rows.len() < BATCH_ROWS && cursor.next().await? {
+            let mut row = Vec::new();
+            execution.output(&mut row).await?;
+            row.resize_with(changes.layout.width(), || context.services.row_id());
+            complete_row(&changes.layout, &mut row, context)?;
+            changes.rows.push(Change::Row { old: None, new: Some(row) });
+        }
+        if changes.rows.is_empty() {
+            return Ok(count);
+        }
+        count += changes.rows.len() as u64;
+        write_rows(context, transaction, &changes, None).await?;
+    }
+}

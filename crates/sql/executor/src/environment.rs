@@ -1,0 +1,73 @@
+//! What the layers below may ask of a session: functions and casts through [`Environment`], and the
+//! binder through [`BindContext`].
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Object, Oid, Privileges};
+use planner::bind::BindContext;
+use types::{Enumeration, Environment, Result, TimeZone, Type, Value};
+
+use crate::context::Context;
+use crate::system::Sight;
+
+impl Environment for Context {
+    fn transaction_time(&self) -> i64 {
+        self.transaction_time.get()
+    }
+
+    fn statement_time(&self) -> i64 {
+        self.statement_time.get()
+    }
+
+    fn clock_time(&self) -> i64 {
+        self.services.host.now_micros()
+    }
+
+    fn time_zone(&self) -> TimeZone {
+        self.settings().time_zone.clone()
+    }
+
+    fn has_iso_intervals(&self) -> bool {
+        self.settings().has_iso_intervals
+    }
+
+    fn random(&self) -> u64 {
+        self.services.host.random()
+    }
+
+    fn enumeration(&self, ty: Type) -> Option<Rc<Enumeration>> {
+        let catalog = self.catalog();
+        let Object::Enum(found) = catalog.get(ty.enumeration_id()?)? else { return None };
+        Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels.clone() }))
+    }
+
+    fn object_name(&self, ty: Type, oid: u32) -> Option<String> {
+        Sight::of(self).object_name(ty, oid)
+    }
+
+    fn object_oid(&self, ty: Type, name: &str) -> Result<u32> {
+        Sight::of(self).object_oid(ty, name)
+    }
+
+    fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
+        Sight::of(self).inquire(function, arguments)
+    }
+}
+
+impl BindContext for Context {
+    fn catalog(&self) -> Rc<Catalog> {
+        Context::catalog(self)
+    }
+
+    fn search_path(&self) -> Rc<[String]> {
+        self.settings().search_path()
+    }
+
+    fn role(&self) -> Oid {
+        Context::role(self)
+    }
+
+    fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
+        Context::require(self, catalog, role, wanted, object)
+    }
+}

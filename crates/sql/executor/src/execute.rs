@@ -1,0 +1,285 @@
+//! The executor.
+//!
+//! Each operator is an async function that leaves a row in the frame and calls `emit`, which
+//! suspends it until its consumer asks for the next. So operators read as plain loops, stream, and
+//! cost one allocation each rather than one for each row.
+//!
+//! Invariant: a statement reads the database as it was when the statement began. Its writes are
+//! gathered, and reach the transaction only in [`Execution::finish`].
+
+mod apply;
+mod effect;
+mod foreign;
+mod group;
+mod join;
+mod lock;
+mod memory;
+mod operators;
+mod reader;
+mod rescan;
+mod scan;
+mod sequence;
+mod sort;
+mod subquery;
+mod window;
+mod write;
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use futures_util::future::LocalBoxFuture;
+use planner::expression::{Answers, Expr, Slot};
+use planner::plan::{JoinMethod, Node, Plan, Program, Scan};
+use protocol::{HashMap, HashSet, Key};
+use transaction::Transaction;
+use types::Value;
+
+pub use apply::{Change, Changes, apply, complete_row, unique_violation, write as write_rows};
+pub use effect::parse_snapshot;
+pub use foreign::{check_deferred, verify};
+pub use memory::Reservation;
+pub use reader::TableReader;
+
+use crate::context::Context;
+use crate::failure::Outcome;
+
+/// What the governor is told that a row costs, apart from its expressions.
+const UNITS_PER_ROW: usize = 16;
+
+pub type Lookout<'a> = &'a dyn Fn(&[Value]);
+
+/// One run of one statement.
+pub struct Execution<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    program: &'a Program,
+    parameters: &'a [Value],
+    /// Never borrowed across an await.
+    frame: RefCell<Vec<Value>>,
+    /// Tells a consumer that the operator it has just polled is suspended with a row, not waiting.
+    emitted: Cell<bool>,
+    memory_bytes: Cell<usize>,
+    answers: Answers,
+    ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
+    /// Computed once, since tools read them again for each row of another.
+    system_rows: RefCell<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
+    generations: Cell<i64>,
+    rescans: RefCell<HashMap<*const Scan, rescan::Rescan>>,
+    changes: RefCell<Vec<Changes>>,
+    /// The keys of rows that the statement has changed, where it could meet one again.
+    changed: RefCell<HashSet<Key>>,
+    lock_tally: crate::services::advisory::Tally,
+    /// Is shown the first row that any scan finds.
+    pub lookout: Option<Lookout<'a>>,
+    has_found_a_row: Cell<bool>,
+    /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
+    pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
+}
+
+/// A running operator.
+pub struct Cursor<'a> {
+    operator: Option<LocalBoxFuture<'a, Outcome<()>>>,
+    emitted: &'a Cell<bool>,
+}
+
+impl Cursor<'_> {
+    /// Whether there is another row, which is then in the frame.
+    #[inline]
+    #[expect(clippy::should_implement_trait, reason = "it is asynchronous, which `Iterator` cannot be")]
+    pub fn next(&mut self) -> impl Future<Output = Outcome<bool>> {
+        poll_fn(|task| {
+            let Some(operator) = &mut self.operator else { return Poll::Ready(Ok(false)) };
+            match operator.as_mut().poll(task) {
+                Poll::Ready(ended) => {
+                    self.operator = None;
+                    Poll::Ready(ended.map(|()| false))
+                }
+                Poll::Pending if self.emitted.replace(false) => Poll::Ready(Ok(true)),
+                Poll::Pending => Poll::Pending,
+            }
+        })
+    }
+}
+
+impl<'a> Execution<'a> {
+    pub fn new(
+        context: &'a Context,
+        transaction: &'a Transaction,
+        program: &'a Program,
+        parameters: &'a [Value],
+    ) -> Self {
+        Execution {
+            context,
+            transaction,
+            program,
+            parameters,
+            frame: RefCell::new(vec![Value::Null; program.slot_names.len()]),
+            emitted: Cell::new(false),
+            memory_bytes: Cell::new(0),
+            answers: RefCell::default(),
+            ctes: RefCell::default(),
+            system_rows: RefCell::default(),
+            generations: Cell::new(0),
+            rescans: RefCell::default(),
+            changes: RefCell::default(),
+            changed: RefCell::default(),
+            lock_tally: RefCell::default(),
+            lookout: None,
+            has_found_a_row: Cell::new(false),
+            counts: None,
+        }
+    }
+
+    pub fn start(&self) -> Cursor<'_> {
+        self.open(&self.program.plan)
+    }
+
+    /// The statement's outputs for the row that [`Self::start`]'s cursor is at.
+    pub async fn output(&self, row: &mut Vec<Value>) -> Outcome<()> {
+        self.evaluate_all(&self.program.outputs, row).await
+    }
+
+    /// Makes the statement's writes, once all its rows have been taken.
+    pub async fn finish(&self) -> Outcome<()> {
+        for cte in (0..self.program.ctes.len()).filter(|&cte| self.program.ctes[cte].writes) {
+            Box::pin(self.cte_rows(cte)).await?;
+        }
+        let changes = self.changes.take();
+        if !changes.is_empty() {
+            Box::pin(apply(
+                self.context,
+                self.transaction,
+                changes,
+                self.program.writes.then(|| self.lock_wait()),
+            ))
+            .await?;
+        }
+        self.context.locks.settle(&self.lock_tally);
+        Ok(())
+    }
+
+    /// Runs the statement to its end, and returns its outputs.
+    pub async fn collect(&self) -> Outcome<Vec<Vec<Value>>> {
+        let rows = self.collect_rows(&self.program.plan, &self.program.outputs).await?;
+        self.finish().await?;
+        Ok(rows)
+    }
+
+    async fn collect_rows(&self, plan: &Plan, outputs: &[Expr]) -> Outcome<Vec<Vec<Value>>> {
+        let (mut cursor, mut rows, mut memory) = (self.open(plan), Vec::new(), self.reservation());
+        while cursor.next().await? {
+            let mut row = Vec::new();
+            self.evaluate_all(outputs, &mut row).await?;
+            memory.add_row(&row)?;
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    fn open<'b>(&'b self, plan: &'b Plan) -> Cursor<'b> {
+        pace(1);
+        let input = || &plan.inputs[0];
+        let operator: LocalBoxFuture<'b, Outcome<()>> = match &plan.node {
+            Node::Unit => Box::pin(async {
+                self.emit().await;
+                Ok(())
+            }),
+            Node::Values { rows, slots } => Box::pin(self.values(rows, slots)),
+            Node::Scan(scan) if scan.repeats => Box::pin(self.rescan(scan)),
+            Node::Scan(scan) => Box::pin(self.scan(scan)),
+            Node::System { table, first } => Box::pin(self.system(table, *first)),
+            Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),
+            Node::With { cte, generation, .. } => Box::pin(self.with(*cte, *generation, input())),
+            Node::CteScan { cte, slots, .. } => Box::pin(self.cte_scan(*cte, slots)),
+            Node::Recursive { work, generation, distinct, union } => {
+                Box::pin(self.recursive(*work, *generation, *distinct, union, &plan.inputs))
+            }
+            Node::Filter(conjuncts) => Box::pin(self.filter(conjuncts, input())),
+            Node::Project(values) => Box::pin(self.project(values, input())),
+            Node::Join(join) => match &join.method {
+                JoinMethod::Loop => Box::pin(self.loop_join(join, &plan.inputs)),
+                JoinMethod::Hash { left, right } => {
+                    Box::pin(self.hash_join(join, [left, right], &plan.inputs))
+                }
+                JoinMethod::Lookup => Box::pin(self.lookup_join(join, &plan.inputs)),
+            },
+            Node::Aggregate { keys, calls } => Box::pin(self.aggregate(keys, calls, input())),
+            Node::Window(window) => Box::pin(self.window(window, input())),
+            Node::Sort { keys, keep } => Box::pin(self.sort(keys, keep, input())),
+            Node::Distinct(keys) => Box::pin(self.distinct(keys, input())),
+            Node::Limit(limit) => Box::pin(self.limit(limit, input())),
+            Node::Append(union) => Box::pin(self.append(union, &plan.inputs)),
+            Node::Compare { keep_matches, all, union } => {
+                Box::pin(self.compare(*keep_matches, *all, union, &plan.inputs))
+            }
+            Node::Lock(lock) => Box::pin(self.lock(lock, input())),
+            Node::Write(write) => self.write(write, input()),
+        };
+        let cursor = Cursor { operator: Some(operator), emitted: &self.emitted };
+        let Some(counts) = &self.counts else { return cursor };
+        Cursor { operator: Some(Box::pin(self.count(cursor, plan, counts))), emitted: &self.emitted }
+    }
+
+    async fn count(
+        &self,
+        mut cursor: Cursor<'_>,
+        plan: &Plan,
+        counts: &RefCell<HashMap<*const Plan, (u64, u64)>>,
+    ) -> Outcome<()> {
+        counts.borrow_mut().entry(plan).or_default().0 += 1;
+        while cursor.next().await? {
+            counts.borrow_mut().entry(plan).or_default().1 += 1;
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    /// Hands the row in the frame to the consumer, and returns when it wants another.
+    #[inline]
+    fn emit(&self) -> impl Future<Output = ()> {
+        let mut taken = false;
+        poll_fn(move |_| {
+            if std::mem::replace(&mut taken, true) {
+                return Poll::Ready(());
+            }
+            self.emitted.set(true);
+            Poll::Pending
+        })
+    }
+
+    fn get(&self, slot: Slot) -> Value {
+        self.frame.borrow()[slot].clone()
+    }
+
+    fn set(&self, slot: Slot, value: Value) {
+        self.frame.borrow_mut()[slot] = value;
+    }
+
+    fn save(&self, slots: &[Slot], row: &mut Vec<Value>) {
+        governor::work(slots.len());
+        let frame = self.frame.borrow();
+        row.extend(slots.iter().map(|&slot| frame[slot].clone()));
+    }
+
+    fn restore(&self, slots: &[Slot], row: &[Value]) {
+        governor::work(slots.len());
+        let mut frame = self.frame.borrow_mut();
+        slots.iter().zip(row).for_each(|(&slot, value)| frame[slot].clone_from(value));
+    }
+
+    fn set_row(&self, first: Slot, row: &[Value]) {
+        self.frame.borrow_mut()[first..first + row.len()].clone_from_slice(row);
+    }
+
+    fn clear(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.set(slot, Value::Null));
+    }
+}
+
+/// Every loop over rows calls this. Other sessions may then run, and the statement may be stopped.
+#[inline]
+pub fn pace(rows: usize) {
+    governor::work(UNITS_PER_ROW * rows);
+}

@@ -1,0 +1,194 @@
+//! Makes a statement's changes: rows, index entries, uniqueness and foreign keys.
+//!
+//! Invariant: every write of a row goes through here, with all of its index entries. Old keys are
+//! removed before new ones are probed, so uniqueness is judged at the end of the statement.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use catalog::{IndexKind, KeySource};
+use planner::plan::{Entry, Layout};
+use protocol::row::Columns;
+use protocol::{HashSet, Key, TableId};
+use transaction::{Addition, LockMode, Reading, Transaction, Wait};
+use types::{Error, Result, Value, code};
+
+use super::{foreign, pace};
+use crate::context::Context;
+use crate::failure::{Outcome, show, with_values};
+
+/// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
+const MOST_QUEUED_FOR: usize = 64;
+
+pub struct Changes {
+    pub layout: Rc<Layout>,
+    pub rows: Vec<Change>,
+}
+
+pub enum Change {
+    Row { old: Option<Vec<Value>>, new: Option<Vec<Value>> },
+    Add { key: Key, additions: Vec<Addition> },
+}
+
+/// Computes a new row's generated columns, and tests it against NOT NULL and CHECK.
+pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Result<()> {
+    for (place, value) in &layout.generated {
+        row[*place] = value.compute(row, context)?;
+    }
+    let table = &layout.table;
+    let failing = |code, message: String| {
+        let values: Vec<_> =
+            table.visible().map(|(place, column)| show(&row[place], column.ty, context)).collect();
+        let error = Error::new(code, message).with_table(&table.name);
+        with_values(error, table, context, || format!("Failing row contains ({}).", values.join(", ")))
+    };
+    if let Some((column, _)) =
+        table.columns.iter().zip(&*row).find(|(column, value)| column.not_null && value.is_null())
+    {
+        let message = format!(
+            "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+            column.name, table.name
+        );
+        return Err(failing(code::NOT_NULL_VIOLATION, message).with_column(&column.name));
+    }
+    for (test, check) in layout.checks.iter().zip(&table.checks) {
+        if matches!(test.compute(row, context)?, Value::Bool(false)) {
+            let message = format!(
+                "new row for relation \"{}\" violates check constraint \"{}\"",
+                table.name, check.name
+            );
+            return Err(failing(code::CHECK_VIOLATION, message).with_constraint(&check.name));
+        }
+    }
+    Ok(())
+}
+
+/// With a `wait`, the caller must be ready to run the statement again.
+pub async fn apply(
+    context: &Context,
+    transaction: &Transaction,
+    changes: Vec<Changes>,
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    let mut related = Vec::new();
+    for changes in changes {
+        write(context, transaction, &changes, wait).await?;
+        if changes.layout.is_referenced || !changes.layout.table.foreign_keys.is_empty() {
+            related.push(changes);
+        }
+    }
+    if related.is_empty() { Ok(()) } else { Box::pin(foreign::enforce(context, transaction, related)).await }
+}
+
+/// A key that no row may have yet.
+struct Probe {
+    change: usize,
+    index: usize,
+}
+
+/// Writes rows and their index entries, but knows nothing of foreign keys.
+pub async fn write(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    let layout = &*changes.layout;
+    transaction.guard_schema(TableId(layout.table.oid));
+    let mut scratch = context.services.scratch.take();
+    let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
+    for (place, change) in changes.rows.iter().enumerate() {
+        pace(1);
+        let (old, new) = match change {
+            Change::Row { old, new } => (old.as_deref(), new.as_deref()),
+            Change::Add { key, additions } => {
+                transaction.add(key.clone(), additions)?;
+                continue;
+            }
+        };
+        let mut row_keys = [None, None];
+        for (index, definition) in layout.table.indexes.iter().enumerate() {
+            let mut entry = |row: Option<&[Value]>| {
+                row.map_or(Ok(None), |row| layout.entry(index, row, context, &mut scratch))
+            };
+            let (before, after) = (entry(old)?, entry(new)?);
+            if index == 0 {
+                row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
+            }
+            // A row with a new primary key may have slipped past the scan that fills the index.
+            let moves = before != after || !definition.ready && row_keys[0] != row_keys[1];
+            if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
+                && (definition.ready || Box::pin(is_own(transaction, &before, row_key)).await?)
+            {
+                transaction.delete(before.key)?;
+            }
+            let (Some(after), Some(new), Some(row_key)) = (after, new, &row_keys[1]) else { continue };
+            if moves && after.unique && definition.kind != IndexKind::RowId {
+                probes.push(Probe { change: place, index });
+                probed.push(after.key.clone());
+            }
+            if index == 0 {
+                puts.push((after.key, layout.encode(new, &mut scratch)));
+            } else if moves || row_keys[0] != row_keys[1] {
+                puts.push((after.key, Layout::encode_entry(row_key)));
+            }
+        }
+    }
+    context.services.scratch.set(scratch);
+    // Two people do pick the same name at once. Queueing for it gives the second 23505 rather than 40001.
+    // A primary key is nearly always generated, and not worth the message.
+    let chosen =
+        probes.iter().zip(&probed).filter(|(probe, _)| probe.index != 0 && probed.len() <= MOST_QUEUED_FOR);
+    let chosen: Vec<Key> = chosen.map(|(_, key)| key.clone()).collect();
+    let wait = wait.filter(|_| !chosen.is_empty());
+    wait.inspect(|_| transaction.claim_ahead(&chosen, LockMode::Write));
+    if !probed.is_empty() {
+        let (found, mut seen) = (transaction.get(&probed, Columns::NONE).await?, HashSet::default());
+        let mut is_taken =
+            |place: usize| found[place].is_some() || probed.len() > 1 && !seen.insert(&probed[place]);
+        if let Some(Probe { change, index }) =
+            (0..probed.len()).find(|&place| is_taken(place)).map(|place| &probes[place])
+            && let Change::Row { new: Some(row), .. } = &changes.rows[*change]
+        {
+            return Err(unique_violation(layout, *index, row, context).into());
+        }
+    }
+    if let Some(wait) = wait {
+        Box::pin(transaction.lock(&chosen, LockMode::Write, wait)).await?;
+    }
+    for (key, stored) in puts {
+        pace(1);
+        transaction.put(key, stored)?;
+    }
+    Ok(())
+}
+
+/// While a unique index is being filled, a row's key in it may be held by a duplicate of the row.
+/// An absent entry is deleted all the same, which conflicts with a filling that is about to add it.
+/// The duplicate's entry must stay until commit, or the filling could put this row's old value there.
+async fn is_own(transaction: &Transaction, entry: &Entry, row_key: &Key) -> Outcome<bool> {
+    if !entry.unique {
+        return Ok(true);
+    }
+    let reading = Reading::Required(Columns::ALL);
+    let stored = transaction.get(std::slice::from_ref(&entry.key), reading).await?.remove(0);
+    Ok(stored.is_none_or(|stored| stored == Layout::encode_entry(row_key)))
+}
+
+pub fn unique_violation(layout: &Layout, index: usize, row: &[Value], context: &Context) -> Error {
+    let (table, definition) = (&layout.table, &layout.table.indexes[index]);
+    let name = |source: &KeySource| match source {
+        KeySource::Column(place) => types::quote_identifier(&table.columns[*place].name),
+        KeySource::Expression(text) => text.clone(),
+    };
+    let names: Vec<_> = definition.keys.iter().map(|key| name(&key.source)).collect();
+    let keys = layout.indexes[index].keys.iter();
+    let values: Vec<_> =
+        keys.map(|key| show(&key.compute(row, context).unwrap_or_default(), key.ty, context)).collect();
+    let message = format!("duplicate key value violates unique constraint \"{}\"", definition.name);
+    let error =
+        Error::new(code::UNIQUE_VIOLATION, message).with_table(&table.name).with_constraint(&definition.name);
+    with_values(error, table, context, || {
+        format!("Key ({})=({}) already exists.", names.join(", "), values.join(", "))
+    })
+}

@@ -1,0 +1,82 @@
+//! The functions that need the transaction or have to wait.
+
+use std::time::Duration;
+
+use planner::expression::{AdvisoryRequest, Effect};
+use protocol::Epoch;
+use types::{Error, Result, Value, code};
+
+use super::Execution;
+use crate::failure::Outcome;
+use crate::services::advisory;
+
+/// The ids that PostgreSQL reserves for the rows that a cluster starts with, and for frozen rows.
+const ALWAYS_COMMITTED: [u64; 2] = [1, 2];
+
+impl Execution<'_> {
+    pub(super) async fn effect(&self, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
+        if arguments.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let (context, services) = (self.context, &self.context.services);
+        context.check_effect()?;
+        Ok(match effect {
+            Effect::NextValue
+            | Effect::CurrentValue
+            | Effect::LastValue
+            | Effect::SetValue
+            | Effect::SequenceState => {
+                super::sequence::call(context, self.transaction.schema_version().await?, effect, arguments)
+                    .await?
+            }
+            Effect::ExportSnapshot => format!("{:016X}", self.transaction.export_snapshot().await?.0).into(),
+            Effect::TransactionId => (self.transaction.public_id().await? as i64).into(),
+            Effect::TransactionStatus => {
+                let id = arguments[0].int() as u64;
+                let is_own = self.transaction.public_id_if_assigned() == Some(id);
+                let outcome = if is_own {
+                    Some(transaction::Outcome::InProgress)
+                } else if ALWAYS_COMMITTED.contains(&id) {
+                    Some(transaction::Outcome::Committed)
+                } else {
+                    services.database.outcome(id).await?
+                };
+                let word = |outcome| match outcome {
+                    transaction::Outcome::InProgress => "in progress",
+                    transaction::Outcome::Committed => "committed",
+                    transaction::Outcome::Aborted => "aborted",
+                };
+                outcome.map(word).into()
+            }
+            Effect::Sleep => {
+                let seconds = arguments[0].float().clamp(0.0, 1e9);
+                services.database.sleep(Duration::try_from_secs_f64(seconds).unwrap_or_default()).await;
+                "".into()
+            }
+            Effect::Advisory(request) => {
+                let lock_timeout = context.settings().lock_timeout;
+                let caller = advisory::Caller {
+                    services,
+                    locks: &context.locks,
+                    database: context.database,
+                    lock_timeout,
+                };
+                let answer =
+                    Box::pin(advisory::call(&caller, self.transaction, request, arguments, &self.lock_tally))
+                        .await?;
+                if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {
+                    context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
+                }
+                answer
+            }
+            Effect::RowId => services.row_id(),
+        })
+    }
+}
+
+/// Reads what `pg_export_snapshot()` gave.
+pub fn parse_snapshot(text: &str) -> Result<Epoch> {
+    let invalid =
+        || Error::new(code::INVALID_PARAMETER_VALUE, format!("invalid snapshot identifier: \"{text}\""));
+    u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16).map(Epoch).ok_or_else(invalid)
+}

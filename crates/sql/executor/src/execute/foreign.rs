@@ -1,0 +1,303 @@
+//! Foreign keys.
+//!
+//! Both sides come down to one rule for each key that a statement touches: a parent has it, or no
+//! child does. Whichever read shows that is required to be unchanged at commit, so the rule holds
+//! under any concurrency and at any isolation level.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use catalog::{Catalog, ForeignKey, Privileges, ReferentialAction, Table, Validity};
+use planner::bind::Binder;
+use planner::expression::{Comparison, Expr, Op};
+use planner::optimize;
+use planner::plan::{Layout, Node, Plan, Program};
+use protocol::row::Columns;
+use protocol::{Key, TableId};
+use transaction::{Reading, Transaction};
+use types::{Error, Type, Value, code};
+
+use super::Execution;
+use super::apply::{Change, Changes, complete_row, write};
+use crate::context::{Context, Obligation, Side};
+use crate::failure::{Outcome, show};
+
+type Keys = BTreeSet<Vec<Value>>;
+
+fn key_of(columns: &[usize], row: &[Value]) -> Vec<Value> {
+    columns.iter().map(|&place| row[place].clone()).collect()
+}
+
+/// Each row's key before and after, where that changed.
+fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
+    let keys = changes.rows.iter().filter_map(move |change| match change {
+        Change::Row { old, new } => Some([old, new].map(|row| row.as_ref().map(|row| key_of(columns, row)))),
+        Change::Add { .. } => None,
+    });
+    keys.filter(|keys| match keys {
+        [Some(old), Some(new)] => !old.iter().zip(new).all(|(old, new)| old.is_identical(new)),
+        _ => true,
+    })
+}
+
+/// The keys of the rows that were given a new primary key, and so may slip past a validation under way.
+fn unseen_by_validation(changes: &Changes, key: &ForeignKey) -> impl Iterator<Item = Vec<Value>> {
+    let rows = if let Validity::Validating(_) = key.validity { &changes.rows[..] } else { &[] };
+    rows.iter().filter_map(|change| {
+        let Change::Row { old: Some(old), new: Some(new) } = change else { return None };
+        changes.layout.key.iter().any(|&place| old[place] != new[place]).then(|| key_of(&key.columns, new))
+    })
+}
+
+/// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
+pub(super) async fn enforce(
+    context: &Context,
+    transaction: &Transaction,
+    mut changes: Vec<Changes>,
+) -> Outcome<()> {
+    let catalog = context.catalog();
+    let mut done = 0;
+    while done < changes.len() {
+        for (child, key) in catalog.references_to(changes[done].layout.table.oid) {
+            let cascaded = act(context, transaction, child, key, &changes[done]).await?;
+            changes.extend(cascaded);
+        }
+        done += 1;
+    }
+    for changes in &changes {
+        let table = &changes.layout.table;
+        let as_child = table.foreign_keys.iter().map(|key| (table, key, Side::Child));
+        for (child, key, side) in
+            as_child.chain(catalog.references_to(table.oid).map(|(child, key)| (child, key, Side::Parent)))
+        {
+            let keys: Keys = match side {
+                Side::Child => moves(changes, &key.columns)
+                    .filter_map(|[_, new]| new)
+                    .chain(unseen_by_validation(changes, key))
+                    .collect(),
+                Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
+            };
+            if side == Side::Parent && !keys.is_empty() {
+                parent_keys(context, key, &keys)?.iter().try_for_each(|parent| transaction.retire(parent))?;
+            }
+            if !keys.is_empty() && context.is_deferred(key) {
+                context.deferred.borrow_mut().push(Obligation { constraint: key.oid, side, keys });
+            } else {
+                verify(context, transaction, child, key, side, keys).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checks what was put off, but for constraints that are `still_deferred`.
+pub async fn check_deferred(
+    context: &Context,
+    transaction: &Transaction,
+    still_deferred: impl Fn(&ForeignKey) -> bool,
+) -> Outcome<()> {
+    let (catalog, obligations) = (context.catalog(), context.deferred.borrow().clone());
+    for (child, key) in
+        catalog.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
+    {
+        for side in [Side::Child, Side::Parent].into_iter().filter(|_| !still_deferred(key)) {
+            let due = obligations
+                .iter()
+                .filter(|obligation| obligation.constraint == key.oid && obligation.side == side);
+            verify(
+                context,
+                transaction,
+                child,
+                key,
+                side,
+                due.flat_map(|due| due.keys.iter().cloned()).collect(),
+            )
+            .await?;
+        }
+    }
+    Ok(())
+}
+
+pub async fn verify(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    side: Side,
+    mut keys: Keys,
+) -> Outcome<()> {
+    let catalog = context.catalog();
+    let is_mixed =
+        |values: &&Vec<Value>| values.iter().any(Value::is_null) && !values.iter().all(Value::is_null);
+    if let Some(values) = keys.iter().find(is_mixed).filter(|_| key.match_full && side == Side::Child) {
+        let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+        return Err(violation(context, &catalog, child, key, side, values).with_detail(detail).into());
+    }
+    keys.retain(|values| !values.iter().any(Value::is_null));
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let parents = parent_keys(context, key, &keys)?;
+    transaction.guard_schema(TableId(key.parent));
+    parents.iter().for_each(|parent| transaction.require_existence(parent));
+    let is_serializable = context.isolation.get() == "serializable";
+    let found = transaction
+        .get(&parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })
+        .await?;
+    let missing = keys
+        .into_iter()
+        .zip(found)
+        .filter(|(_, parent)| parent.is_none())
+        .map(|(values, _)| values)
+        .collect();
+    match children(context, transaction, child, key, &missing).await?.1.first() {
+        Some(orphan) => {
+            Err(violation(context, &catalog, child, key, side, &key_of(&key.columns, orphan)).into())
+        }
+        None => Ok(()),
+    }
+}
+
+/// Where the parents with these values would be, in the index that the foreign key refers to.
+fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> types::Result<Vec<Key>> {
+    let catalog = context.catalog();
+    let parent = Binder::new(context, &catalog).layout(catalog.table(key.parent))?;
+    let index = parent.table.indexes.iter().position(|index| index.oid == key.parent_index);
+    let index = &parent.indexes[index.expect("it cannot be dropped")];
+    let place_in_key =
+        |part: &Expr| key.parent_columns.iter().position(|&place| Some(place) == part.as_slot());
+    let (order, mut scratch): (Vec<_>, _) =
+        (index.keys.iter().filter_map(place_in_key).collect(), Vec::new());
+    Ok(keys.iter().map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch)).collect())
+}
+
+/// Changes the children of the parents in `changes` that were deleted or given another key.
+async fn act(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    changes: &Changes,
+) -> Outcome<Option<Changes>> {
+    let action = |new: &Option<Vec<Value>>| if new.is_some() { key.on_update } else { key.on_delete };
+    let moved = moves(changes, &key.parent_columns).filter_map(|[old, new]| Some((old?, new)));
+    let moved: BTreeMap<_, _> = moved
+        .filter(|(old, new)| action(new) != ReferentialAction::NoAction && !old.iter().any(Value::is_null))
+        .collect();
+    if moved.is_empty() {
+        return Ok(None);
+    }
+    let catalog = context.catalog();
+    let (layout, found) =
+        children(context, transaction, child, key, &moved.keys().cloned().collect()).await?;
+    let mut rows = Vec::new();
+    for old in found {
+        let old_key = key_of(&key.columns, &old);
+        let values = match (action(&moved[&old_key]), &moved[&old_key]) {
+            (ReferentialAction::Cascade, None) => {
+                rows.push(Change::Row { old: Some(old), new: None });
+                continue;
+            }
+            (ReferentialAction::Cascade, Some(new_key)) => {
+                let parent_types =
+                    key.parent_columns.iter().map(|&place| changes.layout.table.columns[place].ty);
+                let mut values = Vec::new();
+                for ((value, from), &place) in new_key.iter().zip(parent_types).zip(&key.columns) {
+                    let column = &child.columns[place];
+                    let cast = types::Cast::find(from, column.ty, types::Coercion::Assignment);
+                    let cast = cast.ok_or_else(|| Error::unsupported("a cascade between these types"))?;
+                    values.push(cast.with_modifier(column.modifier).apply(value.clone(), context)?);
+                }
+                values
+            }
+            (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()],
+            (ReferentialAction::SetDefault, _) => {
+                let binder = Binder::new(context, &catalog);
+                let defaults =
+                    key.columns.iter().map(|&place| binder.default_value(child, &child.columns[place]));
+                let program = Program::internal(Plan::default(), defaults.collect::<Result<_, _>>()?, 0);
+                Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?.remove(0)
+            }
+            _ => return Err(violation(context, &catalog, child, key, Side::Parent, &old_key).into()),
+        };
+        let mut new = old.clone();
+        key.columns.iter().zip(values).for_each(|(&place, value)| new[place] = value);
+        complete_row(&layout, &mut new, context)?;
+        rows.push(Change::Row { old: Some(old), new: Some(new) });
+    }
+    let changes = Changes { layout, rows };
+    write(context, transaction, &changes, None).await?;
+    Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
+}
+
+/// The rows of `child` that have any of these keys.
+async fn children(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    keys: &Keys,
+) -> Outcome<(Rc<Layout>, Vec<Vec<Value>>)> {
+    let layout = Binder::new(context, &context.catalog()).layout(child)?;
+    if keys.is_empty() {
+        return Ok((layout, Vec::new()));
+    }
+    transaction.guard_schema(TableId(child.oid));
+    let column = |place: usize| Expr::slot(place, child.columns[place].ty);
+    let is_listed = |(part, &place): (usize, &usize)| {
+        let values: BTreeSet<_> = keys.iter().map(|values| values[part].clone()).collect();
+        let any = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all: false, sorted: true };
+        Expr::test(
+            any,
+            vec![column(place), Expr::constant(values.into_iter().collect::<Value>(), Type::ANYARRAY)],
+        )
+    };
+    let plan = Plan::scan(layout.clone(), 0).filter(key.columns.iter().enumerate().map(is_listed).collect());
+    let mut program = Program::internal(plan, (0..layout.width()).map(column).collect(), layout.width());
+    optimize::program(&mut program);
+    let Node::Scan(scan) = &mut program.plan.node else { unreachable!("the filter moves into the scan") };
+    scan.reading = Reading::Required(key.columns.iter().map(|&place| place as u16).collect());
+    let mut rows = Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?;
+    rows.retain(|row| keys.contains(&key_of(&key.columns, row)));
+    Ok((layout, rows))
+}
+
+fn violation(
+    context: &Context,
+    catalog: &Catalog,
+    child: &Table,
+    key: &ForeignKey,
+    side: Side,
+    values: &[Value],
+) -> Error {
+    let parent = catalog.table(key.parent);
+    let (table, columns) =
+        if side == Side::Child { (child, &key.columns) } else { (&**parent, &key.parent_columns) };
+    let names: Vec<_> = columns.iter().map(|&place| table.columns[place].name.as_str()).collect();
+    let values: Vec<_> = columns
+        .iter()
+        .zip(values)
+        .map(|(&place, value)| show(value, table.columns[place].ty, context))
+        .collect();
+    let shown = match context.may(Privileges::SELECT, table.oid) {
+        true => format!("Key ({})=({})", names.join(", "), values.join(", ")),
+        false => "Key".to_owned(),
+    };
+    let (child, parent, constraint) = (&child.name, &parent.name, &key.name);
+    let (message, detail) = match side {
+        Side::Child => (
+            format!("insert or update on table \"{child}\" violates foreign key constraint \"{constraint}\""),
+            format!("{shown} is not present in table \"{parent}\"."),
+        ),
+        Side::Parent => (
+            format!(
+                "update or delete on table \"{parent}\" violates foreign key constraint \"{constraint}\" on table \"{child}\""
+            ),
+            format!("{shown} is still referenced from table \"{child}\"."),
+        ),
+    };
+    Error::new(code::FOREIGN_KEY_VIOLATION, message)
+        .with_detail(detail)
+        .with_table(child)
+        .with_constraint(constraint)
+}

@@ -1,0 +1,77 @@
+//! FOR UPDATE and FOR SHARE: finds the rows, locks them, and only then hands them on.
+
+use planner::plan::{Lock, LockWait, Plan};
+use protocol::Key;
+use transaction::{LockMode, Wait};
+
+use super::Execution;
+use crate::failure::Outcome;
+
+/// How many rows SKIP LOCKED first offers, since rivals may hold many of the best.
+pub fn candidates_for(wanted: usize) -> usize {
+    wanted.saturating_add(126)
+}
+
+impl Execution<'_> {
+    pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
+        let mode = lock.mode;
+        let mut wanted = self.rows_wanted(&lock.limit).await?;
+        let mut batch = if lock.wait == LockWait::Skip { candidates_for(wanted) } else { wanted };
+        let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
+        while wanted > 0 {
+            let mut keys = Vec::new();
+            while rows.len() < batch && cursor.next().await? {
+                rows.push()?;
+                keys.push(self.locked_keys(lock));
+            }
+            let Some(last) = rows.len().checked_sub(1) else { break };
+            let taken = match lock.wait {
+                LockWait::Skip => self.lock_available(&keys, wanted, mode).await?,
+                wait => {
+                    let wait = if wait == LockWait::Fail { Wait::No } else { self.lock_wait() };
+                    self.transaction.lock(&keys.concat(), mode, wait).await?;
+                    (0..=last).collect()
+                }
+            };
+            wanted -= taken.len();
+            for place in taken {
+                // A row that is never fetched would be kept from the rivals that it is meant for.
+                if lock.wait == LockWait::Skip {
+                    self.context.check_effect()?;
+                }
+                self.emit_row(&input.live, rows.row(place)).await;
+            }
+            rows.restore(last);
+            rows.clear();
+            batch = batch.saturating_mul(4);
+        }
+        Ok(())
+    }
+
+    pub(super) fn lock_wait(&self) -> Wait {
+        self.context.settings().lock_timeout.map_or(Wait::Forever, Wait::For)
+    }
+
+    /// A table that an outer join did not match has no row to lock.
+    fn locked_keys(&self, lock: &Lock) -> Vec<Key> {
+        let (frame, mut scratch) = (self.frame.borrow(), Vec::new());
+        let matched = lock.tables.iter().filter(|(layout, first)| !frame[first + layout.key[0]].is_null());
+        matched.map(|(layout, first)| layout.row_key(&frame[*first..], &mut scratch)).collect()
+    }
+
+    /// The places of the first `wanted` rows whose keys could all be locked.
+    async fn lock_available(&self, rows: &[Vec<Key>], wanted: usize, mode: LockMode) -> Outcome<Vec<usize>> {
+        if rows.iter().all(|keys| keys.len() == 1) {
+            return Ok(self.transaction.lock_some(&rows.concat(), wanted, mode).await?);
+        }
+        let mut taken = Vec::new();
+        for (place, keys) in rows.iter().enumerate() {
+            if taken.len() < wanted
+                && self.transaction.lock_some(keys, keys.len(), mode).await?.len() == keys.len()
+            {
+                taken.push(place);
+            }
+        }
+        Ok(taken)
+    }
+}

@@ -1,0 +1,108 @@
+//! Counts the rows that a statement's operators hold. Past its limit the statement fails with 53200.
+//!
+//! The governor counts all that a statement allocates. But rows from storage are allocated while the statement
+//! waits, so it cannot tell whose they are.
+
+use std::cell::Cell;
+
+use planner::expression::Slot;
+use types::{Result, Value};
+
+use super::Execution;
+use crate::context::Context;
+
+/// Gives its bytes back when dropped.
+pub struct Reservation<'a> {
+    total: &'a Cell<usize>,
+    limit: usize,
+    bytes: usize,
+}
+
+impl Execution<'_> {
+    pub fn reservation(&self) -> Reservation<'_> {
+        Reservation::new(&self.memory_bytes, self.context)
+    }
+
+    /// Somewhere to set aside the values of `slots`.
+    pub(super) fn spool<'b>(&'b self, slots: &'b [Slot]) -> Spool<'b> {
+        Spool { execution: self, slots, values: Vec::new(), length: 0, memory: self.reservation() }
+    }
+}
+
+impl<'a> Reservation<'a> {
+    pub fn new(total: &'a Cell<usize>, context: &Context) -> Self {
+        Reservation { total, limit: context.settings().statement_memory_bytes, bytes: 0 }
+    }
+
+    pub fn add(&mut self, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        self.total.set(self.total.get() + bytes);
+        if self.total.get() > self.limit {
+            return Err(types::stopped(governor::Stop::StatementMemory { limit_bytes: self.limit }));
+        }
+        Ok(())
+    }
+
+    pub fn add_row(&mut self, row: &[Value]) -> Result<()> {
+        self.add(size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>())
+    }
+
+    pub fn clear(&mut self) {
+        self.total.set(self.total.get() - std::mem::take(&mut self.bytes));
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}
+
+/// Rows taken from the frame, to be put back later.
+pub struct Spool<'a> {
+    execution: &'a Execution<'a>,
+    slots: &'a [Slot],
+    values: Vec<Value>,
+    length: usize,
+    memory: Reservation<'a>,
+}
+
+impl Spool<'_> {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    /// Keeps the row that is in the frame.
+    pub fn push(&mut self) -> Result<()> {
+        self.execution.save(self.slots, &mut self.values);
+        self.length += 1;
+        self.memory.add_row(&self.values[self.values.len() - self.slots.len()..])
+    }
+
+    pub fn row(&self, place: usize) -> &[Value] {
+        &self.values[place * self.slots.len()..][..self.slots.len()]
+    }
+
+    pub fn restore(&self, place: usize) {
+        self.execution.restore(self.slots, self.row(place));
+    }
+
+    /// Where a slot's value is in each row. `None` for an outer query's slot, which does not vary.
+    pub fn column_of(&self, slot: Slot) -> Option<usize> {
+        self.slots.iter().position(|&kept| kept == slot)
+    }
+
+    pub fn clear(&mut self) {
+        self.values.clear();
+        self.length = 0;
+        self.memory.clear();
+    }
+
+    /// Keeps only these rows, in this order.
+    pub fn retain(&mut self, places: &[usize]) -> Result<()> {
+        let values: Vec<_> = places.iter().flat_map(|&place| self.row(place)).cloned().collect();
+        self.clear();
+        (self.values, self.length) = (values, places.len());
+        self.memory.add_row(&self.values)
+    }
+}

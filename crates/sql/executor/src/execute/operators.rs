@@ -1,0 +1,257 @@
+//! The operators that need only a few lines each.
+
+use std::rc::Rc;
+
+use catalog::system::SystemTable;
+use planner::expression::{Expr, Op, Slot};
+use planner::plan::{Limit, Plan, SetCall, Union};
+use protocol::{HashMap, HashSet};
+use types::{Error, Kind, Value, code};
+
+use super::{Execution, pace};
+use crate::failure::Outcome;
+use crate::system;
+
+impl Execution<'_> {
+    pub(super) async fn values(&self, rows: &[Vec<Expr>], slots: &[Slot]) -> Outcome<()> {
+        let mut row = Vec::new();
+        for exprs in rows {
+            self.evaluate_all(exprs, &mut row).await?;
+            self.emit_row(slots, &row).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn emit_row(&self, slots: &[Slot], row: &[Value]) {
+        pace(1);
+        self.restore(slots, row);
+        self.emit().await;
+    }
+
+    pub(super) async fn system(&self, table: &SystemTable, first: Slot) -> Outcome<()> {
+        let known = self.system_rows.borrow().get(table.name).cloned();
+        let rows = known.map_or_else(|| system::rows(table, self.context).map(std::rc::Rc::new), Ok)?;
+        self.system_rows.borrow_mut().insert(table.name, rows.clone());
+        for row in rows.iter() {
+            pace(1);
+            self.set_row(first, row);
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn functions(&self, calls: &[SetCall], ordinality: Option<Slot>) -> Outcome<()> {
+        let (mut sets, mut arguments) = (Vec::new(), Vec::new());
+        for SetCall { call, .. } in calls {
+            let set: types::Rows = match &call.op {
+                Op::Call(function) if function.kind == Kind::Set => {
+                    self.evaluate_all(&call.arguments, &mut arguments).await?;
+                    function.rows(&arguments, self.context)?
+                }
+                _ => Box::new(std::iter::once(Ok(self.evaluate(call).await?))),
+            };
+            sets.push(set.fuse());
+        }
+        for number in 1i64.. {
+            let mut any = false;
+            for (set, call) in sets.iter_mut().zip(calls) {
+                let value = set.next().transpose()?;
+                any |= value.is_some();
+                match value.unwrap_or_default() {
+                    Value::Record(fields) if call.spread => {
+                        call.slots
+                            .iter()
+                            .zip(fields.iter())
+                            .for_each(|(&slot, field)| self.set(slot, field.value.clone()));
+                    }
+                    Value::Null => self.clear(&call.slots),
+                    value => self.set(call.slots[0], value),
+                }
+            }
+            if !any {
+                break;
+            }
+            self.emit_row(ordinality.as_slice(), &[number.into()]).await;
+        }
+        Ok(())
+    }
+
+    fn new_generation(&self, slot: Slot) {
+        self.set(slot, self.generations.replace(self.generations.get() + 1).into());
+    }
+
+    pub(super) async fn with(&self, cte: usize, generation: Slot, input: &Plan) -> Outcome<()> {
+        if !self.program.ctes[cte].writes {
+            self.ctes.borrow_mut().remove(&cte);
+        }
+        self.new_generation(generation);
+        self.filter(&[], input).await
+    }
+
+    pub(super) async fn cte_rows(&self, cte: usize) -> Outcome<Rc<Vec<Vec<Value>>>> {
+        if let Some(rows) = self.ctes.borrow().get(&cte) {
+            return Ok(rows.clone());
+        }
+        let body = &self.program.ctes[cte];
+        let rows = Rc::new(self.collect_rows(&body.plan, &body.outputs).await?);
+        self.ctes.borrow_mut().insert(cte, rows.clone());
+        Ok(rows)
+    }
+
+    pub(super) async fn cte_scan(&self, cte: usize, slots: &[Slot]) -> Outcome<()> {
+        for row in self.cte_rows(cte).await?.iter() {
+            self.emit_row(slots, row).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn recursive(
+        &self,
+        work: usize,
+        generation: Slot,
+        distinct: bool,
+        union: &Union,
+        inputs: &[Plan],
+    ) -> Outcome<()> {
+        let (mut seen, mut memory, mut branch) = (HashSet::default(), self.reservation(), 0);
+        loop {
+            let (mut cursor, mut round, mut row) = (self.open(&inputs[branch]), Vec::new(), Vec::new());
+            while cursor.next().await? {
+                self.evaluate_all(&union.branches[branch], &mut row).await?;
+                if !distinct || seen.insert(row.clone()) {
+                    memory.add_row(&row)?;
+                    self.emit_row(&union.slots, &row).await;
+                    round.push(std::mem::take(&mut row));
+                }
+            }
+            if round.is_empty() {
+                return Ok(());
+            }
+            if !distinct {
+                memory.clear();
+            }
+            self.ctes.borrow_mut().insert(work, Rc::new(round));
+            self.new_generation(generation);
+            branch = 1;
+        }
+    }
+
+    pub(super) async fn filter(&self, conjuncts: &[Expr], input: &Plan) -> Outcome<()> {
+        let mut cursor = self.open(input);
+        while cursor.next().await? {
+            if self.passes(conjuncts).await? {
+                self.emit().await;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn project(&self, values: &[(Slot, Expr)], input: &Plan) -> Outcome<()> {
+        let mut cursor = self.open(input);
+        while cursor.next().await? {
+            for (slot, value) in values {
+                self.set(*slot, self.evaluate(value).await?);
+            }
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn distinct(&self, keys: &[Slot], input: &Plan) -> Outcome<()> {
+        let (mut cursor, mut seen, mut key, mut memory) =
+            (self.open(input), HashSet::default(), Vec::new(), self.reservation());
+        while cursor.next().await? {
+            key.clear();
+            self.save(keys, &mut key);
+            if !seen.contains(&key) {
+                memory.add_row(&key)?;
+                seen.insert(key.clone());
+                self.emit().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// How many rows to skip, and the place of the first row after those that are wanted.
+    pub(super) async fn bounds(&self, limit: &Limit) -> Outcome<(usize, usize)> {
+        let number = |value: Value, clause, code, absent| match value {
+            Value::Int(number) => usize::try_from(number)
+                .map_err(|_| Error::new(code, format!("{clause} must not be negative"))),
+            _ => Ok(absent),
+        };
+        let offset = number(
+            self.evaluate(&limit.offset).await?,
+            "OFFSET",
+            code::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
+            0,
+        )?;
+        let count = number(
+            self.evaluate(&limit.count).await?,
+            "LIMIT",
+            code::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+            usize::MAX,
+        )?;
+        Ok((offset, if count == 0 { 0 } else { offset.saturating_add(count) }))
+    }
+
+    pub(super) async fn rows_wanted(&self, limit: &Option<Limit>) -> Outcome<usize> {
+        let Some(limit) = limit else { return Ok(usize::MAX) };
+        Ok(Box::pin(self.bounds(limit)).await?.1)
+    }
+
+    pub(super) async fn limit(&self, limit: &Limit, input: &Plan) -> Outcome<()> {
+        let (offset, end) = self.bounds(limit).await?;
+        let (mut cursor, mut place) = (self.open(input), 0);
+        while place < end && cursor.next().await? {
+            if place >= offset {
+                self.emit().await;
+            }
+            place += 1;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn append(&self, union: &Union, inputs: &[Plan]) -> Outcome<()> {
+        let mut row = Vec::new();
+        for (input, branch) in inputs.iter().zip(&union.branches) {
+            let mut cursor = self.open(input);
+            while cursor.next().await? {
+                self.evaluate_all(branch, &mut row).await?;
+                self.emit_row(&union.slots, &row).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn compare(
+        &self,
+        keep_matches: bool,
+        all: bool,
+        union: &Union,
+        inputs: &[Plan],
+    ) -> Outcome<()> {
+        // For each row, how many of the right's are still unmatched, and how many of the left's were seen.
+        let mut counts = HashMap::<Vec<Value>, (u64, u64)>::default();
+        let (mut row, mut memory) = (Vec::new(), self.reservation());
+        for side in [1, 0] {
+            let mut cursor = self.open(&inputs[side]);
+            while cursor.next().await? {
+                self.evaluate_all(&union.branches[side], &mut row).await?;
+                if !counts.contains_key(&row) {
+                    memory.add_row(&row)?;
+                }
+                let (unmatched, seen) = counts.entry(row.clone()).or_default();
+                if side == 1 {
+                    *unmatched += 1;
+                    continue;
+                }
+                let wanted = (*unmatched > 0) == keep_matches && (all || *seen == 0);
+                (*unmatched, *seen) = (unmatched.saturating_sub(1), *seen + 1);
+                if wanted {
+                    self.emit_row(&union.slots, &row).await;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! Reads some keys and ranges of one index, a wave of lookups at a time.
+//!
+//! Invariant: in order, a row is handed out only when no unfinished range could still give one
+//! before it. Keys are compared without their bucket, which merges the buckets.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use catalog::corrupt;
+use futures_util::future::try_join;
+use planner::plan::Layout;
+use protocol::message::read::Scan;
+use protocol::row::{Columns, Filter};
+use protocol::{Key, KeyRange};
+use smallvec::SmallVec;
+use transaction::{Reading, Transaction};
+use types::Value;
+
+use crate::failure::Outcome;
+
+/// The most rows that one wave asks for, over all its ranges.
+const WAVE_ROWS: usize = 65_536;
+const FIRST_WAVE_ROWS: usize = 8192;
+const PAGE_ROWS: usize = 4096;
+
+pub struct Reader {
+    pub points: SmallVec<[Key; 1]>,
+    /// What is still to be scanned.
+    pub ranges: Vec<KeyRange>,
+    pub filters: Vec<Filter>,
+    /// `Some(true)` for descending order.
+    pub order: Option<bool>,
+    /// What it reads are index entries, which lead to the rows.
+    pub indirect: bool,
+    /// Of the rows.
+    pub reading: Reading,
+    /// How many rows to ask each range for next.
+    page: usize,
+    /// Rows that have been read, but may have to wait for earlier ones.
+    waiting: Vec<(Key, Bytes)>,
+    ready: VecDeque<(Key, Bytes)>,
+    waves: usize,
+}
+
+impl Reader {
+    pub fn new(reading: Reading) -> Reader {
+        let (points, ranges, filters, waiting, ready) = Default::default();
+        Reader {
+            points,
+            ranges,
+            filters,
+            order: None,
+            indirect: false,
+            reading,
+            page: 1,
+            waiting,
+            ready,
+            waves: 0,
+        }
+    }
+
+    pub fn lookups(&self) -> usize {
+        self.points.len() + self.ranges.len()
+    }
+
+    /// Sizes the first wave, for one of `sharing` readers of which at most `wanted` rows are needed.
+    pub fn expect(&mut self, wanted: usize, sharing: usize) {
+        let share = FIRST_WAVE_ROWS / sharing / self.ranges.len().max(1);
+        self.page = share.clamp(32, PAGE_ROWS).min(wanted).max(1);
+    }
+
+    #[inline]
+    pub fn take_ready(&mut self) -> Option<Bytes> {
+        self.ready.pop_front().map(|row| row.1)
+    }
+
+    /// Makes more rows ready, if there are any.
+    pub async fn advance(&mut self, transaction: &Transaction) -> Outcome<bool> {
+        loop {
+            self.release();
+            if !self.ready.is_empty() {
+                if self.indirect && self.order.is_some() {
+                    Box::pin(follow(transaction, self.reading, self.ready.iter_mut().collect())).await?;
+                }
+                return Ok(true);
+            }
+            if self.lookups() == 0 {
+                return Ok(false);
+            }
+            fetch(transaction, std::slice::from_mut(self)).await?;
+        }
+    }
+
+    /// An entry does not have the table's columns. All of it matters, since it says which row is meant.
+    fn reading_of_index(&self) -> Reading {
+        match self.reading {
+            Reading::Columns(_) if self.indirect => Reading::Columns(Columns::ALL),
+            Reading::Required(_) if self.indirect => Reading::Required(Columns::ALL),
+            reading => reading,
+        }
+    }
+
+    fn release(&mut self) {
+        let Some(reverse) = self.order else {
+            if self.ready.is_empty() {
+                self.ready = std::mem::take(&mut self.waiting).into();
+            }
+            return;
+        };
+        let frontier =
+            self.ranges.iter().map(|range| edge(range, reverse)).min_by(|a, b| directed(a, b, reverse));
+        let is_settled =
+            |(key, _): &(Key, Bytes)| frontier.is_none_or(|edge| (key.columns() < edge) != reverse);
+        let mut settled = self.waiting.partition_point(is_settled);
+        if self.indirect {
+            // Each costs a lookup, so take only as many as seem to be wanted.
+            settled = settled.min(self.page);
+            self.page = (self.page * 2).min(PAGE_ROWS);
+        }
+        if settled == self.waiting.len() {
+            self.ready = std::mem::take(&mut self.waiting).into();
+        } else {
+            self.ready.extend(self.waiting.drain(..settled));
+        }
+    }
+
+    /// The scans of the next wave. A range that is far ahead of the others sits it out.
+    fn take_scans(&mut self) -> impl Iterator<Item = Scan> {
+        let reverse = self.order == Some(true);
+        let horizon = self.waiting.get(WAVE_ROWS / 4).map(|row| row.0.columns());
+        let limit = self.page.min(WAVE_ROWS / self.ranges.len().max(1)).max(1) as u32;
+        let is_due = move |range: &mut KeyRange| {
+            horizon.is_none_or(|far| directed(edge(range, reverse), far, reverse).is_le())
+        };
+        let filters = &self.filters;
+        self.ranges.extract_if(.., is_due).map(move |range| Scan {
+            range,
+            reverse,
+            limit,
+            filters: filters.clone(),
+        })
+    }
+
+    fn after_wave(&mut self, sources: usize) {
+        self.waves += 1;
+        if !self.ranges.is_empty() {
+            self.page = (self.page * 4).min(PAGE_ROWS);
+        }
+        // SQL promises no order, but people like a small table to come in the order of its key.
+        let is_small = self.waves == 1 && self.ranges.is_empty();
+        if (self.order.is_some() || is_small) && (sources > 1 || self.waves > 1) {
+            let reverse = self.order == Some(true);
+            self.waiting.sort_by(|left, right| directed(left.0.columns(), right.0.columns(), reverse));
+        }
+    }
+}
+
+fn edge(range: &KeyRange, reverse: bool) -> &[u8] {
+    if reverse { range.end.columns() } else { range.start.columns() }
+}
+
+fn directed(left: &[u8], right: &[u8], reverse: bool) -> Ordering {
+    if reverse { right.cmp(left) } else { left.cmp(right) }
+}
+
+/// One wave for all of these readers, which must be of one index.
+pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome<()> {
+    let (mut keys, mut scans) = (SmallVec::<[Key; 1]>::new(), SmallVec::<[Scan; 1]>::new());
+    let mut shares = SmallVec::<[(usize, usize); 1]>::new();
+    for reader in &mut *readers {
+        let before = scans.len();
+        scans.extend(reader.take_scans());
+        shares.push((reader.points.len(), scans.len() - before));
+        keys.append(&mut reader.points);
+    }
+    let (reading, is_followed) =
+        (readers[0].reading_of_index(), readers[0].indirect && readers[0].order.is_none());
+    let (rows, pages) = match (&keys[..], &scans[..]) {
+        (keys, []) => (transaction.get(keys, reading).await?, Vec::new()),
+        ([], scans) => (Vec::new(), transaction.scan(scans, reading).await?),
+        (keys, scans) => {
+            Box::pin(try_join(transaction.get(keys, reading), transaction.scan(scans, reading))).await?
+        }
+    };
+    let (mut rows, mut pages) = (keys.into_iter().zip(rows), pages.into_iter());
+    for (reader, (points, scans)) in readers.iter_mut().zip(shares) {
+        reader.waiting.extend(rows.by_ref().take(points).filter_map(|(key, row)| Some((key, row?))));
+        for mut page in pages.by_ref().take(scans) {
+            if reader.waiting.is_empty() {
+                reader.waiting = page.rows;
+            } else {
+                reader.waiting.append(&mut page.rows);
+            }
+            reader.ranges.extend(page.rest);
+        }
+        reader.after_wave(points + scans);
+    }
+    if is_followed {
+        let reading = readers[0].reading;
+        let entries = readers.iter_mut().flat_map(|reader| &mut reader.waiting).collect();
+        Box::pin(follow(transaction, reading, entries)).await?;
+    }
+    Ok(())
+}
+
+/// Replaces index entries with their rows.
+async fn follow(transaction: &Transaction, reading: Reading, entries: Vec<&mut (Key, Bytes)>) -> Outcome<()> {
+    let keys = entries.iter().map(|entry| Layout::decode_entry(&entry.1)).collect::<Result<Vec<_>, _>>()?;
+    for (entry, row) in entries.into_iter().zip(transaction.get(&keys, reading).await?) {
+        entry.1 = row.ok_or_else(|| corrupt("an index entry leads to no row"))?;
+    }
+    Ok(())
+}
+
+/// Every row of a table, in batches, for work that is no query. Batches may be read in different
+/// transactions.
+pub struct TableReader(Reader);
+
+impl TableReader {
+    pub fn new(layout: &Layout, reading: Reading) -> TableReader {
+        TableReader::of_storage(layout.indexes[0].storage, reading)
+    }
+
+    pub fn of_storage(storage: protocol::TableId, reading: Reading) -> TableReader {
+        let mut reader = Reader::new(reading);
+        reader.ranges =
+            (0..=u8::MAX).map(|bucket| KeyRange::with_prefix(Key::new(bucket, storage, &[]))).collect();
+        TableReader(reader)
+    }
+
+    /// Where it has got to, to go back to if a batch's transaction fails.
+    pub fn position(&mut self) -> &mut Vec<KeyRange> {
+        &mut self.0.ranges
+    }
+
+    pub async fn next_stored(&mut self, transaction: &Transaction) -> Outcome<Option<Vec<(Key, Bytes)>>> {
+        if self.0.ranges.is_empty() {
+            return Ok(None);
+        }
+        self.0.expect(usize::MAX, 1);
+        fetch(transaction, std::slice::from_mut(&mut self.0)).await?;
+        Ok(Some(std::mem::take(&mut self.0.waiting)))
+    }
+
+    pub async fn next(
+        &mut self,
+        transaction: &Transaction,
+        layout: &Layout,
+    ) -> Outcome<Option<Vec<Vec<Value>>>> {
+        let Some(rows) = self.next_stored(transaction).await? else { return Ok(None) };
+        Ok(Some(rows.iter().map(|(_, stored)| layout.decode_all(stored)).collect::<Result<_, _>>()?))
+    }
+}

@@ -1,0 +1,273 @@
+//! Turns a scan's bounds into keys and ranges, and its stored rows into slots.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use planner::expression::Comparison;
+use planner::plan::{KeyBounds, KeyValues, Layout, Pushed, Scan};
+use protocol::row::{Filter, Test};
+use protocol::{Key, KeyRange, TableId};
+use smallvec::SmallVec;
+use types::Value;
+
+use super::Execution;
+use super::pace;
+use super::reader::Reader;
+use crate::failure::Outcome;
+
+/// A range of a first column that holds no more integers than this is read value by value, since
+/// otherwise every bucket has to be asked.
+const MOST_ENUMERATED: i64 = 512;
+/// A statement that will lock no more rows than this claims them while it reads them.
+const MOST_CLAIMED_AHEAD: i64 = 16;
+/// Lists for further columns are left to the filter once they would multiply to more keys than this.
+const MOST_PREFIXES: usize = 65_536;
+
+/// Keys that so far have the same columns.
+struct Prefixes<'a> {
+    storage: TableId,
+    keys: SmallVec<[Key; 1]>,
+    columns: usize,
+    scratch: &'a mut Vec<u8>,
+}
+
+impl Prefixes<'_> {
+    fn extend(&mut self, values: &[Value]) {
+        let leading = std::mem::take(&mut self.keys);
+        for value in values {
+            self.scratch.clear();
+            types::key::encode(value, self.scratch);
+            if self.columns == 0 {
+                self.keys.push(Key::new(Key::bucket_for(self.scratch), self.storage, self.scratch));
+            }
+            self.keys.extend(leading.iter().map(|key| extended(key, self.scratch)));
+        }
+        self.columns += 1;
+    }
+}
+
+fn extended(key: &Key, column: &[u8]) -> Key {
+    let mut key = key.clone();
+    key.extend(column);
+    key
+}
+
+impl Execution<'_> {
+    pub(super) async fn scan(&self, scan: &Scan) -> Outcome<()> {
+        let mut reader = self.reader(scan, 1).await?;
+        while self.next_match(scan, &mut reader).await? {
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    /// Puts the next row that passes the scan's filter into the frame.
+    #[inline]
+    pub(super) async fn next_match(&self, scan: &Scan, reader: &mut Reader) -> Outcome<bool> {
+        loop {
+            while let Some(stored) = reader.take_ready() {
+                pace(1);
+                self.decode(scan, &stored)?;
+                if self.passes(&scan.filter).await? {
+                    if let Some(lookout) = self.lookout.filter(|_| !self.has_found_a_row.replace(true)) {
+                        lookout(&self.frame.borrow()[scan.layout.slots(scan.first)]);
+                    }
+                    return Ok(true);
+                }
+            }
+            if !reader.advance(self.transaction).await? {
+                return Ok(false);
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn decode(&self, scan: &Scan, stored: &[u8]) -> types::Result<()> {
+        scan.layout.decode(stored, scan.decoded.iter().copied(), &mut self.frame.borrow_mut()[scan.first..])
+    }
+
+    /// Must come before any read of a table's rows, so that the transaction notices a change of the table.
+    pub(super) fn use_definitions(&self, layout: &Layout) {
+        layout.definitions.iter().for_each(|&definition| self.transaction.use_schema(definition));
+    }
+
+    /// A reader for the outer values that are now in the frame, as one of `sharing` read together.
+    pub(super) async fn reader(&self, scan: &Scan, sharing: usize) -> Outcome<Reader> {
+        self.use_definitions(&scan.layout);
+        let access = &scan.access;
+        let mut reader = Reader::new(scan.reading);
+        (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);
+        let whole = [KeyBounds::default()];
+        for bounds in if access.ranges.is_empty() { &whole[..] } else { &access.ranges } {
+            self.add_bounds(scan, bounds, &mut reader).await?;
+        }
+        if reader.lookups() > 1 {
+            remove_overlaps(&mut reader);
+        }
+        if let Some(mode) = scan.locks.filter(|_| reader.points.len() <= MOST_CLAIMED_AHEAD as usize) {
+            self.transaction.claim_ahead(&reader.points, mode);
+        }
+        if !reader.ranges.is_empty() {
+            for (column, pushed) in &scan.pushed {
+                let test = match pushed {
+                    Pushed::IsNull(true) => Some(Test::IsNull),
+                    Pushed::IsNull(false) => Some(Test::IsNotNull),
+                    Pushed::Compare(comparison, value) => {
+                        storage_test(*comparison, &self.evaluate(value).await?)
+                    }
+                };
+                reader.filters.extend(test.map(|test| Filter { column: *column, test }));
+            }
+        }
+        let wanted = self.rows_wanted(&scan.limit).await?;
+        let is_candidates = matches!(scan.reading, transaction::Reading::Untracked);
+        reader.expect(if is_candidates { super::lock::candidates_for(wanted) } else { wanted }, sharing);
+        Ok(reader)
+    }
+
+    async fn add_bounds(&self, scan: &Scan, bounds: &KeyBounds, reader: &mut Reader) -> Outcome<()> {
+        let index = &scan.layout.indexes[scan.access.index];
+        let mut scratch = self.context.services.scratch.take();
+        let mut prefixes =
+            Prefixes { storage: index.storage, keys: SmallVec::new(), columns: 0, scratch: &mut scratch };
+        let mut unique = scan.layout.table.indexes[scan.access.index].is_unique();
+        for values in &bounds.prefix {
+            match values {
+                KeyValues::One(value) => {
+                    let value = self.evaluate(value).await?;
+                    prefixes.extend(value.non_null().map_or(&[], std::slice::from_ref));
+                }
+                KeyValues::Any(array) => {
+                    let mut values =
+                        self.evaluate(array).await?.non_null().map_or(Vec::new(), Value::elements);
+                    values.retain(|value| !value.is_null());
+                    if prefixes.keys.len() > 1 && prefixes.keys.len() * values.len() > MOST_PREFIXES {
+                        break;
+                    }
+                    prefixes.extend(&values);
+                }
+                KeyValues::Null => {
+                    unique = false;
+                    prefixes.extend(&[Value::Null]);
+                }
+            }
+        }
+        let (mut lower, mut upper) = (Bound::Unbounded, Bound::Unbounded);
+        for (comparison, value) in bounds.limits.iter().filter(|_| prefixes.columns == bounds.prefix.len()) {
+            let value = self.evaluate(value).await?;
+            if value.is_null() {
+                return Ok(());
+            }
+            let is_lower = matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
+            tighten(if is_lower { &mut lower } else { &mut upper }, is_lower, value, comparison.is_strict());
+        }
+        if let Some(pattern) = bounds.pattern.as_ref().filter(|_| prefixes.columns == bounds.prefix.len()) {
+            let Value::Text(pattern) = self.evaluate(pattern).await? else { return Ok(()) };
+            let start = pattern.split(['%', '_', '\\']).next().unwrap_or_default();
+            tighten(&mut lower, true, start.into(), false);
+            after_all_with(start).into_iter().for_each(|end| tighten(&mut upper, false, end.into(), true));
+        }
+        let most = match prefixes.columns {
+            0 => MOST_ENUMERATED,
+            known if scan.locks.is_some() && known + 1 == index.keys.len() => MOST_CLAIMED_AHEAD,
+            _ => 0,
+        };
+        if let Some(values) = few_integers(&lower, &upper, most) {
+            prefixes.extend(&values);
+            (lower, upper) = (Bound::Unbounded, Bound::Unbounded);
+        } else if prefixes.columns == 0 {
+            prefixes.keys.extend((0..=u8::MAX).map(|bucket| Key::new(bucket, index.storage, &[])));
+        }
+        if unique && prefixes.columns == index.keys.len() {
+            reader.points.append(&mut prefixes.keys);
+        }
+        for prefix in &prefixes.keys {
+            let range = range_within(prefix, &lower, &upper, prefixes.scratch);
+            reader.ranges.extend((!range.is_empty()).then_some(range));
+        }
+        drop(prefixes);
+        self.context.services.scratch.set(scratch);
+        Ok(())
+    }
+}
+
+fn tighten(bound: &mut Bound<Value>, is_lower: bool, value: Value, strict: bool) {
+    let is_tighter = match &*bound {
+        Bound::Unbounded => true,
+        Bound::Included(known) | Bound::Excluded(known) if value == *known => strict,
+        Bound::Included(known) | Bound::Excluded(known) => (value > *known) == is_lower,
+    };
+    if is_tighter {
+        *bound = if strict { Bound::Excluded(value) } else { Bound::Included(value) };
+    }
+}
+
+/// The first string after all that begin with `start`.
+fn after_all_with(start: &str) -> Option<String> {
+    let mut end = start.trim_end_matches(char::MAX).to_owned();
+    let last = end.pop()?;
+    end.extend((last..=char::MAX).nth(1));
+    Some(end)
+}
+
+fn few_integers(lower: &Bound<Value>, upper: &Bound<Value>, most: i64) -> Option<Vec<Value>> {
+    let inclusive = |bound: &Bound<Value>, inwards: i64| match bound {
+        Bound::Included(Value::Int(number)) => Some(*number),
+        Bound::Excluded(Value::Int(number)) => number.checked_add(inwards),
+        _ => None,
+    };
+    let (low, high) = (inclusive(lower, 1)?, inclusive(upper, -1)?);
+    (high.checked_sub(low)? < most).then(|| (low..=high).map(Value::Int).collect())
+}
+
+fn range_within(prefix: &Key, lower: &Bound<Value>, upper: &Bound<Value>, scratch: &mut Vec<u8>) -> KeyRange {
+    let mut at = |value: &Value| {
+        scratch.clear();
+        types::key::encode(value, scratch);
+        extended(prefix, scratch)
+    };
+    let start = match lower {
+        Bound::Included(value) => at(value),
+        Bound::Excluded(value) => at(value).prefix_end(),
+        Bound::Unbounded => prefix.clone(),
+    };
+    let end = match (upper, lower) {
+        (Bound::Included(value), _) => at(value).prefix_end(),
+        (Bound::Excluded(value), _) => at(value),
+        (Bound::Unbounded, Bound::Unbounded) => prefix.prefix_end(),
+        (Bound::Unbounded, _) => at(&Value::Null),
+    };
+    KeyRange { start, end }
+}
+
+/// Leaves each key to be read once. Ranges that merely touch stay apart: they may be in two buckets.
+fn remove_overlaps(reader: &mut Reader) {
+    reader.ranges.sort_unstable();
+    reader.ranges.dedup_by(|next, kept| {
+        let overlaps = next.start < kept.end;
+        if overlaps && kept.end < next.end {
+            kept.end = next.end.clone();
+        }
+        overlaps
+    });
+    reader.points.sort_unstable();
+    reader.points.dedup();
+    let ranges = &reader.ranges;
+    reader.points.retain(|key| {
+        !ranges
+            .get(ranges.partition_point(|range| range.end <= *key))
+            .is_some_and(|range| range.contains(key))
+    });
+}
+
+fn storage_test(comparison: Comparison, value: &Value) -> Option<Test> {
+    let number = match (comparison, value) {
+        (Comparison::Equal, Value::Text(text)) => {
+            return Some(Test::Equals(Bytes::copy_from_slice(text.as_bytes())));
+        }
+        (_, Value::Int(number)) => i128::from(*number),
+        _ => return None,
+    };
+    let (low, high) = super::write::integers_where(comparison, number)?.into_inner();
+    Some(Test::Between { low, high, scale: 0 })
+}

@@ -1,0 +1,198 @@
+//! Window functions, one partition at a time.
+
+use std::ops::Range;
+
+use planner::plan::{FrameEdge, FrameUnit, Plan, SortKey, Window, WindowFunction};
+use types::{Accumulator, Error, Result, Value, code};
+
+use super::Execution;
+use super::memory::Spool;
+use super::pace;
+use super::sort::{compare_by, compare_values, in_spool};
+use crate::failure::Outcome;
+
+struct Partition<'a> {
+    window: &'a Window,
+    rows: Vec<Row>,
+    /// Where each group of rows that tie in the order starts, and last where the partition ends.
+    groups: Vec<usize>,
+    /// The first row whose first argument is not NULL. `ntile` reads no other, and starts counting there.
+    first_with_argument: Option<usize>,
+}
+
+struct Row {
+    arguments: Vec<Value>,
+    passes_filter: bool,
+    group: usize,
+    /// The offsets of the frame's start and end.
+    offsets: [Value; 2],
+}
+
+impl Execution<'_> {
+    pub(super) async fn window(&self, window: &Window, input: &Plan) -> Outcome<()> {
+        let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
+        let keys =
+            in_spool(&window.partition.iter().copied().map(SortKey::ascending).collect::<Vec<_>>(), &rows);
+        while cursor.next().await? {
+            rows.push()?;
+            let last = rows.len() - 1;
+            if compare_by(&keys, rows.row(0), rows.row(last)).is_ne() {
+                self.emit_partition(window, &rows, last).await?;
+                rows.restore(last);
+                rows.retain(&[last])?;
+            }
+        }
+        self.emit_partition(window, &rows, rows.len()).await
+    }
+
+    async fn emit_partition(&self, window: &Window, rows: &Spool<'_>, length: usize) -> Outcome<()> {
+        let order = in_spool(&window.order, rows);
+        let mut partition =
+            Partition { window, rows: Vec::new(), groups: Vec::new(), first_with_argument: None };
+        for place in 0..length {
+            rows.restore(place);
+            if place == 0 || compare_by(&order, rows.row(place - 1), rows.row(place)).is_ne() {
+                partition.groups.push(place);
+            }
+            let (mut arguments, mut offsets) = (Vec::new(), [Value::Null, Value::Null]);
+            let passes_filter = self.passes(window.filter.as_slice()).await?;
+            if passes_filter {
+                self.evaluate_all(&window.arguments, &mut arguments).await?;
+            }
+            for (value, edge) in offsets.iter_mut().zip([&window.frame.start, &window.frame.end]) {
+                if let FrameEdge::Offset { offset, .. } = edge {
+                    *value = self.evaluate(offset).await?;
+                }
+            }
+            if arguments.first().is_some_and(|first| !first.is_null()) {
+                partition.first_with_argument.get_or_insert(place);
+            }
+            partition.rows.push(Row { arguments, passes_filter, group: partition.groups.len() - 1, offsets });
+        }
+        partition.groups.push(length);
+        let mut running: Option<(Accumulator, Range<usize>)> = None;
+        for place in 0..length {
+            let value = match &window.function {
+                WindowFunction::Aggregate(function) => {
+                    let frame = partition.frame(place)?;
+                    // A frame that only grows at its end carries on from the last.
+                    let grown =
+                        running.take().filter(|(_, last)| last.start == frame.start && last.end <= frame.end);
+                    let (mut accumulator, done) =
+                        grown.unwrap_or((function.accumulator(), frame.start..frame.start));
+                    for row in partition.rows[done.end..frame.end].iter().filter(|row| row.passes_filter) {
+                        accumulator.add(&row.arguments, self.context)?;
+                        pace(1);
+                    }
+                    running.insert((accumulator, frame)).0.finish(self.context)?
+                }
+                _ => partition.value(place)?,
+            };
+            rows.restore(place);
+            self.emit_row(&[window.slot], &[value]).await;
+        }
+        Ok(())
+    }
+}
+
+impl Partition<'_> {
+    fn value(&self, place: usize) -> Result<Value> {
+        let (Row { arguments, group, .. }, length) = (&self.rows[place], self.rows.len());
+        let peers = self.groups[*group]..self.groups[group + 1];
+        let value_at =
+            |place: Option<usize>| place.map_or(Value::Null, |place| self.rows[place].arguments[0].clone());
+        let positive = |count: i64, code, name| {
+            let invalid = || Error::new(code, format!("argument of {name} must be greater than zero"));
+            usize::try_from(count).ok().filter(|&count| count > 0).ok_or_else(invalid)
+        };
+        Ok(match (&self.window.function, &arguments[..]) {
+            (_, [_, Value::Null, ..]) => Value::Null,
+            (WindowFunction::RowNumber, _) => (place as i64 + 1).into(),
+            (WindowFunction::Rank, _) => (peers.start as i64 + 1).into(),
+            (WindowFunction::DenseRank, _) => (*group as i64 + 1).into(),
+            (WindowFunction::PercentRank, _) => (peers.start as f64 / (length - 1).max(1) as f64).into(),
+            (WindowFunction::CumulativeDistribution, _) => (peers.end as f64 / length as f64).into(),
+            (WindowFunction::Ntile, _) => {
+                let Some(first) = self.first_with_argument.filter(|&first| first <= place) else {
+                    return Ok(Value::Null);
+                };
+                let tiles = self.rows[first].arguments[0].int();
+                let tiles = positive(tiles, code::INVALID_ARGUMENT_FOR_NTILE_FUNCTION, "ntile")?;
+                let place = place - first;
+                let (size, larger) = (length / tiles, length % tiles);
+                let tile =
+                    if place < larger * (size + 1) { place / (size + 1) } else { (place - larger) / size };
+                (tile as i64 + 1).into()
+            }
+            (function @ (WindowFunction::Lag | WindowFunction::Lead), _) => {
+                let distance = arguments.get(1).map_or(1, Value::int) as isize;
+                let other = place.checked_add_signed(if let WindowFunction::Lag = function {
+                    -distance
+                } else {
+                    distance
+                });
+                match other.filter(|&other| other < length) {
+                    None => arguments.get(2).cloned().unwrap_or_default(),
+                    other => value_at(other),
+                }
+            }
+            (WindowFunction::FirstValue, _) => value_at(self.frame(place)?.next()),
+            (WindowFunction::LastValue, _) => value_at(self.frame(place)?.next_back()),
+            (WindowFunction::NthValue, _) => value_at(self.frame(place)?.nth(
+                positive(arguments[1].int(), code::INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION, "nth_value")? - 1,
+            )),
+            (WindowFunction::Aggregate(_), _) => unreachable!("the caller keeps an aggregate's state"),
+        })
+    }
+
+    fn frame(&self, place: usize) -> Result<Range<usize>> {
+        let start = self.edge(place, &self.window.frame.start, 0)?;
+        Ok(start..self.edge(place, &self.window.frame.end, 1)?.max(start))
+    }
+
+    /// The first row in the frame if `side` is 0, and the first after it if `side` is 1.
+    fn edge(&self, place: usize, edge: &FrameEdge, side: usize) -> Result<usize> {
+        let (row, unit) = (&self.rows[place], self.window.frame.unit);
+        let invalid = || {
+            Error::new(
+                code::INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                "invalid preceding or following size in window function",
+            )
+        };
+        let distance = match (edge, &row.offsets[side]) {
+            (FrameEdge::Unbounded, _) => return Ok(side * self.rows.len()),
+            (FrameEdge::Current, _) => 0,
+            (FrameEdge::Offset { preceding, .. }, Value::Record(pair)) => {
+                let (key, own, limit) = (&self.window.order[0], &pair[0].value, &pair[1].value);
+                let direction = compare_values(key, limit, own);
+                let is_lost = |value: &Value| match value {
+                    Value::Float(number) => number.is_nan(),
+                    Value::Numeric(number) => number.to_string() == "NaN",
+                    other => other.is_null(),
+                };
+                if is_lost(own) != is_lost(limit) || direction.is_ne() && direction.is_lt() != *preceding {
+                    return Err(invalid());
+                }
+                let is_before = |other: &Row| {
+                    let ordering = compare_values(key, &other.offsets[side].record()[0].value, limit);
+                    ordering.is_lt() || side == 1 && ordering.is_eq()
+                };
+                return Ok(self.rows.partition_point(is_before));
+            }
+            (FrameEdge::Offset { preceding, .. }, &Value::Int(offset @ 0..)) => {
+                if *preceding {
+                    -offset
+                } else {
+                    offset
+                }
+            }
+            _ => return Err(invalid()),
+        };
+        let moved =
+            |from: usize, last: usize| (from + side).saturating_add_signed(distance as isize).min(last);
+        Ok(match unit {
+            FrameUnit::Rows => moved(place, self.rows.len()),
+            FrameUnit::Range | FrameUnit::Groups => self.groups[moved(row.group, self.groups.len() - 1)],
+        })
+    }
+}

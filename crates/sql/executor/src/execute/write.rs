@@ -1,0 +1,306 @@
+//! INSERT, UPDATE and DELETE: works out what changes, and leaves it for [`super::apply`].
+
+use std::ops::RangeInclusive;
+
+use catalog::{Column, corrupt};
+use futures_util::future::LocalBoxFuture;
+use planner::expression::{Comparison, Expr, Op};
+use planner::plan::{Action, Counter, Layout, OnConflict, Plan, Update, Write};
+use protocol::row::{self, Cell, Columns};
+use protocol::{HashSet, Key};
+use transaction::{Addition, LockMode};
+use types::{Error, Type, Value, code};
+
+use super::apply::{Change, Changes, complete_row};
+use super::{Execution, pace};
+use crate::failure::{Failure, Outcome};
+
+/// Keeps sums of counters and their bounds far from overflow.
+const LARGEST_MANTISSA: i128 = 10i128.pow(36);
+
+impl Execution<'_> {
+    pub(super) fn write<'b>(&'b self, write: &'b Write, input: &'b Plan) -> LocalBoxFuture<'b, Outcome<()>> {
+        self.use_definitions(&write.layout);
+        match &write.action {
+            Action::Insert { values, on_conflict: None } => Box::pin(self.insert(write, values, input)),
+            Action::Insert { values, on_conflict: Some(clause) } => {
+                Box::pin(self.upsert(write, values, clause, input))
+            }
+            Action::Update(update) => Box::pin(self.change_rows(write, Some(update), input)),
+            Action::Delete => Box::pin(self.change_rows(write, None, input)),
+        }
+    }
+
+    /// Notes a change, and leaves the row for RETURNING in the frame.
+    fn record(&self, write: &Write, change: Change) {
+        if let Change::Row { new: Some(row), .. } | Change::Row { old: Some(row), .. } = &change {
+            self.set_row(write.first, row);
+        }
+        let mut all = self.changes.borrow_mut();
+        match all.iter_mut().find(|changes| changes.layout.table.oid == write.layout.table.oid) {
+            Some(changes) => changes.rows.push(change),
+            None => all.push(Changes { layout: write.layout.clone(), rows: vec![change] }),
+        }
+    }
+
+    async fn proposed_row(&self, layout: &Layout, values: &[Expr]) -> Outcome<Vec<Value>> {
+        let mut row = Vec::new();
+        self.evaluate_all(values, &mut row).await?;
+        complete_row(layout, &mut row, self.context)?;
+        Ok(row)
+    }
+
+    async fn insert(&self, write: &Write, values: &[Expr], input: &Plan) -> Outcome<()> {
+        let (mut cursor, mut memory) = (self.open(input), self.reservation());
+        while cursor.next().await? {
+            let row = self.proposed_row(&write.layout, values).await?;
+            memory.add_row(&row)?;
+            self.record(write, Change::Row { old: None, new: Some(row) });
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    async fn change_rows(&self, write: &Write, update: Option<&Update>, input: &Plan) -> Outcome<()> {
+        let (layout, mut scratch) = (&write.layout, Vec::new());
+        let (mut cursor, mut rows, mut keys) = (self.open(input), self.spool(&input.live), Vec::new());
+        // A join may find a row twice, and two parts of a statement may. It is changed once.
+        let may_repeat = !input.inputs.is_empty() || !self.program.ctes.is_empty();
+        while cursor.next().await? {
+            let key = layout.row_key(&self.frame.borrow()[write.first..], &mut scratch);
+            if !may_repeat || self.changed.borrow_mut().insert(key.clone()) {
+                keys.push(key);
+                rows.push()?;
+            }
+        }
+        if !keys.is_empty() && update.is_none_or(|update| update.counters.is_empty()) {
+            self.transaction.lock(&keys, LockMode::Write, self.lock_wait()).await?;
+        }
+        for (place, key) in keys.into_iter().enumerate() {
+            pace(1);
+            rows.restore(place);
+            let old = self.frame.borrow()[layout.slots(write.first)].to_vec();
+            let change = match update {
+                Some(update) => self.updated(write, update, key, old).await?,
+                None => Some(Change::Row { old: Some(old), new: None }),
+            };
+            if let Some(change) = change {
+                self.record(write, change);
+                self.emit().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// What an update does to `old`, which is also in the frame. `None` if its condition fails.
+    async fn updated(
+        &self,
+        write: &Write,
+        update: &Update,
+        key: Key,
+        old: Vec<Value>,
+    ) -> Outcome<Option<Change>> {
+        let new = async {
+            if !self.passes(&update.condition).await? {
+                return Ok(None);
+            }
+            let mut new = old.clone();
+            for (place, value) in &update.assignments {
+                new[*place] = self.evaluate(value).await?;
+            }
+            complete_row(&write.layout, &mut new, self.context)?;
+            Ok::<_, Failure>(Some(new))
+        };
+        let new = match (new.await, update.counters.is_empty()) {
+            (new, true) => return Ok(new?.map(|new| Change::Row { old: Some(old), new: Some(new) })),
+            (Ok(Some(new)), false) => new,
+            (Ok(None) | Err(Failure::Sql(_)), false) => return Err(Failure::CounterMatters),
+            (Err(other), false) => return Err(other),
+        };
+        let mut additions = Vec::with_capacity(update.counters.len());
+        for (counter, (place, value)) in update.counters.iter().zip(&update.assignments) {
+            let column = &write.layout.table.columns[*place];
+            let is_rounded =
+                matches!(value.op, Op::Cast(_)) && self.evaluate(&value.arguments[0]).await? != new[*place];
+            if is_rounded || column.missing.is_some() && !Box::pin(self.is_stored(&key, *place)).await? {
+                return Err(Failure::CounterMatters);
+            }
+            let addition = self.addition(counter, column, *place, &old[*place], &new[*place]).await?;
+            additions.push(addition.ok_or(Failure::CounterMatters)?);
+        }
+        Ok(Some(Change::Add { key, additions }))
+    }
+
+    /// A row that was written before a column was added has no cell to add to.
+    async fn is_stored(&self, key: &Key, place: usize) -> Outcome<bool> {
+        let stored = self.transaction.get(std::slice::from_ref(key), Columns::NONE).await?.remove(0);
+        Ok(stored.is_some_and(|stored| row::cells(&stored).count() > place))
+    }
+
+    /// `None` if the change cannot be put as an amount and bounds at the stored scale.
+    async fn addition(
+        &self,
+        counter: &Counter,
+        column: &Column,
+        place: usize,
+        old: &Value,
+        new: &Value,
+    ) -> Outcome<Option<Addition>> {
+        let (Some((seen, scale)), Some((sum, new_scale))) = (number(old), number(new)) else {
+            return Ok(None);
+        };
+        let amount = sum - seen;
+        let (least, most) = mantissa_range(column, scale);
+        let (mut low, mut high) = (least.max(least - amount), most.min(most - amount));
+        for bound in &counter.bounds {
+            let mut limit = if bound.before { 0 } else { -amount };
+            for (subtracted, term) in &bound.terms {
+                let term = number(&self.evaluate(term).await?).and_then(|(mantissa, own)| {
+                    mantissa.checked_mul(10i128.checked_pow(scale.checked_sub(own)?.into())?)
+                });
+                let sum = term.and_then(|term| {
+                    if *subtracted { limit.checked_sub(term) } else { limit.checked_add(term) }
+                });
+                let Some(sum) = sum else { return Ok(None) };
+                limit = sum;
+            }
+            let Some(allowed) = integers_where(bound.comparison, limit) else { return Ok(None) };
+            (low, high) = (low.max(*allowed.start()), high.min(*allowed.end()));
+        }
+        let addition = Addition { column: place as u16, amount, seen, allowed: low..=high };
+        Ok(Some(addition).filter(|addition| scale == new_scale && addition.allowed.contains(&seen)))
+    }
+
+    async fn upsert(&self, write: &Write, values: &[Expr], clause: &OnConflict, input: &Plan) -> Outcome<()> {
+        let (layout, mut scratch) = (&write.layout, Vec::new());
+        let (mut cursor, mut memory) = (self.open(input), self.reservation());
+        let mut arbiter_keys = |row: &[Value]| -> Outcome<Vec<(usize, Key)>> {
+            let mut keys = Vec::new();
+            for &index in &clause.arbiters {
+                let entry = layout.entry(index, row, self.context, &mut scratch)?;
+                keys.extend(entry.filter(|entry| entry.unique).map(|entry| (index, entry.key)));
+            }
+            Ok(keys)
+        };
+        let mut proposals = Vec::new();
+        while cursor.next().await? {
+            let row = self.proposed_row(layout, values).await?;
+            memory.add_row(&row)?;
+            proposals.push((arbiter_keys(&row)?, row));
+        }
+        let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
+        let mut found = self.find_conflicts(clause, &probes).await?.into_iter();
+        // The unique keys that this statement has written.
+        let mut taken = HashSet::default();
+        for (keys, row) in proposals {
+            pace(1);
+            let existing: Vec<_> = found.by_ref().take(keys.len()).flatten().collect();
+            let existing = existing.into_iter().find(|(key, _)| !self.changed.borrow().contains(key));
+            let change = match (keys.iter().any(|(_, key)| taken.contains(key)), existing, &clause.update) {
+                (false, None, _) => {
+                    taken.extend(keys.into_iter().map(|(_, key)| key));
+                    Change::Row { old: None, new: Some(row) }
+                }
+                (_, _, None) => continue,
+                (true, _, Some(_)) => {
+                    let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+                    return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
+                }
+                (false, Some((key, stored)), Some(update)) => {
+                    let old = layout.decode_all(&stored)?;
+                    self.set_row(write.first, &old);
+                    self.set_row(clause.excluded, &row);
+                    let Some(change) = self.updated(write, update, key.clone(), old).await? else { continue };
+                    // Its assignments may have run a WITH query that changed the row first.
+                    if !self.changed.borrow_mut().insert(key) {
+                        continue;
+                    }
+                    let keys = if let Change::Row { new: Some(new), .. } = &change {
+                        arbiter_keys(new)?
+                    } else {
+                        keys
+                    };
+                    taken.extend(keys.into_iter().map(|(_, key)| key));
+                    change
+                }
+            };
+            self.record(write, change);
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    /// For each key in an index, the key and contents of the row that has it. Waits its turn for
+    /// what will be written, so that a rival's insert is seen rather than collided with.
+    async fn find_conflicts(
+        &self,
+        clause: &OnConflict,
+        probes: &[&(usize, Key)],
+    ) -> Outcome<Vec<Option<(Key, bytes::Bytes)>>> {
+        let (columns, locks_rows) = match &clause.update {
+            None => (Columns::NONE, false),
+            Some(update) if update.counters.is_empty() => (Columns::ALL, true),
+            Some(update) => (update.looked_at, false),
+        };
+        // All of an entry matters if it is followed, since it says which row is meant.
+        let follows = clause.update.is_some() && clause.arbiters.iter().any(|index| *index != 0);
+        let probed = if follows { Columns::ALL } else { columns };
+        let keys: Vec<Key> = probes.iter().map(|probe| probe.1.clone()).collect();
+        let (mut found, mut to_lock, mut to_follow) = (Vec::new(), Vec::new(), Vec::new());
+        for (&(index, key), stored) in probes.iter().zip(self.transaction.get(&keys, probed).await?) {
+            let Some(stored) = stored else {
+                to_lock.push(key.clone());
+                found.push(None);
+                continue;
+            };
+            let key = if *index == 0 { key.clone() } else { Layout::decode_entry(&stored)? };
+            to_lock.extend(locks_rows.then(|| key.clone()));
+            to_follow.extend((*index != 0 && clause.update.is_some()).then(|| (found.len(), key.clone())));
+            found.push(Some((key, stored)));
+        }
+        let keys: Vec<Key> = to_follow.iter().map(|(_, key)| key.clone()).collect();
+        for ((place, key), stored) in to_follow.into_iter().zip(self.transaction.get(&keys, columns).await?) {
+            found[place] = Some((key, stored.ok_or_else(|| corrupt("an index entry leads to no row"))?));
+        }
+        if !to_lock.is_empty() {
+            self.transaction.lock(&to_lock, LockMode::Write, self.lock_wait()).await?;
+        }
+        Ok(found)
+    }
+}
+
+/// A number's mantissa and scale, as they are stored.
+fn number(value: &Value) -> Option<(i128, u8)> {
+    match value.to_cell(&mut Vec::new()) {
+        Cell::Number { mantissa, scale } if mantissa.unsigned_abs() < LARGEST_MANTISSA as u128 => {
+            Some((mantissa, scale))
+        }
+        _ => None,
+    }
+}
+
+fn mantissa_range(column: &Column, scale: u8) -> (i128, i128) {
+    match (column.ty, column.ty.unpack(column.modifier)) {
+        (Type::INT2, _) => (i16::MIN.into(), i16::MAX.into()),
+        (Type::INT4, _) => (i32::MIN.into(), i32::MAX.into()),
+        (Type::INT8, _) => (i64::MIN.into(), i64::MAX.into()),
+        (_, (Some(precision), Some(declared)))
+            if let digits @ 0..36 = precision - declared + i32::from(scale) =>
+        {
+            (1 - 10i128.pow(digits as u32), 10i128.pow(digits as u32) - 1)
+        }
+        _ => (1 - LARGEST_MANTISSA, LARGEST_MANTISSA - 1),
+    }
+}
+
+/// The integers `n` for which `n comparison limit` holds, if they form a range.
+pub fn integers_where(comparison: Comparison, limit: i128) -> Option<RangeInclusive<i128>> {
+    Some(match comparison {
+        Comparison::Equal => limit..=limit,
+        Comparison::Less => i128::MIN..=limit.checked_sub(1)?,
+        Comparison::LessOrEqual => i128::MIN..=limit,
+        Comparison::Greater => limit.checked_add(1)?..=i128::MAX,
+        Comparison::GreaterOrEqual => limit..=i128::MAX,
+        Comparison::NotEqual => return None,
+    })
+}

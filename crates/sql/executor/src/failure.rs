@@ -1,0 +1,123 @@
+//! Why a statement stopped, sorted by what the session does next.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, IndexKind, KeySource, Privileges, Table};
+use protocol::Key;
+use types::{Environment, Error, code, to_text};
+
+use crate::context::Context;
+
+pub type Outcome<T> = Result<T, Failure>;
+
+#[derive(Debug)]
+pub enum Failure {
+    /// Tell the client.
+    Sql(Error),
+    /// Run the statement or the transaction again if that can go unseen, or else tell the client.
+    Transaction(Box<transaction::Error>),
+    /// The value of a counter matters after all. Run the statement again without deltas.
+    CounterMatters,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        Failure::Sql(error)
+    }
+}
+
+impl From<transaction::Error> for Failure {
+    fn from(error: transaction::Error) -> Failure {
+        Failure::Transaction(Box::new(error))
+    }
+}
+
+/// Runs code that the statement's limits, or a cancel, may end at any of its checkpoints.
+pub fn stoppable<T>(code: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    governor::stoppable(code).map_err(types::stopped)?
+}
+
+impl Failure {
+    pub fn is_rerun(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if **error == transaction::Error::Rerun)
+    }
+
+    /// Whether the transaction lost to another, and a fresh one would likely get through.
+    pub fn is_conflict(&self) -> bool {
+        use transaction::Error::{Conflict, Deadlock, SchemaChanged};
+        matches!(self, Failure::Transaction(error) if matches!(**error, Conflict(_) | Deadlock(_) | SchemaChanged))
+    }
+
+    pub fn is_timeout(&self) -> bool {
+        use transaction::Error::{Overloaded, SnapshotTooOld, Unavailable};
+        matches!(self, Failure::Transaction(error) if matches!(**error, Unavailable(_) | Overloaded | SnapshotTooOld))
+    }
+
+    pub fn into_error(self, context: &Context) -> Error {
+        use transaction::Error as Cause;
+        let cause = match self {
+            Failure::Sql(error) => return error,
+            Failure::Transaction(cause) => *cause,
+            Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
+        };
+        let (code, key) = match &cause {
+            Cause::Conflict(key) => (code::SERIALIZATION_FAILURE, Some(key)),
+            Cause::Deadlock(key) => (code::DEADLOCK_DETECTED, Some(key)),
+            Cause::LockNotAvailable(key) => (code::LOCK_NOT_AVAILABLE, Some(key)),
+            Cause::TooLarge(_) => (code::PROGRAM_LIMIT_EXCEEDED, None),
+            Cause::InTheFuture(_) => (code::INVALID_PARAMETER_VALUE, None),
+            Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),
+            _ => (code::SERIALIZATION_FAILURE, None),
+        };
+        let error = Error::new(code, cause.to_string());
+        let Some((table, key)) = key.and_then(|key| describe(key, &context.catalog(), context)) else {
+            return error;
+        };
+        let detail = match key.filter(|_| context.may(Privileges::SELECT, table.oid)) {
+            Some(key) => format!("Key {key} of table \"{}\".", table.name),
+            None => format!("A row of table \"{}\".", table.name),
+        };
+        error.with_detail(detail).with_table(&table.name)
+    }
+}
+
+/// Gives an error a detail that shows values of a table, unless the session may not read that table.
+pub(crate) fn with_values(
+    error: Error,
+    table: &Table,
+    context: &Context,
+    detail: impl FnOnce() -> String,
+) -> Error {
+    if context.may(Privileges::SELECT, table.oid) { error.with_detail(detail()) } else { error }
+}
+
+/// The table that a key belongs to, and the key in SQL's terms.
+pub fn describe(
+    key: &Key,
+    catalog: &Catalog,
+    environment: &dyn Environment,
+) -> Option<(Rc<Table>, Option<String>)> {
+    let storage = key.table()?.0;
+    let (table, index) = catalog
+        .tables()
+        .find_map(|table| Some((table, table.indexes.iter().find(|index| index.storage == storage)?)))?;
+    let (mut rest, mut names, mut values) = (key.columns(), Vec::new(), Vec::new());
+    for key in index.keys.iter().filter(|_| index.kind != IndexKind::RowId) {
+        let KeySource::Column(place) = key.source else { break };
+        let column = &table.columns[place];
+        let Ok(value) = types::key::decode(column.ty, &mut rest) else { break };
+        names.push(column.name.as_str());
+        values.push(show(&value, column.ty, environment));
+    }
+    let key = (!names.is_empty()).then(|| format!("({})=({})", names.join(", "), values.join(", ")));
+    Some((table.clone(), key))
+}
+
+/// A value as an error's detail gives it.
+pub fn show(value: &types::Value, ty: types::Type, environment: &dyn Environment) -> String {
+    if value.is_null() {
+        "null".into()
+    } else {
+        to_text(value, ty, environment).unwrap_or_default().to_string()
+    }
+}

@@ -1,0 +1,81 @@
+//! Deletes the rows of tables and indexes that are gone, in the background.
+//!
+//! Invariant: the transaction that stops using some storage also lists it here, and it stays listed
+//! until it is empty. Nothing can write it any more, and older snapshots still see it, so any gateway
+//! may do the work at any time.
+
+use std::time::Duration;
+
+use catalog::{FIRST_DATABASE, Oid, RETIRED};
+use futures_util::future::select;
+use protocol::message::read::Scan;
+use protocol::row::Cell;
+use protocol::{Key, KeyRange, TableId};
+use transaction::{LockMode, Reading};
+
+use crate::execute::TableReader;
+use crate::failure::Outcome;
+use crate::services::Services;
+
+/// How often, on average, an engine looks for work that another left unfinished.
+const LOOK_EVERY: Duration = Duration::from_secs(600);
+
+impl Services {
+    /// Never returns.
+    pub async fn empty_retired(&self) {
+        loop {
+            let pause = LOOK_EVERY.mul_f64(0.5 + f64::from(self.host.random() as u16) / 65_536.0);
+            let woken = std::future::poll_fn(|task| self.untidy.poll(task));
+            select(std::pin::pin!(self.database.sleep(pause)), std::pin::pin!(woken)).await;
+            self.untidy.lower();
+            // After a failure, the rest waits for the next look.
+            while let Ok(true) = self.empty_one().await {}
+        }
+    }
+
+    /// Returns whether there was any storage to empty that no other engine is busy with.
+    async fn empty_one(&self) -> Outcome<bool> {
+        let listed = self.aside(async |transaction| {
+            let range = KeyRange::with_prefix(Key::new(0, RETIRED, &[]));
+            // This fails during a restore, which may have loaded a listing and not yet its rows.
+            self.catalog(transaction, FIRST_DATABASE).await?;
+            let scan = Scan { range, reverse: false, limit: 16, filters: Vec::new() };
+            Ok(transaction.scan(&[scan], Reading::Untracked).await?.remove(0).rows)
+        });
+        for (key, stored) in listed.await? {
+            if let Ok(Cell::Number { mantissa, .. }) = Cell::take(&mut &stored[..])
+                && self.empty(key, TableId(mantissa as Oid)).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn empty(&self, listing: Key, storage: TableId) -> Outcome<bool> {
+        let mut reader = TableReader::of_storage(storage, Reading::Untracked);
+        while !reader.position().is_empty() {
+            let (start, started) = (reader.position().clone(), self.database.now());
+            let batch = self.patiently(async |transaction| {
+                if transaction.lock_some(std::slice::from_ref(&listing), 1, LockMode::Write).await?.is_empty()
+                {
+                    return Ok(false);
+                }
+                reader.position().clone_from(&start);
+                for (key, _) in reader.next_stored(transaction).await?.unwrap_or_default() {
+                    transaction.delete(key)?;
+                }
+                if reader.position().is_empty() {
+                    transaction.delete(listing.clone())?;
+                }
+                Ok(true)
+            });
+            if !batch.await? {
+                return Ok(false);
+            }
+            // Clients come first.
+            self.database.sleep(self.database.now() - started).await;
+        }
+        Ok(true)
+    }
+}

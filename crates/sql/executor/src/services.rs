@@ -1,0 +1,197 @@
+//! What the running statements of one thread share: the database, the clock, cached catalogs, blocks
+//! of sequence values and the upkeep of advisory locks.
+
+pub mod advisory;
+pub mod sequence_block;
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use catalog::{Catalog, Oid};
+use futures_util::future::{Either, select};
+use protocol::Epoch;
+use transaction::{Database, Transaction};
+use types::Value;
+
+use self::sequence_block::SequenceBlocks;
+use crate::catalog_store;
+use crate::client::{Host, Signal};
+use crate::failure::Outcome;
+use crate::settings::Settings;
+
+/// For each database, and for all together. The one that was loaded first makes way.
+const CACHED_VERSIONS: usize = 4;
+const CACHED_CATALOGS: usize = 256;
+/// How often a transaction that nobody has seen is tried before its conflict is reported.
+const ATTEMPTS: u32 = 64;
+/// How many reads may time out before a change of schema gives up. Unlike a query, it can wait.
+pub const TIMEOUTS: u32 = 15;
+
+pub struct Services {
+    pub database: Database,
+    pub host: Rc<dyn Host>,
+    pub(crate) sequences: SequenceBlocks,
+    /// The size of the plans made since the cache of statements was last emptied.
+    pub planned_bytes: Cell<usize>,
+    pub(crate) unused_oids: Cell<std::ops::Range<Oid>>,
+    /// Raised after a change of schema, for [`Self::empty_retired`].
+    pub untidy: Signal,
+    /// The advisory locks of each session that may have any.
+    pub(crate) lock_holders: RefCell<std::collections::BTreeMap<u64, Rc<advisory::Locks>>>,
+    pub(crate) has_lock_holders: Signal,
+    /// A buffer to borrow by taking it, and to put back.
+    pub(crate) scratch: Cell<Vec<u8>>,
+    /// By schema version, most recently loaded last.
+    catalogs: RefCell<Vec<(Epoch, Rc<Catalog>)>>,
+    /// After a change of schema, one session loads the catalog while the others wait.
+    loading: futures_util::lock::Mutex<()>,
+    /// Those that the last session to log in started with.
+    last_settings: RefCell<Option<Rc<Settings>>>,
+    /// The last row id: a time that only rises, and this engine's own random number.
+    row_id: Cell<(i64, u64)>,
+}
+
+impl Services {
+    pub fn new(database: Database, host: Rc<dyn Host>) -> Rc<Services> {
+        Rc::new(Services {
+            database,
+            row_id: Cell::new((0, host.random())),
+            host,
+            sequences: SequenceBlocks::default(),
+            planned_bytes: Cell::new(0),
+            unused_oids: Cell::default(),
+            untidy: Signal::default(),
+            lock_holders: RefCell::default(),
+            has_lock_holders: Signal::default(),
+            scratch: Cell::default(),
+            catalogs: RefCell::default(),
+            loading: Default::default(),
+            last_settings: RefCell::default(),
+        })
+    }
+
+    /// The row that has `key`, in words for an operator.
+    pub fn name_row(&self, key: &protocol::Key) -> Option<String> {
+        let describe = |(_, catalog): &(_, Rc<Catalog>)| {
+            crate::failure::describe(key, catalog, &types::Fixed::default())
+        };
+        let (table, key) = self.catalogs.borrow().iter().rev().find_map(describe)?;
+        Some(format!("{} {}", table.name, key.unwrap_or_default()))
+    }
+
+    /// A pool's sessions share theirs, which therefore stay in the processor's cache.
+    pub fn share_settings(&self, settings: Settings) -> Rc<Settings> {
+        let mut last = self.last_settings.borrow_mut();
+        match &*last {
+            Some(known) if known.is_same_as(&settings) => known.clone(),
+            _ => last.insert(Rc::new(settings)).clone(),
+        }
+    }
+
+    /// The catalog at the snapshot of a transaction that has not changed it.
+    pub async fn catalog(&self, transaction: &Transaction, database: Oid) -> Outcome<Rc<Catalog>> {
+        transaction.advance_schema();
+        let version = transaction.schema_version().await?;
+        match self.cached_catalog(version, database) {
+            Some(catalog) => Ok(catalog),
+            None => Box::pin(self.load_catalog(transaction, version, database)).await,
+        }
+    }
+
+    pub fn cached_catalog(&self, version: Epoch, database: Oid) -> Option<Rc<Catalog>> {
+        let catalogs = self.catalogs.borrow();
+        catalogs
+            .iter()
+            .rfind(|cached| cached.0 == version && cached.1.database == database)
+            .map(|cached| cached.1.clone())
+    }
+
+    /// The wait for another session's load, and for our own, is part of the statement's wait.
+    async fn load_catalog(
+        &self,
+        transaction: &Transaction,
+        version: Epoch,
+        database: Oid,
+    ) -> Outcome<Rc<Catalog>> {
+        let began = self.database.now();
+        let patience = pin!(self.database.sleep(transaction.count_wait(Duration::ZERO)));
+        let Either::Left((_turn, _)) = select(self.loading.lock(), patience).await else {
+            return Err(transaction::Error::Unavailable("the catalog").into());
+        };
+        let turn_came = self.database.now();
+        transaction.count_wait(turn_came - began);
+        if let Some(catalog) = self.cached_catalog(version, database) {
+            return Ok(catalog);
+        }
+        let catalog = Rc::new(catalog_store::load(transaction, database).await?);
+        transaction.count_wait(self.database.now() - turn_came);
+        let mut catalogs = self.catalogs.borrow_mut();
+        let versions: Vec<_> =
+            (0..catalogs.len()).filter(|&place| catalogs[place].1.database == database).collect();
+        if versions.len() == CACHED_VERSIONS || catalogs.len() == CACHED_CATALOGS {
+            catalogs.remove(if versions.len() == CACHED_VERSIONS { versions[0] } else { 0 });
+        }
+        catalogs.push((version, catalog.clone()));
+        Ok(catalog)
+    }
+
+    /// Runs `work` in a transaction of its own, as often as it takes to get past its rivals.
+    pub async fn aside<T>(&self, mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>) -> Outcome<T> {
+        let mut attempt = 0;
+        loop {
+            let transaction = self.database.begin_errand();
+            let done = loop {
+                match work(&transaction).await {
+                    Err(failure) if failure.is_rerun() => {}
+                    Err(failure) => break Err(failure),
+                    Ok(result) => match transaction.commit().await {
+                        // 40003 would say that the client's own transaction may have committed.
+                        Err(transaction::Error::OutcomeUnknown) => {
+                            break Err(transaction::Error::Unavailable("a commit").into());
+                        }
+                        committed => break committed.map(|_| result).map_err(Into::into),
+                    },
+                }
+            };
+            drop(transaction);
+            match done {
+                Err(failure) if failure.is_conflict() && self.back_off(&mut attempt).await => {}
+                done => return done,
+            }
+        }
+    }
+
+    /// As [`Self::aside`], for long work that a slow moment should not throw away.
+    pub(crate) async fn patiently<T>(
+        &self,
+        mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+    ) -> Outcome<T> {
+        for _ in 0..TIMEOUTS {
+            match self.aside(&mut work).await {
+                Err(failure) if failure.is_timeout() => self.database.sleep(Duration::from_millis(100)).await,
+                done => return done,
+            }
+        }
+        self.aside(work).await
+    }
+
+    /// Waits before another attempt, unless there have been enough.
+    pub async fn back_off(&self, attempt: &mut u32) -> bool {
+        *attempt += 1;
+        if (2..ATTEMPTS).contains(attempt) {
+            let most_micros = 250u64 << (*attempt).min(8);
+            self.database.sleep(Duration::from_micros(self.host.random() % most_micros)).await;
+        }
+        *attempt < ATTEMPTS
+    }
+
+    /// Ids rise with time, so a table without a key tends to be read in the order it was written.
+    pub(crate) fn row_id(&self) -> Value {
+        let (last, own) = self.row_id.get();
+        let time = (self.host.now_micros() << 8).max(last + 1);
+        self.row_id.set((time, own));
+        [time.to_be_bytes(), own.to_be_bytes()].as_flattened().into()
+    }
+}

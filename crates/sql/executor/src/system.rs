@@ -1,0 +1,74 @@
+//! `pg_catalog` and `information_schema`: tables computed from the catalog, and the functions that
+//! describe it. They have the columns of PostgreSQL 15.
+//!
+//! Invariant: a statement sees them as of its own catalog, so they always agree with what it can query.
+
+mod definitions;
+mod information_schema;
+mod inquiries;
+mod names;
+mod outline;
+mod pg_catalog;
+mod privileges;
+mod roles;
+
+use std::rc::Rc;
+
+use catalog::Catalog;
+use catalog::system::{INFORMATION_SCHEMA, PG_CATALOG, SYSTEM_SCHEMAS, SystemTable, TABLES, relation_oid};
+use types::{Result, Value};
+
+pub use self::definitions::{keep_meaning, mentions, names_in};
+use crate::context::Context;
+
+/// The rows of `table` as this session sees them.
+pub fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Value>>> {
+    let mut rows = Rows { table, blank: table.blank_row()?, rows: Vec::new() };
+    let fill = if table.schema() == PG_CATALOG { Sight::pg_catalog } else { Sight::information_schema };
+    fill(&Sight::of(context), &mut rows);
+    Ok(rows.rows)
+}
+
+/// A system table being filled.
+struct Rows<'a> {
+    table: &'a SystemTable,
+    blank: Vec<Value>,
+    rows: Vec<Vec<Value>>,
+}
+
+impl Rows<'_> {
+    fn start(&mut self) {
+        self.rows.push(self.blank.clone());
+    }
+
+    fn set(&mut self, column: &str, value: Value) {
+        let place = self.table.columns.iter().position(|known| known.0 == column);
+        let place = place.unwrap_or_else(|| panic!("{} has no column {column}", self.table.name));
+        self.rows.last_mut().expect("a row has been started")[place] = value;
+    }
+}
+
+/// `row!(rows; a: 1, b: "x")` adds a row, and `row!(rows + c: 2)` sets more of its columns.
+macro_rules! row {
+    ($rows:ident; $($column:ident: $value:expr),* $(,)?) => {{
+        $rows.start();
+        row!($rows + $($column: $value),*);
+    }};
+    ($rows:ident + $($column:ident: $value:expr),* $(,)?) => {{
+        $($rows.set(stringify!($column), $value.into());)*
+    }};
+}
+use row;
+
+/// The catalog as one session sees it.
+pub struct Sight<'a> {
+    context: &'a Context,
+    catalog: Rc<Catalog>,
+    path: Rc<[String]>,
+}
+
+impl Sight<'_> {
+    pub fn of(context: &Context) -> Sight<'_> {
+        Sight { context, catalog: context.catalog(), path: context.settings().search_path() }
+    }
+}

@@ -1,0 +1,167 @@
+//! The functions that ask about the catalog or the session. `datum` declares their signatures.
+
+use catalog::{EVERYONE, Object, Oid, Privileges};
+use types::{Error, NO_MODIFIER, Result, Type, Value, code};
+
+use super::outline::Relation;
+use super::pg_catalog::PG_CLASS;
+use super::{Sight, relation_oid};
+
+impl Sight<'_> {
+    /// A question about an oid that names nothing is answered with NULL.
+    pub fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
+        let oid = || arguments[0].int() as Oid;
+        let says_yes = arguments.last() == Some(&Value::Bool(true));
+        Ok(match function {
+            "version" => format!("PostgreSQL {}", self.context.show("server_version")?).into(),
+            "current_database" => self.context.database_name.as_str().into(),
+            "current_user" => self.context.settings().current_user().into(),
+            "session_user" => self.context.settings().session_user().into(),
+            "current_schema" => self.searched_schemas().next().into(),
+            // Shows an operator, or a test, what a bug in a statement costs.
+            "ledgerline_force_panic" if self.context.show("is_superuser")? == "on" => {
+                panic!("a superuser has asked for a panic")
+            }
+            "ledgerline_force_panic" => {
+                return Err(Error::new(code::INSUFFICIENT_PRIVILEGE, "must be superuser to force a panic"));
+            }
+            "current_schemas" => arguments[0]
+                .bool()
+                .then_some("pg_catalog")
+                .into_iter()
+                .chain(self.searched_schemas())
+                .collect(),
+            _ if function.ends_with("_size") => {
+                if self.context.notices.borrow().is_empty() {
+                    self.context
+                        .warn(code::FEATURE_NOT_SUPPORTED, "sizes on disk are not known, and so are NULL");
+                }
+                Value::Null
+            }
+            "pg_backend_pid" => self.context.process_id.into(),
+            "current_setting" => match self.context.show(arguments[0].text()) {
+                Err(_) if says_yes => Value::Null,
+                shown => shown?.into(),
+            },
+            "set_config" => {
+                self.context.check_effect()?;
+                let nameless = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+                let name = arguments[0].non_null().ok_or_else(nameless)?.text();
+                self.context.set(name, arguments[1].non_null().map(Value::text), says_yes)?;
+                self.context.show(name)?.into()
+            }
+            "format_type" => self.describe_type(&arguments[0], &arguments[1]).into(),
+            "pg_get_userbyid" => {
+                self.role_name(oid()).unwrap_or_else(|| format!("unknown (OID={})", oid())).into()
+            }
+            "pg_get_expr" => arguments[0].clone(),
+            "pg_get_indexdef" => {
+                self.describe_index(oid(), arguments.get(1).map_or(0, Value::int), says_yes).into()
+            }
+            "pg_get_constraintdef" => self
+                .constraints()
+                .find(|it| it.oid == oid())
+                .map(|it| self.constraint_definition(it, says_yes))
+                .into(),
+            "pg_get_viewdef" => match self.relation(self.oid_of(Type::REGCLASS, &arguments[0])?) {
+                Some(Relation::View(view)) => self.view_definition(view).into(),
+                _ => Value::Null,
+            },
+            "pg_get_serial_sequence" => {
+                self.serial_sequence(arguments[0].text(), arguments[1].text())?.into()
+            }
+            "pg_table_is_visible" => self
+                .relation(oid())
+                .map(Relation::identity)
+                .map(|(_, schema, name)| self.is_visible(schema, name))
+                .into(),
+            "pg_type_is_visible" => {
+                let identity = Type::from_oid(oid()).map(|ty| self.type_identity(ty.element_or_self()));
+                identity.map(|(schema, name)| self.is_visible(schema, &name)).into()
+            }
+            "obj_description" => {
+                let class =
+                    arguments.get(1).map(|table| relation_oid(&self.catalog, &[], table.text()).unwrap_or(0));
+                self.comment(class, oid(), 0)
+            }
+            "col_description" => self.comment(Some(PG_CLASS), oid(), arguments[1].int()),
+            "acldefault" => self.default_access(arguments[0].text(), arguments[1].int() as Oid),
+            _ if function.starts_with("has_") || function == "pg_has_role" => {
+                self.has_privilege(function, arguments)?.into()
+            }
+            _ => match function.strip_prefix("to_").and_then(Type::from_name) {
+                Some(kind) => self.object_oid(kind, arguments[0].text()).ok().into(),
+                None => return Err(Error::unsupported(format_args!("{function}()"))),
+            },
+        })
+    }
+
+    fn searched_schemas(&self) -> impl Iterator<Item = &str> {
+        self.path.iter().map(String::as_str).filter(|name| self.schemas().any(|schema| schema.1 == *name))
+    }
+
+    pub(super) fn oid_of(&self, kind: Type, name_or_oid: &Value) -> Result<Oid> {
+        if let Value::Int(oid) = name_or_oid {
+            Ok(*oid as Oid)
+        } else {
+            self.object_oid(kind, name_or_oid.text())
+        }
+    }
+
+    fn describe_type(&self, oid: &Value, modifier: &Value) -> Option<String> {
+        let modifier = modifier.non_null().map(|modifier| modifier.int() as i32);
+        Some(match (oid.non_null()?.int() as Oid, modifier) {
+            (0, _) => "-".into(),
+            // Said to have no length, it must not be read back as `character(1)`.
+            (oid, Some(NO_MODIFIER)) if oid == Type::BPCHAR.oid() => "bpchar".into(),
+            (oid, _) => Type::from_oid(oid)
+                .map_or("???".into(), |ty| self.format_type(ty, modifier.unwrap_or(NO_MODIFIER))),
+        })
+    }
+
+    /// The whole index if `column` is zero.
+    fn describe_index(&self, oid: Oid, column: i64, pretty: bool) -> Option<String> {
+        let (table, index) = self.indexes().find(|(_, index)| index.oid == oid)?;
+        let included =
+            index.included.iter().map(|&place| types::quote_identifier(&table.columns[place].name));
+        let mut columns = index.keys.iter().map(|key| self.key_definition(table, key)).chain(included);
+        Some(match column {
+            0 => self.index_definition(table, index, pretty),
+            _ => columns.nth((column - 1) as usize).unwrap_or_default(),
+        })
+    }
+
+    fn serial_sequence(&self, table: &str, column: &str) -> Result<Option<String>> {
+        let Some(Object::Table(table)) = self.catalog.get(relation_oid(&self.catalog, &self.path, table)?)
+        else {
+            return Ok(None);
+        };
+        let owner = Some((table.oid, table.place_of(column)?));
+        Ok(self
+            .catalog
+            .sequences()
+            .find(|it| it.owner == owner)
+            .map(|it| self.full_name(it.schema, &it.name)))
+    }
+
+    fn comment(&self, class: Option<Oid>, oid: Oid, column: i64) -> Value {
+        let is_wanted = |it: &(Oid, Oid, i16, &str)| {
+            class.is_none_or(|class| class == it.0) && it.1 == oid && column == i64::from(it.2)
+        };
+        self.comments().into_iter().find(is_wanted).map(|comment| comment.3).into()
+    }
+
+    fn default_access(&self, kind: &str, owner: Oid) -> Value {
+        let held = match kind {
+            "r" => Privileges::ON_TABLES,
+            "s" => Privileges::ON_SEQUENCES,
+            "n" => Privileges::ON_SCHEMAS,
+            "d" => {
+                let items = [(EVERYONE, Privileges::OPEN_DATABASE), (owner, Privileges::ON_DATABASES)];
+                return items.into_iter().map(|(role, held)| self.access_item(role, held, owner)).collect();
+            }
+            _ => return Vec::<Value>::new().into(),
+        };
+        Value::from_iter([self.access_item(owner, held, owner)])
+    }
+}

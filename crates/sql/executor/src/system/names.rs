@@ -1,0 +1,106 @@
+//! From oids to names and back. A name carries its schema only if the search path would not find it.
+
+use catalog::{Object, Oid};
+use parser::{Name, Syntax, parse_expression, required, split_identifiers, syntax_error};
+use planner::bind::Binder;
+use types::{Error, NO_MODIFIER, Result, Type, code, quote_identifier};
+
+use super::outline::array_element;
+use super::{PG_CATALOG, Sight, relation_oid};
+
+/// The functions that clients look for in `pg_type`, to tell arrays and enums from other types.
+pub const PROCEDURES: [(Oid, &str); 5] = [
+    (750, "array_in"),
+    (2400, "array_recv"),
+    (3506, "enum_in"),
+    (3532, "enum_recv"),
+    (6179, "array_subscript_handler"),
+];
+
+impl Sight<'_> {
+    pub(super) fn is_visible(&self, schema: Oid, name: &str) -> bool {
+        let found = self.catalog.find(Name::bare(name), &self.path);
+        schema == PG_CATALOG || found.is_some_and(|object| object.identity().1 == schema)
+    }
+
+    pub(super) fn full_name(&self, schema: Oid, name: &str) -> String {
+        format!("{}.{}", quote_identifier(self.schema_name(schema)), quote_identifier(name))
+    }
+
+    pub(super) fn short_name(&self, schema: Oid, name: &str) -> String {
+        if self.is_visible(schema, name) { quote_identifier(name) } else { self.full_name(schema, name) }
+    }
+
+    pub(super) fn format_type(&self, ty: Type, modifier: i32) -> String {
+        match (self.enum_of(ty), array_element(ty)) {
+            (Some(enumeration), _) => self.short_name(enumeration.schema, &enumeration.name),
+            (_, Some(element)) => self.format_type(element, modifier) + "[]",
+            _ => ty.format(modifier),
+        }
+    }
+
+    /// `character` alone would be read back as `character(1)`.
+    pub fn name_for_cast(&self, ty: Type) -> String {
+        match ty.element_or_self() {
+            Type::BPCHAR => self.format_type(ty, NO_MODIFIER).replace("character", "bpchar"),
+            _ => self.format_type(ty, NO_MODIFIER),
+        }
+    }
+
+    /// What a value of `regclass` or one of its kin prints as.
+    pub fn object_name(&self, kind: Type, oid: Oid) -> Option<String> {
+        match kind {
+            Type::REGCLASS => self
+                .relation(oid)
+                .map(|found| found.identity())
+                .map(|(_, schema, name)| self.short_name(schema, name)),
+            Type::REGTYPE => Type::from_oid(oid).map(|ty| self.format_type(ty, NO_MODIFIER)),
+            Type::REGNAMESPACE => {
+                self.schemas().find(|schema| schema.0 == oid).map(|schema| quote_identifier(schema.1))
+            }
+            Type::REGROLE => self.role_name(oid).map(|name| quote_identifier(&name)),
+            _ => PROCEDURES.iter().find(|procedure| procedure.0 == oid).map(|procedure| procedure.1.into()),
+        }
+    }
+
+    pub fn object_oid(&self, kind: Type, text: &str) -> Result<Oid> {
+        let name = split_identifiers(text, '.').pop().unwrap_or_default();
+        let (found, code, what) = match kind {
+            Type::REGCLASS => return relation_oid(&self.catalog, &self.path, text),
+            Type::REGTYPE => return self.parse_type(text).map(Type::oid),
+            Type::REGNAMESPACE => (
+                self.schemas().find(|schema| schema.1 == name).map(|schema| schema.0),
+                code::INVALID_SCHEMA_NAME,
+                "schema",
+            ),
+            Type::REGROLE => (self.role_oid(&name), code::UNDEFINED_OBJECT, "role"),
+            _ => (
+                PROCEDURES.iter().find(|it| name.split('(').next() == Some(it.1)).map(|it| it.0),
+                code::UNDEFINED_FUNCTION,
+                "function",
+            ),
+        };
+        found.ok_or_else(|| Error::new(code, format!("{what} \"{name}\" does not exist")))
+    }
+
+    fn parse_type(&self, text: &str) -> Result<Type> {
+        let Some(Syntax::TypeCast(cast)) = parse_expression(&format!("NULL::{text}"))?.node else {
+            return Err(syntax_error(format!("invalid type name \"{text}\"")));
+        };
+        Ok(Binder::new(self.context, &self.catalog).type_name(required(&cast.type_name)?)?.0)
+    }
+
+    /// On a cluster without passwords, a user who is no role is the founder under another name.
+    pub(super) fn role_name(&self, oid: Oid) -> Option<String> {
+        match self.catalog.get(oid)? {
+            Object::Role(_) if oid == self.context.login => Some(self.context.user.to_owned()),
+            Object::Role(role) => Some(role.name.clone()),
+            _ => None,
+        }
+    }
+
+    pub(super) fn role_oid(&self, name: &str) -> Option<Oid> {
+        let own = (name == self.context.user).then_some(self.context.login);
+        own.or_else(|| self.catalog.role_named(name).map(|role| role.oid))
+    }
+}

@@ -1,0 +1,315 @@
+//! The rows of `pg_catalog`.
+
+use std::collections::BTreeSet;
+
+use catalog::*;
+use types::{Category, Type, Value};
+
+use super::definitions::mentions;
+use super::names::PROCEDURES;
+use super::outline::{Relation, Rule, action_names, array_element};
+use super::{PG_CATALOG, Rows, Sight, relation_oid, row};
+
+pub const PG_TYPE: Oid = 1247;
+pub const PG_CLASS: Oid = 1259;
+pub const PG_NAMESPACE: Oid = 2615;
+const PG_ATTRDEF: Oid = 2604;
+const PG_CONSTRAINT: Oid = 2606;
+const PG_REWRITE: Oid = 2618;
+
+const HEAP: Oid = 2;
+const BTREE: Oid = 403;
+const DEFAULT_COLLATION: Oid = 100;
+/// The first stands for every type's default.
+const OPERATOR_CLASSES: [(Oid, &str); 4] = [
+    (1978, "default_ops"),
+    (4217, "text_pattern_ops"),
+    (4218, "varchar_pattern_ops"),
+    (4219, "bpchar_pattern_ops"),
+];
+/// Defaults and enum labels have no oids of their own, so they are counted from here.
+const FIRST_COUNTED: Oid = 1 << 31;
+
+fn collation(ty: Type) -> Oid {
+    if ty.element_or_self().category() == Category::String { DEFAULT_COLLATION } else { 0 }
+}
+
+fn storage(ty: Type) -> &'static str {
+    if ty.length() < 0 { "x" } else { "p" }
+}
+
+fn numbers(table: &Table, places: &[usize]) -> Value {
+    places.iter().map(|&place| table.attribute_number(place)).collect()
+}
+
+impl Sight<'_> {
+    pub(super) fn pg_catalog(&self, rows: &mut Rows) {
+        match rows.table.name {
+            "pg_attribute" => self.relations().for_each(|relation| self.pg_attribute(relation, rows)),
+            "pg_class" => self.relations().for_each(|relation| self.pg_class(relation, rows)),
+            "pg_constraint" => self.pg_constraint(rows),
+            "pg_database" => self.pg_database(rows),
+            "pg_db_role_setting" => self.pg_db_role_setting(rows),
+            "pg_default_acl" => self.pg_default_acl(rows),
+            "pg_depend" => self.pg_depend(rows),
+            "pg_enum" => self.pg_enum(rows),
+            "pg_index" => self.indexes().for_each(|(table, index)| pg_index(table, index, rows)),
+            "pg_sequence" => self.catalog.sequences().for_each(|it| pg_sequence(it, rows)),
+            "pg_type" => self.types().for_each(|ty| self.pg_type(ty, rows)),
+            "pg_attrdef" => self.defaults().for_each(|(oid, table, place)| {
+                let text = self.default_definition(table, &table.columns[place]);
+                row!(rows; oid: oid, adrelid: table.oid, adnum: table.attribute_number(place), adbin: text);
+            }),
+            "pg_description" => self.comments().into_iter().for_each(|(class, oid, number, text)| {
+                row!(rows; classoid: class, objoid: oid, objsubid: number, description: text);
+            }),
+            "pg_namespace" => self.schemas().for_each(|(oid, name)| {
+                row!(rows; oid: oid, nspname: name, nspowner: self.catalog.owner(oid), nspacl: self.access_list(oid));
+            }),
+            "pg_rewrite" => self.catalog.views().for_each(|view| row!(rows; oid: view.oid, ev_class: view.oid)),
+            "pg_settings" => self.context.settings().all().for_each(|(name, setting)| {
+                let (setting, unit) = crate::settings::in_base_unit(name, setting);
+                row!(rows; name: name, setting: setting, unit: unit);
+            }),
+            "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
+            "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" | "pg_statio_all_tables" => self.relations().for_each(|relation| self.summary(relation, rows)),
+            _ => self.fixtures(rows),
+        }
+    }
+
+    /// What every cluster has.
+    fn fixtures(&self, rows: &mut Rows) {
+        match rows.table.name {
+            "pg_am" => {
+                row!(rows; oid: HEAP, amname: "heap", amtype: "t");
+                row!(rows; oid: BTREE, amname: "btree", amtype: "i");
+            }
+            "pg_collation" => {
+                row!(rows; oid: DEFAULT_COLLATION, collname: "default", collprovider: "d");
+                row!(rows; oid: 950, collname: "C", collprovider: "c", collcollate: "C", collctype: "C");
+            }
+            "pg_opclass" => OPERATOR_CLASSES.into_iter().for_each(|(oid, name)| {
+                row!(rows; oid: oid, opcmethod: BTREE, opcname: name, opcnamespace: PG_CATALOG, opcowner: FOUNDER,
+                    opcdefault: oid == OPERATOR_CLASSES[0].0);
+            }),
+            "pg_proc" => PROCEDURES
+                .into_iter()
+                .for_each(|(oid, name)| row!(rows; oid: oid, proname: name, prokind: "f")),
+            "pg_tablespace" => row!(rows; oid: 1663, spcname: "pg_default", spcowner: FOUNDER),
+            _ => {}
+        }
+    }
+
+    fn pg_class(&self, relation: Relation, rows: &mut Rows) {
+        let (oid, schema, name) = relation.identity();
+        row!(rows; oid: oid, relname: name, relnamespace: schema, relkind: relation.kind(), relacl: self.access_list(oid),
+            relowner: self.catalog.owner(oid), relnatts: self.attributes(relation).len() as i64);
+        match relation {
+            Relation::Table(table) => {
+                // Tools look for foreign keys only where there are triggers, which is how PostgreSQL enforces them.
+                let in_foreign_key =
+                    !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
+                row!(rows + relam: HEAP, relfilenode: table.indexes[0].storage, relchecks: table.checks.len() as i64,
+                    relhasindex: table.indexes.iter().any(|index| index.kind != IndexKind::RowId),
+                    relhastriggers: in_foreign_key, relreplident: "d");
+            }
+            Relation::Index(table, index) => {
+                row!(rows + relam: BTREE, relfilenode: index.storage, relowner: self.catalog.owner(table.oid));
+            }
+            Relation::View(_) => row!(rows + relhasrules: true),
+            Relation::Sequence(_) | Relation::System(_) => {}
+        }
+    }
+
+    fn pg_attribute(&self, relation: Relation, rows: &mut Rows) {
+        for (number, column) in self.attributes(relation) {
+            row!(rows; attrelid: relation.oid(), attnum: number, attlen: column.ty.length(), attstorage: storage(column.ty));
+            if column.state == ColumnState::Dropped {
+                row!(rows + attname: format!("........pg.dropped.{number}........"), attisdropped: true);
+                continue;
+            }
+            row!(rows + attname: column.name.as_str(), atttypid: column.ty.oid(), atttypmod: column.modifier,
+                attndims: i64::from(column.ty.element().is_some()), attnotnull: column.not_null,
+                atthasdef: column.default.is_some() && !column.is_identity(), attcollation: collation(column.ty));
+            match column.generated {
+                Generated::No => {}
+                Generated::IdentityByDefault => row!(rows + attidentity: "d"),
+                Generated::IdentityAlways => row!(rows + attidentity: "a"),
+                Generated::Stored => row!(rows + attgenerated: "s"),
+            }
+        }
+    }
+
+    fn defaults(&self) -> impl Iterator<Item = (Oid, &Table, usize)> {
+        let columns =
+            self.catalog.tables().flat_map(|table| table.visible().map(move |column| (table, column)));
+        let with_default =
+            columns.filter(|(_, (_, column))| column.default.is_some() && !column.is_identity());
+        (FIRST_COUNTED..).zip(with_default).map(|(oid, (table, (place, _)))| (oid, &**table, place))
+    }
+
+    fn pg_constraint(&self, rows: &mut Rows) {
+        for constraint in self.constraints() {
+            let (table, (deferrable, deferred)) = (constraint.table, constraint.deferral());
+            row!(rows; oid: constraint.oid, conname: constraint.name, connamespace: table.schema, conrelid: table.oid,
+                contype: constraint.kind().1, condeferrable: deferrable, condeferred: deferred,
+                convalidated: constraint.is_validated(), conkey: numbers(table, &constraint.columns()));
+            match constraint.rule {
+                Rule::Key(index) => row!(rows + conindid: index.oid),
+                Rule::Check(check) => {
+                    row!(rows + conbin: self.condition(table, &check.expression, false), connoinherit: false)
+                }
+                Rule::Foreign(key) => row!(rows + conindid: key.parent_index, confrelid: key.parent,
+                    confkey: numbers(self.catalog.table(key.parent), &key.parent_columns),
+                    confupdtype: action_names(key.on_update).1, confdeltype: action_names(key.on_delete).1,
+                    confmatchtype: if key.match_full { "f" } else { "s" }),
+            }
+        }
+    }
+
+    /// The dependencies by which pg_dump orders its output, and tools find a column's sequence.
+    fn pg_depend(&self, rows: &mut Rows) {
+        let mut depend = |class: Oid, oid: Oid, on: Oid, column: i16, kind: &str| {
+            row!(rows; classid: class, objid: oid, refclassid: PG_CLASS, refobjid: on, refobjsubid: column, deptype: kind);
+        };
+        for sequence in self.catalog.sequences() {
+            if let Some((table, place)) =
+                sequence.owner.map(|(table, place)| (self.catalog.table(table), place))
+            {
+                let kind = if table.columns[place].is_identity() { "i" } else { "a" };
+                depend(PG_CLASS, sequence.oid, table.oid, table.attribute_number(place), kind);
+            }
+        }
+        for (oid, table, place) in self.defaults() {
+            depend(PG_ATTRDEF, oid, table.oid, table.attribute_number(place), "a");
+            for (_, name, _) in mentions(table.columns[place].default.as_deref().unwrap_or_default()).classes
+            {
+                let sequence =
+                    relation_oid(&self.catalog, &self.catalog.path_for_stored(table.schema), &name);
+                sequence.into_iter().for_each(|sequence| depend(PG_ATTRDEF, oid, sequence, 0, "n"));
+            }
+        }
+        for view in self.catalog.views() {
+            depend(PG_REWRITE, view.oid, view.oid, 0, "i");
+            let sources = BTreeSet::from_iter(view.sources.iter().map(|source| source.oid));
+            sources.into_iter().for_each(|source| depend(PG_REWRITE, view.oid, source, 0, "n"));
+        }
+    }
+
+    /// Each with its system table, object and column number.
+    pub(super) fn comments(&self) -> Vec<(Oid, Oid, i16, &str)> {
+        let mut all = Vec::new();
+        for object in self.catalog.objects() {
+            match object {
+                Object::Schema(schema) => all.push((PG_NAMESPACE, schema.oid, 0, &schema.comment)),
+                Object::Enum(enumeration) => {
+                    all.push((PG_TYPE, enumeration.ty().oid(), 0, &enumeration.comment))
+                }
+                Object::View(view) => all.extend(
+                    (1..).zip(&view.columns).map(|(number, it)| (PG_CLASS, view.oid, number, &it.comment)),
+                ),
+                Object::Table(table) => {
+                    all.extend(table.visible().map(|(place, it)| {
+                        (PG_CLASS, table.oid, table.attribute_number(place), &it.comment)
+                    }));
+                }
+                _ => {}
+            }
+        }
+        all.extend(
+            self.constraints().filter_map(|it| {
+                Some((PG_CONSTRAINT, it.oid, 0, it.table.constraint_comments.get(&it.oid)?))
+            }),
+        );
+        all.extend(self.relations().map(|relation| (PG_CLASS, relation.oid(), 0, relation.comment())));
+        all.into_iter()
+            .filter_map(|(class, oid, number, text)| Some((class, oid, number, text.as_deref()?)))
+            .collect()
+    }
+
+    fn pg_enum(&self, rows: &mut Rows) {
+        let labels = self
+            .enums()
+            .flat_map(|it| (1..).zip(&it.labels).map(move |(order, label)| (it.ty(), order, &label.1)));
+        for (oid, (ty, order, label)) in (FIRST_COUNTED..).zip(labels) {
+            row!(rows; oid: oid, enumtypid: ty.oid(), enumsortorder: f64::from(order), enumlabel: label.as_str());
+        }
+    }
+
+    fn pg_type(&self, ty: Type, rows: &mut Rows) {
+        let [array_in, array_recv, enum_in, enum_recv, subscript] = PROCEDURES.map(|procedure| procedure.0);
+        let ((schema, name), element) = (self.type_identity(ty), array_element(ty));
+        row!(rows; oid: ty.oid(), typname: name, typnamespace: schema, typlen: ty.length(), typstorage: storage(ty),
+            typbyval: (1..=8).contains(&ty.length()), typcategory: char::from(ty.category() as u8).to_string(),
+            typispreferred: ty.is_preferred(), typcollation: collation(ty), typelem: ty.element().map_or(0, Type::oid),
+            typarray: ty.array().filter(|&array| array != ty).map_or(0, Type::oid));
+        if let Some(oid) = element.unwrap_or(ty).enumeration_id() {
+            row!(rows + typowner: self.catalog.owner(oid));
+        }
+        match ty.category() {
+            _ if element.is_some() => {
+                row!(rows + typinput: array_in, typreceive: array_recv, typsubscript: subscript)
+            }
+            Category::Enumeration => row!(rows + typtype: "e", typinput: enum_in, typreceive: enum_recv),
+            Category::Pseudo | Category::Unknown => row!(rows + typtype: "p"),
+            _ => {}
+        }
+    }
+
+    fn summary(&self, relation: Relation, rows: &mut Rows) {
+        let (oid, schema, name) = relation.identity();
+        let (schema, owner) = (self.schema_name(schema), self.role_name(self.catalog.owner(oid)));
+        match (rows.table.name, relation) {
+            ("pg_tables", Relation::Table(table)) => {
+                row!(rows; schemaname: schema, tablename: name, tableowner: owner,
+                hasindexes: table.indexes.iter().any(|index| index.kind != IndexKind::RowId))
+            }
+            ("pg_statio_all_tables", Relation::Table(_)) => {
+                row!(rows; relid: oid, schemaname: schema, relname: name)
+            }
+            ("pg_views", Relation::View(view)) => {
+                row!(rows; schemaname: schema, viewname: name, viewowner: owner, definition: self.view_definition(view));
+            }
+            ("pg_sequences", Relation::Sequence(it)) => row!(rows; schemaname: schema, sequencename: name,
+                sequenceowner: owner, data_type: it.ty.oid(), start_value: it.start, min_value: it.minimum,
+                max_value: it.maximum, increment_by: it.increment, cycle: it.cycle, cache_size: it.cache),
+            ("pg_indexes", Relation::Index(table, index)) => {
+                row!(rows; schemaname: schema, tablename: table.name.as_str(),
+                indexname: name, indexdef: self.index_definition(table, index, false))
+            }
+            _ => {}
+        }
+    }
+}
+
+fn pg_index(table: &Table, index: &Index, rows: &mut Rows) {
+    let (mut attributes, mut expressions) = (Vec::new(), Vec::new());
+    for key in &index.keys {
+        match &key.source {
+            KeySource::Column(place) => attributes.push(table.attribute_number(*place)),
+            KeySource::Expression(text) => {
+                attributes.push(0);
+                expressions.push(text.as_str());
+            }
+        }
+    }
+    attributes.extend(index.included.iter().map(|&place| table.attribute_number(place)));
+    let each_key = |value: fn(&IndexKey) -> Oid| index.keys.iter().map(value).collect::<Value>();
+    row!(rows; indexrelid: index.oid, indrelid: table.oid, indnatts: attributes.len() as i64,
+        indnkeyatts: index.keys.len() as i64, indisunique: index.is_unique(), indnullsnotdistinct: !index.nulls_distinct,
+        indisprimary: index.kind == IndexKind::PrimaryKey, indisvalid: index.ready, indkey: Value::from_iter(attributes),
+        indcollation: each_key(|_| 0), indclass: each_key(operator_class),
+        indoption: each_key(|key| u32::from(key.descending) | u32::from(key.nulls_first) << 1),
+        indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
+        indpred: index.predicate.as_ref().map(|text| format!("({text})")));
+}
+
+fn operator_class(key: &IndexKey) -> Oid {
+    let named = OPERATOR_CLASSES.iter().find(|class| key.operator_class.as_deref() == Some(class.1));
+    named.unwrap_or(&OPERATOR_CLASSES[0]).0
+}
+
+fn pg_sequence(sequence: &Sequence, rows: &mut Rows) {
+    row!(rows; seqrelid: sequence.oid, seqtypid: sequence.ty.oid(), seqstart: sequence.start, seqcache: sequence.cache,
+        seqincrement: sequence.increment, seqmax: sequence.maximum, seqmin: sequence.minimum, seqcycle: sequence.cycle);
+}

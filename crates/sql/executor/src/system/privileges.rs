@@ -1,0 +1,149 @@
+//! `has_table_privilege` and its kin.
+//!
+//! An object that is given by name must exist. One that is given by oid may have been dropped since
+//! the query read the oid, and then the answer is NULL.
+
+use catalog::{EVERYONE, Oid, Privileges, undefined_relation};
+use types::{Error, Result, Type, Value, code};
+
+use super::outline::Relation;
+use super::{SYSTEM_SCHEMAS, Sight};
+
+const OF_TABLES: &[&str] = &["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"];
+const OF_COLUMNS: &[&str] = &["SELECT", "INSERT", "UPDATE", "REFERENCES"];
+const OF_SEQUENCES: &[&str] = &["USAGE", "SELECT", "UPDATE"];
+const OF_SCHEMAS: &[&str] = &["USAGE", "CREATE"];
+const OF_DATABASES: &[&str] = &["CONNECT", "CREATE", "TEMPORARY", "TEMP"];
+const OF_ROLES: &[&str] = &["USAGE", "MEMBER"];
+
+/// One of the privileges that a question lists.
+struct Wanted {
+    word: &'static str,
+    /// The question is whether the role may pass it on.
+    is_to_grant: bool,
+}
+
+/// Reads a list such as `select, insert with grant option`.
+fn wanted(list: &Value, known: &[&'static str]) -> Result<Vec<Wanted>> {
+    let read = |item: &str| {
+        let upper = item.trim().to_ascii_uppercase();
+        let to_administer = upper.strip_suffix(" WITH ADMIN OPTION").filter(|_| known == OF_ROLES);
+        let to_grant = upper.strip_suffix(" WITH GRANT OPTION").or(to_administer);
+        let word = known.iter().find(|word| **word == to_grant.unwrap_or(&upper)).ok_or_else(|| {
+            Error::new(
+                code::INVALID_PARAMETER_VALUE,
+                format!("unrecognized privilege type: \"{}\"", item.trim()),
+            )
+        })?;
+        Ok(Wanted { word, is_to_grant: to_grant.is_some() })
+    };
+    list.text().split(',').map(read).collect()
+}
+
+impl Sight<'_> {
+    /// Whether a role, which is the session's unless it is the first argument, has any of the listed privileges.
+    pub(super) fn has_privilege(&self, function: &str, arguments: &[Value]) -> Result<Option<bool>> {
+        let length = if function == "has_column_privilege" { 3 } else { 2 };
+        let (role, question) = arguments.split_at(arguments.len() - length);
+        let role = match role {
+            [] => self.context.role(),
+            [Value::Text(name)] if name == "public" && function != "pg_has_role" => EVERYONE,
+            _ => self.oid_of_exact_name(Type::REGROLE, &role[0])?,
+        };
+        let (object, list) = (&question[0], &question[length - 1]);
+        match function {
+            "pg_has_role" => {
+                let group = self.oid_of_exact_name(Type::REGROLE, object)?;
+                let has = |wanted: &Wanted| match wanted.is_to_grant {
+                    true => self.catalog.is_superuser(role),
+                    false => self.catalog.acts_as(role, group),
+                };
+                Ok(Some(wanted(list, OF_ROLES)?.iter().any(has)))
+            }
+            "has_database_privilege" => self.has_on_database(role, object, list),
+            "has_schema_privilege" => {
+                let (schema, wanted) =
+                    (self.oid_of_exact_name(Type::REGNAMESPACE, object)?, wanted(list, OF_SCHEMAS)?);
+                let is_system = SYSTEM_SCHEMAS.iter().any(|system| system.0 == schema);
+                let held_by_all = if is_system { Privileges::USAGE } else { Privileges::NONE };
+                let exists = self.schemas().any(|known| known.0 == schema);
+                exists.then(|| self.holds_any(role, schema, held_by_all, &wanted)).transpose()
+            }
+            _ => self.has_on_relation(role, function, question),
+        }
+    }
+
+    fn has_on_relation(&self, role: Oid, function: &str, question: &[Value]) -> Result<Option<bool>> {
+        let oid = match &question[0] {
+            // Unlike in a `regclass`, digits are a name here.
+            Value::Text(name) if name.parse::<Oid>().is_ok() => return Err(undefined_relation(name)),
+            relation => self.oid_of(Type::REGCLASS, relation)?,
+        };
+        let known = match function {
+            "has_table_privilege" => OF_TABLES,
+            "has_sequence_privilege" => OF_SEQUENCES,
+            _ => OF_COLUMNS,
+        };
+        let wanted = wanted(&question[question.len() - 1], known)?;
+        let Some(relation) = self.relation(oid) else { return Ok(None) };
+        if known == OF_SEQUENCES && !matches!(relation, Relation::Sequence(_)) {
+            let message = format!("\"{}\" is not a sequence", relation.identity().2);
+            return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
+        }
+        if let [_, column, _] = question
+            && !has_column(relation, column)?
+        {
+            return Ok(None);
+        }
+        let held_by_all =
+            if let Relation::System(_) = relation { Privileges::SELECT } else { Privileges::NONE };
+        self.holds_any(role, oid, held_by_all, &wanted).map(Some)
+    }
+
+    fn has_on_database(&self, role: Oid, database: &Value, list: &Value) -> Result<Option<bool>> {
+        let oid = match database {
+            Value::Int(oid) => *oid as Oid,
+            name => self.catalog.database_oid(name.text())?,
+        };
+        let has_any = self.holds_any(role, oid, Privileges::NONE, &wanted(list, OF_DATABASES)?)?;
+        Ok(self.catalog.exists(oid).then_some(has_any))
+    }
+
+    /// Only an owner may pass a privilege on.
+    fn holds_any(&self, role: Oid, object: Oid, held_by_all: Privileges, wanted: &[Wanted]) -> Result<bool> {
+        let held = self.catalog.privileges(role, object) | held_by_all;
+        let is_owner = self.catalog.acts_as(role, self.catalog.owner(object));
+        wanted.iter().try_fold(false, |found, wanted| {
+            Ok(found || held.contains(Privileges::named(wanted.word)?) && (is_owner || !wanted.is_to_grant))
+        })
+    }
+
+    /// The name is not SQL, so its case counts and it has no quotes.
+    fn oid_of_exact_name(&self, kind: Type, name_or_oid: &Value) -> Result<Oid> {
+        match name_or_oid {
+            Value::Int(oid) => Ok(*oid as Oid),
+            name => self.object_oid(kind, &types::quote_identifier(name.text())),
+        }
+    }
+}
+
+fn has_column(relation: Relation, name_or_number: &Value) -> Result<bool> {
+    let columns: Vec<(usize, &str)> = match relation {
+        Relation::Table(table) => table.visible().map(|(place, column)| (place, &*column.name)).collect(),
+        Relation::View(view) => view.columns.iter().map(|column| &*column.name).enumerate().collect(),
+        Relation::System(table) => table.columns.iter().map(|column| column.0).enumerate().collect(),
+        Relation::Index(..) | Relation::Sequence(_) => {
+            return Err(Error::unsupported("asking about a column of an index or a sequence"));
+        }
+    };
+    match name_or_number {
+        Value::Int(..0) => Err(Error::unsupported("a system column")),
+        Value::Int(number) => Ok(columns.iter().any(|column| column.0 as i64 + 1 == *number)),
+        name if columns.iter().any(|column| column.1 == name.text()) => Ok(true),
+        name => {
+            let (name, relation) = (name.text(), relation.identity().2);
+            let message = format!("column \"{name}\" of relation \"{relation}\" does not exist");
+            Err(Error::new(code::UNDEFINED_COLUMN, message))
+        }
+    }
+}

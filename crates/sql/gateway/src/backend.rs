@@ -1,0 +1,264 @@
+//! The messages that we send, written straight into the socket's buffer.
+
+use bytes::{BufMut, Bytes};
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use session::{Client, Completion, Formats, OutputColumn, Session, Status};
+use types::{Environment, Error, Result, Type, Value, code};
+
+use crate::frontend::{self, MAX_MESSAGE_BYTES, Reader};
+use crate::socket::Socket;
+use crate::worker::CancelKey;
+
+/// The messages that have no body.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Signal {
+    ParseComplete = b'1',
+    BindComplete = b'2',
+    CloseComplete = b'3',
+    NoData = b'n',
+    EmptyQuery = b'I',
+    PortalSuspended = b's',
+    CopyDone = b'c',
+}
+
+#[derive(Clone, Copy)]
+pub enum Authentication {
+    Ok = 0,
+    Mechanisms = 10,
+    Challenge = 11,
+    Signature = 12,
+}
+
+/// A zero byte would end the string early, and the rest would be read as more of the message.
+fn put_text(out: &mut Vec<u8>, text: &str) {
+    out.extend(text.bytes().filter(|&byte| byte != 0));
+    out.push(0);
+}
+
+impl Socket {
+    #[inline]
+    fn message<T>(&mut self, tag: u8, body: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+        let start = self.output.len() + 1;
+        self.output.extend_from_slice(&[tag, 0, 0, 0, 0]);
+        let result = body(&mut self.output);
+        let length = (self.output.len() - start) as u32;
+        self.output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+        result
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        self.message(signal as u8, |_| {});
+    }
+
+    pub fn authentication(&mut self, step: Authentication, data: &[u8]) {
+        self.message(b'R', |out| {
+            out.put_u32(step as u32);
+            out.put_slice(data);
+        });
+    }
+
+    /// Tells a newer client what it has to do without.
+    pub fn negotiate(&mut self, version: u32, unknown_options: &[String]) {
+        self.message(b'v', |out| {
+            out.put_u32(version);
+            out.put_u32(unknown_options.len() as u32);
+            unknown_options.iter().for_each(|option| put_text(out, option));
+        });
+    }
+
+    pub fn cancel_key(&mut self, key: CancelKey) {
+        self.message(b'K', |out| [key.process_id, key.secret].map(|word| out.put_i32(word)));
+    }
+
+    pub fn ready(&mut self, session: &mut Session) {
+        for (name, value) in session.parameter_changes() {
+            self.message(b'S', |out| [name, &value].map(|text| put_text(out, text)));
+        }
+        let status = match session.status() {
+            Status::Idle => b'I',
+            Status::InTransaction => b'T',
+            Status::Failed => b'E',
+        };
+        self.message(b'Z', |out| out.push(status));
+    }
+
+    pub fn parameter_types(&mut self, types: &[Type]) {
+        self.message(b't', |out| {
+            out.put_u16(types.len() as u16);
+            types.iter().for_each(|ty| out.put_u32(ty.oid()));
+        });
+    }
+
+    pub fn describe(&mut self, result: Option<(&[OutputColumn], &Formats)>) {
+        match result {
+            Some((columns, formats)) => self.columns(columns, formats),
+            None => self.signal(Signal::NoData),
+        }
+    }
+
+    /// `severity` is `ERROR`, or `FATAL` if the connection ends.
+    pub fn error(&mut self, severity: &str, error: &Error) {
+        self.report(b'E', severity, error);
+    }
+
+    fn report(&mut self, tag: u8, severity: &str, error: &Error) {
+        let position = error.position.map(|position| position.to_string());
+        let fields = [
+            (b'S', Some(severity)),
+            (b'V', Some(severity)),
+            (b'C', Some(error.code)),
+            (b'M', Some(&error.message)),
+            (b'D', error.detail.as_deref()),
+            (b'H', error.hint.as_deref()),
+            (b'P', position.as_deref()),
+            (b's', error.schema.as_deref()),
+            (b't', error.table.as_deref()),
+            (b'c', error.column.as_deref()),
+            (b'n', error.constraint.as_deref()),
+            (b'R', error.routine.as_deref()),
+        ];
+        self.message(tag, |out| {
+            for (field, text) in fields.into_iter().filter_map(|(field, text)| Some((field, text?))) {
+                out.push(field);
+                put_text(out, text);
+            }
+            out.push(0);
+        });
+    }
+
+    fn begin_copy(&mut self, tag: u8, columns: usize, binary: bool) {
+        self.message(tag, |out| {
+            out.push(binary.into());
+            out.put_u16(columns as u16);
+            (0..columns).for_each(|_| out.put_u16(binary.into()));
+        });
+    }
+
+    async fn copy_data(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            match self.receive(MAX_MESSAGE_BYTES).await? {
+                (frontend::COPY_DATA, data) => return Ok(Some(data)),
+                (frontend::COPY_DONE, _) => return Ok(None),
+                (frontend::COPY_FAIL, body) => {
+                    let reason = Reader(&body).text()?;
+                    return Err(Error::new(
+                        code::QUERY_CANCELED,
+                        format!("COPY from stdin failed: {reason}"),
+                    ));
+                }
+                // Sent before the client knew that its statement was a COPY.
+                (frontend::FLUSH | frontend::SYNC, _) => {}
+                (tag, _) => {
+                    return Err(frontend::violation(format!(
+                        "unexpected message type 0x{tag:02X} during COPY"
+                    )));
+                }
+            }
+        }
+    }
+}
+
+impl Client for Socket {
+    fn columns(&mut self, columns: &[OutputColumn], formats: &Formats) {
+        self.message(b'T', |out| {
+            out.put_u16(columns.len() as u16);
+            for (place, column) in columns.iter().enumerate() {
+                put_text(out, &column.name);
+                out.put_u32(column.table);
+                out.put_i16(column.attribute);
+                out.put_u32(column.ty.oid());
+                out.put_i16(column.ty.length());
+                out.put_i32(column.modifier);
+                out.put_u16(formats.is_binary(place).into());
+            }
+        });
+    }
+
+    fn row(
+        &mut self,
+        values: &[Value],
+        columns: &[OutputColumn],
+        formats: &Formats,
+        environment: &dyn Environment,
+    ) -> Result<()> {
+        let start = self.output.len();
+        let write_row = |out: &mut Vec<u8>| {
+            out.put_u16(columns.len() as u16);
+            for (place, (value, column)) in values.iter().zip(columns).enumerate() {
+                let write = if formats.is_binary(place) { types::write_binary } else { types::write_text };
+                types::write_framed(value, out, |out| write(value, column.ty, environment, out))?;
+                if out.len() - start > i32::MAX as usize / 2 {
+                    return Err(Error::new(
+                        code::PROGRAM_LIMIT_EXCEEDED,
+                        "a row of the result is larger than 1 GiB",
+                    ));
+                }
+            }
+            Ok(())
+        };
+        // Half a message must not stay in the buffer, even if the statement is stopped while writing it.
+        let written = governor::stoppable(|| self.message(b'D', write_row));
+        written.map_err(types::stopped).flatten().inspect_err(|_| self.output.truncate(start))
+    }
+
+    fn complete(&mut self, Completion { tag, rows }: Completion) {
+        self.message(b'C', |out| {
+            out.put_slice(tag.as_bytes());
+            if let Some(rows) = rows {
+                out.push(b' ');
+                out.put_slice(itoa::Buffer::new().format(rows).as_bytes());
+            }
+            out.push(0);
+        });
+    }
+
+    fn empty(&mut self) {
+        self.signal(Signal::EmptyQuery);
+    }
+
+    fn suspended(&mut self) {
+        self.signal(Signal::PortalSuspended);
+    }
+
+    fn notice(&mut self, severity: &'static str, notice: &Error) {
+        self.report(b'N', severity, notice);
+    }
+
+    fn position(&self) -> u64 {
+        Socket::position(self)
+    }
+
+    fn rewind(&mut self, position: u64) -> bool {
+        Socket::rewind(self, position)
+    }
+
+    fn is_full(&self) -> bool {
+        Socket::is_full(self)
+    }
+
+    fn flush(&mut self) -> LocalBoxFuture<'_, Result<()>> {
+        Socket::flush(self).boxed_local()
+    }
+
+    fn begin_copy_in(&mut self, columns: usize, binary: bool) {
+        self.begin_copy(b'G', columns, binary);
+    }
+
+    fn read_copy_data(&mut self) -> LocalBoxFuture<'_, Result<Option<Bytes>>> {
+        self.copy_data().boxed_local()
+    }
+
+    fn begin_copy_out(&mut self, columns: usize, binary: bool) {
+        self.begin_copy(b'H', columns, binary);
+    }
+
+    fn write_copy_data(&mut self, data: &[u8]) {
+        self.message(frontend::COPY_DATA, |out| out.put_slice(data));
+    }
+
+    fn end_copy_out(&mut self) {
+        self.signal(Signal::CopyDone);
+    }
+}

@@ -1,0 +1,176 @@
+//! One client's messages, answered in order.
+//!
+//! Invariant: each Query and each Sync is answered by one ReadyForQuery, and after an error in the
+//! extended protocol nothing is done until the next Sync. However the connection ends, the session is
+//! dropped, which rolls back its transaction.
+
+use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Instant;
+
+use futures_util::FutureExt;
+use session::{Formats, Session, Status};
+use types::{Error, Result, code};
+
+use crate::backend::Signal;
+use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
+use crate::metrics::Shape;
+use crate::socket::{Caller, Socket};
+use crate::startup::{self, STARTUP_TIME};
+use crate::worker::{Seat, Worker};
+
+pub async fn serve(caller: Caller, _seat: Seat, worker: Rc<Worker>) {
+    let Ok(socket) = Socket::new(caller) else { return };
+    let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
+    let Ok(Some((socket, session, key))) = greeting.await else { return };
+    worker.list(key, session.canceller(), socket.stream.clone());
+    let governor = session.governor();
+    let mut conversation = Conversation { socket, session, worker: &worker, bound: None, is_busy: false };
+    let outcome = AssertUnwindSafe(governor.run(pin!(conversation.run()))).catch_unwind().await;
+    let outcome = outcome.unwrap_or_else(|_| Err(bug()));
+    conversation.set_busy(false);
+    let Conversation { mut socket, session, .. } = conversation;
+    drop(session);
+    worker.unlist(key);
+    if let Err(error) = outcome {
+        socket.error("FATAL", &error);
+        let _ = tokio::time::timeout(STARTUP_TIME, socket.flush()).await;
+    }
+}
+
+/// After a panic, which has been logged, nothing about the session can be trusted. So the session ends.
+fn bug() -> Error {
+    Error::new(code::INTERNAL_ERROR, "terminating connection because of an internal error")
+        .with_hint("This is a bug in Ledgerline. The gateway's log has the details.")
+}
+
+struct Conversation<'a> {
+    socket: Socket,
+    session: Session,
+    worker: &'a Worker,
+    /// Of the statement that was bound last, which is nearly always the one that is executed.
+    bound: Option<Rc<Shape>>,
+    is_busy: bool,
+}
+
+impl Conversation<'_> {
+    /// An error from here ends the connection.
+    async fn run(&mut self) -> Result<()> {
+        let mut skipping = false;
+        loop {
+            if !self.socket.has_message() {
+                self.session.pause();
+            }
+            let (tag, body) = match self.session.idle_timeout() {
+                None => self.socket.receive(MAX_MESSAGE_BYTES).await?,
+                Some(limit) => Box::pin(tokio::time::timeout(limit, self.socket.receive(MAX_MESSAGE_BYTES)))
+                    .await
+                    .map_err(|_| {
+                        Error::new(
+                            code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                            "terminating connection due to idle-in-transaction timeout",
+                        )
+                    })??,
+            };
+            if !self.is_busy && self.worker.crew.is_stopping() {
+                return Err(Error::new(
+                    code::ADMIN_SHUTDOWN,
+                    "terminating connection because the gateway is restarting",
+                ));
+            }
+            self.set_busy(true);
+            match tag {
+                frontend::TERMINATE => return Ok(()),
+                frontend::SYNC => skipping = false,
+                _ if skipping => continue,
+                _ => {}
+            }
+            let outcome = match Request::read(tag, &body) {
+                Ok(Some(request)) => self.answer(request).await,
+                Ok(None) => return Err(frontend::violation(format!("invalid frontend message type {tag}"))),
+                Err(error) => Err(error),
+            };
+            let ends_exchange = matches!(tag, frontend::SYNC | frontend::QUERY | frontend::FUNCTION_CALL);
+            if let Err(error) = outcome {
+                self.fail(error)?;
+                skipping = !ends_exchange;
+            }
+            if ends_exchange {
+                self.socket.ready(&mut self.session);
+            }
+            if ends_exchange || self.socket.is_full() {
+                self.socket.flush().await?;
+                self.set_busy(!ends_exchange || self.session.status() != Status::Idle);
+            }
+        }
+    }
+
+    fn set_busy(&mut self, is_busy: bool) {
+        let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
+        self.worker.busy_sessions.update(|count| count + usize::from(is_busy) - usize::from(was_busy));
+    }
+
+    async fn answer(&mut self, request: Request<'_>) -> Result<()> {
+        let Conversation { socket, session, worker, bound, .. } = self;
+        match request {
+            Request::Query(text) => {
+                worker.counters.statements.update(|count| count + 1);
+                let (shape, started) = (worker.timings.shape_of(text), Instant::now());
+                let outcome = session.simple(text, socket).await;
+                worker.timings.record(&shape, started.elapsed(), session.status());
+                outcome?;
+            }
+            Request::Parse { name, text, parameter_oids } => {
+                session.prepare(name, text, &parameter_oids).await?;
+                if let Some(note) = session.note(name) {
+                    note.get_or_init(|| worker.timings.shape_of(text));
+                }
+                socket.signal(Signal::ParseComplete);
+            }
+            Request::Bind(Bind { portal, statement, parameter_formats, parameters, result_formats }) => {
+                session.bind(portal, statement, &parameters, &parameter_formats, result_formats).await?;
+                *bound = session.note(statement).and_then(|note| note.get()?.clone().downcast().ok());
+                socket.signal(Signal::BindComplete);
+            }
+            Request::Describe(Target::Statement(name)) => {
+                let (types, columns) = session.describe_statement(name).await?;
+                socket.parameter_types(types);
+                socket.describe(columns.zip(Some(&Formats::default())));
+            }
+            Request::Describe(Target::Portal(name)) => socket.describe(session.describe_portal(name)?),
+            Request::Execute { portal, max_rows } => {
+                worker.counters.statements.update(|count| count + 1);
+                let (sync_follows, started) = (socket.peek() == Some(frontend::SYNC), Instant::now());
+                let outcome = session.execute(portal, max_rows, sync_follows, socket).await;
+                bound
+                    .iter()
+                    .for_each(|shape| worker.timings.record(shape, started.elapsed(), session.status()));
+                outcome?;
+            }
+            Request::Close(target) => {
+                match target {
+                    Target::Statement(name) => session.close_statement(name),
+                    Target::Portal(name) => session.close_portal(name),
+                }
+                socket.signal(Signal::CloseComplete);
+            }
+            Request::Flush => socket.flush().await?,
+            Request::Sync => session.sync(socket).await?,
+            Request::LateCopy => {}
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, error: Error) -> Result<()> {
+        let counter = match error.code {
+            code::CONNECTION_FAILURE => return Err(error),
+            code::SERIALIZATION_FAILURE | code::DEADLOCK_DETECTED => &self.worker.counters.retries,
+            _ => &self.worker.counters.errors,
+        };
+        counter.update(|count| count + 1);
+        self.socket.error("ERROR", &error);
+        self.session.fail();
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! The messages that a client sends, read in place.
+
+use session::Formats;
+use smallvec::SmallVec;
+use types::{Error, Result, code};
+
+/// A larger message ends the connection. A bulk load in one statement should be a COPY.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+pub const SYNC: u8 = b'S';
+pub const FLUSH: u8 = b'H';
+pub const QUERY: u8 = b'Q';
+pub const FUNCTION_CALL: u8 = b'F';
+pub const TERMINATE: u8 = b'X';
+pub const COPY_DATA: u8 = b'd';
+pub const COPY_DONE: u8 = b'c';
+pub const COPY_FAIL: u8 = b'f';
+
+pub enum Request<'a> {
+    Query(&'a str),
+    Parse {
+        name: &'a str,
+        text: &'a str,
+        parameter_oids: Vec<u32>,
+    },
+    Bind(Bind<'a>),
+    Describe(Target<'a>),
+    Execute {
+        portal: &'a str,
+        max_rows: u32,
+    },
+    Close(Target<'a>),
+    Flush,
+    Sync,
+    /// What a client was still sending when its COPY failed.
+    LateCopy,
+}
+
+pub struct Bind<'a> {
+    pub portal: &'a str,
+    pub statement: &'a str,
+    pub parameter_formats: Formats,
+    pub parameters: SmallVec<[Option<&'a [u8]>; 8]>,
+    pub result_formats: Formats,
+}
+
+pub enum Target<'a> {
+    Statement(&'a str),
+    Portal(&'a str),
+}
+
+pub fn violation(message: impl Into<String>) -> Error {
+    Error::new(code::PROTOCOL_VIOLATION, message)
+}
+
+impl<'a> Request<'a> {
+    /// None if no message has this type, in which case nothing more from the client can be trusted.
+    #[inline]
+    pub fn read(tag: u8, body: &'a [u8]) -> Result<Option<Request<'a>>> {
+        let body = &mut Reader(body);
+        let request = match tag {
+            QUERY => Request::Query(body.text()?),
+            b'P' => Request::Parse {
+                name: body.text()?,
+                text: body.text()?,
+                parameter_oids: body.list(Reader::u32)?,
+            },
+            b'B' => Request::Bind(Bind {
+                portal: body.text()?,
+                statement: body.text()?,
+                parameter_formats: Formats(body.list(Reader::is_binary)?),
+                parameters: body.list(Reader::value)?,
+                result_formats: Formats(body.list(Reader::is_binary)?),
+            }),
+            b'D' => Request::Describe(body.target()?),
+            b'E' => Request::Execute { portal: body.text()?, max_rows: (body.u32()? as i32).max(0) as u32 },
+            b'C' => Request::Close(body.target()?),
+            FLUSH => Request::Flush,
+            SYNC => Request::Sync,
+            COPY_DATA | COPY_DONE | COPY_FAIL => return Ok(Some(Request::LateCopy)),
+            FUNCTION_CALL => return Err(Error::unsupported("the function call message")),
+            _ => return Ok(None),
+        };
+        if body.0.is_empty() { Ok(Some(request)) } else { Err(violation("invalid message format")) }
+    }
+}
+
+/// What is left of a message's body.
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn bytes(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..length).ok_or_else(|| violation("insufficient data left in message"))
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        Ok(self.bytes(N)?.try_into().expect("the length is right"))
+    }
+
+    fn u16(&mut self) -> Result<u16> {
+        self.array().map(u16::from_be_bytes)
+    }
+
+    pub fn u32(&mut self) -> Result<u32> {
+        self.array().map(u32::from_be_bytes)
+    }
+
+    pub fn text(&mut self) -> Result<&'a str> {
+        let text = std::ffi::CStr::from_bytes_until_nul(self.0)
+            .map_err(|_| violation("invalid string in message"))?;
+        self.0 = &self.0[text.count_bytes() + 1..];
+        types::utf8(text.to_bytes())
+    }
+
+    pub fn value(&mut self) -> Result<Option<&'a [u8]>> {
+        match self.u32()? {
+            u32::MAX => Ok(None),
+            length => self.bytes(length as usize).map(Some),
+        }
+    }
+
+    fn is_binary(&mut self) -> Result<bool> {
+        match self.u16()? {
+            format @ (0 | 1) => Ok(format == 1),
+            other => {
+                Err(Error::new(code::INVALID_PARAMETER_VALUE, format!("unsupported format code: {other}")))
+            }
+        }
+    }
+
+    fn target(&mut self) -> Result<Target<'a>> {
+        match self.array()? {
+            [b'S'] => self.text().map(Target::Statement),
+            [b'P'] => self.text().map(Target::Portal),
+            [other] => Err(violation(format!("invalid message subtype {other}"))),
+        }
+    }
+
+    fn list<T, List: FromIterator<T>>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<List> {
+        (0..self.u16()?).map(|_| item(self)).collect()
+    }
+}

@@ -1,0 +1,152 @@
+//! The gateway process: PostgreSQL's wire protocol on several threads.
+//!
+//! Workers share nothing. Each has its own sessions, plans and connections to the cluster, which sees
+//! it as a visitor of its own, so a statement runs from socket to socket without a lock. The first
+//! thread only hands each new client to the worker with the fewest, and answers for the process.
+
+mod backend;
+mod conversation;
+mod frontend;
+mod metrics;
+mod scram;
+mod socket;
+mod startup;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::net::UnixListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::message::admin::Admin;
+use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
+use runtime::{Access, Endpoint};
+pub use tokio_rustls::TlsAcceptor;
+
+use crate::socket::Caller;
+use crate::worker::{Command, Crew};
+
+/// How many long parses and functions of long strings may run at once. Further ones wait.
+const HELPER_THREADS: usize = 64;
+
+pub struct Config {
+    pub seed: Arc<Topology>,
+    /// The process's own place in the topology.
+    pub endpoint: Endpoint,
+    pub client_listener: std::net::TcpListener,
+    /// For clients on this machine, which need no TLS.
+    pub local_listener: Option<UnixListener>,
+    pub workers: usize,
+    /// If set, each worker keeps to a core, from this one up.
+    pub first_core: Option<usize>,
+    /// The most memory that the process may hold. Statements are stopped well before that.
+    pub memory_bytes: usize,
+    pub access: Access,
+    pub transactions: transaction::Config,
+    /// If set, clients must use TLS and give a password.
+    pub guard: Option<Guard>,
+}
+
+#[derive(Clone)]
+pub struct Guard {
+    tls: TlsAcceptor,
+    initial: session::Verifier,
+}
+
+impl Guard {
+    /// `password` is the first superuser's, until it is changed in SQL.
+    pub fn new(tls: TlsAcceptor, password: &str, cluster: &Topology) -> Guard {
+        Guard {
+            tls,
+            initial: session::Verifier::new(password, format!("{:016x}", cluster.cluster).into_bytes()),
+        }
+    }
+}
+
+/// Serves clients until something fails for good.
+pub fn run(config: Config) -> Fatal {
+    governor::set_process_limit(config.memory_bytes);
+    governor::allow_helper_threads(HELPER_THREADS);
+    runtime::block_on(async {
+        let (crew, mut failures) = match Crew::start(&config) {
+            Ok(started) => started,
+            Err(error) => return error.into(),
+        };
+        tokio::select! {
+            fatal = runtime::drive(Spokesman(crew.clone()), config.endpoint) => fatal,
+            Err(error) = accept_remote(config.client_listener, &crew) => error.into(),
+            Err(error) = accept_local(config.local_listener, &crew) => error.into(),
+            Some(fatal) = failures.recv() => fatal,
+        }
+    })
+}
+
+async fn accept_remote(listener: std::net::TcpListener, crew: &Arc<Crew>) -> io::Result<()> {
+    let listener = runtime::register(listener)?;
+    accept(async || listener.accept().await?.0.into_std().map(Caller::Remote), crew).await
+}
+
+async fn accept_local(listener: Option<UnixListener>, crew: &Arc<Crew>) -> io::Result<()> {
+    let Some(listener) = listener else { return Ok(()) };
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::UnixListener::from_std(listener)?;
+    accept(async || listener.accept().await?.0.into_std().map(Caller::Local), crew).await
+}
+
+/// While the chosen worker's queue is full, or the gateway restarts, clients wait in the kernel's backlog.
+async fn accept(next: impl AsyncFn() -> io::Result<Caller>, crew: &Arc<Crew>) -> io::Result<()> {
+    while !crew.is_stopping() {
+        match next().await {
+            Ok(caller) => {
+                let seat = crew.seat();
+                crew.tell(seat.worker, Command::Serve(caller, seat)).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+    std::future::pending().await
+}
+
+/// The gateway as a member of the topology. It tells operators how its workers are, and stops them.
+struct Spokesman(Arc<Crew>);
+
+impl Node for Spokesman {
+    fn receive(&mut self, _: NodeId, message: Message, _: &mut Context) {
+        if let Message::Admin(Admin::Stop) = message {
+            self.0.stop();
+        }
+    }
+
+    fn may_stop(&self) -> bool {
+        self.0.statuses().all(|status| status.is_drained)
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        Ok(context.now + Duration::from_millis(if self.0.is_stopping() { 10 } else { 1000 }))
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        let topologies = self.0.statuses().map(|status| status.topology.clone());
+        topologies.max_by_key(|topology| topology.version).expect("there is a worker")
+    }
+
+    fn report(&self) -> Report {
+        let reports: Vec<_> = self.0.statuses().map(|status| status.report.clone()).collect();
+        let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.0.clients() as u64)]);
+        metrics.insert("gateway_allocated_bytes".to_owned(), governor::process_bytes() as u64);
+        metrics.extend(self.0.rankings().metrics());
+        for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
+            *metrics.entry(name.clone()).or_default() += value;
+        }
+        Report {
+            ready: reports.iter().all(|report| report.ready),
+            leader: false,
+            epoch: reports.iter().map(|report| report.epoch).min().flatten(),
+            metrics: metrics.into_iter().collect(),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! What the console shows of a gateway: latencies, and which statements and rows the time goes to.
+//!
+//! Invariant: no statement's literals are kept, since one may be a password.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use protocol::HashMap;
+use session::Status;
+
+/// Shapes that one worker tells apart at a time. Further ones count only toward the histograms.
+const MAX_SHAPES: usize = 1024;
+const MAX_LABEL_BYTES: usize = 160;
+/// The statements, or rows, that a gateway reports on. It keeps the heaviest lately.
+const MAX_RANKED: usize = 24;
+const BOUNDS_MICROS: [u64; 20] = [
+    250, 500, 1_000, 1_500, 2_000, 3_000, 5_000, 7_000, 10_000, 15_000, 20_000, 30_000, 50_000, 70_000,
+    100_000, 200_000, 500_000, 1_000_000, 2_000_000, 10_000_000,
+];
+
+/// One worker's measurements.
+#[derive(Default)]
+pub struct Timings {
+    shapes: RefCell<HashMap<String, Rc<Shape>>>,
+    scratch: RefCell<String>,
+    reads: Histogram,
+    commits: Histogram,
+}
+
+/// The statements that differ only in their literals, and what they have cost since it was last collected.
+pub struct Shape {
+    kind: Kind,
+    calls: Cell<u64>,
+    micros: Cell<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Read,
+    Write,
+    Commit,
+    Other,
+}
+
+#[derive(Default)]
+struct Histogram([Cell<u64>; BOUNDS_MICROS.len() + 1]);
+
+impl Timings {
+    pub fn shape_of(&self, statement: &str) -> Rc<Shape> {
+        let (mut text, mut shapes) = (self.scratch.borrow_mut(), self.shapes.borrow_mut());
+        without_literals(statement, &mut text);
+        if let Some(shape) = shapes.get(&*text) {
+            return shape.clone();
+        }
+        let verb = text.split([' ', ';']).next().unwrap_or_default().to_ascii_uppercase();
+        let kind = match &verb[..] {
+            "SELECT" => Kind::Read,
+            "INSERT" | "UPDATE" | "DELETE" => Kind::Write,
+            "COMMIT" | "END" => Kind::Commit,
+            _ => Kind::Other,
+        };
+        let shape = Rc::new(Shape { kind, calls: Cell::new(0), micros: Cell::new(0) });
+        if shapes.len() < MAX_SHAPES {
+            shapes.insert(text.clone(), shape.clone());
+        }
+        shape
+    }
+
+    /// `status` is the session's afterwards.
+    pub fn record(&self, shape: &Shape, time: Duration, status: Status) {
+        let micros = time.as_micros() as u64;
+        shape.calls.update(|calls| calls + 1);
+        shape.micros.update(|sum| sum + micros);
+        let histogram = match (shape.kind, status) {
+            (Kind::Read, _) => &self.reads,
+            (Kind::Commit, _) | (Kind::Write, Status::Idle) => &self.commits,
+            _ => return,
+        };
+        histogram.0[BOUNDS_MICROS.partition_point(|bound| *bound < micros)].update(|count| count + 1);
+    }
+
+    pub fn histograms(&self) -> impl Iterator<Item = (String, u64)> {
+        [("read", &self.reads), ("commit", &self.commits)].into_iter().flat_map(|(kind, histogram)| {
+            let bounds = BOUNDS_MICROS.iter().map(u64::to_string).chain(["+Inf".to_owned()]);
+            bounds.zip(&histogram.0).scan(0, move |sum, (bound, count)| {
+                *sum += count.get();
+                Some((format!("gateway_{kind}_microseconds_bucket{{le=\"{bound}\"}}"), *sum))
+            })
+        })
+    }
+
+    /// Moves the shapes' costs to `rankings`, and forgets the shapes that no session is using.
+    pub fn collect_into(&self, rankings: &mut Rankings) {
+        self.shapes.borrow_mut().retain(|text, shape| {
+            if shape.calls.get() > 0 {
+                rankings.statements.add(text, shape.calls.take(), shape.micros.take());
+            }
+            Rc::strong_count(shape) > 1
+        });
+    }
+}
+
+/// Writes the start of `statement` on one line, with `?` for each number and string. It stops at the
+/// first quoting that it would take a real lexer to see the end of.
+fn without_literals(statement: &str, out: &mut String) {
+    out.clear();
+    let is_word = |letter: char| letter.is_alphanumeric() || letter == '_' || letter == '$';
+    let mut rest = statement.trim_start();
+    while let Some(first) = rest.chars().next() {
+        let run = |of: &dyn Fn(char) -> bool| rest.find(|letter| !of(letter)).unwrap_or(rest.len());
+        let (length, token) = match first {
+            '\'' => match rest[1..].find(['\'', '\\']).filter(|end| rest[1 + end..].starts_with('\'')) {
+                Some(end) => (end + 2, Some(if out.ends_with('?') { "" } else { "?" })),
+                None => break,
+            },
+            '"' => (rest[1..].find('"').map_or(rest.len(), |end| end + 2), None),
+            '$' if !rest[1..].starts_with(|next: char| next.is_ascii_digit()) => break,
+            '-' | '/' if rest.starts_with("--") || rest.starts_with("/*") => {
+                let end = if first == '-' { "\n" } else { "*/" };
+                match rest.split_once(end).filter(|(comment, _)| !comment[1..].contains("/*")) {
+                    Some((comment, _)) => (comment.len() + end.len(), Some("")),
+                    None => break,
+                }
+            }
+            '0'..='9' => (run(&|letter| letter.is_ascii_digit() || letter == '.'), Some("?")),
+            _ if first.is_whitespace() => {
+                (run(&char::is_whitespace), Some(if out.is_empty() { "" } else { " " }))
+            }
+            _ if is_word(first) => (run(&is_word), None),
+            _ => (first.len_utf8(), None),
+        };
+        let token = token.unwrap_or(&rest[..length]);
+        if out.len() + token.len() > MAX_LABEL_BYTES {
+            break;
+        }
+        out.push_str(token);
+        rest = &rest[length..];
+    }
+    if !rest.is_empty() {
+        out.push('…');
+    }
+}
+
+/// What all the workers have found.
+#[derive(Default)]
+pub struct Rankings {
+    statements: Ranking,
+    rows: Ranking,
+}
+
+#[derive(Default)]
+struct Ranking(BTreeMap<String, Tally>);
+
+#[derive(Default)]
+struct Tally {
+    count: u64,
+    amount: u64,
+    /// The amount, halved whenever room has to be made.
+    weight: u64,
+}
+
+impl Rankings {
+    pub fn add_contention(&mut self, row: &str, count: u64) {
+        self.rows.add(&row[..row.floor_char_boundary(MAX_LABEL_BYTES)], count, count);
+    }
+
+    pub fn metrics(&self) -> impl Iterator<Item = (String, u64)> {
+        let statements = self.statements.0.iter().flat_map(|(text, tally)| {
+            [("calls", tally.count), ("microseconds", tally.amount)].map(|(unit, value)| {
+                (format!("gateway_statement_{unit}_total{{statement={}}}", quoted(text)), value)
+            })
+        });
+        let row = |(row, tally): (&String, &Tally)| {
+            (format!("gateway_row_contentions_total{{row={}}}", quoted(row)), tally.count)
+        };
+        statements.chain(self.rows.0.iter().map(row))
+    }
+}
+
+impl Ranking {
+    fn add(&mut self, label: &str, count: u64, amount: u64) {
+        if self.0.len() >= 2 * MAX_RANKED && !self.0.contains_key(label) {
+            let mut tallies: Vec<_> = std::mem::take(&mut self.0).into_iter().collect();
+            tallies.sort_by_key(|(_, tally)| std::cmp::Reverse(tally.weight));
+            self.0.extend(tallies.into_iter().take(MAX_RANKED));
+            self.0.values_mut().for_each(|tally| tally.weight /= 2);
+        }
+        let tally = self.0.entry(label.to_owned()).or_default();
+        *tally = Tally {
+            count: tally.count + count,
+            amount: tally.amount + amount,
+            weight: tally.weight + amount,
+        };
+    }
+}
+
+/// As the value of a label in Prometheus's format.
+fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"").replace(char::is_control, " "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_literal_survives() {
+        for (statement, shape) in [
+            ("  SELECT a1,\n\t$2 FROM \"t'9\" WHERE n = 3.5", "SELECT a1, $2 FROM \"t'9\" WHERE n = ?"),
+            ("CREATE ROLE r PASSWORD 'it''s secret' LOGIN", "CREATE ROLE r PASSWORD ? LOGIN"),
+            ("CREATE ROLE r PASSWORD E'it\\'s secret'", "CREATE ROLE r PASSWORD E…"),
+            ("CREATE ROLE r PASSWORD $x$secret$x$", "CREATE ROLE r PASSWORD …"),
+            ("/* don't */ ALTER ROLE r -- it's\nPASSWORD 'secret'", "ALTER ROLE r PASSWORD ?"),
+            ("SELECT 'unfinished", "SELECT …"),
+        ] {
+            let mut out = String::new();
+            without_literals(statement, &mut out);
+            assert_eq!(out, shape);
+        }
+    }
+
+    #[test]
+    fn a_hot_row_outlasts_a_crowd_of_lukewarm_ones() {
+        let mut rankings = Rankings::default();
+        for round in 0..1000 {
+            rankings.add_contention("hot", 5);
+            (0..20).for_each(|row| rankings.add_contention(&format!("{round}/{row}"), 1));
+        }
+        assert_eq!(rankings.rows.0["hot"].count, 5000);
+        assert!(rankings.metrics().count() <= 2 * MAX_RANKED);
+    }
+}

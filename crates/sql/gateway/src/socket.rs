@@ -1,0 +1,177 @@
+//! A client's connection, as whole messages in and buffered bytes out.
+//!
+//! Invariant: a round trip costs one read and one write, however many messages it has. Buffers grow
+//! only as bytes really arrive, and shrink again. Any wait here may be abandoned without losing a byte.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use runtime::Transport;
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+use types::{Error, Result, code};
+
+use crate::TlsAcceptor;
+
+/// What an idle connection keeps for each direction.
+const RESTING_BYTES: usize = 4 << 10;
+/// Once this much output is waiting, the session stops until the client has taken it.
+const FULL_BYTES: usize = 64 << 10;
+/// While the gateway is short of memory, a longer message ends its connection.
+const LARGE_MESSAGE_BYTES: usize = 1 << 20;
+/// A client whose machine has vanished is noticed after about four of these.
+const PROBE_EVERY: Duration = Duration::from_secs(10);
+
+/// A connection that no thread has taken up yet.
+pub enum Caller {
+    Remote(std::net::TcpStream),
+    Local(std::os::unix::net::UnixStream),
+}
+
+/// Shared, so that the worker can look at it while the session is busy.
+#[derive(Clone)]
+pub struct Stream(Rc<RefCell<Box<dyn Transport>>>);
+
+impl Stream {
+    pub fn has_hung_up(&self) -> bool {
+        self.0.borrow().has_hung_up()
+    }
+}
+
+pub struct Socket {
+    pub stream: Stream,
+    /// Nobody can listen in: it is encrypted, or never leaves the machine.
+    pub is_private: bool,
+    input: BytesMut,
+    pub output: Vec<u8>,
+    /// How much of `output` is sent already.
+    sent: usize,
+    /// How much was written before `output`.
+    retired: u64,
+}
+
+fn lost(error: io::Error) -> Error {
+    Error::new(code::CONNECTION_FAILURE, format!("connection to client lost: {error}"))
+}
+
+impl Socket {
+    pub fn new(caller: Caller) -> io::Result<Socket> {
+        let socket = match caller {
+            Caller::Remote(socket) => socket,
+            Caller::Local(socket) => return Ok(Socket::over(Box::new(local::Stream::new(socket)?), true)),
+        };
+        let probes =
+            socket2::TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY).with_retries(3);
+        socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+        socket.set_nodelay(true)?;
+        Ok(Socket::over(Box::new(TcpStream::from_std(socket)?), false))
+    }
+
+    fn over(transport: Box<dyn Transport>, is_private: bool) -> Socket {
+        let stream = Stream(Rc::new(RefCell::new(transport)));
+        Socket { stream, is_private, input: BytesMut::new(), output: Vec::new(), sent: 0, retired: 0 }
+    }
+
+    /// Whatever came before the handshake is dropped, so that nobody can slip plain text in.
+    pub async fn encrypt(self, acceptor: &TlsAcceptor) -> Result<Socket> {
+        let plain = Rc::into_inner(self.stream.0).expect("not shared before the session starts").into_inner();
+        Ok(Socket::over(Box::new(TlsStream::from(acceptor.accept(plain).await.map_err(lost)?)), true))
+    }
+
+    /// The next message's type and body.
+    pub async fn receive(&mut self, max_bytes: usize) -> Result<(u8, Bytes)> {
+        let mut frame = self.frame(1, max_bytes).await?;
+        let tag = frame[0];
+        frame.advance(5);
+        Ok((tag, frame))
+    }
+
+    /// The body of a connection's first messages, which have no type.
+    pub async fn receive_untagged(&mut self, max_bytes: usize) -> Result<Bytes> {
+        Ok(self.frame(0, max_bytes).await?.slice(4..))
+    }
+
+    async fn frame(&mut self, tag_bytes: usize, max_bytes: usize) -> Result<Bytes> {
+        loop {
+            if let Some(mut header) = self.input.get(tag_bytes..tag_bytes + 4) {
+                let length = header.get_u32() as usize;
+                if !(4..=max_bytes).contains(&length) {
+                    let message = format!("invalid message length {length}: the limit is {max_bytes} bytes");
+                    return Err(Error::new(code::PROTOCOL_VIOLATION, message));
+                }
+                if self.input.len() >= tag_bytes + length {
+                    let frame = self.input.split_to(tag_bytes + length).freeze();
+                    if length > FULL_BYTES {
+                        // Lets the large buffer go with the frame.
+                        self.input = BytesMut::from(&self.input[..]);
+                    }
+                    return Ok(frame);
+                }
+                // The buffer doubles as it grows.
+                if length > LARGE_MESSAGE_BYTES && !governor::process_has_room(2 * self.input.len()) {
+                    return Err(types::stopped(governor::Stop::ProcessMemory));
+                }
+            }
+            self.flush().await?;
+            self.fill().await?;
+        }
+    }
+
+    async fn fill(&mut self) -> Result<()> {
+        self.input.reserve(self.input.len().max(RESTING_BYTES));
+        let read = poll_fn(|task| pin!(self.stream.0.borrow_mut().read_buf(&mut self.input)).poll(task));
+        match read.await.map_err(lost)? {
+            0 => Err(lost(io::ErrorKind::UnexpectedEof.into())),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the whole of the next message has arrived, so that [`Self::receive`] will not wait for it.
+    pub fn has_message(&self) -> bool {
+        self.input.get(1..5).is_some_and(|mut header| self.input.len() > header.get_u32() as usize)
+    }
+
+    /// The type of the next message, if it has begun to arrive.
+    pub fn peek(&self) -> Option<u8> {
+        self.input.first().copied()
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        while self.sent < self.output.len() {
+            let unsent = &self.output[self.sent..];
+            let write = poll_fn(|task| Pin::new(&mut *self.stream.0.borrow_mut()).poll_write(task, unsent));
+            self.sent += write.await.map_err(lost)?;
+        }
+        poll_fn(|task| Pin::new(&mut *self.stream.0.borrow_mut()).poll_flush(task)).await.map_err(lost)?;
+        // A buffer that was full is likely to fill again at once.
+        let keep = if self.is_full() { 2 * FULL_BYTES } else { RESTING_BYTES };
+        self.retired += std::mem::take(&mut self.sent) as u64;
+        self.output.clear();
+        self.output.shrink_to(keep);
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.output.len() >= FULL_BYTES
+    }
+
+    /// How many bytes have ever been written.
+    pub fn position(&self) -> u64 {
+        self.retired + self.output.len() as u64
+    }
+
+    /// Takes back what was written after `position`, unless some of it has been sent.
+    pub fn rewind(&mut self, position: u64) -> bool {
+        let possible = position >= self.retired + self.sent as u64;
+        if possible {
+            self.output.truncate((position - self.retired) as usize);
+        }
+        possible
+    }
+}

@@ -1,0 +1,311 @@
+//! The threads that serve clients, and the little that they know of one another.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::LocalBoxFuture;
+use protocol::{Fatal, Node, Report, Topology};
+use runtime::Endpoint;
+use session::{Canceller, Engine};
+use tokio::sync::mpsc;
+use transaction::Database;
+
+use crate::metrics::{Rankings, Timings};
+use crate::socket::{Caller, Stream};
+use crate::{Config, Guard, conversation};
+
+/// When a worker's queue is full, whoever has a command for it waits.
+const QUEUED_COMMANDS: usize = 256;
+const PUBLISH_EVERY: Duration = Duration::from_millis(100);
+/// How many of its most contended rows a worker names each time.
+const RANKED_ROWS: usize = 8;
+/// A statement whose client has hung up is cancelled after one to two of these.
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
+
+pub enum Command {
+    Serve(Caller, Seat),
+    Cancel(CancelKey),
+}
+
+/// What a client must show, on another connection, to cancel its statement.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CancelKey {
+    /// Leaves the worker's index when divided by the number of workers.
+    pub process_id: i32,
+    pub secret: i32,
+}
+
+/// All the workers, as any thread sees them.
+pub struct Crew {
+    members: Vec<Member>,
+    stopping: AtomicBool,
+    rankings: Mutex<Rankings>,
+    pub guard: Option<Guard>,
+}
+
+struct Member {
+    commands: mpsc::Sender<Command>,
+    clients: AtomicUsize,
+    status: Mutex<Status>,
+}
+
+pub struct Status {
+    /// It has no transaction open, and will begin no other.
+    pub is_drained: bool,
+    pub report: Report,
+    pub topology: Arc<Topology>,
+}
+
+/// Counts as one of a worker's clients until it is dropped.
+pub struct Seat {
+    crew: Arc<Crew>,
+    pub worker: usize,
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.crew.members[self.worker].clients.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Crew {
+    /// Also returns where a worker says why it has stopped.
+    pub fn start(config: &Config) -> std::io::Result<(Arc<Crew>, mpsc::Receiver<Fatal>)> {
+        let member = |_| {
+            let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
+            let status = Mutex::new(Status {
+                is_drained: false,
+                report: Report::default(),
+                topology: config.seed.clone(),
+            });
+            (Member { commands, clients: AtomicUsize::new(0), status }, inbox)
+        };
+        let (members, inboxes): (_, Vec<_>) = (0..config.workers.max(1)).map(member).unzip();
+        let crew = Arc::new(Crew {
+            members,
+            stopping: AtomicBool::new(false),
+            rankings: Mutex::default(),
+            guard: config.guard.clone(),
+        });
+        let (failed, failures) = mpsc::channel(1);
+        for (index, inbox) in inboxes.into_iter().enumerate() {
+            let (crew, failed, span) = (crew.clone(), failed.clone(), tracing::Span::current());
+            let (seed, transactions) = (config.seed.clone(), config.transactions.clone());
+            let endpoint = Endpoint::visitor(config.access.clone());
+            let thread =
+                std::thread::Builder::new().name(format!("worker {index}")).stack_size(session::STACK_BYTES);
+            let core = config.first_core.map(|first| first + index);
+            thread.spawn(move || {
+                let _span = span.entered();
+                if let Some(Err(error)) = core.map(runtime::keep_to_core) {
+                    tracing::warn!(%error, "a worker cannot keep to its core");
+                }
+                let worker = Worker::new(crew, index, Database::new(endpoint.id(), seed, transactions));
+                let _ = failed.try_send(runtime::block_on(worker.run(inbox, endpoint)));
+            })?;
+        }
+        Ok((crew, failures))
+    }
+
+    /// A seat at the worker with the fewest clients.
+    pub fn seat(self: &Arc<Crew>) -> Seat {
+        let clients = |&index: &usize| self.members[index].clients.load(Ordering::Relaxed);
+        let worker = (0..self.members.len()).min_by_key(clients).expect("there is a worker");
+        self.members[worker].clients.fetch_add(1, Ordering::Relaxed);
+        Seat { crew: self.clone(), worker }
+    }
+
+    /// From now on, a session ends instead of beginning a transaction. So no client is left in doubt about a commit.
+    pub fn stop(&self) {
+        self.stopping.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn clients(&self) -> usize {
+        self.members.iter().map(|member| member.clients.load(Ordering::Relaxed)).sum()
+    }
+
+    pub async fn tell(&self, worker: usize, command: Command) {
+        // A worker that has stopped is stopping the process.
+        let _ = self.members[worker].commands.send(command).await;
+    }
+
+    pub async fn cancel(&self, key: CancelKey) {
+        self.tell(key.process_id as usize % self.members.len(), Command::Cancel(key)).await;
+    }
+
+    pub fn rankings(&self) -> MutexGuard<'_, Rankings> {
+        self.rankings.lock().expect("nothing panics while it holds the rankings")
+    }
+
+    pub fn statuses(&self) -> impl Iterator<Item = MutexGuard<'_, Status>> {
+        self.members.iter().map(Member::status)
+    }
+}
+
+impl Member {
+    fn status(&self) -> MutexGuard<'_, Status> {
+        self.status.lock().expect("nothing panics while it holds a status")
+    }
+}
+
+pub struct Worker {
+    pub crew: Arc<Crew>,
+    pub engine: Rc<Engine>,
+    pub counters: Counters,
+    pub timings: Timings,
+    /// Those in a transaction or an exchange.
+    pub busy_sessions: Cell<usize>,
+    index: usize,
+    database: Database,
+    sessions: RefCell<BTreeMap<i32, Listing>>,
+    serial: Cell<usize>,
+}
+
+#[derive(Default)]
+pub struct Counters {
+    pub statements: Cell<u64>,
+    pub errors: Cell<u64>,
+    /// The errors that ask the client to try again.
+    pub retries: Cell<u64>,
+}
+
+/// A session, as those who may interrupt it know it.
+struct Listing {
+    key: CancelKey,
+    canceller: Canceller,
+    stream: Stream,
+    hung_up: bool,
+}
+
+impl Worker {
+    fn new(crew: Arc<Crew>, index: usize, database: Database) -> Rc<Worker> {
+        let engine = Engine::new(database.clone(), Rc::new(Machine));
+        let (counters, timings, sessions, serial) = Default::default();
+        Rc::new(Worker {
+            busy_sessions: Cell::new(0),
+            crew,
+            engine,
+            counters,
+            timings,
+            index,
+            database,
+            sessions,
+            serial,
+        })
+    }
+
+    async fn run(self: Rc<Worker>, inbox: mpsc::Receiver<Command>, endpoint: Endpoint) -> Fatal {
+        tokio::task::spawn_local(self.clone().obey(inbox));
+        tokio::task::spawn_local(self.clone().every(PUBLISH_EVERY, Worker::publish));
+        tokio::task::spawn_local(self.clone().every(SWEEP_EVERY, Worker::sweep));
+        tokio::task::spawn_local(self.engine.clone().tidy());
+        // As a task of its own, the node's turn queues behind the sessions that are ready, and so batches their requests.
+        let driver = tokio::task::spawn_local(runtime::drive(self.database.clone(), endpoint));
+        driver.await.unwrap_or_else(|error| Fatal(error.to_string()))
+    }
+
+    async fn obey(self: Rc<Worker>, mut inbox: mpsc::Receiver<Command>) {
+        while let Some(command) = inbox.recv().await {
+            match command {
+                Command::Serve(caller, seat) => {
+                    drop(tokio::task::spawn_local(conversation::serve(caller, seat, self.clone())))
+                }
+                Command::Cancel(key) => {
+                    if let Some(listing) =
+                        self.sessions.borrow().get(&key.process_id).filter(|it| it.key == key)
+                    {
+                        listing.canceller.cancel();
+                    }
+                }
+            }
+        }
+    }
+
+    async fn every(self: Rc<Worker>, period: Duration, chore: fn(&Worker)) {
+        loop {
+            tokio::time::sleep(period).await;
+            chore(&self);
+        }
+    }
+
+    fn publish(&self) {
+        let (mut report, Counters { statements, errors, retries }) = (self.database.report(), &self.counters);
+        let counters = [("statements", statements), ("errors", errors), ("retryable_errors", retries)];
+        report.metrics.extend(counters.map(|(name, count)| (format!("gateway_{name}_total"), count.get())));
+        report.metrics.extend(self.timings.histograms().chain([("gateway_workers".to_owned(), 1)]));
+        *self.crew.members[self.index].status() = Status {
+            is_drained: self.crew.is_stopping() && self.busy_sessions.get() == 0,
+            report,
+            topology: self.database.topology(),
+        };
+        self.rank();
+        governor::release_free_memory();
+    }
+
+    fn rank(&self) {
+        let mut contended: Vec<_> = self.database.take_contended().into_iter().collect();
+        contended.sort_unstable_by_key(|(_, count)| std::cmp::Reverse(*count));
+        let named = contended
+            .iter()
+            .take(RANKED_ROWS)
+            .filter_map(|(key, count)| Some((self.engine.name_row(key)?, *count)));
+        let named: Vec<_> = named.collect();
+        let mut rankings = self.crew.rankings();
+        named.iter().for_each(|(row, count)| rankings.add_contention(row, *count));
+        self.timings.collect_into(&mut rankings);
+    }
+
+    /// An idle session sees a hang-up for itself. This finds the busy ones, at no cost to a statement.
+    fn sweep(&self) {
+        for listing in self.sessions.borrow_mut().values_mut() {
+            if listing.hung_up {
+                listing.canceller.cancel();
+            }
+            listing.hung_up = listing.stream.has_hung_up();
+        }
+    }
+
+    pub fn new_key(&self) -> CancelKey {
+        let workers = self.crew.members.len();
+        loop {
+            self.serial.set(self.serial.get() % (i32::MAX as usize / workers - 1) + 1);
+            let process_id = (self.serial.get() * workers + self.index) as i32;
+            if !self.sessions.borrow().contains_key(&process_id) {
+                return CancelKey { process_id, secret: rand::random() };
+            }
+        }
+    }
+
+    pub fn list(&self, key: CancelKey, canceller: Canceller, stream: Stream) {
+        self.sessions.borrow_mut().insert(key.process_id, Listing { key, canceller, stream, hung_up: false });
+    }
+
+    pub fn unlist(&self, key: CancelKey) {
+        self.sessions.borrow_mut().remove(&key.process_id);
+    }
+}
+
+/// The real clock and real randomness.
+struct Machine;
+
+impl session::Host for Machine {
+    fn now_micros(&self) -> i64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        Some(Box::pin(tokio::task::yield_now()))
+    }
+}

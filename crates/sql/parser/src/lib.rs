@@ -1,0 +1,304 @@
+//! PostgreSQL's own parser, and small helpers for its trees.
+//!
+//! It turns text into syntax and back. It must never know what a name refers to, or what type
+//! anything has.
+//!
+//! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`governor::STACK_BYTES`].
+
+use std::sync::Arc;
+
+use pg_query::protobuf::Token;
+use types::{Error, Result, code};
+
+pub use pg_query::NodeEnum as Syntax;
+pub use pg_query::protobuf as ast;
+
+const MAX_DEPTH: usize = 4000;
+/// The parser is a C library, which has no checkpoints. It reads a longer text than this on a helper thread.
+const OFFLOADED_BYTES: usize = 2048;
+/// What the library takes for each token, to list it and to parse it. The allocator does not see that.
+const BYTES_TO_SCAN_A_TOKEN: usize = 80;
+const BYTES_TO_PARSE_A_TOKEN: usize = 400;
+/// The library measures each subtree once for every level above it. This much of that takes some seconds.
+const MAX_TOKENS_TIMES_DEPTH: usize = 200_000_000;
+
+pub fn parse(text: &str) -> Result<Vec<Syntax>> {
+    governor::work(text.len());
+    if text.len() <= OFFLOADED_BYTES {
+        return parse_here(text);
+    }
+    let text: Arc<str> = text.into();
+    let (scanned, scanned_bytes) =
+        (text.clone(), 3 * text.len() + BYTES_TO_SCAN_A_TOKEN * most_tokens(&text));
+    let Size { tokens, depth } = governor::offload(scanned_bytes, move || measure(&scanned))?;
+    if depth > MAX_DEPTH || tokens * depth > MAX_TOKENS_TIMES_DEPTH {
+        return Err(Error::new(code::STATEMENT_TOO_COMPLEX, "statement is nested too deeply"));
+    }
+    governor::offload(3 * text.len() + BYTES_TO_PARSE_A_TOKEN * tokens, move || parse_here(&text))
+}
+
+/// An upper bound that needs no lexer: of two tokens in a row, one has something other than letters and digits.
+fn most_tokens(text: &str) -> usize {
+    let count = |piece: &[u8]| {
+        governor::work_on_bytes(piece.len());
+        piece.iter().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count()
+    };
+    text.len().min(2 * text.as_bytes().chunks(OFFLOADED_BYTES).map(count).sum::<usize>() + 2)
+}
+
+fn parse_here(text: &str) -> Result<Vec<Syntax>> {
+    let statements = pg_query::parse(text, 0).map_err(from_parser)?.protobuf.stmts;
+    Ok(statements.into_iter().filter_map(|statement| statement.stmt?.node).collect())
+}
+
+fn from_parser(error: pg_query::Error) -> Error {
+    match error {
+        pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => syntax_error(message),
+        other => syntax_error(other.to_string()),
+    }
+}
+
+struct Size {
+    tokens: usize,
+    /// An upper bound on the depth of the tree. Each token may add a level, except that lists are flat.
+    depth: usize,
+}
+
+/// Measures a statement without building its tree.
+fn measure(text: &str) -> Result<Size> {
+    #[derive(Default)]
+    struct Group {
+        /// Joins and set operations, which nest across the items of lists.
+        chain: usize,
+        item: usize,
+        inner: usize,
+        deepest: usize,
+        in_between: bool,
+    }
+    let close = |group: Group| group.chain + group.deepest.max(group.item + group.inner);
+    let (mut group, mut outer, mut deepest) = (Group::default(), Vec::new(), 0);
+    let tokens = pg_query::scan_tokens(text).map_err(from_parser)?;
+    for token in governor::paced(&tokens) {
+        match token.token() {
+            Token::Ascii40 | Token::Ascii91 | Token::Case => outer.push(std::mem::take(&mut group)),
+            Token::Ascii41 | Token::Ascii93 | Token::EndP if !outer.is_empty() => {
+                let depth = close(std::mem::replace(&mut group, outer.pop().unwrap_or_default()));
+                group.inner = group.inner.max(depth + 1);
+            }
+            Token::Ascii59 if outer.is_empty() => deepest = deepest.max(close(std::mem::take(&mut group))),
+            Token::Join | Token::Union | Token::Intersect | Token::Except => group.chain += 1,
+            Token::Between => group.in_between = true,
+            Token::And if group.in_between => group.in_between = false,
+            Token::Ascii44 | Token::And | Token::Or | Token::When | Token::Select => {
+                group.deepest = group.deepest.max(group.item + group.inner);
+                (group.item, group.inner) = (0, 0);
+            }
+            _ => group.item += 1,
+        }
+    }
+    Ok(Size { tokens: tokens.len(), depth: deepest.max(close(group) + outer.len()) })
+}
+
+/// Reads back what [`expression_text`] wrote.
+pub fn parse_expression(text: &str) -> Result<ast::Node> {
+    if let Some(Syntax::SelectStmt(mut select)) = parse(&format!("SELECT {text}"))?.pop()
+        && let Some(Syntax::ResTarget(target)) = select.target_list.pop().and_then(|target| target.node)
+        && let Some(value) = target.val
+    {
+        return Ok(*value);
+    }
+    Err(malformed())
+}
+
+pub fn expression_text(expression: &ast::Node) -> Result<String> {
+    let target = ast::ResTarget { val: Some(Box::new(expression.clone())), ..Default::default() };
+    let select = ast::SelectStmt {
+        target_list: vec![node(Syntax::ResTarget(Box::new(target)))],
+        op: ast::SetOperation::SetopNone.into(),
+        limit_option: ast::LimitOption::Default.into(),
+        ..Default::default()
+    };
+    Ok(statement_text(&Syntax::SelectStmt(Box::new(select)))?.split_off("SELECT ".len()))
+}
+
+pub fn statement_text(statement: &Syntax) -> Result<String> {
+    statement.deparse(Default::default()).map_err(from_parser)
+}
+
+/// An expression's text with every mention of one column renamed. A word that is spelled the same
+/// may be a type, a function or a keyword, so the parser is asked about each.
+pub fn rename_column(text: &str, old: &str, new: &str) -> Result<String> {
+    let mut renamed = text.to_owned();
+    for token in pg_query::scan_tokens(text).map_err(from_parser)?.iter().rev() {
+        let span = token.start as usize..token.end as usize;
+        if split_identifiers(&text[span.clone()], '.') != [old] {
+            continue;
+        }
+        // In a place that only a column can take, so can any expression.
+        let (before, after) = (&text[..span.start], &text[span.end..]);
+        let is_column = match before.ends_with('.') {
+            true => !after.starts_with('(') && parse_expression(&format!("{before}*{after}")).is_ok(),
+            false => !after.starts_with('.') && parse_expression(&format!("{before}(a.b){after}")).is_ok(),
+        };
+        if is_column {
+            renamed.replace_range(span, &types::quote_identifier(new));
+        }
+    }
+    Ok(renamed)
+}
+
+pub fn node(syntax: Syntax) -> ast::Node {
+    ast::Node { node: Some(syntax) }
+}
+
+pub fn syntax_error(message: impl Into<String>) -> Error {
+    Error::new(code::SYNTAX_ERROR, message)
+}
+
+/// The tree is not of a shape that the grammar makes.
+pub fn malformed() -> Error {
+    Error::new(code::INTERNAL_ERROR, "unexpected shape of parse tree")
+}
+
+/// A part of the tree that the grammar always fills in.
+pub fn required<T>(part: &Option<T>) -> Result<&T> {
+    part.as_ref().ok_or_else(malformed)
+}
+
+/// The contents of a node that the grammar gives one kind.
+#[macro_export]
+macro_rules! unpack {
+    ($node:expr, $kind:ident) => {
+        match &$node.node {
+            Some($crate::Syntax::$kind(inner)) => Ok(inner),
+            _ => Err($crate::malformed()),
+        }
+    };
+}
+
+/// Refuses the first feature in the list that the statement uses.
+pub fn refuse<const N: usize>(features: [(bool, &str); N]) -> Result<()> {
+    features.iter().find(|feature| feature.0).map_or(Ok(()), |feature| Err(Error::unsupported(feature.1)))
+}
+
+/// Refuses a kind of syntax by its name in the grammar: `CreateTrigStmt` is "CREATE TRIG".
+pub fn unsupported(syntax: &impl std::fmt::Debug) -> Error {
+    let mut words = String::new();
+    let debug = format!("{syntax:?}");
+    let name = debug.split(['(', ' ']).next().unwrap_or_default();
+    let name = name.replace("Trig", "Trigger").replace("Triggerger", "Trigger").replace("Stmt", "");
+    let is_word = |rest: &&str| rest.starts_with(char::is_uppercase);
+    let bare = ["Object", "At", "Constr"].iter().find_map(|prefix| name.strip_prefix(prefix).filter(is_word));
+    for letter in bare.unwrap_or(&name).chars() {
+        if letter.is_uppercase() && !words.is_empty() {
+            words.push(' ');
+        }
+        words.push(letter.to_ascii_uppercase());
+    }
+    Error::unsupported(words)
+}
+
+pub fn strings(nodes: &[ast::Node]) -> Result<Vec<&str>> {
+    nodes.iter().map(|node| Ok(unpack!(node, String)?.sval.as_str())).collect()
+}
+
+/// A name that may be qualified by its schema.
+#[derive(Clone, Copy, Debug)]
+pub struct Name<'a> {
+    pub database: Option<&'a str>,
+    pub schema: Option<&'a str>,
+    pub name: &'a str,
+}
+
+impl<'a> Name<'a> {
+    pub fn bare(name: &'a str) -> Name<'a> {
+        Name { database: None, schema: None, name }
+    }
+
+    pub fn from_parts(parts: &[&'a str]) -> Result<Name<'a>> {
+        match *parts {
+            [name] => Ok(Name::bare(name)),
+            [schema, name] => Ok(Name { schema: Some(schema), ..Name::bare(name) }),
+            [database, schema, name] => Ok(Name { database: Some(database), schema: Some(schema), name }),
+            _ => Err(syntax_error(format!("improper qualified name: {}", parts.join(".")))),
+        }
+    }
+
+    pub fn from_nodes(nodes: &'a [ast::Node]) -> Result<Name<'a>> {
+        Name::from_parts(&strings(nodes)?)
+    }
+
+    pub fn of(relation: &'a ast::RangeVar) -> Name<'a> {
+        Name {
+            database: Some(relation.catalogname.as_str()).filter(|name| !name.is_empty()),
+            schema: Some(relation.schemaname.as_str()).filter(|name| !name.is_empty()),
+            name: &relation.relname,
+        }
+    }
+}
+
+impl std::fmt::Display for Name<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.schema.iter().try_for_each(|schema| write!(formatter, "{schema}."))?;
+        formatter.write_str(self.name)
+    }
+}
+
+/// Splits a name given as a string, such as `public."Seats"` or a search path, at `separator`.
+pub fn split_identifiers(text: &str, separator: char) -> Vec<String> {
+    let (mut parts, mut part, mut quoted, mut previous) = (Vec::new(), String::new(), false, ' ');
+    for letter in text.chars() {
+        match letter {
+            '"' => {
+                part.extend((!quoted && previous == '"').then_some('"'));
+                quoted = !quoted;
+            }
+            _ if quoted => part.push(letter),
+            _ if letter == separator => parts.push(std::mem::take(&mut part)),
+            _ if letter.is_whitespace() => {}
+            _ => part.push(letter.to_ascii_lowercase()),
+        }
+        previous = letter;
+    }
+    parts.push(part);
+    parts
+}
+
+/// The value of an option or a setting, as text.
+pub fn literal_text(node: &ast::Node) -> Result<String> {
+    use ast::a_const::Val;
+    Ok(match required(&node.node)? {
+        Syntax::String(text) | Syntax::AConst(ast::AConst { val: Some(Val::Sval(text)), .. }) => {
+            text.sval.clone()
+        }
+        Syntax::Float(number) | Syntax::AConst(ast::AConst { val: Some(Val::Fval(number)), .. }) => {
+            number.fval.clone()
+        }
+        Syntax::Integer(number) | Syntax::AConst(ast::AConst { val: Some(Val::Ival(number)), .. }) => {
+            number.ival.to_string()
+        }
+        Syntax::Boolean(truth) => truth.boolval.to_string(),
+        Syntax::TypeCast(cast) => literal_text(required(&cast.arg)?)?,
+        other => return Err(unsupported(other)),
+    })
+}
+
+pub fn parse_boolean(text: &str) -> Option<bool> {
+    match text.to_ascii_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "1" => Some(true),
+        "off" | "false" | "f" | "no" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+/// An option that is on if it is merely named.
+pub fn boolean_option(option: &ast::DefElem) -> Result<bool> {
+    let Some(value) = &option.arg else { return Ok(true) };
+    parse_boolean(&literal_text(value)?)
+        .ok_or_else(|| syntax_error(format!("{} requires a Boolean value", option.defname)))
+}
+
+pub fn text_option(option: &ast::DefElem) -> Result<String> {
+    let missing = || syntax_error(format!("{} requires a parameter", option.defname));
+    literal_text(option.arg.as_ref().ok_or_else(missing)?)
+}

@@ -1,0 +1,255 @@
+//! The binder: from a parse tree to a plan in which every name and type is resolved.
+//!
+//! Invariant: every part of the tree is either given PostgreSQL's meaning or refused by name.
+
+mod call;
+mod counter;
+mod cte;
+mod expression;
+mod from;
+mod operator;
+mod query;
+mod scope;
+mod stored;
+mod typing;
+mod vector;
+mod window;
+mod write;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use catalog::{Catalog, Oid, Privileges, ViewSource};
+use parser::{Syntax, unsupported};
+use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
+
+pub use self::expression::check_collation;
+pub use self::query::{column_name, nulls_first};
+pub use self::write::check_distinct;
+
+use self::cte::CteName;
+use self::scope::Level;
+use crate::optimize;
+use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::{Cte, OutputColumn, Plan, Program};
+
+/// The most slots and operators in a statement, which nested views could otherwise multiply without end.
+const MAX_SIZE: usize = 1 << 18;
+
+/// All that the binder may know of the session. Whatever it learns here is built into a plan, so a
+/// cached plan must be keyed by it.
+pub trait BindContext: Environment {
+    /// The catalog as the session's transaction sees it.
+    fn catalog(&self) -> Rc<Catalog>;
+
+    /// The schemas in which bare names are looked up, in order.
+    fn search_path(&self) -> Rc<[String]>;
+
+    /// Whose rights the session has.
+    fn role(&self) -> Oid;
+
+    /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
+    fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()>;
+}
+
+pub struct Binder<'a> {
+    context: &'a dyn BindContext,
+    catalog: &'a Catalog,
+    search_path: Rc<[String]>,
+    /// Whose rights count: the session's, or within a view its owner's.
+    role: Option<Oid>,
+    slots: Vec<SlotInfo>,
+    /// UNKNOWN until a use decides.
+    parameters: Vec<Type>,
+    /// Those whose type a use has decided.
+    inferred: BTreeSet<usize>,
+    /// One for each query that encloses what is being bound, innermost last.
+    levels: Vec<Level>,
+    ctes: Vec<Cte>,
+    cte_names: Vec<CteName>,
+    /// The work tables of the recursive queries whose steps are being bound.
+    recursing: Vec<usize>,
+    subqueries: usize,
+    operators: usize,
+    writes: bool,
+    needs_literals: bool,
+    allow_deltas: bool,
+    made_deltas: bool,
+    uses_row_type: bool,
+    /// Within a view, what its names mean.
+    view_sources: Option<Vec<ViewSource>>,
+    /// The relations that the statement names, each with the slot of each of its places.
+    sources: Vec<(ViewSource, Vec<(usize, Slot)>)>,
+    /// Collected only if wanted.
+    moments: Option<&'a RefCell<Vec<Moment>>>,
+}
+
+/// A literal whose meaning depends on the time or its zone, and a form of it that does not.
+type Moment = (String, String);
+
+#[derive(Clone)]
+struct SlotInfo {
+    name: Text,
+    modifier: i32,
+    /// The table and attribute number that it is read from.
+    origin: (Oid, i16),
+    /// Its fields, if it is a record of a known shape.
+    fields: &'static [(&'static str, Type)],
+}
+
+/// A plan, and the columns to compute from each of its rows.
+#[derive(Default)]
+pub struct Query {
+    pub plan: Plan,
+    pub outputs: Vec<Output>,
+}
+
+#[derive(Clone)]
+pub struct Output {
+    pub name: Text,
+    pub value: Expr,
+}
+
+/// Binds and optimizes a SELECT, INSERT, UPDATE or DELETE.
+pub fn compile(statement: &Syntax, parameters: &[Type], context: &dyn BindContext) -> Result<Program> {
+    let catalog = context.catalog();
+    let compile = |allow_deltas| {
+        let mut binder =
+            Binder { parameters: parameters.to_vec(), allow_deltas, ..Binder::new(context, &catalog) };
+        let query = binder.statement(statement)?;
+        let made_deltas = binder.made_deltas;
+        let tag = match statement {
+            Syntax::InsertStmt(_) => "INSERT 0",
+            Syntax::UpdateStmt(_) => "UPDATE",
+            Syntax::DeleteStmt(_) => "DELETE",
+            _ => "SELECT",
+        };
+        Ok::<_, Error>((binder.finish(query, tag)?, made_deltas))
+    };
+    let (mut program, made_deltas) = compile(true)?;
+    if made_deltas {
+        program.without_deltas = Some(Box::new(compile(false)?.0));
+    }
+    Ok(program)
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(context: &'a dyn BindContext, catalog: &'a Catalog) -> Binder<'a> {
+        Binder {
+            context,
+            catalog,
+            search_path: context.search_path(),
+            role: Some(context.role()),
+            slots: Vec::new(),
+            parameters: Vec::new(),
+            inferred: BTreeSet::new(),
+            levels: Vec::new(),
+            ctes: Vec::new(),
+            cte_names: Vec::new(),
+            recursing: Vec::new(),
+            subqueries: 0,
+            operators: 0,
+            writes: false,
+            needs_literals: false,
+            allow_deltas: false,
+            made_deltas: false,
+            uses_row_type: false,
+            view_sources: None,
+            sources: Vec::new(),
+            moments: None,
+        }
+    }
+
+    /// For looking at what stored text means, which is not running it.
+    pub fn unrestricted(self) -> Self {
+        Binder { role: None, ..self }
+    }
+
+    pub fn statement(&mut self, statement: &Syntax) -> Result<Query> {
+        match statement {
+            Syntax::SelectStmt(select) => self.select(select),
+            Syntax::InsertStmt(insert) => self.with(&insert.with_clause, |binder| binder.insert(insert)),
+            Syntax::UpdateStmt(update) => self.with(&update.with_clause, |binder| binder.update(update)),
+            Syntax::DeleteStmt(delete) => self.with(&delete.with_clause, |binder| binder.delete(delete)),
+            other => Err(unsupported(other)),
+        }
+    }
+
+    pub fn finish(mut self, mut query: Query, tag: &'static str) -> Result<Program> {
+        self.settle_outputs(&mut query)?;
+        query.outputs.iter().try_for_each(|output| self.check_shown_type(output.value.ty))?;
+        let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
+        let columns =
+            returns_rows.then(|| query.outputs.iter().map(|output| self.describe(output)).collect());
+        let settled = |&ty: &Type| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
+        let mut program = Program {
+            plan: query.plan,
+            outputs: query.outputs.into_iter().map(|output| output.value).collect(),
+            columns,
+            parameters: self.parameters.iter().map(settled).collect(),
+            ctes: self.ctes,
+            slot_names: self.slots.into_iter().map(|slot| slot.name).collect(),
+            tag,
+            writes: self.writes,
+            needs_literals: self.needs_literals,
+            without_deltas: None,
+        };
+        optimize::program(&mut program);
+        Ok(program)
+    }
+
+    /// Gives a type to outputs that nothing else has.
+    fn settle_outputs(&mut self, query: &mut Query) -> Result<()> {
+        query.outputs.iter_mut().try_for_each(|output| self.settle(&mut output.value))
+    }
+
+    fn describe(&self, output: &Output) -> OutputColumn {
+        let (table, attribute) = output.value.as_slot().map_or((0, 0), |slot| self.slots[slot].origin);
+        let modifier = self.modifier(&output.value);
+        OutputColumn { name: output.name.clone(), ty: output.value.ty, modifier, table, attribute }
+    }
+
+    fn modifier(&self, expr: &Expr) -> i32 {
+        match &expr.op {
+            Op::Slot(slot) => self.slots[*slot].modifier,
+            Op::Cast(cast) => cast.modifier,
+            Op::Subquery(subquery) if subquery.output.ty == expr.ty => self.modifier(&subquery.output),
+            _ => NO_MODIFIER,
+        }
+    }
+
+    fn new_slot(&mut self, name: impl Into<Text>) -> Slot {
+        governor::work(1);
+        self.slots.push(SlotInfo { name: name.into(), modifier: NO_MODIFIER, origin: (0, 0), fields: &[] });
+        self.slots.len() - 1
+    }
+
+    /// A new slot that will hold copies of `output`.
+    fn slot_like(&mut self, output: &Output) -> Slot {
+        let slot = self.new_slot(output.name.clone());
+        self.slots[slot].modifier = self.modifier(&output.value);
+        if let Some(source) = output.value.as_slot() {
+            (self.slots[slot].origin, self.slots[slot].fields) =
+                (self.slots[source].origin, self.slots[source].fields);
+        }
+        slot
+    }
+
+    fn require(&self, privileges: Privileges, object: Oid) -> Result<()> {
+        self.role.map_or(Ok(()), |role| self.context.require(self.catalog, role, privileges, object))
+    }
+
+    fn check_size(&self) -> Result<()> {
+        if self.slots.len() + self.operators > MAX_SIZE || self.levels.len() > 1000 {
+            return Err(Error::new(code::STATEMENT_TOO_COMPLEX, "statement is too complex"));
+        }
+        Ok(())
+    }
+}
+
+impl Query {
+    fn values(&self) -> Vec<Expr> {
+        self.outputs.iter().map(|output| output.value.clone()).collect()
+    }
+}

@@ -1,0 +1,224 @@
+//! Calls of functions, aggregates and set-returning functions.
+
+use std::rc::Rc;
+
+use parser::{Name, ast, refuse, unpack};
+use types::{Error, Function, Kind, NO_MODIFIER, Result, Type, code};
+
+use super::Binder;
+use super::operator::types_of;
+use super::query::sort_key;
+use super::scope::Allows;
+use super::typing::check_comparable;
+use crate::plan::expression::{AdvisoryRequest as Request, Effect, Expr, Op};
+use crate::plan::{AggregateCall, SetCall};
+
+/// Each with its parameters, how many of them are required, and its result.
+const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
+    ("nextval", Effect::NextValue, &[Type::REGCLASS], 1, Type::INT8),
+    ("currval", Effect::CurrentValue, &[Type::REGCLASS], 1, Type::INT8),
+    ("lastval", Effect::LastValue, &[], 0, Type::INT8),
+    ("setval", Effect::SetValue, &[Type::REGCLASS, Type::INT8, Type::BOOL], 2, Type::INT8),
+    ("pg_export_snapshot", Effect::ExportSnapshot, &[], 0, Type::TEXT),
+    ("pg_current_xact_id", Effect::TransactionId, &[], 0, Type::XID8),
+    ("txid_current", Effect::TransactionId, &[], 0, Type::INT8),
+    ("pg_xact_status", Effect::TransactionStatus, &[Type::XID8], 1, Type::TEXT),
+    ("txid_status", Effect::TransactionStatus, &[Type::INT8], 1, Type::TEXT),
+    ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
+];
+
+/// Each names its lock by one bigint or two integers.
+const ADVISORY_LOCKS: &[(&str, Request, Type)] = &[
+    ("pg_advisory_lock", Request::Lock { for_session: true, waits: true }, Type::VOID),
+    ("pg_try_advisory_lock", Request::Lock { for_session: true, waits: false }, Type::BOOL),
+    ("pg_advisory_xact_lock", Request::Lock { for_session: false, waits: true }, Type::VOID),
+    ("pg_try_advisory_xact_lock", Request::Lock { for_session: false, waits: false }, Type::BOOL),
+    ("pg_advisory_unlock", Request::Unlock, Type::BOOL),
+    ("pg_advisory_unlock_all", Request::UnlockAll, Type::VOID),
+];
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
+        let name = function_name(call)?;
+        if call.over.is_some() {
+            return self.window_call(name, call);
+        }
+        let kind = Function::kind_of(name);
+        if kind == Some(Kind::Aggregate) {
+            return self.aggregate(name, call);
+        }
+        if call.agg_star || call.agg_distinct || call.agg_filter.is_some() || !call.agg_order.is_empty() {
+            return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is not an aggregate function")));
+        }
+        let sets_before = self.level().sets.len();
+        let arguments = self.positional_arguments(name, &call.args)?;
+        let nests_sets = self.level().sets.len() > sets_before;
+        let expr = self.function(name, arguments)?;
+        if kind != Some(Kind::Set) {
+            return Ok(expr);
+        }
+        let level = self.level();
+        refuse([(nests_sets, "a set-returning function within another")])?;
+        if level.allows < Allows::Everything {
+            return Err(Error::unsupported(format_args!("a set-returning function in {}", level.clause)));
+        }
+        if let Some(same) = level.sets.iter().find(|set| set.call == expr) {
+            return Ok(Expr::slot(same.slots[0], expr.ty));
+        }
+        let (slot, ty) = (self.new_slot(name), expr.ty);
+        if let Op::Call(function) = &expr.op {
+            self.slots[slot].fields = function.columns;
+        }
+        self.level().sets.push(SetCall { call: expr, slots: vec![slot], spread: false });
+        Ok(Expr::slot(slot, ty))
+    }
+
+    /// Only `make_interval` is much called with named arguments, and those left out are zero.
+    fn positional_arguments(&mut self, name: &str, written: &[ast::Node]) -> Result<Vec<Expr>> {
+        const FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let first_named = written.iter().position(|argument| unpack!(argument, NamedArgExpr).is_ok());
+        let Some(first_named) = first_named.filter(|_| name == "make_interval") else {
+            return self.expressions(written);
+        };
+        let mut arguments = self.expressions(&written[..first_named])?;
+        arguments.resize(FIELDS.len().max(first_named), Expr::constant(0, Type::INT4));
+        for argument in &written[first_named..] {
+            let unknown = || Error::new(code::UNDEFINED_FUNCTION, "make_interval has no such argument");
+            let argument = unpack!(argument, NamedArgExpr).map_err(|_| unknown())?;
+            let place =
+                FIELDS.iter().position(|field| *field == argument.name).filter(|&place| place >= first_named);
+            arguments[place.ok_or_else(unknown)?] = self.operand(&argument.arg)?;
+        }
+        Ok(arguments)
+    }
+
+    pub(super) fn function(&mut self, name: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
+        if let Some(&(_, effect, parameters, required, result)) =
+            EFFECTS.iter().find(|effect| effect.0 == name)
+            && (required..=parameters.len()).contains(&arguments.len())
+        {
+            let coerce = |(argument, &ty)| self.coerce_argument(argument, ty, name);
+            let arguments = arguments.into_iter().zip(parameters).map(coerce).collect::<Result<_>>()?;
+            return Ok(Expr::new(Op::Effect(effect), arguments, result));
+        }
+        if let Some(&(_, request, result)) = ADVISORY_LOCKS.iter().find(|function| function.0 == name)
+            && arguments.len() <= 2
+            && arguments.is_empty() == (request == Request::UnlockAll)
+        {
+            let ty = if arguments.len() == 1 { Type::INT8 } else { Type::INT4 };
+            let coerce = |argument| self.coerce_argument(argument, ty, name);
+            let arguments = arguments.into_iter().map(coerce).collect::<Result<_>>()?;
+            self.writes |= matches!(request, Request::Lock { .. });
+            return Ok(Expr::new(Op::Effect(Effect::Advisory(request)), arguments, result));
+        }
+        if let ("pg_typeof", [Expr { op: Op::Constant(_), ty: Type::UNKNOWN, .. }]) = (name, &arguments[..]) {
+            return Ok(Expr::constant(Type::UNKNOWN.oid(), Type::REGTYPE));
+        }
+        if let ("pg_typeof", [argument]) = (name, &arguments[..]) {
+            self.check_shown_type(argument.ty)?;
+        }
+        match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
+            (Ok(function), _) => self.apply(function, arguments),
+            (Err(_), Some(ty)) if arguments.len() == 1 => self.cast(arguments.remove(0), ty, NO_MODIFIER),
+            (Err(error), _) => Err(error),
+        }
+    }
+
+    pub(super) fn apply(&mut self, function: Function, arguments: Vec<Expr>) -> Result<Expr> {
+        let coerce = |(argument, &ty)| self.coerce(argument, ty);
+        let arguments = arguments.into_iter().zip(&function.arguments).map(coerce).collect::<Result<_>>()?;
+        let (name, ty) = (function.name, function.result);
+        self.accept_vectors(name, Expr::new(Op::Call(Rc::new(function)), arguments, ty))
+    }
+
+    fn aggregate(&mut self, name: &str, call: &ast::FuncCall) -> Result<Expr> {
+        let mut aggregate = self.within_clause("an aggregate's arguments", Allows::Scalars, |binder| {
+            binder.aggregate_call(name, call)
+        })?;
+        let first_slot = self.level().first_slot;
+        let inputs = || aggregate.arguments.iter().chain(&aggregate.filter);
+        let is_outer = inputs().any(|input| input.reads(|_| true))
+            && !inputs().any(|input| input.reads(|slot| slot >= first_slot));
+        refuse([(is_outer, "an aggregate of an outer query's columns")])?;
+        let level = self.level();
+        if level.allows < Allows::Aggregates {
+            let message = format!("aggregate functions are not allowed in {}", level.clause);
+            return Err(Error::new(code::GROUPING_ERROR, message));
+        }
+        if level.is_recursive {
+            let message = "aggregate functions are not allowed in a recursive query's recursive term";
+            return Err(Error::new(code::INVALID_RECURSION, message));
+        }
+        let ty = aggregate.function.result;
+        for known in &self.level().aggregates {
+            aggregate.slot = known.slot;
+            if *known == aggregate && !aggregate.arguments.iter().any(Expr::is_volatile) {
+                return Ok(Expr::slot(known.slot, ty));
+            }
+        }
+        let slot = self.new_slot(name);
+        self.level().aggregates.push(AggregateCall { slot, ..aggregate });
+        Ok(Expr::slot(slot, ty))
+    }
+
+    pub(super) fn aggregate_call(&mut self, name: &str, call: &ast::FuncCall) -> Result<AggregateCall> {
+        let arguments = self.expressions(&call.args)?;
+        let function = Function::resolve(name, &types_of(&arguments))?;
+        let mut arguments = self.apply(function.clone(), arguments)?.arguments;
+        let mut order = Vec::new();
+        for item in &call.agg_order {
+            let item = unpack!(item, SortBy)?;
+            let mut key = self.operand(&item.node)?;
+            self.settle(&mut key)?;
+            check_comparable(key.ty)?;
+            let place = arguments.iter().position(|argument| argument.is_same(&key));
+            if place.is_none() && call.agg_distinct {
+                let message =
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
+            }
+            order.push(sort_key(item, place.unwrap_or(arguments.len()))?);
+            arguments.extend(place.is_none().then_some(key));
+        }
+        arguments
+            .iter()
+            .filter(|_| call.agg_distinct)
+            .try_for_each(|argument| check_comparable(argument.ty))?;
+        let filter = self.condition("FILTER", &call.agg_filter)?;
+        let filter = (!filter.is_empty()).then(|| Expr::test(Op::And, filter));
+        Ok(AggregateCall {
+            function: function.into(),
+            arguments,
+            distinct: call.agg_distinct,
+            filter,
+            order,
+            slot: 0,
+        })
+    }
+
+    /// CURRENT_DATE and the like.
+    pub(super) fn keyword_function(&mut self, function: &ast::SqlValueFunction) -> Result<Expr> {
+        use ast::SqlValueFunctionOp::*;
+        let ty = match function.op() {
+            SvfopCurrentDate => Type::DATE,
+            SvfopCurrentTimestamp | SvfopCurrentTimestampN => Type::TIMESTAMPTZ,
+            SvfopLocaltime | SvfopLocaltimeN => Type::TIME,
+            SvfopLocaltimestamp | SvfopLocaltimestampN => Type::TIMESTAMP,
+            SvfopCurrentTime | SvfopCurrentTimeN => return Err(Error::unsupported("type timetz")),
+            SvfopCurrentCatalog => return self.function("current_database", Vec::new()),
+            SvfopCurrentSchema => return self.function("current_schema", Vec::new()),
+            SvfopSessionUser => return self.function("session_user", Vec::new()),
+            _ => return self.function("current_user", Vec::new()),
+        };
+        let now = self.function("now", Vec::new())?;
+        self.cast(now, ty, function.typmod.min(6))
+    }
+}
+
+pub fn function_name(call: &ast::FuncCall) -> Result<&str> {
+    refuse([(call.agg_within_group, "WITHIN GROUP"), (call.func_variadic, "VARIADIC")])?;
+    match Name::from_nodes(&call.funcname)? {
+        Name { schema: None | Some("pg_catalog" | "information_schema"), name, .. } => Ok(name),
+        name => Err(Error::new(code::UNDEFINED_FUNCTION, format!("function {name} does not exist"))),
+    }
+}

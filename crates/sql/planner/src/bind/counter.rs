@@ -1,0 +1,98 @@
+//! Recognises updates that can be made as deltas, which do not conflict with one another.
+//!
+//! Invariant: an update becomes deltas only if, for every value of each counter within its bounds,
+//! the statement would do and return exactly the same. So a counter may appear in its own
+//! assignment and in linear comparisons, and nowhere else.
+
+use types::Type;
+
+use super::Output;
+use crate::plan::expression::{Comparison, Expr, Op, Slot};
+use crate::plan::{Counter, CounterBound, Layout, Slots, Update};
+
+/// Changes nothing and returns `None` unless it succeeds. Guards on counters move from `filter`
+/// into the update's own condition, so that finding the row does not look at them.
+pub fn make_deltas(
+    update: &mut Update,
+    filter: &mut Vec<Expr>,
+    layout: &Layout,
+    first: Slot,
+    outputs: &[Output],
+) -> Option<()> {
+    let slots: Vec<Slot> = update.assignments.iter().map(|(place, _)| first + place).collect();
+    let reads_counter = |expr: &Expr| expr.reads(|slot| slots.contains(&slot));
+    let indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
+    let mut structural = indexed.chain(layout.generated.iter().map(|(_, value)| value));
+    let mut referring = layout.table.foreign_keys.iter().flat_map(|key| &key.columns);
+    if structural.any(|expr| reads_counter(&expr.shifted(first)))
+        || referring.any(|place| slots.contains(&(first + place)))
+        || outputs.iter().any(|output| reads_counter(&output.value))
+    {
+        return None;
+    }
+    let mut read = Slots::new();
+    for ((_, value), &slot) in update.assignments.iter().zip(&slots) {
+        // The cast back to the column's type becomes part of the bounds.
+        let sum = if let Op::Cast(_) = value.op { &value.arguments[0] } else { value };
+        let is_exact =
+            |ty: Type| ty.is_integer() && value.ty.is_integer() || ty == Type::NUMERIC && value.ty == ty;
+        offsets(sum, slot, &slots).filter(|terms| is_exact(sum.ty) && terms.len() == 1)?;
+        value.add_slots_to(&mut read);
+    }
+    let mut counters = vec![Counter::default(); slots.len()];
+    let checks = layout.checks.iter().flat_map(|check| check.shifted(first).into_conjuncts());
+    let guards = filter.iter().chain(&update.condition).cloned();
+    for (test, before) in guards.map(|guard| (guard, true)).chain(checks.map(|check| (check, false))) {
+        if reads_counter(&test) {
+            let (place, bound) = (0..slots.len())
+                .find_map(|place| Some((place, bound(&test, slots[place], &slots, before)?)))?;
+            counters[place].bounds.push(bound);
+        }
+        if before || reads_counter(&test) {
+            test.add_slots_to(&mut read);
+        }
+    }
+    outputs.iter().for_each(|output| output.value.add_slots_to(&mut read));
+    let looked_at = read.range(layout.slots(first)).filter(|slot| !slots.contains(slot));
+    update.looked_at = looked_at.map(|slot| (slot - first) as u16).collect();
+    update.condition.extend(filter.extract_if(.., |guard| reads_counter(guard)));
+    update.counters = counters;
+    Some(())
+}
+
+/// Reads `counter ± a ± b comparison c` as `counter comparison c ∓ a ∓ b`.
+fn bound(test: &Expr, counter: Slot, counters: &[Slot], before: bool) -> Option<CounterBound> {
+    let (sum, comparison, limit) = test.as_comparison(|side| side.reads(|slot| slot == counter))?;
+    if comparison == Comparison::NotEqual || !is_independent(limit, counters) {
+        return None;
+    }
+    let moved = offsets(sum, counter, counters)?.into_iter().map(|(subtracted, term)| (!subtracted, term));
+    Some(CounterBound { comparison, terms: moved.chain([(false, limit.clone())]).collect(), before })
+}
+
+/// What `sum` adds to the counter, or subtracts where flagged.
+fn offsets(sum: &Expr, counter: Slot, counters: &[Slot]) -> Option<Vec<(bool, Expr)>> {
+    if !sum.ty.is_integer() && sum.ty != Type::NUMERIC {
+        return None;
+    }
+    let (inner, term) = match (&sum.op, &sum.arguments[..]) {
+        (Op::Slot(slot), _) if *slot == counter => return Some(Vec::new()),
+        (Op::Call(call), [left, right])
+            if matches!(call.name, "+" | "-") && is_independent(right, counters) =>
+        {
+            (left, (call.name == "-", right.clone()))
+        }
+        (Op::Call(call), [left, right]) if call.name == "+" && is_independent(left, counters) => {
+            (right, (false, left.clone()))
+        }
+        _ => return None,
+    };
+    let mut terms = offsets(inner, counter, counters)?;
+    terms.push(term);
+    Some(terms)
+}
+
+fn is_independent(expr: &Expr, counters: &[Slot]) -> bool {
+    let is_number = expr.ty.is_integer() || expr.ty == Type::NUMERIC;
+    is_number && !expr.reads(|slot| counters.contains(&slot)) && !expr.is_volatile() && !expr.waits()
+}

@@ -1,0 +1,370 @@
+//! FROM: tables, views, subqueries, functions and joins.
+
+use std::rc::Rc;
+
+use catalog::system;
+use catalog::{Column, ColumnState, Object, Privileges, View, ViewSource, undefined_relation};
+use parser::{Name, Syntax, ast, malformed, parse, refuse, required, strings, unpack, unsupported};
+use types::{Error, Function, Kind, Result, Text, Type, code};
+
+use super::call::function_name;
+use super::expression::at;
+use super::query::column_name;
+use super::scope::{Allows, Relation, only_match, unqualified};
+use super::{Binder, Output, Query};
+use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::{JoinKind, Layout, Node, Plan, SetCall};
+
+impl Binder<'_> {
+    /// Joins `items` onto `plan`, and brings their names into this level.
+    pub(super) fn from(&mut self, mut plan: Option<Plan>, items: &[ast::Node]) -> Result<Plan> {
+        for item in items {
+            let right = self.source(item)?;
+            plan = Some(match plan {
+                Some(left) => left.join(JoinKind::Inner, right, Vec::new()),
+                None => right,
+            });
+        }
+        Ok(plan.unwrap_or_default())
+    }
+
+    fn source(&mut self, item: &ast::Node) -> Result<Plan> {
+        self.check_size()?;
+        refuse([(self.level().relations.len() > 500, "joining more than 500 relations")])?;
+        let ((plan, relation), alias) = match required(&item.node)? {
+            Syntax::JoinExpr(join) => return self.join(join),
+            Syntax::RangeVar(name) => (self.named_source(name).map_err(at(name.location))?, &name.alias),
+            Syntax::RangeFunction(function) => (self.function_source(function)?, &function.alias),
+            Syntax::RangeSubselect(subselect) => {
+                let select = unpack!(required(&subselect.subquery)?, SelectStmt)?;
+                let hidden = if subselect.lateral { 0 } else { self.level().relations.len() };
+                let query = self.hiding(hidden, |binder| binder.select(select))?;
+                let Query { plan, outputs: columns } = self.materialize_outputs(query)?;
+                let is_constant = !select.values_lists.is_empty();
+                ((plan, Relation { columns, is_constant, ..Relation::default() }), &subselect.alias)
+            }
+            other => return Err(unsupported(other)),
+        };
+        self.add_relation(aliased(relation, alias)?)?;
+        Ok(plan)
+    }
+
+    /// Puts every output in a slot that the plan writes, so that an outer join can make it NULL.
+    pub(super) fn materialize_outputs(&mut self, mut query: Query) -> Result<Query> {
+        self.settle_outputs(&mut query)?;
+        let (written, mut projected) = (query.plan.written(), Vec::new());
+        let mut taken = crate::plan::Slots::new();
+        for output in &mut query.outputs {
+            if !output.value.as_slot().is_some_and(|slot| written.contains(&slot) && taken.insert(slot)) {
+                let (slot, ty) = (self.slot_like(output), output.value.ty);
+                projected.push((slot, std::mem::replace(&mut output.value, Expr::slot(slot, ty))));
+            }
+        }
+        Ok(Query { plan: query.plan.project(projected), outputs: query.outputs })
+    }
+
+    fn named_source(&mut self, written: &ast::RangeVar) -> Result<(Plan, Relation)> {
+        let name = Name::of(written);
+        let relation =
+            |columns| Relation { name: name.name.into(), columns, has_row_type: true, ..Relation::default() };
+        if let Some(query) = self.cte_reference(name)? {
+            return Ok((
+                query.plan,
+                Relation { is_constant: true, has_row_type: false, ..relation(query.outputs) },
+            ));
+        }
+        if let Some(table) = system::find(name, &self.search_path) {
+            let first = self.slots.len();
+            let column = |&(name, ty): &(&str, Type)| Output {
+                name: name.into(),
+                value: Expr::slot(self.new_slot(name), ty),
+            };
+            let mut columns: Vec<_> = table.columns.iter().map(column).collect();
+            let hidden_column = columns.pop_if(|last| last.name == "tableoid");
+            return Ok((
+                Plan::leaf(Node::System { table, first }),
+                Relation { hidden_column, ..relation(columns) },
+            ));
+        }
+        let frozen =
+            self.view_sources.iter().flatten().find(|source| source.written == name.to_string()).cloned();
+        let object = match &frozen {
+            Some(source) => self.catalog.get(source.oid),
+            None => {
+                self.catalog.find(name, &self.search_path).filter(|object| object.identity().2 == name.name)
+            }
+        };
+        object.into_iter().try_for_each(|object| self.require(Privileges::SELECT, object.oid()))?;
+        let (plan, mut relation, columns) = match object.ok_or_else(|| undefined_relation(name))? {
+            Object::Table(table) => {
+                let (layout, first) = (self.layout(table)?, self.slots.len());
+                (
+                    Plan::scan(layout.clone(), first),
+                    self.table_relation(layout, name.name),
+                    &table.columns[..],
+                )
+            }
+            Object::View(view) => {
+                let query = self.view(view)?;
+                (query.plan, relation(query.outputs), &view.columns[..])
+            }
+            Object::Sequence(sequence) => {
+                let query = self.sequence_row(sequence.oid)?;
+                (query.plan, relation(query.outputs), &[][..])
+            }
+            _ => return Err(undefined_relation(name)),
+        };
+        let places = (0..columns.len()).filter(|&place| columns[place].state == ColumnState::Visible);
+        match frozen {
+            Some(source) if !columns.is_empty() => {
+                for (place, column) in places.zip(std::mem::take(&mut relation.columns)) {
+                    match source.columns.get(place) {
+                        Some(name) => relation.columns.push(Output { name: name.as_str().into(), ..column }),
+                        None => relation.later_columns.push(column),
+                    }
+                }
+            }
+            Some(_) => {}
+            None => {
+                let slots = places
+                    .zip(&relation.columns)
+                    .filter_map(|(place, column)| Some((place, column.value.as_slot()?)));
+                let (oid, columns) = (
+                    object.map_or(0, Object::oid),
+                    columns.iter().map(|column| column.name.clone()).collect(),
+                );
+                self.sources.push((
+                    ViewSource { written: name.to_string(), oid, columns, used: Vec::new() },
+                    slots.collect(),
+                ));
+            }
+        }
+        Ok((plan, relation))
+    }
+
+    /// Gives each of a table's columns a slot.
+    pub(super) fn table_relation(&mut self, layout: Rc<Layout>, name: &str) -> Relation {
+        let first = self.slots.len();
+        let mut indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
+        self.needs_literals |= indexed.any(|expr| expr.any(&mut |part| part.as_constant().is_some()));
+        let columns = self.column_slots(&layout.table, name);
+        Relation {
+            name: name.into(),
+            columns,
+            table: Some((layout, first)),
+            has_row_type: true,
+            ..Relation::default()
+        }
+    }
+
+    pub(super) fn column_slots(&mut self, table: &catalog::Table, qualifier: &str) -> Vec<Output> {
+        let first = self.slots.len();
+        for (place, column) in table.columns.iter().enumerate() {
+            let slot = self.new_slot(format!("{qualifier}.{}", column.name));
+            self.slots[slot].modifier = column.modifier;
+            self.slots[slot].origin = (table.oid, table.attribute_number(place));
+        }
+        let output = |(place, column): (usize, &Column)| Output {
+            name: column.name.as_str().into(),
+            value: Expr::slot(first + place, column.ty),
+        };
+        table.visible().map(output).collect()
+    }
+
+    pub(super) fn view(&mut self, view: &View) -> Result<Query> {
+        let Some(Syntax::SelectStmt(select)) = parse(&view.query)?.pop() else { return Err(malformed()) };
+        let path = self.catalog.path_for_stored(view.schema);
+        let path = std::mem::replace(&mut self.search_path, path);
+        let sources = self.view_sources.replace(view.sources.clone());
+        let ctes = std::mem::take(&mut self.cte_names);
+        let role = self.role;
+        self.role = role.map(|_| self.catalog.owner(view.oid));
+        let query = self.select(&select);
+        (self.search_path, self.view_sources, self.cte_names, self.role) = (path, sources, ctes, role);
+        let mut query = self.materialize_outputs(query?)?;
+        for (output, column) in query.outputs.iter_mut().zip(&view.columns) {
+            output.name = column.name.as_str().into();
+        }
+        Ok(query)
+    }
+
+    /// A sequence, read as a table of one row.
+    fn sequence_row(&mut self, oid: u32) -> Result<Query> {
+        let state = Expr::new(
+            Op::Effect(crate::plan::expression::Effect::SequenceState),
+            vec![Expr::constant(oid, Type::OID)],
+            Type::RECORD,
+        );
+        let columns = [("last_value", Type::INT8), ("log_cnt", Type::INT8), ("is_called", Type::BOOL)];
+        let slots: Vec<_> = columns.iter().map(|column| self.new_slot(column.0)).collect();
+        let output = |(&(name, ty), &slot): (&(&str, Type), &Slot)| Output {
+            name: name.into(),
+            value: Expr::slot(slot, ty),
+        };
+        let outputs = columns.iter().zip(&slots).map(output).collect();
+        let calls = vec![SetCall { call: state, slots, spread: true }];
+        Ok(Query { plan: Plan::leaf(Node::Functions { calls, ordinality: None }), outputs })
+    }
+
+    fn function_source(&mut self, source: &ast::RangeFunction) -> Result<(Plan, Relation)> {
+        refuse([(!source.coldeflist.is_empty(), "a column definition list")])?;
+        let mut named = Vec::new();
+        for item in &source.functions {
+            let [function, definitions] = &unpack!(item, List)?.items[..] else { return Err(malformed()) };
+            refuse([(definitions.node.is_some(), "a column definition list")])?;
+            let calls =
+                self.within_clause("FROM", Allows::Scalars, |binder| binder.source_calls(function))?;
+            named.extend(calls.into_iter().map(|call| (column_name(function).0, call)));
+        }
+        let alias = source.alias.as_ref().filter(|_| named.len() == 1).map(|alias| alias.aliasname.as_str());
+        let mut relation = Relation { name: named[0].0.into(), is_constant: true, ..Relation::default() };
+        let mut calls = Vec::new();
+        for (name, call) in named {
+            let outputs = match &call.op {
+                Op::Call(function) if !function.columns.is_empty() => function.columns.to_vec(),
+                _ if call.ty == Type::RECORD => {
+                    return Err(Error::unsupported("a function in FROM that returns records"));
+                }
+                _ => vec![(alias.unwrap_or(name), call.ty)],
+            };
+            let slots = outputs.iter().map(|&(name, ty)| self.add_column(&mut relation, name, ty)).collect();
+            calls.push(SetCall { spread: call.ty == Type::RECORD, call, slots });
+        }
+        let ordinality = source.ordinality.then(|| self.add_column(&mut relation, "ordinality", Type::INT8));
+        relation.is_scalar = relation.columns.len() == 1;
+        Ok((Plan::leaf(Node::Functions { calls, ordinality }), relation))
+    }
+
+    fn add_column(&mut self, relation: &mut Relation, name: &str, ty: Type) -> Slot {
+        let slot = self.new_slot(name);
+        relation.columns.push(Output { name: name.into(), value: Expr::slot(slot, ty) });
+        slot
+    }
+
+    /// One call, but for `unnest` of several arrays.
+    fn source_calls(&mut self, function: &ast::Node) -> Result<Vec<Expr>> {
+        if let Some(Syntax::FuncCall(call)) = &function.node
+            && let name = function_name(call)?
+            && Function::kind_of(name) == Some(Kind::Set)
+        {
+            let arguments = self.expressions(&call.args)?;
+            if name == "unnest" && !arguments.is_empty() {
+                return arguments.into_iter().map(|array| self.function(name, vec![array])).collect();
+            }
+            return Ok(vec![self.function(name, arguments)?]);
+        }
+        Ok(vec![self.expression(function)?])
+    }
+
+    fn join(&mut self, join: &ast::JoinExpr) -> Result<Plan> {
+        refuse([(join.join_using_alias.is_some(), "an alias for USING")])?;
+        let start = self.level().relations.len();
+        let kind = join.jointype();
+        let is_outer = |kept| kind == kept || kind == ast::JoinType::JoinFull;
+        let side = |binder: &mut Self, item: &Option<Box<ast::Node>>, is_outer: bool| {
+            let part = is_outer.then_some("an outer join");
+            binder.without_recursion(part, |binder| binder.source(required(item)?))
+        };
+        let mut left = side(self, &join.larg, is_outer(ast::JoinType::JoinRight))?;
+        let middle = self.level().relations.len();
+        let mut right = side(self, &join.rarg, is_outer(ast::JoinType::JoinLeft))?;
+        let mut condition = self.hiding(start, |binder| binder.condition("JOIN/ON", &join.quals))?;
+        if is_outer(ast::JoinType::JoinRight) {
+            left = self.mark_presence(left, start..middle);
+        }
+        if is_outer(ast::JoinType::JoinLeft) {
+            let end = self.level().relations.len();
+            right = self.mark_presence(right, middle..end);
+        }
+        let relations = &self.level().relations;
+        let sides = [&relations[start..middle], &relations[middle..]]
+            .map(|side| unqualified(side).cloned().collect::<Vec<_>>());
+        let columns = self.join_columns(join, sides, &mut condition)?;
+        let relations = &mut self.level().relations;
+        if join.alias.is_some() {
+            relations.truncate(start);
+        }
+        relations[start..].iter_mut().for_each(|relation| relation.qualified_only = true);
+        relations
+            .retain(|relation| !(relation.is_join && relation.qualified_only && relation.name.is_empty()));
+        self.add_relation(aliased(Relation { columns, is_join: true, ..Relation::default() }, &join.alias)?)?;
+        let is_inner_or_left = matches!(join.jointype(), ast::JoinType::JoinInner | ast::JoinType::JoinLeft);
+        if !is_inner_or_left && !right.free(&[]).is_disjoint(&left.written()) {
+            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
+            return Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
+        }
+        Ok(match join.jointype() {
+            ast::JoinType::JoinLeft => left.join(JoinKind::Left, right, condition),
+            ast::JoinType::JoinRight => right.join(JoinKind::Left, left, condition),
+            ast::JoinType::JoinFull => left.join(JoinKind::Full, right, condition),
+            _ => left.join(JoinKind::Inner, right, condition),
+        })
+    }
+
+    /// Gives the relations on the outer side of a join a way to tell a missing row from one of NULLs.
+    fn mark_presence(&mut self, plan: Plan, relations: std::ops::Range<usize>) -> Plan {
+        let slot = self.new_slot("present");
+        for relation in &mut self.level().relations[relations] {
+            let key = relation.table.as_ref().map(|(layout, first)| first + layout.key[0]);
+            relation.presence.get_or_insert(Expr::slot(key.unwrap_or(slot), Type::UNKNOWN));
+        }
+        plan.project(vec![(slot, Expr::constant(true, Type::BOOL))])
+    }
+
+    /// The columns that a join shows. Those of USING come first, and add to `condition`.
+    fn join_columns(
+        &mut self,
+        join: &ast::JoinExpr,
+        sides: [Vec<Output>; 2],
+        condition: &mut Vec<Expr>,
+    ) -> Result<Vec<Output>> {
+        let [left, right] = &sides;
+        let mut using: Vec<Text> = strings(&join.using_clause)?.into_iter().map(Text::from).collect();
+        if join.is_natural {
+            using.extend(
+                left.iter()
+                    .map(|column| column.name.clone())
+                    .filter(|name| right.iter().any(|other| other.name == *name)),
+            );
+        }
+        let mut columns = Vec::new();
+        for name in &using {
+            let find = |side: &[Output]| {
+                let missing =
+                    || format!("column \"{name}\" specified in USING clause does not exist in both tables");
+                let found = only_match(side.iter(), name)?.map(|column| column.value.clone());
+                found.ok_or_else(|| Error::new(code::UNDEFINED_COLUMN, missing()))
+            };
+            let mut pair = vec![find(left)?, find(right)?];
+            condition.push(self.operator("=", pair.clone())?);
+            let ty = self.unify("JOIN/USING", pair.iter_mut().collect())?;
+            let value = match join.jointype() {
+                ast::JoinType::JoinFull => Expr::new(Op::Coalesce, pair, ty),
+                ast::JoinType::JoinRight => pair.remove(1),
+                _ => pair.remove(0),
+            };
+            columns.push(Output { name: name.clone(), value });
+        }
+        columns.extend(sides.into_iter().flatten().filter(|column| !using.contains(&column.name)));
+        Ok(columns)
+    }
+}
+
+pub fn aliased(mut relation: Relation, alias: &Option<ast::Alias>) -> Result<Relation> {
+    if let Some(alias) = alias {
+        relation.name = alias.aliasname.as_str().into();
+        rename_columns(&mut relation.columns, &alias.aliasname, &alias.colnames)?;
+    }
+    Ok(relation)
+}
+
+pub fn rename_columns(columns: &mut [Output], relation: &str, names: &[ast::Node]) -> Result<()> {
+    if names.len() > columns.len() {
+        let (has, named) = (columns.len(), names.len());
+        let message =
+            format!("table \"{relation}\" has {has} columns available but {named} columns specified");
+        return Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
+    }
+    columns.iter_mut().zip(strings(names)?).for_each(|(column, name)| column.name = name.into());
+    Ok(())
+}

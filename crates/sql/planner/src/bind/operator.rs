@@ -1,0 +1,267 @@
+//! Operators, and the constructs that are defined by them: IN, BETWEEN, ANY and row comparisons.
+
+use parser::{Name, Syntax, ast, malformed, required, syntax_error, unpack};
+use types::{Category, Error, Function, Result, Type, Value, code, common_type};
+
+use super::Binder;
+use super::expression::record;
+use super::typing::array_of;
+use crate::plan::expression::{Comparison, Expr, Op, SubqueryKind};
+
+impl Binder<'_> {
+    pub(super) fn operation(&mut self, operation: &ast::AExpr) -> Result<Expr> {
+        use ast::AExprKind::*;
+        let (name, kind) = (Name::from_nodes(&operation.name)?.name, operation.kind());
+        let Some(left) = &operation.lexpr else {
+            let operand = self.operand(&operation.rexpr)?;
+            return self.operator(name, vec![operand]);
+        };
+        let right = required(&operation.rexpr)?;
+        match kind {
+            AexprOp | AexprLike | AexprIlike | AexprSimilar => self.binary(name, left, right),
+            AexprDistinct => self.distinct(left, right),
+            AexprNotDistinct => Ok(self.distinct(left, right)?.negated()),
+            AexprNullif => self.null_if(left, right),
+            AexprIn => self.in_list(name, left, &unpack!(right, List)?.items),
+            AexprOpAny | AexprOpAll => {
+                let (value, array) = (self.expression(left)?, self.expression(right)?);
+                self.quantified(name, kind == AexprOpAll, value, array)
+            }
+            AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym => {
+                let [low, high] = &unpack!(right, List)?.items[..] else { return Err(malformed()) };
+                let mut within = |low, high| -> Result<Expr> {
+                    Ok(Expr::test(
+                        Op::And,
+                        vec![self.binary(">=", left, low)?, self.binary("<=", left, high)?],
+                    ))
+                };
+                let test = match kind {
+                    AexprBetween | AexprNotBetween => within(low, high)?,
+                    _ => Expr::test(Op::Or, vec![within(low, high)?, within(high, low)?]),
+                };
+                Ok(if matches!(kind, AexprBetween | AexprBetweenSym) { test } else { test.negated() })
+            }
+            Undefined => Err(malformed()),
+        }
+    }
+
+    pub(super) fn operator(&mut self, name: &str, operands: Vec<Expr>) -> Result<Expr> {
+        let function = Function::operator(name, &types_of(&operands))?;
+        let op = operator_op(function.clone());
+        let call = self.apply(function, operands)?;
+        Ok(self.fold(Expr { op, ..call }))
+    }
+
+    fn binary(&mut self, name: &str, left: &ast::Node, right: &ast::Node) -> Result<Expr> {
+        self.spend_on_operand()?;
+        match (required(&left.node)?, required(&right.node)?) {
+            (Syntax::RowExpr(left), Syntax::RowExpr(right)) => {
+                let (before, left, right) = (self.operators, self.row(&left.args)?, self.row(&right.args)?);
+                self.spend_on_copies(before, 1)?;
+                self.compare_rows(name, left, right)
+            }
+            (Syntax::RowExpr(left), Syntax::SubLink(link))
+                if link.sub_link_type() == ast::SubLinkType::ExprSublink =>
+            {
+                let (left, right) = (self.row(&left.args)?, self.row_subquery(link)?);
+                self.compare_rows(name, left, right)
+            }
+            _ => {
+                let operands = vec![self.expression(left)?, self.expression(right)?];
+                self.operator(name, operands)
+            }
+        }
+    }
+
+    /// BETWEEN and IN bind an operand more than once, which nesting could make exponential.
+    fn spend_on_operand(&mut self) -> Result<()> {
+        self.operators += 1;
+        self.check_size()
+    }
+
+    /// Counts what has been bound since the count was `before` once more for each copy of it.
+    fn spend_on_copies(&mut self, before: usize, copies: usize) -> Result<()> {
+        self.operators += (self.operators - before + 1) * copies;
+        self.check_size()
+    }
+
+    /// Each column of a subquery's only row.
+    pub(super) fn row_subquery(&mut self, link: &ast::SubLink) -> Result<Vec<Expr>> {
+        let (before, query) = (self.operators, self.subselect(link)?);
+        let outputs = query.values();
+        self.spend_on_copies(before, outputs.len())?;
+        let row = self.subquery(SubqueryKind::Scalar, query, record(outputs.clone()), Type::RECORD);
+        let field =
+            |(place, output): (usize, Expr)| Expr::new(Op::Field(place), vec![row.clone()], output.ty);
+        Ok(outputs.into_iter().enumerate().map(field).collect())
+    }
+
+    /// Spelled out column by column, so that an index can be used.
+    fn compare_rows(&mut self, name: &str, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
+        let comparison = row_comparison(name, left.len(), right.len())?;
+        let pairs: Vec<_> = left.into_iter().zip(right).map(|(left, right)| vec![left, right]).collect();
+        let (strict, lenient) = match comparison {
+            Comparison::Equal | Comparison::NotEqual => {
+                let tests = pairs.into_iter().map(|pair| self.operator(name, pair)).collect::<Result<_>>()?;
+                return Ok(Expr::test(if comparison == Comparison::Equal { Op::And } else { Op::Or }, tests));
+            }
+            Comparison::Less | Comparison::LessOrEqual => ("<", "<="),
+            Comparison::Greater | Comparison::GreaterOrEqual => (">", ">="),
+        };
+        let (last, leading) = pairs.split_last().ok_or_else(malformed)?;
+        let mut test = self.operator(name, last.clone())?;
+        for pair in leading.iter().rev() {
+            let decided = Expr::test(Op::Or, vec![self.operator(strict, pair.clone())?, test]);
+            test = Expr::test(Op::And, vec![self.operator(lenient, pair.clone())?, decided]);
+        }
+        Ok(test)
+    }
+
+    /// Coerces two values to one representation, as `=` would.
+    fn comparable(&mut self, left: Expr, right: Expr) -> Result<Vec<Expr>> {
+        let function = Function::operator("=", &[left.ty, right.ty])?;
+        let is_direct = matches!(operator_op(function.clone()), Op::Compare(_));
+        let mut pair = self.apply(function, vec![left, right])?.arguments;
+        if !is_direct {
+            self.unify("a comparison", pair.iter_mut().collect())?;
+        }
+        Ok(pair)
+    }
+
+    fn distinct(&mut self, left: &ast::Node, right: &ast::Node) -> Result<Expr> {
+        let (left, right) = match (required(&left.node)?, required(&right.node)?) {
+            (Syntax::RowExpr(left), Syntax::RowExpr(right)) => {
+                (self.row(&left.args)?, self.row(&right.args)?)
+            }
+            _ => (vec![self.expression(left)?], vec![self.expression(right)?]),
+        };
+        row_comparison("=", left.len(), right.len())?;
+        let differs = |(left, right)| Ok(Expr::test(Op::IsDistinct, self.comparable(left, right)?));
+        Ok(Expr::test(Op::Or, left.into_iter().zip(right).map(differs).collect::<Result<_>>()?))
+    }
+
+    fn null_if(&mut self, left: &ast::Node, right: &ast::Node) -> Result<Expr> {
+        let (left, right) = (self.expression(left)?, self.expression(right)?);
+        let mut pair =
+            self.apply(Function::operator("=", &[left.ty, right.ty])?, vec![left, right])?.arguments;
+        let operand = Expr::new(Op::Operand, Vec::new(), pair[0].ty);
+        let value = std::mem::replace(&mut pair[0], operand.clone());
+        let case =
+            Expr::new(Op::Case, vec![self.operator("=", pair)?, Expr::null(value.ty), operand], value.ty);
+        Ok(Expr { ty: value.ty, op: Op::Let, arguments: vec![value, case] })
+    }
+
+    fn in_list(&mut self, name: &str, left: &ast::Node, items: &[ast::Node]) -> Result<Expr> {
+        let all = name != "=";
+        if items.len() > 1 && !matches!(left.node, Some(Syntax::RowExpr(_))) {
+            let (before, value) = (self.operators, self.expression(left)?);
+            let (spent, values) = (self.operators - before, self.expressions(items)?);
+            let types: Vec<_> = std::iter::once(value.ty).chain(types_of(&values)).collect();
+            let common =
+                common_type("IN", &types).ok().filter(|ty| ty.element().is_none() && *ty != Type::RECORD);
+            let Some(ty) = common.filter(|_| !values.iter().any(|value| value.reads(|_| true))) else {
+                self.spend_on_copies(self.operators - spent, values.len())?;
+                let tests = values.into_iter().map(|item| self.operator(name, vec![value.clone(), item]));
+                return Ok(Expr::test(if all { Op::And } else { Op::Or }, tests.collect::<Result<_>>()?));
+            };
+            let values = values.into_iter().map(|value| self.coerce(value, ty)).collect::<Result<_>>()?;
+            let array = self.fold(Expr::new(Op::Array, values, array_of(ty)?));
+            return self.quantified(name, all, value, array);
+        }
+        let mut tests = items.iter().map(|item| self.binary(name, left, item)).collect::<Result<Vec<_>>>()?;
+        Ok(if tests.len() == 1 {
+            tests.remove(0)
+        } else {
+            Expr::test(if all { Op::And } else { Op::Or }, tests)
+        })
+    }
+
+    fn quantified(&mut self, name: &str, all: bool, value: Expr, array: Expr) -> Result<Expr> {
+        let element = if array.ty == Type::UNKNOWN { Some(Type::UNKNOWN) } else { array.ty.element() };
+        let element = element.ok_or_else(|| {
+            Error::new(code::WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
+        })?;
+        let function = predicate(name, value.ty, element)?;
+        if function.arguments[1].element().is_some() {
+            return Err(Error::unsupported("ANY or ALL with an operator on arrays"));
+        }
+        let value = self.coerce(value, function.arguments[0])?;
+        let mut array = self.coerce(array, array_of(function.arguments[1])?)?;
+        super::vector::renumber(&mut array);
+        let test = operator_op(function);
+        let mut sorted = false;
+        if let (Op::Compare(_), Op::Constant(Value::Array(elements))) = (&test, &mut array.op)
+            && !matches!(elements.first(), Some(Value::Array(_)))
+        {
+            std::sync::Arc::make_mut(elements).sort();
+            sorted = true;
+        }
+        Ok(Expr::test(Op::Quantified { test: Box::new(test), all, sorted }, vec![value, array]))
+    }
+
+    pub(super) fn quantified_subquery(&mut self, link: &ast::SubLink) -> Result<Expr> {
+        let name = if link.oper_name.is_empty() { "=" } else { Name::from_nodes(&link.oper_name)?.name };
+        let left = match &required(&link.testexpr)?.node {
+            Some(Syntax::RowExpr(row)) => self.row(&row.args)?,
+            _ => vec![self.operand(&link.testexpr)?],
+        };
+        let query = self.subselect(link)?;
+        let (test, value, output) = match (&left[..], &query.values()[..]) {
+            ([value], [output]) => {
+                let function = predicate(name, value.ty, output.ty)?;
+                let value = self.coerce(value.clone(), function.arguments[0])?;
+                let output = self.coerce(output.clone(), function.arguments[1])?;
+                (operator_op(function), value, output)
+            }
+            (values, outputs) => {
+                let comparison = row_comparison(name, values.len(), outputs.len())?;
+                let (mut left, mut right) = (Vec::new(), Vec::new());
+                for (value, output) in values.iter().zip(outputs) {
+                    let mut pair = self.comparable(value.clone(), output.clone())?;
+                    right.extend(pair.pop());
+                    left.extend(pair.pop());
+                }
+                (Op::CompareRows(comparison), record(left), record(right))
+            }
+        };
+        let ty = array_of(output.ty)?;
+        let set = self.subquery(SubqueryKind::Set, query, output, ty);
+        let all = link.sub_link_type() == ast::SubLinkType::AllSublink;
+        Ok(Expr::test(Op::Quantified { test: Box::new(test), all, sorted: true }, vec![value, set]))
+    }
+}
+
+pub fn types_of(values: &[Expr]) -> Vec<Type> {
+    values.iter().map(|value| value.ty).collect()
+}
+
+fn predicate(name: &str, left: Type, right: Type) -> Result<Function> {
+    let function = Function::operator(name, &[left, right])?;
+    if function.result != Type::BOOL {
+        return Err(Error::new(code::WRONG_OBJECT_TYPE, "op ANY/ALL requires operator to yield boolean"));
+    }
+    Ok(function)
+}
+
+/// A comparison of like values needs no function, and is something that the optimizer understands.
+fn operator_op(function: Function) -> Op {
+    let is_text = |ty: Type| ty.category() == Category::String && ty != Type::BPCHAR;
+    let alike = |left: Type, right: Type| {
+        left == right
+            || [Type::is_integer, Type::is_float, is_text].iter().any(|kind| kind(left) && kind(right))
+    };
+    match (Comparison::from_symbol(function.name), &function.arguments[..]) {
+        (Some(comparison), &[left, right]) if alike(left, right) => Op::Compare(comparison),
+        _ => Op::Call(function.into()),
+    }
+}
+
+fn row_comparison(name: &str, left: usize, right: usize) -> Result<Comparison> {
+    if left != right {
+        return Err(syntax_error("unequal number of entries in row expressions"));
+    }
+    if left == 0 || left > 1000 {
+        return Err(Error::unsupported("comparing rows of this length"));
+    }
+    Comparison::from_symbol(name).ok_or_else(|| Error::unsupported(format_args!("operator {name} on rows")))
+}

@@ -1,0 +1,535 @@
+//! SELECT, VALUES and set operations.
+//!
+//! A query's outputs stay expressions over its last operator's slots for as long as they can. That
+//! lets a literal take its type from an enclosing INSERT or UNION, and spares rows that LIMIT drops.
+
+use catalog::Privileges;
+use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
+use types::{Error, Result, Text, Type, code};
+
+use protocol::LockMode;
+
+use super::expression::star_qualifier;
+use super::scope::{Allows, only_match, unqualified};
+use super::typing::check_comparable;
+use super::{Binder, Output, Query};
+use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::{JoinKind, Limit, Lock, LockWait, Node, Plan, Slots, SortKey, Union};
+
+/// What a SELECT computes after grouping.
+struct Selection {
+    outputs: Vec<Output>,
+    /// Each key's slot is a place in `keys`.
+    order: Vec<SortKey>,
+    /// Those of ORDER BY, then those of DISTINCT.
+    keys: Vec<Expr>,
+}
+
+impl Binder<'_> {
+    pub(super) fn select(&mut self, select: &ast::SelectStmt) -> Result<Query> {
+        refuse([
+            (select.into_clause.is_some(), "SELECT INTO"),
+            (select.limit_option() == ast::LimitOption::WithTies, "FETCH WITH TIES"),
+        ])?;
+        self.with(&select.with_clause, |binder| {
+            binder.within_level(|binder| match (&select.larg, &select.rarg) {
+                (Some(left), Some(right)) => {
+                    let counts = select.all && select.op() != ast::SetOperation::SetopUnion;
+                    let subtracts = select.op() == ast::SetOperation::SetopExcept;
+                    let part = |is_barred: bool| is_barred.then_some("INTERSECT ALL or EXCEPT");
+                    let left = binder.without_recursion(part(counts), |binder| binder.select(left))?;
+                    let right =
+                        binder.without_recursion(part(counts || subtracts), |binder| binder.select(right))?;
+                    let combined = binder.set_operation(select, left, right)?;
+                    binder.order_and_limit(select, combined)
+                }
+                _ if !select.values_lists.is_empty() => {
+                    let values = binder.values(&select.values_lists)?;
+                    binder.order_and_limit(select, values)
+                }
+                _ => binder.simple_select(select),
+            })
+        })
+    }
+
+    fn simple_select(&mut self, select: &ast::SelectStmt) -> Result<Query> {
+        let mut from = self.from(None, &select.from_clause)?;
+        let inputs = from.written();
+        let mut plan = from.filter(self.condition("WHERE", &select.where_clause)?);
+        for definition in &select.window_clause {
+            let definition = self.extend_window(unpack!(definition, WindowDef)?)?;
+            self.level().named_windows.push(definition);
+        }
+        let mut selection = self.within_clause("SELECT", Allows::Everything, |binder| {
+            let outputs = binder.targets(&select.target_list)?;
+            binder.selection(select, outputs)
+        })?;
+        let having = select.having_clause.as_ref().map(|having| {
+            let having =
+                self.within_clause("HAVING", Allows::Aggregates, |binder| binder.expression(having))?;
+            self.coerce_argument(having, Type::BOOL, "HAVING")
+        });
+        let having = having.transpose()?;
+        let grouped =
+            having.is_some() || !select.group_clause.is_empty() || !self.level().aggregates.is_empty();
+        if grouped {
+            plan = self.group(plan, &inputs, select, &mut selection, having)?;
+        }
+        let (windows, sets) =
+            (std::mem::take(&mut self.level().windows), std::mem::take(&mut self.level().sets));
+        let is_plain = !grouped && windows.is_empty() && sets.is_empty() && select.distinct_clause.is_empty();
+        refuse([(
+            !is_plain && !select.locking_clause.is_empty(),
+            "FOR UPDATE with grouping, DISTINCT or windows",
+        )])?;
+        let is_distinct_on = select.distinct_clause.first().is_some_and(|key| key.node.is_some());
+        refuse([(is_distinct_on && !sets.is_empty(), "DISTINCT ON with a set-returning function")])?;
+        plan = self.plan_windows(plan, windows)?;
+        if !sets.is_empty() {
+            plan = plan.join(
+                JoinKind::Inner,
+                Plan::leaf(Node::Functions { calls: sets, ordinality: None }),
+                Vec::new(),
+            );
+        }
+        self.finish_select(select, plan, selection)
+    }
+
+    /// What `*`, `relation.*` or `(record).*` stands for.
+    pub(super) fn star(&mut self, node: &ast::Node) -> Result<Option<Vec<Output>>> {
+        Ok(match required(&node.node)? {
+            Syntax::ColumnRef(reference) => match star_qualifier(reference)? {
+                Some(Some(relation)) => Some(self.relation(relation)?.columns.clone()),
+                Some(None) if self.level().relations.is_empty() => {
+                    return Err(syntax_error("SELECT * with no tables specified is not valid"));
+                }
+                Some(None) => Some(unqualified(&self.level().relations).cloned().collect()),
+                None => None,
+            },
+            Syntax::AIndirection(path)
+                if path.indirection.last().is_some_and(|last| unpack!(last, AStar).is_ok()) =>
+            {
+                let record = self.expression(node)?;
+                Some(self.fields(&record)?)
+            }
+            _ => None,
+        })
+    }
+
+    pub(super) fn targets(&mut self, targets: &[ast::Node]) -> Result<Vec<Output>> {
+        let mut outputs = Vec::new();
+        for target in targets {
+            let target = unpack!(target, ResTarget)?;
+            let node = required(&target.val)?;
+            if let Some(columns) = self.star(node)? {
+                outputs.extend(columns);
+                continue;
+            }
+            let name = if target.name.is_empty() { column_name(node).0 } else { &target.name };
+            outputs.push(Output { name: name.into(), value: self.expression(node)? });
+        }
+        if outputs.len() > 1664 {
+            return Err(Error::new(code::TOO_MANY_COLUMNS, "target lists can have at most 1664 entries"));
+        }
+        Ok(outputs)
+    }
+
+    fn selection(&mut self, select: &ast::SelectStmt, mut outputs: Vec<Output>) -> Result<Selection> {
+        let (mut order, mut keys) = (Vec::new(), Vec::new());
+        for item in &select.sort_clause {
+            let item = unpack!(item, SortBy)?;
+            order.push(sort_key(item, keys.len())?);
+            keys.push(self.key("ORDER BY", required(&item.node)?, &mut outputs)?);
+        }
+        let misplaced = |message| Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
+        match &select.distinct_clause[..] {
+            [] => {}
+            [ast::Node { node: None }] => {
+                outputs.iter_mut().try_for_each(|output| self.settle(&mut output.value))?;
+                if !keys.iter().all(|key| outputs.iter().any(|output| output.value.is_same(key))) {
+                    return misplaced("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+                }
+                keys.extend(outputs.iter().map(|output| output.value.clone()));
+            }
+            on => {
+                let on = on
+                    .iter()
+                    .map(|node| self.key("DISTINCT ON", node, &mut outputs))
+                    .collect::<Result<Vec<_>>>()?;
+                let leading = keys.iter().take_while(|key| on.contains(key)).count();
+                if leading < keys.len() && !on.iter().all(|key| keys[..leading].contains(key)) {
+                    return misplaced(
+                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
+                    );
+                }
+                keys.extend(on);
+            }
+        }
+        Ok(Selection { outputs, order, keys })
+    }
+
+    /// An output's number or name, or else any expression.
+    fn key(&mut self, clause: &str, node: &ast::Node, outputs: &mut [Output]) -> Result<Expr> {
+        let place = match required(&node.node)? {
+            Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Ival(number)), .. }) => {
+                let place =
+                    usize::try_from(i64::from(number.ival) - 1).ok().filter(|&place| place < outputs.len());
+                let message = || format!("{clause} position {} is not in select list", number.ival);
+                Some(place.ok_or_else(|| Error::new(code::INVALID_COLUMN_REFERENCE, message()))?)
+            }
+            Syntax::AConst(_) => return Err(syntax_error(format!("non-integer constant in {clause}"))),
+            Syntax::ColumnRef(reference)
+                if let [ast::Node { node: Some(Syntax::String(name)) }] = &reference.fields[..] =>
+            {
+                let name = name.sval.as_str();
+                let is_input =
+                    clause == "GROUP BY" && only_match(unqualified(&self.level().relations), name)?.is_some();
+                let first = outputs.iter().position(|output| output.name == name).filter(|_| !is_input);
+                let differs = |first: usize| {
+                    outputs.iter().any(|other| other.name == name && other.value != outputs[first].value)
+                };
+                if first.is_some_and(differs) {
+                    return Err(Error::new(
+                        code::AMBIGUOUS_COLUMN,
+                        format!("{clause} \"{name}\" is ambiguous"),
+                    ));
+                }
+                first
+            }
+            _ => None,
+        };
+        let Some(place) = place else {
+            let key = self.expression(node)?;
+            // An output that is written the same way shares the key's value.
+            self.needs_literals |= key.is_volatile();
+            return Ok(key);
+        };
+        self.settle(&mut outputs[place].value)?;
+        Ok(outputs[place].value.clone())
+    }
+
+    /// The slot that holds a key to sort or group by. If it needs computing, it is added to `projected`.
+    pub(super) fn key_slot(&mut self, key: &mut Expr, projected: &mut Vec<(Slot, Expr)>) -> Result<Slot> {
+        self.settle(key)?;
+        check_comparable(key.ty)?;
+        if let Some(slot) =
+            key.as_slot().or(projected.iter().find(|known| known.1 == *key).map(|known| known.0))
+        {
+            return Ok(slot);
+        }
+        let slot = self.slot_like(&Output { name: "key".into(), value: key.clone() });
+        projected.push((slot, key.clone()));
+        Ok(slot)
+    }
+
+    fn group(
+        &mut self,
+        plan: Plan,
+        inputs: &Slots,
+        select: &ast::SelectStmt,
+        selection: &mut Selection,
+        mut having: Option<Expr>,
+    ) -> Result<Plan> {
+        let (mut keys, mut projected) = (Vec::new(), Vec::new());
+        let items = select.group_clause.iter().flat_map(|item| match &item.node {
+            Some(Syntax::RowExpr(row)) if row.row_format() == ast::CoercionForm::CoerceImplicitCast => {
+                &row.args[..]
+            }
+            _ => std::slice::from_ref(item),
+        });
+        for item in items {
+            let bind = |binder: &mut Self| binder.key("GROUP BY", item, &mut selection.outputs);
+            let mut key = self.within_clause("GROUP BY", Allows::Scalars, bind)?;
+            let level = self.level();
+            if key.reads(|slot| level.aggregates.iter().any(|call| call.slot == slot)) {
+                return Err(Error::new(
+                    code::GROUPING_ERROR,
+                    "aggregate functions are not allowed in GROUP BY",
+                ));
+            }
+            let is_late = key.reads(|slot| slot >= level.first_slot && !inputs.contains(&slot));
+            refuse([(is_late, "grouping by a window or set-returning function")])?;
+            keys.push(self.key_slot(&mut key, &mut projected)?);
+        }
+        let level = self.levels.last_mut().expect("a SELECT has a level");
+        let tables = level.relations.iter().filter_map(|relation| relation.table.as_ref());
+        let determined =
+            tables.filter(|(layout, first)| layout.key_slots(*first).all(|slot| keys.contains(&slot)));
+        let determined: Slots = determined.flat_map(|(layout, first)| layout.slots(*first)).collect();
+        let is_grouped = |row: &&super::scope::Relation| {
+            row.table.as_ref().is_some_and(|table| determined.contains(&table.1))
+                || projected.iter().any(|key| key.1.any(&mut |part| *part == row.as_record()))
+        };
+        if let Some(row) = level.whole_rows.iter().find(|row| !is_grouped(row)) {
+            return Err(ungrouped(&format!("{}.*", row.name)));
+        }
+        let mut read = Slots::new();
+        let late = selection.outputs.iter_mut().map(|output| &mut output.value).chain(&mut selection.keys);
+        let late = late.chain(&mut having).chain(level.sets.iter_mut().map(|set| &mut set.call));
+        for expr in late.chain(level.windows.iter_mut().flat_map(|window| window.expressions())) {
+            replace_computed(expr, &projected);
+            expr.add_slots_to(&mut read);
+        }
+        for &slot in read.intersection(inputs) {
+            if !keys.contains(&slot) && !determined.contains(&slot) {
+                return Err(ungrouped(&self.slots[slot].name));
+            }
+            keys.extend((!keys.contains(&slot)).then_some(slot));
+        }
+        let aggregate = Node::Aggregate { keys, calls: std::mem::take(&mut level.aggregates) };
+        Ok(plan.project(projected).then(aggregate).filter(having.map_or_else(Vec::new, Expr::into_conjuncts)))
+    }
+
+    pub(super) fn order_and_limit(&mut self, select: &ast::SelectStmt, query: Query) -> Result<Query> {
+        refuse([(!select.locking_clause.is_empty(), "FOR UPDATE with VALUES or a set operation")])?;
+        self.add_relation(super::scope::Relation { columns: query.outputs.clone(), ..Default::default() })?;
+        let selection = self
+            .within_clause("ORDER BY", Allows::Scalars, |binder| binder.selection(select, query.outputs))?;
+        self.finish_select(select, query.plan, selection)
+    }
+
+    fn finish_select(&mut self, select: &ast::SelectStmt, plan: Plan, selection: Selection) -> Result<Query> {
+        let Selection { mut outputs, mut order, mut keys } = selection;
+        let mut projected = Vec::new();
+        let slots =
+            keys.iter_mut().map(|key| self.key_slot(key, &mut projected)).collect::<Result<Vec<_>>>()?;
+        for output in &mut outputs {
+            if let Some((slot, _)) = projected.iter().find(|computed| computed.1 == output.value) {
+                output.value = Expr::slot(*slot, output.value.ty);
+            }
+        }
+        let mut plan = plan.project(projected);
+        let distinct = slots[order.len()..].to_vec();
+        if !order.is_empty() {
+            order.iter_mut().for_each(|key| key.slot = slots[key.slot]);
+            plan = plan.then(Node::Sort { keys: order, keep: None });
+        }
+        if !select.distinct_clause.is_empty() {
+            plan = plan.then(Node::Distinct(distinct));
+        }
+        // The rows that OFFSET skips have their effects all the same.
+        if select.limit_offset.is_some() && outputs.iter().any(|output| output.value.is_volatile()) {
+            refuse([(
+                !select.locking_clause.is_empty(),
+                "a volatile function with both OFFSET and FOR UPDATE",
+            )])?;
+            Query { plan, outputs } = self.materialize_outputs(Query { plan, outputs })?;
+        }
+        let limit = self.limit(select)?;
+        refuse([(select.locking_clause.len() > 1, "more than one locking clause")])?;
+        if let Some(clause) = select.locking_clause.first() {
+            plan = self.lock(plan, unpack!(clause, LockingClause)?, limit.clone())?;
+        }
+        Ok(Query { plan: limit.into_iter().fold(plan, |plan, limit| plan.then(Node::Limit(limit))), outputs })
+    }
+
+    fn limit(&mut self, select: &ast::SelectStmt) -> Result<Option<Limit>> {
+        if select.limit_count.is_none() && select.limit_offset.is_none() {
+            return Ok(None);
+        }
+        let mut bind = |clause, node: &Option<Box<ast::Node>>| {
+            let Some(node) = node else { return Ok(Expr::null(Type::INT8)) };
+            let (value, first_slot) = (self.scalar(clause, node)?, self.level().first_slot);
+            if value.reads(|slot| slot >= first_slot) {
+                let message = format!("argument of {clause} must not contain variables");
+                return Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
+            }
+            self.coerce_argument(value, Type::INT8, clause)
+        };
+        Ok(Some(Limit {
+            count: bind("LIMIT", &select.limit_count)?,
+            offset: bind("OFFSET", &select.limit_offset)?,
+        }))
+    }
+
+    fn lock(&mut self, plan: Plan, clause: &ast::LockingClause, limit: Option<Limit>) -> Result<Plan> {
+        let mut named = Vec::new();
+        for relation in &clause.locked_rels {
+            named.push(self.relation(&unpack!(relation, RangeVar)?.relname)?.name.clone());
+        }
+        let mut tables = Vec::new();
+        for relation in &self.level().relations {
+            if named.contains(&relation.name)
+                || named.is_empty() && !relation.is_join && !relation.is_constant
+            {
+                tables.push(
+                    relation
+                        .table
+                        .clone()
+                        .ok_or_else(|| Error::unsupported("locking a subquery or a view"))?,
+                );
+            }
+        }
+        let wait = match clause.wait_policy() {
+            ast::LockWaitPolicy::LockWaitSkip => LockWait::Skip,
+            ast::LockWaitPolicy::LockWaitError => LockWait::Fail,
+            _ => LockWait::Wait,
+        };
+        if tables.is_empty() {
+            return Ok(plan);
+        }
+        tables.iter().try_for_each(|(layout, _)| self.require(Privileges::UPDATE, layout.table.oid))?;
+        self.writes = true;
+        let exclusive = clause.strength() >= ast::LockClauseStrength::LcsFornokeyupdate;
+        let mode = if exclusive { LockMode::Update } else { LockMode::Share };
+        Ok(plan.then(Node::Lock(Lock { tables, mode, wait, limit })))
+    }
+
+    fn values(&mut self, lists: &[ast::Node]) -> Result<Query> {
+        let row = |list: &ast::Node| {
+            self.within_clause("VALUES", Allows::Scalars, |binder| binder.row(&unpack!(list, List)?.items))
+        };
+        let mut rows = lists.iter().map(row).collect::<Result<Vec<_>>>()?;
+        if rows.iter().any(|row| row.len() != rows[0].len()) {
+            return Err(syntax_error("VALUES lists must all be the same length"));
+        }
+        let (mut outputs, mut slots) = (Vec::new(), Vec::new());
+        for place in 0..rows[0].len() {
+            let ty = self.unify("VALUES", rows.iter_mut().map(|row| &mut row[place]).collect())?;
+            let name = Text::from(format!("column{}", place + 1));
+            slots.push(self.new_slot(name.clone()));
+            outputs.push(Output { name, value: Expr::slot(slots[place], ty) });
+        }
+        Ok(Query { plan: Plan::leaf(Node::Values { rows, slots }), outputs })
+    }
+
+    pub(super) fn set_operation(
+        &mut self,
+        select: &ast::SelectStmt,
+        left: Query,
+        right: Query,
+    ) -> Result<Query> {
+        let (construct, keep_matches) = match select.op() {
+            ast::SetOperation::SetopIntersect => ("INTERSECT", Some(true)),
+            ast::SetOperation::SetopExcept => ("EXCEPT", Some(false)),
+            _ => ("UNION", None),
+        };
+        let compares = keep_matches.is_some() || !select.all;
+        let (union, outputs) = self.union(construct, &left, &right, compares)?;
+        let (slots, inputs) = (union.slots.clone(), vec![left.plan, right.plan]);
+        let plan = match keep_matches {
+            Some(keep_matches) => Plan::new(Node::Compare { keep_matches, all: select.all, union }, inputs),
+            None if select.all => Plan::new(Node::Append(union), inputs),
+            None => Plan::new(Node::Append(union), inputs).then(Node::Distinct(slots)),
+        };
+        Ok(Query { plan, outputs })
+    }
+
+    pub(super) fn union(
+        &mut self,
+        construct: &str,
+        left: &Query,
+        right: &Query,
+        compares: bool,
+    ) -> Result<(Union, Vec<Output>)> {
+        if left.outputs.len() != right.outputs.len() {
+            return Err(syntax_error(format!("each {construct} query must have the same number of columns")));
+        }
+        let (mut first, mut second, mut slots, mut outputs) =
+            (left.values(), right.values(), Vec::new(), Vec::new());
+        for ((first, second), Output { name, .. }) in first.iter_mut().zip(&mut second).zip(&left.outputs) {
+            let ty = self.unify(construct, vec![first, second])?;
+            if compares {
+                check_comparable(ty)?;
+            }
+            let slot = self.new_slot(name.clone());
+            if self.modifier(first) == self.modifier(second) {
+                self.slots[slot].modifier = self.modifier(first);
+            }
+            slots.push(slot);
+            outputs.push(Output { name: name.clone(), value: Expr::slot(slot, ty) });
+        }
+        Ok((Union { branches: vec![first, second], slots }, outputs))
+    }
+}
+
+fn ungrouped(column: &str) -> Error {
+    let message =
+        format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
+    Error::new(code::GROUPING_ERROR, message)
+}
+
+/// Replaces each largest part of `expr` that has been computed with the slot that holds it.
+fn replace_computed(expr: &mut Expr, computed: &[(Slot, Expr)]) {
+    match computed.iter().find(|(_, value)| value.is_same(expr) && !matches!(value.op, Op::Constant(_))) {
+        Some((slot, _)) => *expr = Expr::slot(*slot, expr.ty),
+        None => expr.arguments.iter_mut().for_each(|argument| replace_computed(argument, computed)),
+    }
+}
+
+pub fn sort_key(item: &ast::SortBy, slot: Slot) -> Result<SortKey> {
+    refuse([(item.sortby_dir() == ast::SortByDir::SortbyUsing, "ORDER BY with USING")])?;
+    let descending = item.sortby_dir() == ast::SortByDir::SortbyDesc;
+    Ok(SortKey { slot, descending, nulls_first: nulls_first(item.sortby_nulls(), descending) })
+}
+
+pub fn nulls_first(written: ast::SortByNulls, descending: bool) -> bool {
+    match written {
+        ast::SortByNulls::SortbyNullsFirst => true,
+        ast::SortByNulls::SortbyNullsLast => false,
+        _ => descending,
+    }
+}
+
+/// The name of a column that was given none, and whether it is a firm one, which a cast keeps.
+pub fn column_name(node: &ast::Node) -> (&str, bool) {
+    const NONE: (&str, bool) = ("?column?", false);
+    fn last(names: &[ast::Node]) -> Option<(&str, bool)> {
+        names.iter().rev().find_map(|name| Some((unpack!(name, String).ok()?.sval.as_str(), true)))
+    }
+    fn inner(node: &Option<Box<ast::Node>>) -> (&str, bool) {
+        node.as_deref().map_or(NONE, column_name)
+    }
+    let firm = |name| (name, true);
+    match &node.node {
+        Some(Syntax::ColumnRef(reference)) => last(&reference.fields).unwrap_or(NONE),
+        Some(Syntax::AIndirection(path)) => last(&path.indirection).unwrap_or_else(|| inner(&path.arg)),
+        Some(Syntax::FuncCall(call)) => last(&call.funcname).unwrap_or(NONE),
+        Some(Syntax::TypeCast(cast)) => match (inner(&cast.arg), &cast.type_name) {
+            ((_, false), Some(ty)) => (Name::from_nodes(&ty.names).map_or(NONE.0, |ty| ty.name), false),
+            (name, _) => name,
+        },
+        Some(Syntax::CollateClause(collate)) => inner(&collate.arg),
+        Some(Syntax::CaseExpr(case)) => {
+            Some(inner(&case.defresult)).filter(|name| name.1).unwrap_or(("case", false))
+        }
+        Some(Syntax::AExpr(operation)) if operation.kind() == ast::AExprKind::AexprNullif => firm("nullif"),
+        Some(Syntax::AArrayExpr(_)) => firm("array"),
+        Some(Syntax::RowExpr(_)) => firm("row"),
+        Some(Syntax::CoalesceExpr(_)) => firm("coalesce"),
+        Some(Syntax::MinMaxExpr(extreme)) => {
+            firm(if extreme.op() == ast::MinMaxOp::IsLeast { "least" } else { "greatest" })
+        }
+        Some(Syntax::SqlvalueFunction(function)) => firm(keyword_name(function.op())),
+        Some(Syntax::SubLink(link)) => match link.sub_link_type() {
+            ast::SubLinkType::ExistsSublink => firm("exists"),
+            ast::SubLinkType::ArraySublink => firm("array"),
+            ast::SubLinkType::ExprSublink => firm(inner(&link.subselect).0),
+            _ => NONE,
+        },
+        Some(Syntax::SelectStmt(select)) => {
+            let first =
+                std::iter::successors(Some(select), |select| select.larg.as_ref()).last().unwrap_or(select);
+            first.target_list.first().map_or(firm("column1"), column_name)
+        }
+        Some(Syntax::ResTarget(target)) if target.name.is_empty() => inner(&target.val),
+        Some(Syntax::ResTarget(target)) => (&target.name, true),
+        _ => NONE,
+    }
+}
+
+fn keyword_name(keyword: ast::SqlValueFunctionOp) -> &'static str {
+    use ast::SqlValueFunctionOp::*;
+    match keyword {
+        SvfopCurrentDate => "current_date",
+        SvfopCurrentTimestamp | SvfopCurrentTimestampN => "current_timestamp",
+        SvfopLocaltime | SvfopLocaltimeN => "localtime",
+        SvfopLocaltimestamp | SvfopLocaltimestampN => "localtimestamp",
+        SvfopCurrentRole => "current_role",
+        SvfopUser => "user",
+        SvfopSessionUser => "session_user",
+        SvfopCurrentCatalog => "current_catalog",
+        SvfopCurrentSchema => "current_schema",
+        _ => "current_user",
+    }
+}

@@ -1,0 +1,176 @@
+//! Type names and coercion.
+
+use std::rc::Rc;
+
+use catalog::system;
+use catalog::{Column, Object};
+use parser::{Name, ast, literal_text, refuse, syntax_error};
+use types::{
+    Cast, Category, Coercion, Error, NO_MODIFIER, Result, Type, Value, Volatility, code, common_type,
+};
+
+use super::Binder;
+use crate::plan::expression::{Expr, Op};
+
+/// PostgreSQL has these, so they are refused rather than unknown.
+const MISSING_TYPES: &str = "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon \
+    timetz tsquery tsvector xml jsonpath int4range int8range numrange tsrange tstzrange daterange tid pg_lsn";
+
+impl Binder<'_> {
+    /// The type, and its modifier.
+    pub fn type_name(&self, written: &ast::TypeName) -> Result<(Type, i32)> {
+        refuse([(written.setof, "SETOF"), (written.pct_type, "%TYPE")])?;
+        let name = Name::from_nodes(&written.names)?;
+        let builtin = Type::from_name(name.name).filter(|_| matches!(name.schema, None | Some("pg_catalog")));
+        let element = match (builtin, self.catalog.find(name, &self.search_path)) {
+            (Some(ty), _) if ty.category() != Category::Pseudo || matches!(ty, Type::RECORD | Type::VOID) => {
+                ty
+            }
+            (_, Some(Object::Enum(enumeration))) => enumeration.ty(),
+            (_, Some(_)) => return Err(Error::unsupported("a table's row type")),
+            _ if builtin.is_some()
+                || MISSING_TYPES.split_whitespace().any(|missing| missing == name.name) =>
+            {
+                return Err(Error::unsupported(format_args!("type {}", name.name)));
+            }
+            _ => return Err(Error::new(code::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))),
+        };
+        let number = |node| literal_text(node)?.parse().map_err(|_| syntax_error("invalid type modifier"));
+        let modifier =
+            element.modifier(&written.typmods.iter().map(number).collect::<Result<Vec<i32>>>()?)?;
+        Ok((if written.array_bounds.is_empty() { element } else { array_of(element)? }, modifier))
+    }
+
+    /// `None` if no cast is allowed here.
+    pub(super) fn try_coerce(
+        &mut self,
+        mut expr: Expr,
+        to: Type,
+        modifier: i32,
+        how: Coercion,
+    ) -> Result<Option<Expr>> {
+        if let (Op::Parameter(place), Type::UNKNOWN) = (&expr.op, expr.ty) {
+            if self.parameters[*place] == Type::UNKNOWN {
+                self.parameters[*place] = to;
+                self.inferred.insert(*place);
+            }
+            expr.ty = self.parameters[*place];
+        }
+        // A literal would be read afresh as each type that it is used as.
+        self.needs_literals |= matches!(expr.op, Op::Parameter(place) if self.parameters[place] != to && self.inferred.contains(&place));
+        let Some(cast) = Cast::find(expr.ty, to, how) else { return Ok(None) };
+        let cast = cast.with_modifier(modifier);
+        if let Some(value) = expr.as_constant()
+            && let Some(value) = self.cast_now(&cast, value)?
+        {
+            let constant = Expr::constant(value, to);
+            // Only the cast remembers the modifier, which a column made from this should have.
+            let keeps_modifier = modifier != NO_MODIFIER && how == Coercion::Explicit;
+            let relabel = Cast::find(to, to, how).filter(|_| keeps_modifier);
+            return Ok(Some(match relabel {
+                Some(cast) => Expr::new(Op::Cast(Rc::new(cast.with_modifier(modifier))), vec![constant], to),
+                None => constant,
+            }));
+        }
+        let loses_modifier =
+            how == Coercion::Explicit && expr.ty != to && self.modifier(&expr) != NO_MODIFIER;
+        Ok(Some(match cast.is_noop() && !loses_modifier {
+            true => Expr { ty: to, ..expr },
+            false => Expr::new(Op::Cast(Rc::new(cast)), vec![expr], to),
+        }))
+    }
+
+    /// A literal is read when its statement is planned. Plans are kept for one catalog, search path
+    /// and time zone, so only the words for the present have to wait.
+    fn cast_now(&self, cast: &Cast, value: &Value) -> Result<Option<Value>> {
+        match (cast.from, value) {
+            (_, Value::Null) => Ok(Some(Value::Null)),
+            (Type::UNKNOWN, Value::Text(name)) if cast.to == Type::REGCLASS => {
+                Ok(Some(system::relation_oid(self.catalog, &self.search_path, name)?.into()))
+            }
+            (Type::UNKNOWN, Value::Text(text)) => {
+                let value = cast.apply(value.clone(), self.context);
+                let is_relative = || {
+                    let text = text.to_ascii_lowercase();
+                    ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
+                };
+                let is_moment = cast.to.element_or_self().category() == Category::DateTime;
+                let depends = is_moment && (is_relative() || cast.to.element_or_self() == Type::TIMESTAMPTZ);
+                if let (Some(moments), Ok(value), true) = (self.moments, &value, depends) {
+                    moments
+                        .borrow_mut()
+                        .push((text.to_string(), types::to_text(value, cast.to, &types::Fixed::default())?));
+                }
+                match value {
+                    Err(error) if error.code == code::STRING_DATA_RIGHT_TRUNCATION => Ok(None),
+                    value => Ok(Some(value?).filter(|_| !(is_moment && is_relative()))),
+                }
+            }
+            _ if cast.volatility() == Volatility::Immutable => {
+                Ok(cast.apply(value.clone(), self.context).ok())
+            }
+            _ => Ok(None),
+        }
+    }
+
+    pub(super) fn cast(&mut self, expr: Expr, to: Type, modifier: i32) -> Result<Expr> {
+        let from = expr.ty;
+        self.try_coerce(expr, to, modifier, Coercion::Explicit)?
+            .ok_or_else(|| Error::new(code::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
+    }
+
+    /// An implicit cast, which resolving a call or finding a common type has said to exist.
+    pub(super) fn coerce(&mut self, expr: Expr, to: Type) -> Result<Expr> {
+        let from = expr.ty;
+        self.try_coerce(expr, to, NO_MODIFIER, Coercion::Implicit)?
+            .ok_or_else(|| Error::new(code::CANNOT_COERCE, format!("could not convert type {from} to {to}")))
+    }
+
+    pub(super) fn coerce_argument(&mut self, expr: Expr, to: Type, construct: &str) -> Result<Expr> {
+        let from = expr.ty;
+        self.try_coerce(expr, to, NO_MODIFIER, Coercion::Assignment)?.ok_or_else(|| {
+            let message = format!("argument of {construct} must be type {to}, not type {from}");
+            Error::new(code::DATATYPE_MISMATCH, message)
+        })
+    }
+
+    pub fn assign(&mut self, expr: Expr, column: &Column) -> Result<Expr> {
+        let from = expr.ty;
+        self.try_coerce(expr, column.ty, column.modifier, Coercion::Assignment)?.ok_or_else(|| {
+            let (name, ty) = (&column.name, column.ty);
+            let message = format!("column \"{name}\" is of type {ty} but expression is of type {from}");
+            Error::new(code::DATATYPE_MISMATCH, message)
+                .with_hint("You will need to rewrite or cast the expression.")
+        })
+    }
+
+    /// Makes a literal or parameter of unknown type into text.
+    pub(super) fn settle(&mut self, expr: &mut Expr) -> Result<()> {
+        if expr.ty == Type::UNKNOWN {
+            let known =
+                if let Op::Parameter(place) = expr.op { self.parameters[place] } else { Type::UNKNOWN };
+            *expr = self.coerce(expr.clone(), if known == Type::UNKNOWN { Type::TEXT } else { known })?;
+        }
+        Ok(())
+    }
+
+    /// Coerces the branches of a `construct` to their common type, which it returns.
+    pub(super) fn unify(&mut self, construct: &str, mut branches: Vec<&mut Expr>) -> Result<Type> {
+        let ty = common_type(construct, &branches.iter().map(|branch| branch.ty).collect::<Vec<_>>())?;
+        for branch in branches.iter_mut().filter(|branch| branch.ty != ty) {
+            **branch = self.coerce(std::mem::replace(*branch, Expr::null(ty)), ty)?;
+        }
+        Ok(ty)
+    }
+}
+
+pub fn array_of(element: Type) -> Result<Type> {
+    refuse([(matches!(element, Type::INT2VECTOR | Type::OIDVECTOR), "an array of vectors")])?;
+    let missing = || format!("could not find array type for data type {element}");
+    element.array().ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, missing()))
+}
+
+pub fn check_comparable(ty: Type) -> Result<()> {
+    let message = || format!("could not identify an equality operator for type {ty}");
+    if ty.is_comparable() { Ok(()) } else { Err(Error::new(code::UNDEFINED_FUNCTION, message())) }
+}

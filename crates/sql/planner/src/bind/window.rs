@@ -1,0 +1,226 @@
+//! Window functions and their frames.
+
+use parser::{ast, refuse, required, unpack};
+use types::{Error, Function, Kind, Result, Type, code};
+
+use super::Binder;
+use super::query::sort_key;
+use super::scope::Allows;
+use crate::plan::expression::{Expr, Op};
+use crate::plan::{Frame, FrameEdge, FrameUnit, Node, Plan, SortKey, Window, WindowFunction};
+
+/// The bits of `WindowDef::frame_options`. Each for the start has its twin for the end one bit up.
+mod option {
+    pub const NOT_DEFAULT: i32 = 0x1;
+    pub const ROWS: i32 = 0x4;
+    pub const GROUPS: i32 = 0x8;
+    pub const START_CURRENT_ROW: i32 = 0x200;
+    pub const START_OFFSET_PRECEDING: i32 = 0x800;
+    pub const EXCLUDE: i32 = 0x8000 | 0x10000 | 0x20000;
+}
+
+/// A window whose keys have no slots yet, since they are computed after any grouping.
+pub struct PendingWindow {
+    window: Window,
+    /// The partition's keys, then the order's.
+    keys: Vec<Expr>,
+}
+
+impl PendingWindow {
+    pub fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let Window { arguments, filter, frame, .. } = &mut self.window;
+        let offsets = [&mut frame.start, &mut frame.end].into_iter().filter_map(|edge| match edge {
+            FrameEdge::Offset { offset, .. } => Some(offset),
+            _ => None,
+        });
+        self.keys.iter_mut().chain(arguments).chain(filter).chain(offsets)
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn window_call(&mut self, name: &str, call: &ast::FuncCall) -> Result<Expr> {
+        let level = self.level();
+        if level.allows < Allows::Everything {
+            return Err(Error::new(
+                code::WINDOWING_ERROR,
+                format!("window functions are not allowed in {}", level.clause),
+            ));
+        }
+        refuse([(
+            call.agg_distinct || !call.agg_order.is_empty(),
+            "DISTINCT or ORDER BY in a window function",
+        )])?;
+        let definition = self.window_definition(required(&call.over)?)?;
+        self.within_clause("a window", Allows::Aggregates, |binder| {
+            let arguments = binder.expressions(&call.args)?;
+            let (function, arguments, ty) = binder.window_function(name, arguments)?;
+            let filter = binder.condition("FILTER", &call.agg_filter)?;
+            let filter = (!filter.is_empty()).then(|| Expr::test(Op::And, filter));
+            refuse([(filter.is_some() && !matches!(function, WindowFunction::Aggregate(_)), "FILTER here")])?;
+            let mut keys = binder.expressions(&definition.partition_clause)?;
+            let (partition, mut order) = ((0..keys.len()).collect(), Vec::new());
+            for item in &definition.order_clause {
+                let item = unpack!(item, SortBy)?;
+                order.push(sort_key(item, keys.len())?);
+                keys.push(binder.operand(&item.node)?);
+            }
+            let frame = binder.frame(&definition, &order, &keys)?;
+            let slot = binder.new_slot(name);
+            let window = Window { partition, order, frame, function, arguments, filter, slot };
+            binder.level().windows.push(PendingWindow { window, keys });
+            Ok(Expr::slot(slot, ty))
+        })
+    }
+
+    /// Fills in what a definition takes from the WINDOW clause.
+    fn window_definition(&mut self, written: &ast::WindowDef) -> Result<ast::WindowDef> {
+        let named = |binder: &mut Self, name: &str| {
+            let found = binder.level().named_windows.iter().find(|window| window.name == name).cloned();
+            found.ok_or_else(|| {
+                Error::new(code::UNDEFINED_OBJECT, format!("window \"{name}\" does not exist"))
+            })
+        };
+        if !written.name.is_empty() {
+            return named(self, &written.name);
+        }
+        self.extend_window(written)
+    }
+
+    pub(super) fn extend_window(&mut self, written: &ast::WindowDef) -> Result<ast::WindowDef> {
+        let mut definition = written.clone();
+        if !written.refname.is_empty() {
+            let base = self
+                .window_definition(&ast::WindowDef { name: written.refname.clone(), ..Default::default() })?;
+            let overrides_order = !written.order_clause.is_empty() && !base.order_clause.is_empty();
+            if !written.partition_clause.is_empty()
+                || overrides_order
+                || base.frame_options & option::NOT_DEFAULT != 0
+            {
+                return Err(Error::new(
+                    code::WINDOWING_ERROR,
+                    format!("cannot override window \"{}\"", base.name),
+                ));
+            }
+            definition.partition_clause = base.partition_clause;
+            definition.order_clause.extend(base.order_clause);
+        }
+        Ok(definition)
+    }
+
+    fn window_function(
+        &mut self,
+        name: &str,
+        mut arguments: Vec<Expr>,
+    ) -> Result<(WindowFunction, Vec<Expr>, Type)> {
+        use WindowFunction::*;
+        let (function, result) = match (name, arguments.len()) {
+            ("row_number", 0) => (RowNumber, Some(Type::INT8)),
+            ("rank", 0) => (Rank, Some(Type::INT8)),
+            ("dense_rank", 0) => (DenseRank, Some(Type::INT8)),
+            ("percent_rank", 0) => (PercentRank, Some(Type::FLOAT8)),
+            ("cume_dist", 0) => (CumulativeDistribution, Some(Type::FLOAT8)),
+            ("ntile", 1) => (Ntile, Some(Type::INT4)),
+            ("lag", 1..=3) => (Lag, None),
+            ("lead", 1..=3) => (Lead, None),
+            ("first_value", 1) => (FirstValue, None),
+            ("last_value", 1) => (LastValue, None),
+            ("nth_value", 2) => (NthValue, None),
+            _ => {
+                let function = Function::resolve(name, &super::operator::types_of(&arguments))?;
+                if function.kind != Kind::Aggregate {
+                    let message = format!(
+                        "OVER specified, but {name} is not a window function nor an aggregate function"
+                    );
+                    return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
+                }
+                let call = self.apply(function.clone(), arguments)?;
+                return Ok((Aggregate(function.into()), call.arguments, call.ty));
+            }
+        };
+        if let Some(count) = arguments.get_mut(usize::from(result.is_none())) {
+            *count = self.coerce(count.clone(), Type::INT4)?;
+        }
+        let ty = match result {
+            Some(ty) => ty,
+            None => self.unify(name, arguments.iter_mut().step_by(2).collect())?,
+        };
+        Ok((function, arguments, ty))
+    }
+
+    fn frame(&mut self, definition: &ast::WindowDef, order: &[SortKey], keys: &[Expr]) -> Result<Frame> {
+        let options = definition.frame_options;
+        refuse([(options & option::EXCLUDE != 0, "EXCLUDE in a window frame")])?;
+        let unit = match () {
+            () if options & option::ROWS != 0 => FrameUnit::Rows,
+            () if options & option::GROUPS != 0 => FrameUnit::Groups,
+            () => FrameUnit::Range,
+        };
+        let mut edge = |options: i32, offset: &Option<Box<ast::Node>>| {
+            let Some(offset) = offset else {
+                return Ok(if options & option::START_CURRENT_ROW != 0 {
+                    FrameEdge::Current
+                } else {
+                    FrameEdge::Unbounded
+                });
+            };
+            let (offset, preceding) =
+                (self.scalar("a frame", offset)?, options & option::START_OFFSET_PRECEDING != 0);
+            if offset.reads(|_| true) {
+                return Err(Error::new(
+                    code::INVALID_COLUMN_REFERENCE,
+                    "a frame's offset must not contain variables",
+                ));
+            }
+            let offset = match (unit, order) {
+                (FrameUnit::Range, [key]) => {
+                    self.range_edge(keys[key.slot].clone(), offset, preceding != key.descending)?
+                }
+                (FrameUnit::Range, _) => {
+                    let message =
+                        "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column";
+                    return Err(Error::new(code::WINDOWING_ERROR, message));
+                }
+                _ => self.coerce_argument(offset, Type::INT8, "ROWS")?,
+            };
+            Ok(FrameEdge::Offset { offset, preceding })
+        };
+        Ok(Frame {
+            unit,
+            start: edge(options, &definition.start_offset)?,
+            end: edge(options >> 1, &definition.end_offset)?,
+        })
+    }
+
+    /// A record of the row's key and the key at the edge, as one type.
+    fn range_edge(&mut self, key: Expr, offset: Expr, subtract: bool) -> Result<Expr> {
+        let offset = match (key.ty.category(), offset.ty) {
+            (types::Category::DateTime, Type::UNKNOWN) => self.coerce(offset, Type::INTERVAL)?,
+            _ => offset,
+        };
+        let key = if key.ty.is_integer() { self.coerce(key, Type::INT8)? } else { key };
+        let mut pair = vec![key.clone(), self.operator(if subtract { "-" } else { "+" }, vec![key, offset])?];
+        self.unify("RANGE", pair.iter_mut().collect())?;
+        Ok(super::expression::record(pair))
+    }
+
+    pub(super) fn plan_windows(&mut self, mut plan: Plan, windows: Vec<PendingWindow>) -> Result<Plan> {
+        let mut projected = Vec::new();
+        let mut sorted_by = Vec::new();
+        for PendingWindow { mut window, mut keys } in windows {
+            let known = projected.len();
+            let slots =
+                keys.iter_mut().map(|key| self.key_slot(key, &mut projected)).collect::<Result<Vec<_>>>()?;
+            plan = plan.project(projected[known..].to_vec());
+            window.partition.iter_mut().for_each(|place| *place = slots[*place]);
+            window.order.iter_mut().for_each(|key| key.slot = slots[key.slot]);
+            let partition = window.partition.iter().copied().map(SortKey::ascending);
+            let keys: Vec<_> = partition.chain(window.order.iter().copied()).collect();
+            if !sorted_by.starts_with(&keys) {
+                sorted_by.clone_from(&keys);
+                plan = plan.then(Node::Sort { keys, keep: None });
+            }
+            plan = plan.then(Node::Window(Box::new(window)));
+        }
+        Ok(plan)
+    }
+}

@@ -1,0 +1,345 @@
+//! INSERT, UPDATE and DELETE.
+
+use std::rc::Rc;
+
+use catalog::system;
+use catalog::{Column, Generated, Object, Privileges, Table, undefined_relation};
+use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
+use types::{Error, Result, code};
+
+use super::counter::make_deltas;
+use super::expression::at;
+use super::from::aliased;
+use super::scope::{Allows, Relation};
+use super::{Binder, Output, Query};
+use crate::plan::expression::{Expr, Slot};
+use crate::plan::{Action, Layout, Node, OnConflict, Plan, Update, Write};
+
+impl Binder<'_> {
+    pub fn table_for(&self, purpose: Privileges, written: &ast::RangeVar) -> Result<Rc<Layout>> {
+        let name = Name::of(written);
+        if system::find(name, &self.search_path).is_some() {
+            return Err(Error::unsupported("changing a system catalog"));
+        }
+        match self.catalog.find(name, &self.search_path) {
+            Some(Object::Table(table)) if table.name == name.name => {
+                self.require(purpose, table.oid).and_then(|()| self.layout(table))
+            }
+            Some(Object::View(_)) => Err(Error::unsupported("writing through a view")),
+            Some(_) => Err(Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))),
+            None => Err(at(written.location)(undefined_relation(name))),
+        }
+    }
+
+    /// Brings the table that is written into this level.
+    fn target(&mut self, purpose: Privileges, written: &Option<ast::RangeVar>) -> Result<(Rc<Layout>, Slot)> {
+        let written = required(written)?;
+        let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
+        let relation = aliased(self.table_relation(layout.clone(), &written.relname), &written.alias)?;
+        self.add_relation(relation)?;
+        self.writes = true;
+        Ok((layout, first))
+    }
+
+    /// A write that can tell its rows apart, or shows them, also reads them.
+    fn require_select_if(&self, looks: bool, layout: &Layout) -> Result<()> {
+        if looks { self.require(Privileges::SELECT, layout.table.oid) } else { Ok(()) }
+    }
+
+    fn returning(&mut self, clause: &Option<ast::ReturningClause>) -> Result<Vec<Output>> {
+        let Some(clause) = clause else { return Ok(Vec::new()) };
+        refuse([(!clause.options.is_empty(), "RETURNING WITH")])?;
+        self.within_clause("RETURNING", Allows::Scalars, |binder| binder.targets(&clause.exprs))
+    }
+
+    pub(super) fn insert(&mut self, insert: &ast::InsertStmt) -> Result<Query> {
+        self.within_level(|binder| {
+            let (layout, first) = binder.target(Privileges::INSERT, &insert.relation)?;
+            let (source, values) = binder.hiding(1, |binder| binder.insert_source(insert, &layout.table))?;
+            let on_conflict =
+                insert.on_conflict_clause.as_ref().map(|clause| binder.on_conflict(clause, &layout, first));
+            let mut on_conflict = on_conflict.transpose()?;
+            let outputs = binder.returning(&insert.returning_clause)?;
+            let names_key = insert.on_conflict_clause.as_ref().is_some_and(|clause| clause.infer.is_some());
+            binder.require_select_if(!outputs.is_empty() || names_key, &layout)?;
+            if let Some(OnConflict { update: Some(update), .. }) = &mut on_conflict {
+                binder.try_deltas(update, &mut Vec::new(), &layout, first, &outputs);
+            }
+            let write = Write { layout, first, action: Action::Insert { values, on_conflict } };
+            Ok(Query { plan: source.then(Node::Write(Box::new(write))), outputs })
+        })
+    }
+
+    /// The rows to insert, and for each of the table's columns an expression over them.
+    fn insert_source(&mut self, insert: &ast::InsertStmt, table: &Table) -> Result<(Plan, Vec<Expr>)> {
+        refuse([(insert.r#override() == ast::OverridingKind::OverridingUserValue, "OVERRIDING USER VALUE")])?;
+        let overrides = insert.r#override() == ast::OverridingKind::OverridingSystemValue;
+        let mut places = Vec::new();
+        for column in &insert.cols {
+            let column = unpack!(column, ResTarget)?;
+            refuse([(!column.indirection.is_empty(), "inserting into part of a column")])?;
+            places.push(table.place_of(&column.name).map_err(at(column.location))?);
+        }
+        check_distinct(table, &places)?;
+        let places_for = |width: usize| match places.len() {
+            0 if width <= table.visible().count() => {
+                Ok(table.visible().take(width).map(|column| column.0).collect())
+            }
+            named if named == width => Ok(places.clone()),
+            named if named > width => Err(syntax_error("INSERT has more target columns than expressions")),
+            _ => Err(syntax_error("INSERT has more expressions than target columns")),
+        };
+        let mut values = table
+            .columns
+            .iter()
+            .map(|column| self.default_value(table, column))
+            .collect::<Result<Vec<_>>>()?;
+        let Some(select) = &insert.select_stmt else { return Ok((Plan::default(), values)) };
+        let select = unpack!(select, SelectStmt)?;
+        let is_limited =
+            !select.sort_clause.is_empty() || select.limit_count.is_some() || select.limit_offset.is_some();
+        let Some(first_row) =
+            select.values_lists.first().filter(|_| !is_limited && select.with_clause.is_none())
+        else {
+            let query = self.select(select)?;
+            for (place, output) in places_for(query.outputs.len())?.into_iter().zip(query.outputs) {
+                check_assignable(&table.columns[place], overrides)?;
+                values[place] = self.assign(output.value, &table.columns[place])?;
+            }
+            return Ok((query.plan, values));
+        };
+        let places: Vec<usize> = places_for(unpack!(first_row, List)?.items.len())?;
+        let mut rows = Vec::new();
+        for row in &select.values_lists {
+            let items = &unpack!(row, List)?.items;
+            if items.len() != places.len() {
+                return Err(syntax_error("VALUES lists must all be the same length"));
+            }
+            let value = |(item, &place): (&ast::Node, &usize)| match item.node {
+                Some(Syntax::SetToDefault(_)) => Ok(values[place].clone()),
+                _ => self.assigned_value("VALUES", item, &table.columns[place], overrides),
+            };
+            rows.push(items.iter().zip(&places).map(value).collect::<Result<Vec<_>>>()?);
+        }
+        if rows.len() == 1 {
+            places.iter().zip(rows.remove(0)).for_each(|(&place, value)| values[place] = value);
+            return Ok((Plan::default(), values));
+        }
+        let slots: Vec<_> =
+            places.iter().map(|&place| self.new_slot(table.columns[place].name.as_str())).collect();
+        places
+            .iter()
+            .zip(&slots)
+            .for_each(|(&place, &slot)| values[place] = Expr::slot(slot, table.columns[place].ty));
+        Ok((Plan::leaf(Node::Values { rows, slots }), values))
+    }
+
+    fn assigned_value(
+        &mut self,
+        clause: &'static str,
+        node: &ast::Node,
+        column: &Column,
+        overrides: bool,
+    ) -> Result<Expr> {
+        check_assignable(column, overrides)?;
+        let value = self.scalar(clause, node)?;
+        self.assign(value, column)
+    }
+
+    fn on_conflict(
+        &mut self,
+        clause: &ast::OnConflictClause,
+        layout: &Rc<Layout>,
+        first: Slot,
+    ) -> Result<OnConflict> {
+        let updates = clause.action() == ast::OnConflictAction::OnconflictUpdate;
+        let unique = (0..layout.indexes.len()).filter(|&index| layout.table.indexes[index].is_unique());
+        let arbiters = match &clause.infer {
+            Some(infer) => self.arbiters(infer, layout, first, unique.collect())?,
+            None if updates => {
+                return Err(syntax_error(
+                    "ON CONFLICT DO UPDATE requires inference specification or constraint name",
+                ));
+            }
+            None => unique.collect(),
+        };
+        let excluded = self.slots.len();
+        if !updates {
+            return Ok(OnConflict { arbiters, excluded, update: None });
+        }
+        self.require(Privileges::SELECT | Privileges::UPDATE, layout.table.oid)?;
+        let relation = self.table_relation(layout.clone(), "excluded");
+        self.add_relation(Relation { table: None, ..relation })?;
+        let assignments = self.assignments(&clause.target_list, &layout.table)?;
+        let condition = self.condition("WHERE", &clause.where_clause)?;
+        self.level().relations.pop();
+        Ok(OnConflict {
+            arbiters,
+            excluded,
+            update: Some(Update { assignments, condition, ..Update::default() }),
+        })
+    }
+
+    fn arbiters(
+        &mut self,
+        infer: &ast::InferClause,
+        layout: &Layout,
+        first: Slot,
+        mut unique: Vec<usize>,
+    ) -> Result<Vec<usize>> {
+        let indexes = &layout.table.indexes;
+        if !infer.conname.is_empty() {
+            unique.retain(|&index| indexes[index].name == infer.conname && indexes[index].is_constraint());
+            let message = format!(
+                "constraint \"{}\" for table \"{}\" does not exist",
+                infer.conname, layout.table.name
+            );
+            return if unique.is_empty() {
+                Err(Error::new(code::UNDEFINED_OBJECT, message))
+            } else {
+                Ok(unique)
+            };
+        }
+        let mut keys = Vec::new();
+        for element in &infer.index_elems {
+            let element = unpack!(element, IndexElem)?;
+            keys.push(match &element.expr {
+                Some(expression) => self.scalar("ON CONFLICT", expression)?,
+                None => self.column(&[&element.name])?,
+            });
+        }
+        let condition = self.condition("WHERE", &infer.where_clause)?;
+        let within =
+            |some: &[Expr], all: &[Expr]| some.iter().all(|one| all.iter().any(|other| other.is_same(one)));
+        let shifted = |exprs: &[Expr]| exprs.iter().map(|expr| expr.shifted(first)).collect::<Vec<_>>();
+        unique.retain(|&index| {
+            let (own, predicate) =
+                (shifted(&layout.indexes[index].keys), shifted(&layout.indexes[index].predicate));
+            indexes[index].ready
+                && within(&own, &keys)
+                && within(&keys, &own)
+                && within(&predicate, &condition)
+        });
+        let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+        if unique.is_empty() { Err(Error::new(code::INVALID_COLUMN_REFERENCE, message)) } else { Ok(unique) }
+    }
+
+    fn assignments(&mut self, targets: &[ast::Node], table: &Table) -> Result<Vec<(usize, Expr)>> {
+        let (mut assignments, mut subquery_row) = (Vec::<(usize, Expr)>::new(), Vec::new());
+        for target in targets {
+            let target = unpack!(target, ResTarget)?;
+            refuse([(!target.indirection.is_empty(), "assigning to part of a column")])?;
+            let place = table.place_of(&target.name).map_err(at(target.location))?;
+            if assignments.iter().any(|assignment| assignment.0 == place) {
+                return Err(syntax_error(format!("multiple assignments to same column \"{}\"", target.name)));
+            }
+            let (column, mut node) = (&table.columns[place], &**required(&target.val)?);
+            if let Some(Syntax::MultiAssignRef(multiple)) = &node.node {
+                let (field, width) = (multiple.colno as usize - 1, multiple.ncolumns as usize);
+                let mismatch = || syntax_error("number of columns does not match number of values");
+                match &required(&multiple.source)?.node {
+                    Some(Syntax::RowExpr(row)) => {
+                        node = row.args.get(field).filter(|_| row.args.len() == width).ok_or_else(mismatch)?
+                    }
+                    Some(Syntax::SubLink(link)) => {
+                        if field == 0 {
+                            subquery_row = self.row_subquery(link)?;
+                        }
+                        let value = subquery_row
+                            .get(field)
+                            .filter(|_| subquery_row.len() == width)
+                            .ok_or_else(mismatch)?;
+                        check_assignable(column, false)?;
+                        assignments.push((place, self.assign(value.clone(), column)?));
+                        continue;
+                    }
+                    _ => return Err(Error::unsupported("this source for a multiple-column UPDATE")),
+                }
+            }
+            let value = match node.node {
+                Some(Syntax::SetToDefault(_)) => self.default_value(table, column)?,
+                _ => self.assigned_value("UPDATE", node, column, false)?,
+            };
+            assignments.push((place, value));
+        }
+        Ok(assignments)
+    }
+
+    /// The target joined to `others`, whose subqueries cannot see it.
+    fn rows_to_change(&mut self, layout: &Rc<Layout>, first: Slot, others: &[ast::Node]) -> Result<Plan> {
+        self.from(Some(Plan::scan(layout.clone(), first)), others)
+    }
+
+    pub(super) fn update(&mut self, statement: &ast::UpdateStmt) -> Result<Query> {
+        self.within_level(|binder| {
+            let (layout, first) = binder.target(Privileges::UPDATE, &statement.relation)?;
+            let rows = binder.rows_to_change(&layout, first, &statement.from_clause)?;
+            let mut filter = binder.condition("WHERE", &statement.where_clause)?;
+            let outputs = binder.returning(&statement.returning_clause)?;
+            let assignments = binder.assignments(&statement.target_list, &layout.table)?;
+            let reads_row = assignments
+                .iter()
+                .any(|(_, value)| value.waits() || value.reads(|slot| layout.slots(first).contains(&slot)));
+            binder.require_select_if(
+                reads_row || !filter.is_empty() || !outputs.is_empty() || !statement.from_clause.is_empty(),
+                &layout,
+            )?;
+            let mut update = Update { assignments, ..Update::default() };
+            let mut rows = rows;
+            if rows.read().range(layout.slots(first)).next().is_none() {
+                binder.try_deltas(&mut update, &mut filter, &layout, first, &outputs);
+            }
+            let write = Write { layout, first, action: Action::Update(update) };
+            Ok(Query { plan: rows.filter(filter).then(Node::Write(Box::new(write))), outputs })
+        })
+    }
+
+    fn try_deltas(
+        &mut self,
+        update: &mut Update,
+        filter: &mut Vec<Expr>,
+        layout: &Layout,
+        first: Slot,
+        outputs: &[Output],
+    ) {
+        if self.allow_deltas {
+            self.made_deltas |= make_deltas(update, filter, layout, first, outputs).is_some();
+        }
+    }
+
+    pub(super) fn delete(&mut self, delete: &ast::DeleteStmt) -> Result<Query> {
+        self.within_level(|binder| {
+            let (layout, first) = binder.target(Privileges::DELETE, &delete.relation)?;
+            let rows = binder.rows_to_change(&layout, first, &delete.using_clause)?;
+            let rows = rows.filter(binder.condition("WHERE", &delete.where_clause)?);
+            let outputs = binder.returning(&delete.returning_clause)?;
+            binder.require_select_if(
+                delete.where_clause.is_some() || !outputs.is_empty() || !delete.using_clause.is_empty(),
+                &layout,
+            )?;
+            Ok(Query {
+                plan: rows.then(Node::Write(Box::new(Write { layout, first, action: Action::Delete }))),
+                outputs,
+            })
+        })
+    }
+}
+
+fn check_assignable(column: &Column, overrides: bool) -> Result<()> {
+    if column.generated == Generated::Stored || column.generated == Generated::IdentityAlways && !overrides {
+        let message = format!("cannot give column \"{}\" a value other than DEFAULT", column.name);
+        return Err(Error::new(code::GENERATED_ALWAYS, message));
+    }
+    Ok(())
+}
+
+pub fn check_distinct(table: &Table, places: &[usize]) -> Result<()> {
+    match (0..places.len()).find(|&index| places[..index].contains(&places[index])) {
+        Some(index) => {
+            let message =
+                format!("column \"{}\" specified more than once", table.columns[places[index]].name);
+            Err(Error::new(code::DUPLICATE_COLUMN, message))
+        }
+        None => Ok(()),
+    }
+}

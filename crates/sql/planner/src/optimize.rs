@@ -1,0 +1,271 @@
+//! The optimizer: pushes conditions towards the tables, then picks indexes and the order of joins.
+//!
+//! There are no statistics. A plan is cached for any parameters and any size of table, so it goes by
+//! which keys a statement pins down, and prefers what stays cheap when tables are large.
+
+mod access;
+mod join;
+mod liveness;
+
+use types::{Type, Value};
+
+pub use liveness::looked_at;
+
+use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
+use crate::plan::{Cte, JoinKind, Limit, Node, Plan, Program, Slots, SortKey};
+
+/// What the operators above would like of a plan's rows.
+#[derive(Clone, Default)]
+struct Wish {
+    order: Vec<SortKey>,
+    limit: Option<Limit>,
+}
+
+struct Optimized {
+    plan: Plan,
+    /// The rows come in the order wished for.
+    ordered: bool,
+    /// A guess at how many there are.
+    rows: f64,
+}
+
+/// The size that every table is taken to have.
+const TABLE_ROWS: f64 = 100_000.0;
+/// A condition with more parts than this is not moved through computed columns.
+const LARGEST_CONDITION: usize = 10_000;
+
+pub fn program(program: &mut Program) {
+    liveness::prune(program);
+    let bound = program.ctes.clone();
+    query(&mut program.plan, &mut program.outputs, &bound);
+    for cte in &mut program.ctes {
+        if is_inlined(cte) {
+            (cte.plan, cte.outputs) = Default::default();
+        }
+        query(&mut cte.plan, &mut cte.outputs, &bound);
+    }
+    liveness::annotate(program);
+}
+
+fn is_inlined(cte: &Cte) -> bool {
+    cte.may_inline && cte.references <= 1
+}
+
+fn query(plan: &mut Plan, outputs: &mut [Expr], ctes: &[Cte]) {
+    unnest(plan, ctes);
+    *plan = optimize(std::mem::take(plan), Vec::new(), &Wish::default()).plan;
+    each_subquery(plan, outputs, &mut |plan, output| query(plan, output, ctes));
+}
+
+/// Visits the subqueries of a plan and its outputs, but not those within them.
+fn each_subquery(plan: &mut Plan, outputs: &mut [Expr], visit: &mut dyn FnMut(&mut Plan, &mut [Expr])) {
+    let mut within = |expr: &mut Expr| {
+        if let Op::Subquery(subquery) = &mut expr.op {
+            visit(&mut subquery.plan, std::slice::from_mut(&mut subquery.output));
+        }
+    };
+    outputs.iter_mut().for_each(|output| output.rewrite(&mut within));
+    plan.walk(&mut |plan| {
+        plan.node.parts().expressions.into_iter().for_each(|expr| expr.rewrite(&mut within))
+    });
+}
+
+/// Puts a CTE that is read once where it is read, and makes a correlated EXISTS into a join.
+fn unnest(plan: &mut Plan, ctes: &[Cte]) {
+    match &mut plan.node {
+        Node::CteScan { cte, slots, .. } if is_inlined(&ctes[*cte]) => {
+            let Cte { plan: body, outputs, .. } = ctes[*cte].clone();
+            *plan = body.then(Node::Project(slots.iter().copied().zip(outputs).collect()));
+        }
+        Node::Filter(conjuncts) => conjuncts.retain(|conjunct| {
+            let Some((kind, right)) = as_semi_join(conjunct) else { return true };
+            plan.inputs[0] = std::mem::take(&mut plan.inputs[0]).join(kind, right, Vec::new());
+            false
+        }),
+        _ => {}
+    }
+    plan.inputs.iter_mut().for_each(|input| unnest(input, ctes));
+}
+
+fn as_semi_join(conjunct: &Expr) -> Option<(JoinKind, Plan)> {
+    let (kind, test) = if conjunct.op == Op::Not {
+        (JoinKind::Anti, &conjunct.arguments[0])
+    } else {
+        (JoinKind::Semi, conjunct)
+    };
+    let Op::Subquery(subquery) = &test.op else { return None };
+    if subquery.kind != SubqueryKind::Exists || subquery.volatile || test.arguments.is_empty() {
+        return None;
+    }
+    let keeps_a_row = |limit: &Limit| {
+        limit.offset.as_constant() == Some(&Value::Null) && limit.count.as_constant() > Some(&Value::Int(0))
+    };
+    let mut plan = &subquery.plan;
+    while matches!(&plan.node, Node::Sort { .. } | Node::Distinct(_) | Node::Project(_))
+        || matches!(&plan.node, Node::Limit(limit) if keeps_a_row(limit))
+    {
+        plan = &plan.inputs[0];
+    }
+    Some((kind, plan.clone()))
+}
+
+/// The best plan that it finds for the rows of `plan` that satisfy `conjuncts`.
+fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    governor::work(4 + conjuncts.len());
+    match plan.node {
+        Node::Filter(mut own) => {
+            own.append(&mut conjuncts);
+            return optimize(plan.inputs.remove(0), own, wish);
+        }
+        Node::Scan(scan) => return access::scan(*scan, conjuncts, wish),
+        Node::Join(_) => return join::optimize_join(plan, conjuncts, wish),
+        Node::Sort { keys, .. } => return sort(plan.inputs.remove(0), keys, conjuncts, wish),
+        _ => {}
+    }
+    if let Some(first) = first_row_for_extreme(&plan) {
+        plan.inputs[0] = first;
+        return Optimized { plan, ordered: false, rows: 1.0 }.filter(conjuncts);
+    }
+    let own = if conjuncts.is_empty() { Slots::new() } else { plan.written() };
+    let inputs = std::mem::take(&mut plan.inputs);
+    let mut pushed = vec![Vec::new(); inputs.len()];
+    conjuncts.retain(|conjunct| {
+        let below: Option<Vec<_>> =
+            (0..inputs.len()).map(|input| push_below(&plan.node, &own, input, conjunct)).collect();
+        let Some(below) = below.filter(|below| !below.is_empty()) else { return true };
+        pushed.iter_mut().zip(below).for_each(|(pushed, conjunct)| pushed.push(conjunct));
+        false
+    });
+    let (inner_wish, keeps_order) = wish_below(&plan.node, wish);
+    let (mut rows, mut ordered) = (0.0, keeps_order);
+    for (input, conjuncts) in inputs.into_iter().zip(pushed) {
+        let input = optimize(input, conjuncts, &inner_wish);
+        (rows, ordered) = (rows + input.rows, ordered && input.ordered);
+        plan.inputs.push(input.plan);
+    }
+    Optimized { rows: guess_rows(&plan.node, rows), plan, ordered }.filter(conjuncts)
+}
+
+impl Optimized {
+    fn filter(self, conjuncts: Vec<Expr>) -> Optimized {
+        let rows = if conjuncts.is_empty() { self.rows } else { thinned(self.rows) };
+        Optimized { plan: self.plan.filter(conjuncts), rows, ..self }
+    }
+}
+
+fn sort(input: Plan, keys: Vec<SortKey>, conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    let input = optimize(input, conjuncts, &Wish { order: keys.clone(), limit: wish.limit.clone() });
+    let ordered = keys.starts_with(&wish.order);
+    let plan = if input.ordered { input.plan } else { input.plan.then(Node::Sort { keys, keep: None }) };
+    Optimized { plan, ordered, rows: input.rows }
+}
+
+/// For a lone `min` or `max` that an index can answer, the one row that matters.
+fn first_row_for_extreme(plan: &Plan) -> Option<Plan> {
+    let Node::Aggregate { keys, calls } = &plan.node else { return None };
+    let [call] = &calls[..] else { return None };
+    if !keys.is_empty() || call.filter.is_some() || !matches!(call.function.name, "min" | "max") {
+        return None;
+    }
+    let descending = call.function.name == "max";
+    let order = vec![SortKey { slot: call.arguments[0].as_slot()?, descending, nulls_first: descending }];
+    let limit = Limit { count: Expr::constant(1, Type::INT8), offset: Expr::null(Type::INT8) };
+    let present = Expr::test(Op::IsNull, vec![call.arguments[0].clone()]).negated();
+    let mut input = &plan.inputs[0];
+    if let Node::Filter(_) = input.node {
+        input = &input.inputs[0];
+    }
+    let Node::Scan(_) = input.node else { return None };
+    let first = optimize(plan.inputs[0].clone(), vec![present], &Wish { order, limit: Some(limit.clone()) });
+    first.ordered.then(|| first.plan.then(Node::Limit(limit)))
+}
+
+/// The form that a condition on `node`'s rows takes on those of one input, if it can move there.
+/// Slots that are not its `own` belong to an outer row.
+fn push_below(node: &Node, own: &Slots, input: usize, conjunct: &Expr) -> Option<Expr> {
+    let reads_only = |keys: &[Slot]| {
+        !keys.is_empty() && !conjunct.reads(|slot| own.contains(&slot) && !keys.contains(&slot))
+    };
+    match node {
+        _ if conjunct.is_volatile() => None,
+        Node::With { .. } => Some(conjunct.clone()),
+        Node::Aggregate { keys, .. } | Node::Distinct(keys) if reads_only(keys) => Some(conjunct.clone()),
+        Node::Project(values) => {
+            substitute(conjunct, |slot| values.iter().find(|value| value.0 == slot).map(|value| &value.1))
+        }
+        Node::Append(union) => substitute(conjunct, |slot| {
+            Some(&union.branches[input][union.slots.iter().position(|&own| own == slot)?])
+        }),
+        _ => None,
+    }
+}
+
+fn substitute<'a>(conjunct: &Expr, value_of: impl Fn(Slot) -> Option<&'a Expr>) -> Option<Expr> {
+    // A subquery's plan would go on reading the slot.
+    let is_pinned = |value: &Expr| conjunct.waits() || value.waits() || value.is_volatile();
+    if conjunct.reads(|slot| value_of(slot).is_some_and(is_pinned)) {
+        return None;
+    }
+    let mut conjunct = conjunct.clone();
+    conjunct.rewrite(&mut |expr| {
+        if let Some(value) = expr.as_slot().and_then(&value_of) {
+            *expr = Expr { ty: expr.ty, ..value.clone() };
+        }
+    });
+    // Nested subqueries that each use a column twice would double it at every step.
+    let mut size = 0;
+    let is_too_large = conjunct.any(&mut |_| {
+        size += 1;
+        size > LARGEST_CONDITION
+    });
+    (!is_too_large).then_some(conjunct)
+}
+
+/// What to wish of `node`'s inputs, and whether their granting it grants `wish`.
+fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
+    match node {
+        Node::Limit(limit) => {
+            (Wish { order: Vec::new(), limit: limit.is_plain().then(|| limit.clone()) }, false)
+        }
+        Node::With { .. } | Node::Lock(_) => (wish.clone(), true),
+        Node::Project(values) => {
+            let mut wish = wish.clone();
+            for key in &mut wish.order {
+                let source =
+                    values.iter().find(|value| value.0 == key.slot).and_then(|value| value.1.as_slot());
+                key.slot = source.unwrap_or(key.slot);
+            }
+            (wish, true)
+        }
+        _ => (Wish::default(), false),
+    }
+}
+
+/// A guess at how many rows are left by a condition, or by grouping.
+fn thinned(rows: f64) -> f64 {
+    (rows / 10.0).max(rows.min(2.0))
+}
+
+fn guess_rows(node: &Node, input_rows: f64) -> f64 {
+    match node {
+        Node::Unit => 1.0,
+        Node::Values { rows, .. } => rows.len() as f64,
+        Node::Aggregate { keys, .. } if keys.is_empty() => 1.0,
+        Node::Aggregate { .. } | Node::Distinct(_) => thinned(input_rows),
+        Node::Limit(limit) => match limit.count.as_constant() {
+            Some(&Value::Int(count)) => input_rows.min(count as f64),
+            _ => input_rows.min(100.0),
+        },
+        Node::System { .. } | Node::Functions { .. } | Node::CteScan { .. } | Node::Recursive { .. } => 100.0,
+        _ => input_rows,
+    }
+}
+
+impl Limit {
+    /// Whether it costs nothing to evaluate twice.
+    fn is_plain(&self) -> bool {
+        [&self.count, &self.offset]
+            .iter()
+            .all(|expr| !expr.waits() && !expr.is_volatile() && !expr.reads(|_| true))
+    }
+}

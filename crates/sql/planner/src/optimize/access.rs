@@ -1,0 +1,216 @@
+//! Picks the index for a scan, and the parts of it to read.
+//!
+//! Invariant: the ranges hold every row that passes the filter. They may hold more.
+
+use super::{Optimized, TABLE_ROWS, Wish, thinned};
+use crate::plan::expression::{Comparison, Expr, Op};
+use crate::plan::{Access, KeyBounds, KeyValues, Node, Plan, Pushed, Scan, SortKey};
+
+/// What it costs, in rows, to ask every bucket.
+const ALL_BUCKETS: f64 = 256.0;
+
+pub struct Choice {
+    pub access: Access,
+    /// How many rows it reads.
+    pub rows: f64,
+    cost: f64,
+}
+
+pub fn scan(mut scan: Scan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    let Choice { access, rows, .. } = choose(&scan, &conjuncts, wish);
+    let (ordered, rows) = (access.ordered, passing(&access, rows, &conjuncts));
+    conjuncts.retain(|conjunct| !is_ensured(&scan, &access, conjunct));
+    if access.index == 0 {
+        scan.pushed = conjuncts.iter().filter_map(|conjunct| pushed(&scan, conjunct)).collect();
+    }
+    scan.limit = wish.limit.clone().filter(|_| ordered || wish.order.is_empty());
+    (scan.access, scan.filter) = (access, conjuncts);
+    // A subquery is worth running only for rows that pass the rest.
+    scan.filter.sort_by_key(Expr::waits);
+    Optimized { plan: Plan::leaf(Node::Scan(Box::new(scan))), ordered, rows }
+}
+
+/// Whether every row in the range passes, so that none has to be tested.
+fn is_ensured(scan: &Scan, access: &Access, conjunct: &Expr) -> bool {
+    let [range] = &access.ranges[..] else { return false };
+    for (place, key) in scan.layout.indexes[access.index].keys.iter().enumerate() {
+        let key = key.shifted(scan.first);
+        let test = conjunct.as_comparison(|side| side.is_same(&key));
+        let is = |comparison, value| test.is_some_and(|test| test.1 == comparison && test.2 == value);
+        match range.prefix.get(place) {
+            Some(KeyValues::One(value)) if is(Comparison::Equal, value) => return true,
+            Some(KeyValues::One(_) | KeyValues::Null) => {}
+            // A list that turns out too long is given up, with all that follows it.
+            Some(KeyValues::Any(_)) => return false,
+            None => return range.limits.iter().any(|(comparison, value)| is(*comparison, value)),
+        }
+    }
+    false
+}
+
+/// How many of the `rows` that are read will pass the conditions that did not narrow the ranges.
+pub fn passing(access: &Access, rows: f64, conjuncts: &[Expr]) -> f64 {
+    let used = access.ranges.first().map_or(0, |range| range.prefix.len() + range.limits.len());
+    if conjuncts.len() > used { thinned(rows) } else { rows }
+}
+
+pub fn choose(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> Choice {
+    let usable = (0..scan.layout.indexes.len()).filter(|&index| {
+        let implied =
+            |needed: &Expr| conjuncts.iter().any(|conjunct| implies(conjunct, &needed.shifted(scan.first)));
+        scan.layout.table.indexes[index].ready && scan.layout.indexes[index].predicate.iter().all(implied)
+    });
+    let choices = usable.map(|index| through(scan, index, conjuncts, wish));
+    choices.min_by(|left, right| left.cost.total_cmp(&right.cost)).expect("the table itself is always usable")
+}
+
+fn implies(known: &Expr, needed: &Expr) -> bool {
+    let is_compared = |value: &Expr| known.as_comparison(|side| side.is_same(value)).is_some();
+    known.is_same(needed)
+        || needed.op == Op::Not
+            && needed.arguments[0].op == Op::IsNull
+            && is_compared(&needed.arguments[0].arguments[0])
+}
+
+fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice {
+    let layout = &scan.layout.indexes[index];
+    let keys: Vec<Expr> = layout.keys.iter().map(|key| key.shifted(scan.first)).collect();
+    let unique = scan.layout.table.indexes[index].is_unique();
+    let rows_in =
+        |ranges: &[KeyBounds]| ranges.iter().map(|range| guess_rows(range, keys.len(), unique)).sum::<f64>();
+    let plain: Vec<&Expr> = conjuncts.iter().filter(|conjunct| conjunct.op != Op::Or).collect();
+    let mut ranges = vec![bounds(scan, &keys, &plain)];
+    for choice in conjuncts.iter().filter(|conjunct| conjunct.op == Op::Or) {
+        let range = |alternative: &Expr| {
+            let own = alternative.clone().into_conjuncts();
+            bounds(scan, &keys, &own.iter().chain(plain.iter().copied()).collect::<Vec<_>>())
+        };
+        let alternatives: Vec<_> = choice.arguments.iter().map(range).collect();
+        let is_narrower = |range: &KeyBounds| rows_in(std::slice::from_ref(range)) < rows_in(&ranges);
+        if alternatives.iter().all(|range| !range.prefix.is_empty() && is_narrower(range)) {
+            ranges = alternatives;
+        }
+    }
+    let rows = rows_in(&ranges).min(TABLE_ROWS) / if layout.predicate.is_empty() { 1.0 } else { 10.0 };
+    let asks_all = ranges[0].prefix.is_empty();
+    let direction = direction(scan, &keys, &ranges, &wish.order).filter(|_| !wish.order.is_empty());
+    let stops_early = wish.limit.is_some() && direction.is_some();
+    let read = if stops_early { rows.sqrt() } else { rows };
+    let cost = (read + if asks_all { ALL_BUCKETS } else { 0.0 }) * if index == 0 { 1.0 } else { 2.0 };
+    ranges.retain(|range| !range.prefix.is_empty() || !range.limits.is_empty() || range.pattern.is_some());
+    let access = Access { index, ranges, ordered: direction.is_some(), reverse: direction == Some(true) };
+    Choice { access, rows: rows.max(1.0), cost }
+}
+
+fn bounds(scan: &Scan, keys: &[Expr], conjuncts: &[&Expr]) -> KeyBounds {
+    let is_known = |value: &Expr| !value.reads(|slot| scan.slots().contains(&slot)) && !value.is_volatile();
+    let mut bounds = KeyBounds::default();
+    for key in keys {
+        let comparisons =
+            conjuncts.iter().filter_map(|conjunct| conjunct.as_comparison(|side| side.is_same(key)));
+        let comparisons = comparisons.filter(|(_, _, value)| is_known(value));
+        let equal = comparisons
+            .clone()
+            .find(|test| test.1 == Comparison::Equal)
+            .map(|test| KeyValues::One(test.2.clone()));
+        let listed = |conjunct: &&Expr| match (&conjunct.op, &conjunct.arguments[..]) {
+            (Op::Quantified { test, all: false, .. }, [value, array])
+                if **test == Op::Compare(Comparison::Equal)
+                    && value.is_same(key)
+                    && is_known(array)
+                    && array_is_flat(key) =>
+            {
+                Some(KeyValues::Any(array.clone()))
+            }
+            (Op::Quantified { test, all: false, .. }, [row, rows])
+                if **test == Op::CompareRows(Comparison::Equal) && is_known(rows) && array_is_flat(key) =>
+            {
+                let place = row.arguments.iter().position(|field| field.is_same(key))?;
+                Some(KeyValues::Any(Expr::new(Op::Field(place), vec![rows.clone()], types::Type::ANYARRAY)))
+            }
+            (Op::IsNull, [value]) if value.is_same(key) => Some(KeyValues::Null),
+            _ => None,
+        };
+        let Some(values) = equal.or_else(|| conjuncts.iter().find_map(listed)) else {
+            let limits = comparisons.filter(|test| test.1 != Comparison::NotEqual);
+            bounds.limits = limits.map(|(_, comparison, value)| (comparison, value.clone())).collect();
+            bounds.pattern = conjuncts
+                .iter()
+                .find_map(|conjunct| pattern_for(key, conjunct))
+                .filter(|pattern| is_known(pattern))
+                .cloned();
+            break;
+        };
+        bounds.prefix.push(values);
+    }
+    bounds
+}
+
+/// The pattern in `key LIKE pattern`, unless it is known to start with a wildcard.
+fn pattern_for<'a>(key: &Expr, conjunct: &'a Expr) -> Option<&'a Expr> {
+    let (Op::Call(like), [value, pattern]) = (&conjunct.op, &conjunct.arguments[..]) else { return None };
+    let is_like = like.name == "~~" && value.ty == types::Type::TEXT && value.is_same(key);
+    let is_open =
+        || matches!(pattern.as_constant(), Some(types::Value::Text(text)) if text.starts_with(['%', '_']));
+    (is_like && !is_open()).then_some(pattern)
+}
+
+/// A list of arrays would be taken for one array with more dimensions.
+fn array_is_flat(key: &Expr) -> bool {
+    key.ty.element().is_none()
+}
+
+fn guess_rows(range: &KeyBounds, key_length: usize, unique: bool) -> f64 {
+    let spread = |values: &KeyValues| match values {
+        KeyValues::One(_) => 1.0,
+        KeyValues::Any(_) => 5.0,
+        KeyValues::Null => 500.0,
+    };
+    let each = match range.prefix.len() {
+        0 => TABLE_ROWS,
+        length if length == key_length && unique => 1.0,
+        length if length == key_length => 10.0 / (length as f64).sqrt(),
+        // One more column must outweigh the detour through a secondary index.
+        length => (300.0 / 3f64.powi(length as i32)).max(2.0),
+    };
+    range.prefix.iter().map(spread).product::<f64>() * each
+        / [1.0, 3.0, 9.0][(range.limits.len() + usize::from(range.pattern.is_some())).min(2)]
+}
+
+/// Whether the index gives `order` when read backwards, or `None` if it does not give it at all.
+fn direction(scan: &Scan, keys: &[Expr], ranges: &[KeyBounds], order: &[SortKey]) -> Option<bool> {
+    let is_fixed = |place: usize| matches!(ranges, [range] if matches!(range.prefix.get(place), Some(KeyValues::One(_))));
+    let fixed: Vec<_> =
+        (0..keys.len()).filter(|&place| is_fixed(place)).map(|place| keys[place].as_slot()).collect();
+    let slots = keys.iter().map(Expr::as_slot).chain(scan.layout.key_slots(scan.first).map(Some));
+    let mut varying = slots.filter(|slot| slot.is_none() || !fixed.contains(slot));
+    let mut reverse = None;
+    for key in order.iter().filter(|key| !fixed.contains(&Some(key.slot))) {
+        let column = scan.layout.table.columns.get(key.slot.checked_sub(scan.first)?)?;
+        // Once the primary key is used up, no two rows tie.
+        let Some(next) = varying.next() else { continue };
+        let nulls_agree = column.not_null || key.nulls_first == key.descending;
+        if next != Some(key.slot) || !nulls_agree || *reverse.get_or_insert(key.descending) != key.descending
+        {
+            return None;
+        }
+    }
+    Some(reverse.unwrap_or(false))
+}
+
+fn pushed(scan: &Scan, conjunct: &Expr) -> Option<(u16, Pushed)> {
+    let column =
+        |expr: &Expr| Some((expr.as_slot().filter(|slot| scan.slots().contains(slot))? - scan.first) as u16);
+    match (&conjunct.op, &conjunct.arguments[..]) {
+        (Op::IsNull, [value]) => Some((column(value)?, Pushed::IsNull(true))),
+        (Op::Not, [test]) if test.op == Op::IsNull => {
+            Some((column(&test.arguments[0])?, Pushed::IsNull(false)))
+        }
+        _ => {
+            let (subject, comparison, value) = conjunct.as_comparison(|side| column(side).is_some())?;
+            let is_simple = matches!(value.op, Op::Constant(_) | Op::Parameter(_) | Op::Slot(_))
+                && column(value).is_none();
+            Some((column(subject)?, Pushed::Compare(comparison, value.clone()))).filter(|_| is_simple)
+        }
+    }
+}

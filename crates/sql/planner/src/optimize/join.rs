@@ -1,0 +1,196 @@
+//! Orders joins greedily, from the input that is pinned down best, and picks a method for each.
+
+use super::{Optimized, Wish, access, optimize, thinned};
+use crate::plan::expression::{Comparison, Expr, Op};
+use crate::plan::{Join, JoinKind, JoinMethod, Node, Plan, Slots};
+
+/// For so few left rows, a round trip each is better than reading all of a table that may be large.
+const FEW_ROWS: f64 = 100.0;
+/// The most operators in a plan that is optimized on trial, since trials nest.
+const LARGEST_TRIAL: usize = 12;
+
+pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    let volatile = conjuncts.extract_if(.., |conjunct| conjunct.is_volatile()).collect();
+    let right_slots = plan.inputs[1].written();
+    let Node::Join(join) = &mut plan.node else { unreachable!("the caller has matched a join") };
+    if join.kind == JoinKind::Left && conjuncts.iter().any(|conjunct| rejects_nulls(conjunct, &right_slots)) {
+        join.kind = JoinKind::Inner;
+    }
+    let (kind, condition) = (join.kind, join.condition.clone());
+    if kind == JoinKind::Inner {
+        let mut inputs = Vec::new();
+        flatten(plan, &mut inputs, &mut conjuncts);
+        return order_inputs(inputs, conjuncts, wish).filter(volatile);
+    }
+    let (right, left) = (plan.inputs.remove(1), plan.inputs.remove(0));
+    if kind == JoinKind::Full {
+        let [left, right] = [left, right].map(|input| optimize(input, Vec::new(), &Wish::default()));
+        return Optimized { ordered: false, ..hash(kind, left, right, condition) }
+            .filter(conjuncts)
+            .filter(volatile);
+    }
+    let (above, below) = conjuncts.into_iter().partition(|conjunct| reads(conjunct, &right_slots));
+    attach(kind, optimize(left, below, wish), right, condition).filter(above).filter(volatile)
+}
+
+fn reads(expr: &Expr, slots: &Slots) -> bool {
+    expr.reads(|slot| slots.contains(&slot))
+}
+
+/// Whether it fails every row in which all of `slots` are NULL.
+fn rejects_nulls(conjunct: &Expr, slots: &Slots) -> bool {
+    conjunct.as_comparison(|side| side.as_slot().is_some_and(|slot| slots.contains(&slot))).is_some()
+}
+
+struct Input {
+    plan: Plan,
+    writes: Slots,
+    /// The slots that it needs from other inputs or from outer queries.
+    needs: Slots,
+}
+
+fn flatten(mut plan: Plan, inputs: &mut Vec<Input>, conjuncts: &mut Vec<Expr>) {
+    match plan.node {
+        Node::Join(Join { kind: JoinKind::Inner, condition, .. }) => conjuncts.extend(condition),
+        Node::Filter(own) if !own.iter().any(Expr::is_volatile) => conjuncts.extend(own),
+        _ => return inputs.push(Input { writes: plan.written(), needs: plan.free(&[]), plan }),
+    }
+    plan.inputs.into_iter().for_each(|input| flatten(input, inputs, conjuncts));
+}
+
+fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    let volatile = conjuncts.extract_if(.., |conjunct| conjunct.is_volatile()).collect();
+    let mut waiting: Slots = inputs.iter().flat_map(|input| &input.writes).copied().collect();
+    let (mut joined, mut done) = (None::<Optimized>, Slots::new());
+    while !inputs.is_empty() {
+        let is_ready = |conjunct: &Expr, input: &Input| {
+            !conjunct.reads(|slot| waiting.contains(&slot) && !input.writes.contains(&slot))
+        };
+        let cost = |input: &Input| {
+            let own = conjuncts
+                .iter()
+                .filter(|conjunct| reads(conjunct, &input.writes) && is_ready(conjunct, input));
+            let own: Vec<_> = own.cloned().collect();
+            let is_connected =
+                !input.needs.is_disjoint(&done) || own.iter().any(|conjunct| reads(conjunct, &done));
+            let rows = guess(&input.plan, &own, wish, done.is_empty());
+            (!is_connected && rows > 1.0, rows)
+        };
+        let candidates = inputs.iter().enumerate().filter(|(_, input)| input.needs.is_disjoint(&waiting));
+        let costs = candidates.map(|(place, input)| (cost(input), place));
+        let best = costs.min_by(|left, right| left.0.0.cmp(&right.0.0).then(left.0.1.total_cmp(&right.0.1)));
+        let input = inputs.remove(best.expect("the first input needs none of the others").1);
+        let own = conjuncts.extract_if(.., |conjunct| is_ready(conjunct, &input)).collect();
+        joined = Some(match joined {
+            Some(left) => attach(JoinKind::Inner, left, input.plan, own),
+            None => optimize(input.plan, own, wish),
+        });
+        waiting = &waiting - &input.writes;
+        done.extend(input.writes);
+    }
+    joined.expect("a join has inputs").filter(volatile)
+}
+
+/// Roughly how many rows an input gives, without the cost of optimizing it.
+fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool) -> f64 {
+    let narrowed = |rows: f64| if conjuncts.is_empty() { rows } else { thinned(rows) };
+    match &plan.node {
+        Node::Scan(scan) => {
+            let choice = access::choose(scan, conjuncts, wish);
+            let stops_early = is_first && choice.access.ordered && wish.limit.is_some();
+            access::passing(&choice.access, choice.rows, conjuncts).powf(if stops_early { 0.5 } else { 1.0 })
+        }
+        Node::Join(_) | Node::Project(_) | Node::With { .. } => {
+            guess(&plan.inputs[0], conjuncts, wish, is_first)
+        }
+        Node::Filter(own) => guess(&plan.inputs[0], &[own, conjuncts].concat(), wish, is_first),
+        node => {
+            let input_rows = plan.inputs.iter().map(|input| guess(input, &[], &Wish::default(), false)).sum();
+            narrowed(super::guess_rows(node, input_rows))
+        }
+    }
+}
+
+/// Joins `right`, which has not been optimized, to `left`.
+fn attach(kind: JoinKind, mut left: Optimized, mut right: Plan, mut condition: Vec<Expr>) -> Optimized {
+    while let Node::Filter(own) = &mut right.node {
+        condition.append(own);
+        right = right.inputs.remove(0);
+    }
+    let (left_slots, anything) = (left.plan.written(), Wish::default());
+    let (correlated, local): (Vec<_>, Vec<_>) = condition
+        .iter()
+        .cloned()
+        .partition(|conjunct| reads(conjunct, &left_slots) || conjunct.is_volatile());
+    let method = match &right.node {
+        Node::Scan(scan) => {
+            let mut keyed = access::choose(scan, &condition, &anything);
+            let mut keys = keyed.access.ranges.iter_mut().flat_map(|range| range.expressions());
+            let pays = left.rows * keyed.rows <= access::choose(scan, &local, &anything).rows.max(1000.0);
+            (keys.any(|key| reads(key, &left_slots)) && pays).then_some(JoinMethod::Lookup)
+        }
+        _ => {
+            let is_lateral = !right.free(&[]).is_disjoint(&left_slots);
+            let pays = || left.rows <= FEW_ROWS && is_keyed(&right, &condition, &left_slots);
+            (is_lateral || pays()).then_some(JoinMethod::Loop)
+        }
+    };
+    let Some(method) = method.or((left.rows <= 1.0 && !right.is_volatile()).then_some(JoinMethod::Loop))
+    else {
+        return hash(kind, left, optimize(right, local, &anything), correlated);
+    };
+    combine(Join { kind, condition: Vec::new(), method }, left, optimize(right, condition, &anything))
+}
+
+/// Whether, given one left row, a small plan would read only parts of its tables.
+fn is_keyed(right: &Plan, condition: &[Expr], left_slots: &Slots) -> bool {
+    fn size(plan: &Plan) -> usize {
+        1 + plan.inputs.iter().map(size).sum::<usize>()
+    }
+    if size(right) > LARGEST_TRIAL || right.clone().is_volatile() {
+        return false;
+    }
+    let (mut all_narrow, mut any_keyed) = (true, false);
+    optimize(right.clone(), condition.to_vec(), &Wish::default()).plan.walk(&mut |plan| {
+        if let Node::Scan(scan) = &mut plan.node {
+            all_narrow &= scan.access.ranges.first().is_some_and(|range| !range.prefix.is_empty());
+            any_keyed |= scan
+                .access
+                .ranges
+                .iter_mut()
+                .flat_map(|range| range.expressions())
+                .any(|key| reads(key, left_slots));
+        }
+    });
+    all_narrow && any_keyed
+}
+
+fn hash(kind: JoinKind, mut left: Optimized, mut right: Optimized, mut condition: Vec<Expr>) -> Optimized {
+    let (left_slots, right_slots) = (left.plan.written(), right.plan.written());
+    let (mut left_keys, mut right_keys) = (Vec::new(), Vec::new());
+    condition.retain(|conjunct| {
+        let sides = conjunct.as_comparison(|side| reads(side, &left_slots) && !reads(side, &right_slots));
+        let Some((left, _, right)) = sides.filter(|sides| !reads(sides.2, &left_slots)) else { return true };
+        let is_key = conjunct.op == Op::Compare(Comparison::Equal) && !conjunct.is_volatile();
+        if is_key {
+            left_keys.push(left.clone());
+            right_keys.push(right.clone());
+        }
+        !is_key
+    });
+    if !left_keys.is_empty() {
+        right.rows = right.rows.min(2.0);
+    }
+    combine(
+        Join { kind, condition, method: JoinMethod::Hash { left: left_keys, right: right_keys } },
+        left,
+        right,
+    )
+}
+
+/// Here `right.rows` counts the matches of one left row.
+fn combine(join: Join, left: Optimized, right: Optimized) -> Optimized {
+    let rows = left.rows
+        * if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) { 1.0 } else { right.rows.max(1.0) };
+    Optimized { plan: Plan::new(Node::Join(join), vec![left.plan, right.plan]), ordered: left.ordered, rows }
+}

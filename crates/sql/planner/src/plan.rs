@@ -1,0 +1,505 @@
+//! Plans. The binder makes one that is right, and the optimizer reshapes it into one that is fast.
+//!
+//! Invariant: every slot is written by one operator. A row is "produced" by leaving its values in
+//! their slots, so a join copies nothing, and a correlated subquery simply reads the outer row.
+
+pub mod expression;
+mod layout;
+mod parts;
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use catalog::system::SystemTable;
+use protocol::row::Columns;
+use protocol::{LockMode, Reading};
+use types::{Function, Text, Type};
+
+use self::expression::{Comparison, Expr, Slot};
+pub use self::layout::{Entry, IndexLayout, Layout};
+
+pub type Slots = BTreeSet<Slot>;
+
+/// One column of a result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: Text,
+    pub ty: Type,
+    pub modifier: i32,
+    /// The table and the attribute number that it comes straight from, or zeroes.
+    pub table: u32,
+    pub attribute: i16,
+}
+
+/// A whole statement, ready to run.
+#[derive(Debug)]
+pub struct Program {
+    pub plan: Plan,
+    pub outputs: Vec<Expr>,
+    /// `None` for a write without RETURNING.
+    pub columns: Option<Rc<[OutputColumn]>>,
+    pub parameters: Vec<Type>,
+    pub ctes: Vec<Cte>,
+    /// A name for each slot, for EXPLAIN.
+    pub slot_names: Vec<Text>,
+    pub tag: &'static str,
+    /// It writes or locks rows.
+    pub writes: bool,
+    /// Literals in place of its parameters might match an index, or take more than one type.
+    pub needs_literals: bool,
+    /// The same statement without deltas, for when a counter's value turns out to matter.
+    pub without_deltas: Option<Box<Program>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Cte {
+    pub plan: Plan,
+    pub outputs: Vec<Expr>,
+    pub references: usize,
+    /// It runs once, whether or not anything reads it.
+    pub writes: bool,
+    pub may_inline: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    pub node: Node,
+    pub inputs: Vec<Plan>,
+    /// The slots of this plan that something reads, for operators that set rows aside.
+    pub live: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub enum Node {
+    /// One row without columns.
+    #[default]
+    Unit,
+    Values {
+        rows: Vec<Vec<Expr>>,
+        slots: Vec<Slot>,
+    },
+    Scan(Box<Scan>),
+    System {
+        table: &'static SystemTable,
+        first: Slot,
+    },
+    /// Set-returning functions side by side, the shorter padded with NULLs.
+    Functions {
+        calls: Vec<SetCall>,
+        ordinality: Option<Slot>,
+    },
+    /// Forgets a CTE's rows, because the outer values that it `reads` may have changed. Whoever
+    /// reads the CTE reads `generation`, which tells remembered subqueries the same.
+    With {
+        cte: usize,
+        generation: Slot,
+        reads: Vec<Slot>,
+    },
+    CteScan {
+        cte: usize,
+        generation: Slot,
+        slots: Vec<Slot>,
+    },
+    /// The anchor's rows, then those of the step over the last round's, which it reads as `work`.
+    Recursive {
+        work: usize,
+        generation: Slot,
+        distinct: bool,
+        union: Union,
+    },
+    Filter(Vec<Expr>),
+    Project(Vec<(Slot, Expr)>),
+    Join(Join),
+    Aggregate {
+        keys: Vec<Slot>,
+        calls: Vec<AggregateCall>,
+    },
+    /// Its input is sorted by partition, then order.
+    Window(Box<Window>),
+    /// `keep` is how many of the first rows are wanted, if not all.
+    Sort {
+        keys: Vec<SortKey>,
+        keep: Option<Limit>,
+    },
+    /// The first row for each value of these slots.
+    Distinct(Vec<Slot>),
+    Limit(Limit),
+    Append(Union),
+    /// INTERSECT if `keep_matches`, else EXCEPT.
+    Compare {
+        keep_matches: bool,
+        all: bool,
+        union: Union,
+    },
+    Lock(Lock),
+    Write(Box<Write>),
+}
+
+/// How each input's row is put into common slots.
+#[derive(Clone, Debug)]
+pub struct Union {
+    pub branches: Vec<Vec<Expr>>,
+    pub slots: Vec<Slot>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Limit {
+    pub count: Expr,
+    pub offset: Expr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SortKey {
+    pub slot: Slot,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl SortKey {
+    pub fn ascending(slot: Slot) -> SortKey {
+        SortKey { slot, descending: false, nulls_first: false }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub layout: Rc<Layout>,
+    /// Column `n` goes to slot `first + n`.
+    pub first: Slot,
+    /// What `access` does not already ensure.
+    pub filter: Vec<Expr>,
+    pub access: Access,
+    /// How many rows will probably be wanted.
+    pub limit: Option<Limit>,
+    /// Which columns to decode, up to the last that is needed.
+    pub decoded: Vec<bool>,
+    /// Names the columns whose values can affect the statement's outcome.
+    pub reading: Reading,
+    /// The parts of `filter` that storage can apply, each with its column.
+    pub pushed: Vec<(u16, Pushed)>,
+    /// It may run many times in one statement, always over the same ranges.
+    pub repeats: bool,
+    /// The rows that pass are locked next.
+    pub locks: Option<LockMode>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Pushed {
+    IsNull(bool),
+    Compare(Comparison, Expr),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Access {
+    /// A place in [`Layout::indexes`]. The first is the table itself.
+    pub index: usize,
+    /// The rows in any of these. None at all means the whole index.
+    pub ranges: Vec<KeyBounds>,
+    /// Rows come in the index's order.
+    pub ordered: bool,
+    pub reverse: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct KeyBounds {
+    /// What each of the leading key columns equals.
+    pub prefix: Vec<KeyValues>,
+    /// Limits on the column after those.
+    pub limits: Vec<(Comparison, Expr)>,
+    /// What that column must be LIKE.
+    pub pattern: Option<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub enum KeyValues {
+    One(Expr),
+    /// The elements of an array.
+    Any(Expr),
+    Null,
+}
+
+#[derive(Clone, Debug)]
+pub struct SetCall {
+    /// A scalar expression counts as a set of one.
+    pub call: Expr,
+    pub slots: Vec<Slot>,
+    /// Each value is a record, with a field for each slot.
+    pub spread: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Join {
+    pub kind: JoinKind,
+    pub condition: Vec<Expr>,
+    pub method: JoinMethod,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    Semi,
+    Anti,
+}
+
+/// Every method but a full join keeps the order of the left input.
+#[derive(Clone, Debug)]
+pub enum JoinMethod {
+    /// Runs the right input again for each left row.
+    Loop,
+    /// Keeps the right input in memory, by the values that must equal the left's.
+    Hash { left: Vec<Expr>, right: Vec<Expr> },
+    /// The right input is a scan with keys from the left, and many are read at once.
+    Lookup,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct AggregateCall {
+    pub function: Rc<Function>,
+    pub arguments: Vec<Expr>,
+    pub distinct: bool,
+    pub filter: Option<Expr>,
+    /// Keys whose `slot` is a place in `arguments`, which may go on beyond the function's own.
+    pub order: Vec<SortKey>,
+    pub slot: Slot,
+}
+
+#[derive(Clone, Debug)]
+pub struct Window {
+    pub partition: Vec<Slot>,
+    pub order: Vec<SortKey>,
+    pub frame: Frame,
+    pub function: WindowFunction,
+    pub arguments: Vec<Expr>,
+    pub filter: Option<Expr>,
+    pub slot: Slot,
+}
+
+#[derive(Clone, Debug)]
+pub struct Frame {
+    pub unit: FrameUnit,
+    pub start: FrameEdge,
+    pub end: FrameEdge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameUnit {
+    Rows,
+    Range,
+    Groups,
+}
+
+#[derive(Clone, Debug)]
+pub enum FrameEdge {
+    Unbounded,
+    Current,
+    /// So many rows or groups away. In a range, the value that the ordering column has at the edge.
+    Offset {
+        offset: Expr,
+        preceding: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumulativeDistribution,
+    Ntile,
+    Lag,
+    Lead,
+    FirstValue,
+    LastValue,
+    NthValue,
+    Aggregate(Rc<Function>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Lock {
+    /// Each table with the first slot of its row.
+    pub tables: Vec<(Rc<Layout>, Slot)>,
+    pub mode: LockMode,
+    pub wait: LockWait,
+    pub limit: Option<Limit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockWait {
+    Wait,
+    Fail,
+    Skip,
+}
+
+/// Produces each row that it wrote, in the slots from `first`.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub layout: Rc<Layout>,
+    pub first: Slot,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// An expression for each column.
+    Insert {
+        values: Vec<Expr>,
+        on_conflict: Option<OnConflict>,
+    },
+    Update(Update),
+    Delete,
+}
+
+#[derive(Clone, Debug)]
+pub struct OnConflict {
+    /// The unique indexes to look in.
+    pub arbiters: Vec<usize>,
+    /// The first slot of the row that was to be inserted.
+    pub excluded: Slot,
+    pub update: Option<Update>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Update {
+    pub assignments: Vec<(usize, Expr)>,
+    /// What a row must satisfy besides being found.
+    pub condition: Vec<Expr>,
+    /// One for each assignment if the update is made with deltas, else none.
+    pub counters: Vec<Counter>,
+    /// With deltas, the columns that the bounds and the rest of the statement depend on.
+    pub looked_at: Columns,
+}
+
+/// What must hold of a column for a delta to it to do what the statement says.
+#[derive(Clone, Debug, Default)]
+pub struct Counter {
+    pub bounds: Vec<CounterBound>,
+}
+
+/// `counter comparison Σ terms`, where a term is subtracted if flagged.
+#[derive(Clone, Debug)]
+pub struct CounterBound {
+    pub comparison: Comparison,
+    pub terms: Vec<(bool, Expr)>,
+    /// It is about the value before the update (a guard), not after (a CHECK).
+    pub before: bool,
+}
+
+impl Program {
+    /// A query that no client wrote.
+    pub fn internal(plan: Plan, outputs: Vec<Expr>, slots: usize) -> Program {
+        let (columns, parameters, ctes, without_deltas) = Default::default();
+        let slot_names = vec![Text::new(); slots];
+        Program {
+            plan,
+            outputs,
+            columns,
+            parameters,
+            ctes,
+            slot_names,
+            tag: "SELECT",
+            writes: false,
+            needs_literals: false,
+            without_deltas,
+        }
+    }
+}
+
+impl Plan {
+    pub fn new(node: Node, inputs: Vec<Plan>) -> Plan {
+        Plan { node, inputs, live: Vec::new() }
+    }
+
+    pub(crate) fn leaf(node: Node) -> Plan {
+        Plan::new(node, Vec::new())
+    }
+
+    pub fn scan(layout: Rc<Layout>, first: Slot) -> Plan {
+        let (filter, access, limit, decoded, pushed, repeats, locks) = Default::default();
+        let scan = Scan {
+            layout,
+            first,
+            filter,
+            access,
+            limit,
+            decoded,
+            reading: Columns::ALL.into(),
+            pushed,
+            repeats,
+            locks,
+        };
+        Plan::leaf(Node::Scan(Box::new(scan)))
+    }
+
+    /// Feeds this plan's rows to `node`.
+    pub fn then(self, node: Node) -> Plan {
+        Plan::new(node, vec![self])
+    }
+
+    pub fn filter(self, conjuncts: Vec<Expr>) -> Plan {
+        if conjuncts.is_empty() { self } else { self.then(Node::Filter(conjuncts)) }
+    }
+
+    pub fn project(self, values: Vec<(Slot, Expr)>) -> Plan {
+        if values.is_empty() { self } else { self.then(Node::Project(values)) }
+    }
+
+    pub fn join(self, kind: JoinKind, right: Plan, condition: Vec<Expr>) -> Plan {
+        Plan::new(Node::Join(Join { kind, condition, method: JoinMethod::Loop }), vec![self, right])
+    }
+
+    /// Visits every operator, inputs first, but not those of subqueries.
+    pub(crate) fn walk(&mut self, visit: &mut impl FnMut(&mut Plan)) {
+        governor::work(1);
+        self.inputs.iter_mut().for_each(|input| input.walk(visit));
+        visit(self);
+    }
+
+    /// Every slot that an operator in this plan writes.
+    pub fn written(&mut self) -> Slots {
+        let mut slots = Slots::new();
+        self.walk(&mut |plan| slots.extend(plan.node.parts().writes));
+        slots
+    }
+
+    /// Every slot that an operator in this plan reads.
+    pub fn read(&mut self) -> Slots {
+        let mut slots = Slots::new();
+        self.walk(&mut |plan| slots.extend(plan.node.parts().read()));
+        slots
+    }
+
+    /// The slots from outside that this plan, or `outputs` computed from it, depend on.
+    pub fn free(&mut self, outputs: &[Expr]) -> Slots {
+        let mut read = self.read();
+        outputs.iter().for_each(|output| output.add_slots_to(&mut read));
+        &read - &self.written()
+    }
+
+    pub fn is_volatile(&mut self) -> bool {
+        let mut volatile = false;
+        self.walk(&mut |plan| {
+            volatile |= matches!(plan.node, Node::Lock(_) | Node::Write(_));
+            volatile |= plan.node.parts().expressions.iter().any(|expr| expr.is_volatile());
+        });
+        volatile
+    }
+}
+
+impl Scan {
+    pub fn slots(&self) -> std::ops::Range<Slot> {
+        self.layout.slots(self.first)
+    }
+}
+
+impl Write {
+    pub fn update(&self) -> Option<&Update> {
+        match &self.action {
+            Action::Update(update) => Some(update),
+            Action::Insert { on_conflict, .. } => on_conflict.as_ref()?.update.as_ref(),
+            Action::Delete => None,
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! Expressions whose names and types have been resolved.
+//!
+//! Invariant: an expression reads no slot that is not among its descendants. A subquery lists the
+//! outer slots that it uses as its arguments, so nothing has to look inside its plan.
+
+mod evaluate;
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use types::{Cast, Function, Text, Type, Value, Volatility};
+
+pub use self::evaluate::{Answers, Inputs, Notes, Suspended};
+use crate::plan::Plan;
+
+/// A place in the one frame of values that all operators of a statement share.
+pub type Slot = usize;
+
+#[derive(Debug)]
+pub struct Expr {
+    pub op: Op,
+    pub arguments: Vec<Expr>,
+    pub ty: Type,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Op {
+    Constant(Value),
+    Parameter(usize),
+    Slot(Slot),
+    Call(Rc<Function>),
+    Cast(Rc<Cast>),
+    /// Of two values that have one representation.
+    Compare(Comparison),
+    /// Of two records, field by field, where a NULL field may make the answer NULL.
+    CompareRows(Comparison),
+    And,
+    Or,
+    Not,
+    IsNull,
+    /// Whether every field of a record is NULL (true) or none is (false).
+    FieldsAreNull(bool),
+    IsDistinct,
+    /// Conditions and results in turn, then the result for when none holds.
+    Case,
+    Coalesce,
+    /// GREATEST or LEAST.
+    Extreme(Ordering),
+    /// Evaluates its second argument with the first as [`Op::Operand`].
+    Let,
+    Operand,
+    Array,
+    Record(Rc<[Text]>),
+    /// Of a record, or of each in an array.
+    Field(usize),
+    Subscript,
+    /// The array, then a lower and an upper bound for each dimension.
+    Slice,
+    /// `value test ANY (array)`, or ALL. A `sorted` array has one dimension and may be bisected.
+    Quantified {
+        test: Box<Op>,
+        all: bool,
+        sorted: bool,
+    },
+    Subquery(Box<Subquery>),
+    Effect(Effect),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+/// The functions that need the transaction, the session or a round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    NextValue,
+    CurrentValue,
+    LastValue,
+    SetValue,
+    SequenceState,
+    ExportSnapshot,
+    TransactionId,
+    TransactionStatus,
+    Sleep,
+    Advisory(AdvisoryRequest),
+    /// The hidden key of a table that has no primary key.
+    RowId,
+}
+
+/// What a call of one of the advisory lock functions asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdvisoryRequest {
+    Lock { for_session: bool, waits: bool },
+    Unlock,
+    UnlockAll,
+}
+
+#[derive(Clone, Debug)]
+pub struct Subquery {
+    /// Copies share an id, and so share the answer that an execution remembers.
+    pub id: usize,
+    pub kind: SubqueryKind,
+    pub plan: Plan,
+    pub output: Expr,
+    pub volatile: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubqueryKind {
+    Scalar,
+    Exists,
+    Array,
+    /// An array that is sorted and has no duplicates.
+    Set,
+}
+
+impl Clone for Expr {
+    fn clone(&self) -> Expr {
+        governor::work(1);
+        Expr { op: self.op.clone(), arguments: self.arguments.clone(), ty: self.ty }
+    }
+}
+
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        self.ty == other.ty && self.is_same(other)
+    }
+}
+
+impl PartialEq for Subquery {
+    fn eq(&self, other: &Subquery) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Comparison {
+    const SYMBOLS: [(Comparison, &str); 6] = [
+        (Comparison::Equal, "="),
+        (Comparison::NotEqual, "<>"),
+        (Comparison::Less, "<"),
+        (Comparison::LessOrEqual, "<="),
+        (Comparison::Greater, ">"),
+        (Comparison::GreaterOrEqual, ">="),
+    ];
+
+    pub(crate) fn from_symbol(symbol: &str) -> Option<Comparison> {
+        Self::SYMBOLS.iter().find(|entry| entry.1 == symbol).map(|entry| entry.0)
+    }
+
+    pub fn symbol(self) -> &'static str {
+        Self::SYMBOLS[self as usize].1
+    }
+
+    #[inline]
+    pub fn holds(self, ordering: Ordering) -> bool {
+        match self {
+            Comparison::Equal => ordering.is_eq(),
+            Comparison::NotEqual => ordering.is_ne(),
+            Comparison::Less => ordering.is_lt(),
+            Comparison::LessOrEqual => ordering.is_le(),
+            Comparison::Greater => ordering.is_gt(),
+            Comparison::GreaterOrEqual => ordering.is_ge(),
+        }
+    }
+
+    /// The same comparison with its operands swapped.
+    pub(crate) fn mirrored(self) -> Comparison {
+        match self {
+            Comparison::Less => Comparison::Greater,
+            Comparison::LessOrEqual => Comparison::GreaterOrEqual,
+            Comparison::Greater => Comparison::Less,
+            Comparison::GreaterOrEqual => Comparison::LessOrEqual,
+            symmetric => symmetric,
+        }
+    }
+
+    pub fn is_strict(self) -> bool {
+        matches!(self, Comparison::Less | Comparison::Greater)
+    }
+}
+
+impl Expr {
+    pub fn new(op: Op, arguments: Vec<Expr>, ty: Type) -> Expr {
+        Expr { op, arguments, ty }
+    }
+
+    pub fn constant(value: impl Into<Value>, ty: Type) -> Expr {
+        Expr::new(Op::Constant(value.into()), Vec::new(), ty)
+    }
+
+    pub fn null(ty: Type) -> Expr {
+        Expr::constant(Value::Null, ty)
+    }
+
+    pub fn slot(slot: Slot, ty: Type) -> Expr {
+        Expr::new(Op::Slot(slot), Vec::new(), ty)
+    }
+
+    pub fn test(op: Op, arguments: Vec<Expr>) -> Expr {
+        Expr::new(op, arguments, Type::BOOL)
+    }
+
+    pub(crate) fn negated(self) -> Expr {
+        Expr::test(Op::Not, vec![self])
+    }
+
+    pub fn as_slot(&self) -> Option<Slot> {
+        if let Op::Slot(slot) = self.op { Some(slot) } else { None }
+    }
+
+    pub fn as_constant(&self) -> Option<&Value> {
+        if let Op::Constant(value) = &self.op { Some(value) } else { None }
+    }
+
+    /// Equality that overlooks a cast which changes nothing.
+    pub fn is_same(&self, other: &Expr) -> bool {
+        governor::work(1);
+        match (&self.op, &other.op) {
+            (Op::Constant(own), Op::Constant(other)) => own.is_identical(other),
+            (own, theirs) => own == theirs && self.arguments == other.arguments,
+        }
+    }
+
+    /// Whether `test` holds for this expression or any within it.
+    pub fn any(&self, test: &mut impl FnMut(&Expr) -> bool) -> bool {
+        governor::work(1);
+        test(self) || self.arguments.iter().any(|argument| argument.any(test))
+    }
+
+    pub fn reads(&self, mut test: impl FnMut(Slot) -> bool) -> bool {
+        self.any(&mut |expr| expr.as_slot().is_some_and(&mut test))
+    }
+
+    pub fn add_slots_to(&self, slots: &mut impl Extend<Slot>) {
+        governor::work(1);
+        slots.extend(self.as_slot());
+        self.arguments.iter().for_each(|argument| argument.add_slots_to(slots));
+    }
+
+    /// Visits children before their parent.
+    pub fn rewrite(&mut self, change: &mut impl FnMut(&mut Expr)) {
+        governor::work(1);
+        self.arguments.iter_mut().for_each(|argument| argument.rewrite(change));
+        change(self);
+    }
+
+    /// Moves an expression over a table's columns to where a statement keeps that table's row.
+    pub(crate) fn shifted(&self, first: Slot) -> Expr {
+        let mut shifted = self.clone();
+        shifted.rewrite(&mut |expr| {
+            if let Op::Slot(slot) = &mut expr.op {
+                *slot += first;
+            }
+        });
+        shifted
+    }
+
+    pub(crate) fn volatility(&self) -> Volatility {
+        governor::work(1);
+        self.arguments.iter().map(Expr::volatility).fold(self.op.volatility(), Volatility::max)
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.volatility() == Volatility::Volatile
+    }
+
+    /// Whether evaluating it may have to wait.
+    pub fn waits(&self) -> bool {
+        self.any(&mut |expr| matches!(expr.op, Op::Subquery(_) | Op::Effect(_)))
+    }
+
+    pub(crate) fn into_conjuncts(self) -> Vec<Expr> {
+        match self.op {
+            Op::And => self.arguments.into_iter().flat_map(Expr::into_conjuncts).collect(),
+            Op::Constant(Value::Bool(true)) => Vec::new(),
+            _ => vec![self],
+        }
+    }
+
+    /// A comparison, read with a side that satisfies `is_subject` on the left.
+    pub fn as_comparison(&self, is_subject: impl Fn(&Expr) -> bool) -> Option<(&Expr, Comparison, &Expr)> {
+        match (&self.op, &self.arguments[..]) {
+            (Op::Compare(comparison), [left, right]) if is_subject(left) => Some((left, *comparison, right)),
+            (Op::Compare(comparison), [left, right]) if is_subject(right) => {
+                Some((right, comparison.mirrored(), left))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Op {
+    pub(crate) fn volatility(&self) -> Volatility {
+        match self {
+            Op::Call(function) => function.volatility,
+            Op::Cast(cast) => cast.volatility(),
+            Op::Quantified { test, .. } => test.volatility(),
+            Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
+            Op::Subquery(_) | Op::Parameter(_) => Volatility::Stable,
+            Op::Effect(_) => Volatility::Volatile,
+            _ => Volatility::Immutable,
+        }
+    }
+}

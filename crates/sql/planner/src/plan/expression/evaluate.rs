@@ -1,0 +1,299 @@
+//! Evaluates expressions.
+//!
+//! Evaluation is synchronous, because nearly all of it can be. When it meets a subquery or a
+//! sequence it stops and says what it needs. The answer is fetched and noted, and evaluation starts
+//! over. Invariant: whatever could give another value the second time is noted too.
+
+use std::cell::RefCell;
+use std::cmp::Ordering;
+
+use protocol::HashMap;
+use smallvec::SmallVec;
+use types::{Environment, Error, Field, Result, Value, Volatility};
+
+use super::{Comparison, Expr, Op};
+
+/// For each subquery, the outer values of its last run and its answer.
+pub type Answers = RefCell<HashMap<usize, (Vec<Value>, Value)>>;
+
+/// All that an expression may read without waiting.
+pub struct Inputs<'a> {
+    /// The value of each slot.
+    pub frame: &'a [Value],
+    /// The values of `$1`, `$2` and so on.
+    pub parameters: &'a [Value],
+    /// `None` outside a running statement.
+    pub answers: Option<&'a Answers>,
+    /// The session's time, time zone and names.
+    pub environment: &'a dyn Environment,
+}
+
+/// The values that some nodes of one expression have had for the current row.
+pub type Notes<'e> = Vec<(&'e Expr, Value)>;
+
+struct Evaluator<'a, 'e> {
+    frame: &'a [Value],
+    environment: &'a dyn Environment,
+    parameters: &'a [Value],
+    answers: Option<&'a Answers>,
+    notes: Notes<'e>,
+    operand: Value,
+    /// Why it stopped, if not for an error: this node needs waiting for, with these arguments.
+    request: Option<(&'e Expr, Vec<Value>)>,
+}
+
+/// The error is `None` if there is a request instead.
+type Step<T> = std::result::Result<T, Option<Error>>;
+
+/// The node that needs waiting for, with its arguments, and the notes for the next attempt.
+pub type Suspended<'e> = Box<((&'e Expr, Vec<Value>), Notes<'e>)>;
+
+impl Expr {
+    /// For an expression that has no parameters and never waits.
+    pub fn compute(&self, row: &[Value], environment: &dyn Environment) -> Result<Value> {
+        let mut evaluator = Evaluator {
+            frame: row,
+            environment,
+            parameters: &[],
+            answers: None,
+            notes: Vec::new(),
+            operand: Value::Null,
+            request: None,
+        };
+        evaluator.value(self).map_err(|error| error.expect("the binder lets nothing here wait"))
+    }
+
+    /// The value, or what must be fetched and added to `notes` before the next attempt.
+    #[inline]
+    pub fn attempt<'e>(
+        &'e self,
+        inputs: Inputs,
+        notes: Notes<'e>,
+    ) -> Result<std::result::Result<Value, Suspended<'e>>> {
+        let Inputs { frame, parameters, answers, environment } = inputs;
+        let mut evaluator =
+            Evaluator { frame, environment, parameters, answers, notes, operand: Value::Null, request: None };
+        match evaluator.value(self) {
+            Ok(value) => Ok(Ok(value)),
+            Err(Some(error)) => Err(error),
+            Err(None) => Ok(Err(Box::new((evaluator.request.expect("it stopped to ask"), evaluator.notes)))),
+        }
+    }
+}
+
+impl<'a, 'e> Evaluator<'a, 'e> {
+    /// A value that is already somewhere.
+    #[inline]
+    fn at_hand<'x>(&self, expr: &'x Expr) -> Option<&'x Value>
+    where
+        'a: 'x,
+    {
+        match &expr.op {
+            Op::Slot(slot) => Some(&self.frame[*slot]),
+            Op::Constant(value) => Some(value),
+            Op::Parameter(place) => self.parameters.get(*place),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn value(&mut self, expr: &'e Expr) -> Step<Value> {
+        if let Some(value) = self.at_hand(expr) {
+            return Ok(value.clone());
+        }
+        if let (Op::Compare(comparison), [left, right]) = (&expr.op, &expr.arguments[..])
+            && let (Some(left), Some(right)) = (self.at_hand(left), self.at_hand(right))
+        {
+            return Ok(compare(*comparison, left, right));
+        }
+        self.compound(expr)
+    }
+
+    fn values(&mut self, exprs: &'e [Expr]) -> Step<SmallVec<[Value; 3]>> {
+        let mut values = SmallVec::with_capacity(exprs.len());
+        for expr in exprs {
+            values.push(self.value(expr)?);
+        }
+        Ok(values)
+    }
+
+    fn compound(&mut self, expr: &'e Expr) -> Step<Value> {
+        governor::work(expr.arguments.len());
+        let arguments = &expr.arguments[..];
+        Ok(match &expr.op {
+            Op::Constant(_) | Op::Parameter(_) | Op::Slot(_) => unreachable!("these are at hand"),
+            Op::Call(function) if function.volatility == Volatility::Volatile => return self.noted(expr),
+            Op::Subquery(_) | Op::Effect(_) => return self.noted(expr),
+            Op::Call(function) => function.call(&self.values(arguments)?, self.environment)?,
+            Op::Cast(cast) => cast.apply(self.value(&arguments[0])?, self.environment)?,
+            Op::Compare(comparison) => {
+                compare(*comparison, &self.value(&arguments[0])?, &self.value(&arguments[1])?)
+            }
+            Op::CompareRows(comparison) => {
+                compare_rows(*comparison, &self.value(&arguments[0])?, &self.value(&arguments[1])?)
+            }
+            Op::And => decide(false, arguments.iter().map(|argument| self.value(argument)))?,
+            Op::Or => decide(true, arguments.iter().map(|argument| self.value(argument)))?,
+            Op::Not => self.value(&arguments[0])?.non_null().map(|truth| !truth.bool()).into(),
+            Op::IsNull => self.value(&arguments[0])?.is_null().into(),
+            Op::FieldsAreNull(wanted) => match self.value(&arguments[0])? {
+                Value::Record(fields) => fields.iter().all(|field| field.value.is_null() == *wanted).into(),
+                _ => (*wanted).into(),
+            },
+            Op::IsDistinct => (self.value(&arguments[0])? != self.value(&arguments[1])?).into(),
+            Op::Case => {
+                let (otherwise, branches) = arguments.split_last().expect("CASE has an ELSE");
+                for branch in branches.chunks(2) {
+                    if matches!(self.value(&branch[0])?, Value::Bool(true)) {
+                        return self.value(&branch[1]);
+                    }
+                }
+                self.value(otherwise)?
+            }
+            Op::Coalesce => {
+                let mut values = arguments.iter().map(|argument| self.value(argument));
+                values.find(|value| !matches!(value, Ok(Value::Null))).transpose()?.unwrap_or_default()
+            }
+            Op::Extreme(wanted) => {
+                let present = self.values(arguments)?.into_iter().filter(|value| !value.is_null());
+                present
+                    .reduce(|best, next| if next.cmp(&best) == *wanted { next } else { best })
+                    .unwrap_or_default()
+            }
+            Op::Let => {
+                let operand = self.value(&arguments[0])?;
+                let outer = std::mem::replace(&mut self.operand, operand);
+                let value = self.value(&arguments[1]);
+                self.operand = outer;
+                value?
+            }
+            Op::Operand => self.operand.clone(),
+            Op::Quantified { test, all, sorted } => {
+                let (value, array) = (self.value(&arguments[0])?, self.value(&arguments[1])?);
+                self.quantified(test, *all, *sorted, &value, &array)?
+            }
+            Op::Array | Op::Record(_) | Op::Field(_) | Op::Subscript | Op::Slice => {
+                structure(expr, &self.values(arguments)?)?
+            }
+        })
+    }
+
+    fn noted(&mut self, expr: &'e Expr) -> Step<Value> {
+        governor::work(self.notes.len());
+        if let Some((_, value)) = self.notes.iter().rfind(|(node, _)| std::ptr::eq(*node, expr)) {
+            return Ok(value.clone());
+        }
+        let arguments = self.values(&expr.arguments)?;
+        match (&expr.op, self.answers) {
+            (Op::Call(function), _) => {
+                let value = function.call(&arguments, self.environment)?;
+                self.notes.push((expr, value.clone()));
+                return Ok(value);
+            }
+            (Op::Subquery(subquery), Some(answers)) => {
+                if let Some((_, answer)) =
+                    answers.borrow().get(&subquery.id).filter(|last| last.0 == arguments[..])
+                {
+                    return Ok(answer.clone());
+                }
+            }
+            _ => {}
+        }
+        self.request = Some((expr, arguments.into_vec()));
+        Err(None)
+    }
+
+    fn quantified(&self, test: &Op, all: bool, sorted: bool, value: &Value, array: &Value) -> Result<Value> {
+        let Value::Array(items) = array else { return Ok(Value::Null) };
+        let membership = if all { Comparison::NotEqual } else { Comparison::Equal };
+        if sorted && !items.is_empty() && !value.is_null() {
+            let is_whole = |row: &Value| row.record().iter().all(|field| !field.value.is_null());
+            match test {
+                Op::Compare(comparison) if *comparison == membership => {
+                    let found = items.binary_search(value).is_ok();
+                    return Ok((found || !items[items.len() - 1].is_null()).then_some(found != all).into());
+                }
+                Op::CompareRows(comparison)
+                    if *comparison == membership && is_whole(value) && items.binary_search(value).is_ok() =>
+                {
+                    return Ok((!all).into());
+                }
+                _ => {}
+            }
+        }
+        let flattened = (!sorted && matches!(items.first(), Some(Value::Array(_)))).then(|| array.elements());
+        let results = governor::paced(flattened.as_deref().unwrap_or(items)).map(|item| match test {
+            Op::Compare(comparison) => Ok(compare(*comparison, value, item)),
+            Op::CompareRows(comparison) => Ok(compare_rows(*comparison, value, item)),
+            Op::Call(function) => function.call(&[value.clone(), item.clone()], self.environment),
+            other => unreachable!("{other:?} is not a test"),
+        });
+        decide(!all, results)
+    }
+}
+
+/// Builds an array or a record, or takes one apart.
+fn structure(expr: &Expr, values: &[Value]) -> Result<Value> {
+    Ok(match &expr.op {
+        Op::Array => Value::new_array(values.to_vec())?,
+        Op::Record(names) => {
+            let fields = names.iter().zip(&expr.arguments).zip(values);
+            let field = |((name, argument), value): ((&types::Text, &Expr), &Value)| Field {
+                name: name.clone(),
+                ty: argument.ty,
+                value: value.clone(),
+            };
+            Value::new_record(fields.map(field).collect())?
+        }
+        _ if values.iter().any(Value::is_null) => Value::Null,
+        Op::Field(place) => match &values[0] {
+            Value::Array(rows) => rows.iter().map(|row| row.record()[*place].value.clone()).collect(),
+            row => row.record()[*place].value.clone(),
+        },
+        Op::Subscript => types::subscript(&values[0], expr.arguments[0].ty, &values[1..]),
+        _ => {
+            let bounds: Vec<_> = values[1..].chunks(2).map(|pair| (pair[0].int(), pair[1].int())).collect();
+            types::slice(&values[0], expr.arguments[0].ty, &bounds)
+        }
+    })
+}
+
+#[inline]
+fn compare(comparison: Comparison, left: &Value, right: &Value) -> Value {
+    if left.is_null() || right.is_null() {
+        Value::Null
+    } else {
+        Value::Bool(comparison.holds(left.cmp(right)))
+    }
+}
+
+fn compare_rows(comparison: Comparison, left: &Value, right: &Value) -> Value {
+    let mut unknown = false;
+    for (left, right) in left.record().iter().zip(right.record()) {
+        if left.value.is_null() || right.value.is_null() {
+            if !matches!(comparison, Comparison::Equal | Comparison::NotEqual) {
+                return Value::Null;
+            }
+            unknown = true;
+        } else if left.value != right.value {
+            return comparison.holds(left.value.cmp(&right.value)).into();
+        }
+    }
+    (!unknown).then(|| comparison.holds(Ordering::Equal)).into()
+}
+
+/// OR if the `decisive` truth is true, and AND if it is false, with NULL as the unknown.
+fn decide<E>(
+    decisive: bool,
+    truths: impl Iterator<Item = std::result::Result<Value, E>>,
+) -> std::result::Result<Value, E> {
+    let mut verdict = Value::Bool(!decisive);
+    for truth in truths {
+        match truth? {
+            Value::Bool(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
+            Value::Null => verdict = Value::Null,
+            _ => {}
+        }
+    }
+    Ok(verdict)
+}

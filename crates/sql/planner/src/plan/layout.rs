@@ -1,0 +1,158 @@
+//! A table made ready for use: its expressions bound, and its rows and index entries as bytes.
+//!
+//! A row is stored under its primary key, with every column in a cell. An index entry holds the key
+//! of its row. Its own key is the indexed values, followed by the primary key unless those values
+//! must be unique: so two rows that would break uniqueness write the same key, and conflict.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use catalog::{ColumnState, Index, Table, corrupt};
+use protocol::row::Cell;
+use protocol::{Key, TableId};
+use types::{Environment, Error, Result, Value, code};
+
+use crate::plan::expression::{Expr, Slot};
+
+/// Longer keys would slow every checker that holds them.
+const MAX_KEY_BYTES: usize = 8191;
+
+/// In these expressions, slot `n` is column `n`.
+#[derive(Debug)]
+pub struct Layout {
+    pub table: Rc<Table>,
+    /// In step with the table's.
+    pub indexes: Vec<IndexLayout>,
+    /// In step with the table's.
+    pub checks: Vec<Expr>,
+    pub generated: Vec<(usize, Expr)>,
+    /// The places of the primary key's columns.
+    pub key: Vec<usize>,
+    /// Whether any foreign key refers to this table.
+    pub is_referenced: bool,
+    /// The definitions by which its rows are read: its own, and those of its columns' enums.
+    pub definitions: Vec<TableId>,
+}
+
+#[derive(Debug)]
+pub struct IndexLayout {
+    pub storage: TableId,
+    pub keys: Vec<Expr>,
+    pub predicate: Vec<Expr>,
+}
+
+/// What a row puts in one index.
+#[derive(Clone, PartialEq)]
+pub struct Entry {
+    pub key: Key,
+    /// No other row may have this key.
+    pub unique: bool,
+}
+
+impl IndexLayout {
+    /// The key, or the start of the keys, with these leading values. There must be at least one.
+    pub fn key<'a>(&self, values: impl IntoIterator<Item = &'a Value>, scratch: &mut Vec<u8>) -> Key {
+        scratch.clear();
+        let mut bucket = None;
+        for value in values {
+            types::key::encode(value, scratch);
+            bucket.get_or_insert_with(|| Key::bucket_for(scratch));
+        }
+        Key::new(bucket.expect("a key has a column"), self.storage, scratch)
+    }
+}
+
+impl Layout {
+    pub fn width(&self) -> usize {
+        self.table.columns.len()
+    }
+
+    pub fn slots(&self, first: Slot) -> Range<Slot> {
+        first..first + self.width()
+    }
+
+    pub(crate) fn key_slots(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        self.key.iter().map(move |place| first + place)
+    }
+
+    pub fn row_key(&self, row: &[Value], scratch: &mut Vec<u8>) -> Key {
+        self.indexes[0].key(self.key.iter().map(|&place| &row[place]), scratch)
+    }
+
+    /// `None` if the index is partial and leaves the row out.
+    pub fn entry(
+        &self,
+        index: usize,
+        row: &[Value],
+        environment: &dyn Environment,
+        scratch: &mut Vec<u8>,
+    ) -> Result<Option<Entry>> {
+        let (layout, definition): (_, &Index) = (&self.indexes[index], &self.table.indexes[index]);
+        for conjunct in &layout.predicate {
+            if conjunct.compute(row, environment)? != Value::Bool(true) {
+                return Ok(None);
+            }
+        }
+        let values = layout.keys.iter().map(|key| key.compute(row, environment));
+        let values = values.collect::<Result<smallvec::SmallVec<[Value; 4]>>>()?;
+        let unique =
+            definition.is_unique() && !(definition.nulls_distinct && values.iter().any(Value::is_null));
+        let suffix = self.key.iter().filter(|_| !unique).map(|&place| &row[place]);
+        let key = layout.key(values.iter().chain(suffix), scratch);
+        if key.len() > MAX_KEY_BYTES {
+            let (size, name) = (key.len(), &definition.name);
+            let message =
+                format!("index row size {size} exceeds maximum {MAX_KEY_BYTES} for index \"{name}\"");
+            return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        Ok(Some(Entry { key, unique }))
+    }
+
+    pub fn encode_entry(row_key: &Key) -> Bytes {
+        protocol::row::from_cells([Cell::Bytes(row_key)])
+    }
+
+    pub fn decode_entry(mut entry: &[u8]) -> Result<Key> {
+        match Cell::take(&mut entry) {
+            Ok(Cell::Bytes(key)) => Ok(Key::from(key)),
+            _ => Err(corrupt("an index entry cannot be read")),
+        }
+    }
+
+    pub fn encode(&self, row: &[Value], scratch: &mut Vec<u8>) -> Bytes {
+        scratch.clear();
+        let mut cell = Vec::new();
+        row.iter().for_each(|value| value.to_cell(&mut cell).write(scratch));
+        Bytes::copy_from_slice(scratch)
+    }
+
+    /// Fills the places in `row` that are `wanted`.
+    #[inline]
+    pub fn decode(
+        &self,
+        mut stored: &[u8],
+        wanted: impl Iterator<Item = bool>,
+        row: &mut [Value],
+    ) -> Result<()> {
+        for ((wanted, column), value) in wanted.zip(&self.table.columns).zip(row) {
+            let cell = match &column.missing {
+                _ if !stored.is_empty() => Cell::take(&mut stored),
+                Some(missing) => Cell::take(&mut &missing[..]),
+                None => Ok(Cell::Null),
+            };
+            let cell = cell.map_err(|_| corrupt("a row cannot be read"))?;
+            if wanted {
+                let dropped = column.state == ColumnState::Dropped;
+                *value = if dropped { Value::Null } else { Value::from_cell(cell, column.ty)? };
+            }
+        }
+        Ok(())
+    }
+
+    pub fn decode_all(&self, stored: &[u8]) -> Result<Vec<Value>> {
+        let mut row = vec![Value::Null; self.width()];
+        self.decode(stored, std::iter::repeat(true), &mut row)?;
+        Ok(row)
+    }
+}

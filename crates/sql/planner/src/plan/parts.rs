@@ -1,0 +1,126 @@
+//! Each operator's expressions and slots, so that a pass over plans need not know every operator.
+
+use super::{Action, FrameEdge, JoinMethod, KeyBounds, KeyValues, Node, OnConflict, Slots, Update};
+use crate::plan::expression::{Expr, Slot};
+
+/// What one operator evaluates, and the slots that it reads and writes directly.
+#[derive(Default)]
+pub struct Parts<'a> {
+    pub expressions: Vec<&'a mut Expr>,
+    pub reads: Vec<Slot>,
+    pub writes: Vec<Slot>,
+}
+
+impl Parts<'_> {
+    pub fn read(&self) -> Slots {
+        let mut slots = self.reads.iter().copied().collect();
+        self.expressions.iter().for_each(|expr| expr.add_slots_to(&mut slots));
+        slots
+    }
+}
+
+impl Node {
+    pub fn parts(&mut self) -> Parts<'_> {
+        governor::work(4);
+        let mut parts = Parts::default();
+        let Parts { expressions, reads, writes } = &mut parts;
+        match self {
+            Node::Unit => {}
+            Node::Values { rows, slots } => {
+                expressions.extend(rows.iter_mut().flatten());
+                writes.extend(&*slots);
+            }
+            Node::Scan(scan) => {
+                writes.extend(scan.slots());
+                expressions.extend(&mut scan.filter);
+                expressions.extend(scan.access.ranges.iter_mut().flat_map(KeyBounds::expressions));
+            }
+            Node::System { table, first } => writes.extend(*first..*first + table.columns.len()),
+            Node::Functions { calls, ordinality } => {
+                writes.extend(calls.iter().flat_map(|call| &call.slots).chain(&*ordinality));
+                expressions.extend(calls.iter_mut().map(|call| &mut call.call));
+            }
+            Node::With { generation, reads: outer, .. } => {
+                reads.extend(&*outer);
+                writes.push(*generation);
+            }
+            Node::CteScan { generation, slots, .. } => {
+                reads.push(*generation);
+                writes.extend(&*slots);
+            }
+            Node::Recursive { generation, union, .. } => {
+                writes.extend(union.slots.iter().chain([&*generation]));
+                expressions.extend(union.branches.iter_mut().flatten());
+            }
+            Node::Append(union) | Node::Compare { union, .. } => {
+                writes.extend(&union.slots);
+                expressions.extend(union.branches.iter_mut().flatten());
+            }
+            Node::Filter(conjuncts) => expressions.extend(conjuncts),
+            Node::Project(values) => {
+                writes.extend(values.iter().map(|value| value.0));
+                expressions.extend(values.iter_mut().map(|value| &mut value.1));
+            }
+            Node::Join(join) => {
+                expressions.extend(&mut join.condition);
+                if let JoinMethod::Hash { left, right } = &mut join.method {
+                    expressions.extend(left.iter_mut().chain(right));
+                }
+            }
+            Node::Aggregate { keys, calls } => {
+                reads.extend(&*keys);
+                writes.extend(calls.iter().map(|call| call.slot));
+                expressions.extend(
+                    calls.iter_mut().flat_map(|call| call.arguments.iter_mut().chain(&mut call.filter)),
+                );
+            }
+            Node::Window(window) => {
+                reads.extend(window.partition.iter().copied().chain(window.order.iter().map(|key| key.slot)));
+                writes.push(window.slot);
+                expressions.extend(window.arguments.iter_mut().chain(&mut window.filter));
+                for edge in [&mut window.frame.start, &mut window.frame.end] {
+                    if let FrameEdge::Offset { offset, .. } = edge {
+                        expressions.push(offset);
+                    }
+                }
+            }
+            Node::Sort { keys, .. } => reads.extend(keys.iter().map(|key| key.slot)),
+            Node::Distinct(keys) => reads.extend(&*keys),
+            Node::Limit(limit) => expressions.extend([&mut limit.count, &mut limit.offset]),
+            Node::Lock(lock) => {
+                reads.extend(lock.tables.iter().flat_map(|(layout, first)| layout.key_slots(*first)));
+                expressions
+                    .extend(lock.limit.iter_mut().flat_map(|limit| [&mut limit.count, &mut limit.offset]));
+            }
+            Node::Write(write) => match &mut write.action {
+                Action::Insert { values, on_conflict } => {
+                    writes.extend(write.layout.slots(write.first));
+                    expressions.extend(values);
+                    if let Some(OnConflict { excluded, update: Some(update), .. }) = on_conflict {
+                        writes.extend(write.layout.slots(*excluded));
+                        expressions.extend(update.expressions());
+                    }
+                }
+                Action::Update(update) => expressions.extend(update.expressions()),
+                Action::Delete => {}
+            },
+        }
+        parts
+    }
+}
+
+impl KeyBounds {
+    pub fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let prefix = self.prefix.iter_mut().filter_map(|values| match values {
+            KeyValues::One(expr) | KeyValues::Any(expr) => Some(expr),
+            KeyValues::Null => None,
+        });
+        prefix.chain(self.limits.iter_mut().map(|limit| &mut limit.1)).chain(&mut self.pattern)
+    }
+}
+
+impl Update {
+    fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.assignments.iter_mut().map(|assignment| &mut assignment.1).chain(&mut self.condition)
+    }
+}

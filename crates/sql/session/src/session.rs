@@ -1,0 +1,568 @@
+//! One connection: its prepared statements, portals and transaction.
+//!
+//! Invariant: a transaction is run again only if the client cannot tell. Either all of its output is
+//! taken back, or the second run gives exactly the output of the first.
+
+mod alarm;
+mod control;
+mod engine;
+mod foresight;
+mod limits;
+mod login;
+mod rest;
+mod run;
+mod sink;
+mod snapshot;
+mod statement;
+mod template;
+mod utility;
+
+use std::any::Any;
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+
+use executor::context::Context;
+use executor::failure::{Failure, Outcome, stoppable};
+use executor::services::TIMEOUTS;
+use executor::settings::{REPORTED, Settings};
+use parser::{Syntax, syntax_error};
+use planner::plan::Program;
+use protocol::{HashMap, Time};
+use types::{Error, Result, Text, Type, Value, code};
+
+use self::alarm::Alarm;
+use self::control::Open;
+pub use self::engine::Engine;
+use self::rest::Rest;
+use self::run::Step;
+use self::sink::Sink;
+use self::statement::Statement;
+use crate::{Canceller, Client, Completion, Formats, OutputColumn};
+
+/// The most prepared statements, or portals, that a session may have. One more is an error.
+const MOST_NAMES: usize = 65_536;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// In no transaction, or in an implicit one.
+    Idle,
+    InTransaction,
+    Failed,
+}
+
+/// Dropping it rolls its transaction back.
+pub struct Session {
+    engine: Rc<Engine>,
+    context: Rc<Context>,
+    status: Status,
+    open: Option<Open>,
+    /// What the transaction has run, while that may all be run again: until the next Sync.
+    history: Option<Vec<Step>>,
+    prepared: HashMap<Text, Rc<Prepared>>,
+    portals: Vec<Portal>,
+    canceller: Canceller,
+    alarm: Alarm,
+    governor: Rc<governor::Governor>,
+    reported: Option<Rc<Settings>>,
+    /// When the last provisional snapshot was waited for, if no statement has run since.
+    preparation: Option<Range<Time>>,
+}
+
+pub(crate) struct Prepared {
+    /// `None` for an empty query.
+    statement: Option<Rc<Statement>>,
+    parameters: Vec<Type>,
+    columns: Option<Rc<[OutputColumn]>>,
+    /// Those under which it was prepared. Its literals are always read in their time zone.
+    settings: Rc<Settings>,
+    /// It has yet to be planned at a snapshot, and `parameters` are only those that the client declared.
+    is_deferred: bool,
+}
+
+impl Prepared {
+    /// One copy for all of a thread's sessions stays in the processor's cache.
+    fn shared(self) -> Rc<Prepared> {
+        let Some(statement) = self.statement.clone().filter(|_| !self.is_deferred) else {
+            return Rc::new(self);
+        };
+        let is_same = |known: &Rc<Prepared>| {
+            known.parameters == self.parameters
+                && known.columns == self.columns
+                && known.settings.time_zone == self.settings.time_zone
+        };
+        let prepared = statement.prepared.take().upgrade().filter(is_same).unwrap_or_else(|| Rc::new(self));
+        statement.prepared.set(Rc::downgrade(&prepared));
+        prepared
+    }
+
+    /// The plan under the session's catalog and settings, but with literals read as they were at first.
+    fn plan(&self, statement: &Statement, context: &Context) -> Result<Rc<Program>> {
+        if self.settings.time_zone == context.settings().time_zone {
+            return statement.plan(&self.parameters, context);
+        }
+        let mut settings = Settings::clone(&context.settings());
+        settings.set("timezone", self.settings.get("timezone")?)?;
+        let current = std::mem::replace(&mut context.state.borrow_mut().settings, Rc::new(settings));
+        let program = statement.plan(&self.parameters, context);
+        context.state.borrow_mut().settings = current;
+        program
+    }
+
+    /// Fails if the statement's result no longer has the columns that the client was told of.
+    fn check_columns(&self, columns: Option<&Rc<[OutputColumn]>>) -> Result<()> {
+        fn shape(column: &OutputColumn) -> (&str, Type, i32) {
+            (&column.name, column.ty, column.modifier)
+        }
+        let is_same = match (&self.columns, columns) {
+            (Some(told), Some(columns)) => {
+                Rc::ptr_eq(told, columns) || told.iter().map(shape).eq(columns.iter().map(shape))
+            }
+            (told, columns) => told.is_none() && columns.is_none(),
+        };
+        // asyncpg, JDBC and Rails know by the routine's name that they should prepare the statement again.
+        is_same.then_some(()).ok_or_else(|| {
+            Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+                .with_routine("RevalidateCachedQuery")
+        })
+    }
+}
+
+struct Portal {
+    name: Text,
+    prepared: Rc<Prepared>,
+    parameters: Vec<Value>,
+    formats: Formats,
+    /// Once it has run: the rows that have not been fetched, and how it ended.
+    rest: Option<(Rest, Completion)>,
+    /// It is a cursor WITH HOLD, which outlives its transaction.
+    held: bool,
+    /// The transaction that made it has committed.
+    committed: bool,
+    /// How many savepoints are older. Going back to one of those closes it.
+    savepoints: usize,
+}
+
+/// A statement with what it needs in order to run.
+#[derive(Clone, Copy)]
+struct Call<'a> {
+    statement: &'a Statement,
+    /// What the client was told to expect, if the statement was prepared.
+    prepared: Option<&'a Prepared>,
+    parameters: &'a [Value],
+    /// It ends the implicit transaction, if it runs in one.
+    is_last: bool,
+}
+
+impl Session {
+    /// Of `startup`, this reads only the user and the database. See [`Self::enter_database`].
+    pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
+        let context = Rc::new(Context::new(engine.services.clone(), process_id, startup)?);
+        let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
+        Ok(Session {
+            governor: limits::new_governor(&engine.services, &canceller),
+            engine,
+            context,
+            status: Status::Idle,
+            open,
+            history,
+            prepared,
+            portals,
+            canceller,
+            alarm,
+            reported,
+            preparation,
+        })
+    }
+
+    pub fn status(&self) -> Status {
+        self.status
+    }
+
+    /// How long the client may now stay silent.
+    pub fn idle_timeout(&self) -> Option<std::time::Duration> {
+        if self.status == Status::Idle { None } else { self.context.settings().idle_timeout }
+    }
+
+    pub fn canceller(&self) -> Canceller {
+        self.canceller.clone()
+    }
+
+    /// The reported settings that have changed since the last call, or at first all of them.
+    pub fn parameter_changes(&mut self) -> Vec<(&'static str, String)> {
+        let settings = self.context.settings();
+        if self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, &settings)) {
+            return Vec::new();
+        }
+        let known = self.reported.replace(settings.clone());
+        let changed = REPORTED
+            .iter()
+            .filter(|name| known.as_ref().is_none_or(|known| known.get(name) != settings.get(name)));
+        changed.filter_map(|&name| Some((name, settings.get(name).ok()?.to_owned()))).collect()
+    }
+
+    /// Runs every statement of a Query message.
+    pub async fn simple(&mut self, text: &str, client: &mut dyn Client) -> Result<()> {
+        self.begin_request();
+        self.history = None;
+        let done = self.run_script(text, client).await;
+        self.conclude(done).map_err(|error| in_characters(error, text))
+    }
+
+    async fn run_script(&mut self, text: &str, client: &mut dyn Client) -> Outcome<()> {
+        let (statements, prepared, parameters) = match self.as_template(text).await? {
+            Some((statements, prepared, parameters)) => (statements, Some(prepared), parameters),
+            None => (self.engine.parse(text)?, None, Vec::new()),
+        };
+        if statements.is_empty() {
+            client.empty();
+        }
+        // The statement that began the transaction, if it is in this script, and where its output starts.
+        let (mut restart, mut attempt, mut next) = (None, 0, 0);
+        while let Some(statement) = statements.get(next) {
+            if self.is_between_transactions() {
+                restart = Some((next, client.position()));
+            }
+            let call = Call {
+                statement,
+                prepared: prepared.as_ref(),
+                parameters: &parameters,
+                is_last: next + 1 == statements.len(),
+            };
+            match (self.run(call, &mut Sink::new(client, &Formats::default(), true)).await, restart) {
+                (Ok(completion), _) => {
+                    client.complete(completion);
+                    next += 1;
+                    if next < statements.len() {
+                        self.check_between_statements()?;
+                        self.begin_limits();
+                    }
+                }
+                (Err(failure), Some((first, position)))
+                    if (failure.is_conflict()
+                        || failure.is_timeout() && statement.can_wait() && attempt < TIMEOUTS)
+                        && statements[first..=next].iter().all(|statement| run::can_repeat(statement))
+                        && self.make_way(&mut attempt).await
+                        && client.rewind(position) =>
+                {
+                    self.rollback();
+                    next = first;
+                }
+                (Err(failure), _) => return Err(failure),
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn prepare(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
+        self.begin_request();
+        let done = async {
+            let statements = self.engine.parse(text)?;
+            if statements.len() > 1 {
+                return Err(syntax_error("cannot insert multiple commands into a prepared statement").into());
+            }
+            let type_of = |&oid: &u32| match Type::from_oid(oid) {
+                None if oid == 0 => Ok(Type::UNKNOWN),
+                ty => {
+                    ty.filter(|ty| ty.category() != types::Category::Pseudo || *ty == Type::VOID).ok_or_else(
+                        || Error::unsupported(format_args!("a parameter of the type with OID {oid}")),
+                    )
+                }
+            };
+            let types = parameter_oids.iter().map(type_of).collect::<Result<_>>()?;
+            self.define(name, statements.first().cloned(), types, true).await
+        };
+        let done = done.await;
+        self.conclude(done).map_err(|error| in_characters(error, text))
+    }
+
+    async fn define(
+        &mut self,
+        name: &str,
+        statement: Option<Rc<Statement>>,
+        parameters: Vec<Type>,
+        may_defer: bool,
+    ) -> Outcome<()> {
+        if !name.is_empty() && self.prepared.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
+        }
+        check_room(self.prepared.len(), "prepared statements")?;
+        let settings = self.context.settings().clone();
+        let mut prepared = Prepared { statement, parameters, columns: None, settings, is_deferred: false };
+        // A statement that others on this thread have just planned is known to be sound. It then needs no
+        // snapshot until it is used, which saves the round trip to get one.
+        prepared.is_deferred = may_defer
+            && self.status != Status::Failed
+            && !self.context.has_snapshot.get()
+            && prepared
+                .statement
+                .as_ref()
+                .is_some_and(|it| it.has_current_plan(&prepared.parameters, &self.context));
+        let prepared = if prepared.is_deferred { Rc::new(prepared) } else { self.analyze(&prepared).await? };
+        self.prepared.insert(name.into(), prepared);
+        Ok(())
+    }
+
+    /// Works out the types of a statement's parameters and of its result, as things now stand.
+    async fn analyze(&mut self, prepared: &Prepared) -> Outcome<Rc<Prepared>> {
+        let (mut parameters, mut columns) = (prepared.parameters.clone(), None);
+        if let Some(statement) = &prepared.statement {
+            self.check_not_failed(statement)?;
+            if statement.query().is_some() {
+                self.preview_catalog().await?;
+                let program = prepared.plan(statement, &self.context)?;
+                (parameters, columns) = (program.parameters.clone(), program.columns.clone());
+            }
+            if let Syntax::ExecuteStmt(execute) = &statement.syntax
+                && self.prepared.get(&*execute.name).is_some_and(|other| other.is_deferred)
+            {
+                self.planned(&execute.name).await?;
+            }
+            columns = self.result_columns(statement, columns);
+        }
+        let (statement, settings) = (prepared.statement.clone(), prepared.settings.clone());
+        Ok(Prepared { statement, parameters, columns, settings, is_deferred: false }.shared())
+    }
+
+    async fn planned(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
+        let prepared = self.find_prepared(name)?.clone();
+        if !prepared.is_deferred {
+            return Ok(prepared);
+        }
+        let planned = Box::pin(self.analyze(&prepared)).await?;
+        self.prepared.insert(name.into(), planned.clone());
+        Ok(planned)
+    }
+
+    /// Fails if a change of schema or of rights has made the statement's description untrue.
+    async fn revalidate(&mut self, name: &str) -> Outcome<()> {
+        let prepared = self.planned(name).await?;
+        if prepared.columns.is_some() && prepared.statement.as_ref().is_some_and(|it| it.query().is_some()) {
+            prepared.check_columns(self.analyze(&prepared).await?.columns.as_ref())?;
+        }
+        Ok(())
+    }
+
+    /// The statement that a Bind names, with a catalog that is new enough to read its parameters.
+    async fn bindable(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
+        let prepared = self.planned(name).await?;
+        let Some(statement) = &prepared.statement else { return Ok(prepared) };
+        self.check_not_failed(statement)?;
+        let is_in_catalog = |ty: Type| ty.enumeration_id().is_some() || ty.is_object_name();
+        if prepared.parameters.iter().any(|ty| is_in_catalog(ty.element_or_self())) {
+            Box::pin(self.preview_catalog()).await?;
+        }
+        match statement.syntax {
+            // What these name may have been made anew, with other columns.
+            Syntax::ExecuteStmt(_) | Syntax::FetchStmt(_) => Box::pin(self.analyze(&prepared)).await,
+            _ => Ok(prepared),
+        }
+    }
+
+    fn find_prepared(&self, name: &str) -> Result<&Rc<Prepared>> {
+        let missing = || format!("prepared statement \"{name}\" does not exist");
+        self.prepared.get(name).ok_or_else(|| Error::new(code::INVALID_SQL_STATEMENT_NAME, missing()))
+    }
+
+    fn find_portal(&self, name: &str) -> Result<usize> {
+        let missing = || Error::new(code::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"));
+        self.portals.iter().position(|portal| portal.name == name).ok_or_else(missing)
+    }
+
+    pub async fn describe_statement(&mut self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
+        self.begin_request();
+        let valid = self.revalidate(name).await;
+        self.conclude(valid)?;
+        let prepared = self.find_prepared(name)?;
+        Ok((&prepared.parameters, prepared.columns.as_deref()))
+    }
+
+    /// A place for what the caller keeps about a prepared statement. Others with its text may share it.
+    pub fn note(&self, name: &str) -> Option<&OnceCell<Rc<dyn Any>>> {
+        Some(&self.prepared.get(name)?.statement.as_ref()?.note)
+    }
+
+    pub fn describe_portal(&self, name: &str) -> Result<Option<(&[OutputColumn], &Formats)>> {
+        let portal = &self.portals[self.find_portal(name)?];
+        Ok(portal.prepared.columns.as_deref().map(|columns| (columns, &portal.formats)))
+    }
+
+    pub async fn bind(
+        &mut self,
+        portal: &str,
+        statement: &str,
+        parameters: &[Option<&[u8]>],
+        parameter_formats: &Formats,
+        result_formats: Formats,
+    ) -> Result<()> {
+        self.begin_request();
+        let prepared = self.bindable(statement).await;
+        let prepared = self.conclude(prepared)?;
+        let (given, wanted) = (parameters.len(), prepared.parameters.len());
+        let fits = |formats: &Formats, count: usize| formats.0.len() <= 1 || formats.0.len() == count;
+        if given != wanted {
+            let message = format!(
+                "bind message supplies {given} parameters, but prepared statement \"{statement}\" requires {wanted}"
+            );
+            return Err(Error::new(code::PROTOCOL_VIOLATION, message));
+        }
+        if !fits(parameter_formats, given)
+            || prepared.columns.as_ref().is_some_and(|columns| !fits(&result_formats, columns.len()))
+        {
+            return Err(Error::new(code::PROTOCOL_VIOLATION, "bind message has the wrong number of formats"));
+        }
+        // A parameter may say 'now'.
+        self.begin();
+        let mut values = Vec::with_capacity(given);
+        for (place, (bytes, &ty)) in parameters.iter().zip(&prepared.parameters).enumerate() {
+            values.push(match bytes {
+                None => Value::Null,
+                Some(bytes) if parameter_formats.is_binary(place) => {
+                    stoppable(|| types::parse_binary(ty, bytes, &*self.context))?
+                }
+                Some(bytes) => stoppable(|| types::parse_text(ty, types::utf8(bytes)?, &*self.context))?,
+            });
+        }
+        self.add_portal(Portal {
+            name: portal.into(),
+            prepared,
+            parameters: values,
+            formats: result_formats,
+            rest: None,
+            held: false,
+            committed: false,
+            savepoints: self.savepoints(),
+        })
+    }
+
+    fn add_portal(&mut self, portal: Portal) -> Result<()> {
+        check_room(self.portals.len(), "portals")?;
+        match self.portals.iter_mut().find(|known| known.name == portal.name) {
+            None => self.portals.push(portal),
+            Some(unnamed) if portal.name.is_empty() => *unnamed = portal,
+            Some(_) => {
+                return Err(Error::new(
+                    code::DUPLICATE_CURSOR,
+                    format!("cursor \"{}\" already exists", portal.name),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// With `max_rows` of zero, sends all rows. If `sync_follows`, an implicit transaction commits now.
+    pub async fn execute(
+        &mut self,
+        portal: &str,
+        max_rows: u32,
+        sync_follows: bool,
+        client: &mut dyn Client,
+    ) -> Result<()> {
+        self.begin_request();
+        let mut portal = self.portals.swap_remove(self.find_portal(portal)?);
+        let done = self.run_portal(&mut portal, max_rows.into(), sync_follows, client).await;
+        if self.open.is_some() || portal.held {
+            self.portals.push(portal);
+        }
+        self.conclude(done)
+    }
+
+    async fn run_portal(
+        &mut self,
+        portal: &mut Portal,
+        max_rows: u64,
+        is_last: bool,
+        client: &mut dyn Client,
+    ) -> Outcome<()> {
+        let Some(statement) = &portal.prepared.statement else {
+            client.empty();
+            return Ok(());
+        };
+        self.check_not_failed(statement)?;
+        let mut sink = Sink::new(client, &portal.formats, false);
+        let most = if max_rows == 0 { u64::MAX } else { max_rows };
+        let (rest, completion) = match &mut portal.rest {
+            Some(rest) => {
+                self.context.statement_time.set(self.context.services.host.now_micros());
+                rest
+            }
+            unstarted => {
+                if max_rows > 0 {
+                    sink.kept = Some(VecDeque::new());
+                    sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(max_rows);
+                }
+                let call = Call {
+                    statement,
+                    prepared: Some(&portal.prepared),
+                    parameters: &portal.parameters,
+                    is_last,
+                };
+                let completion = self.run_in_pipeline(call, &portal.prepared, &mut sink).await?;
+                let Some(rows) = sink.kept.take().filter(|_| portal.prepared.columns.is_some()) else {
+                    let rest = sink.rest.take().unwrap_or_default();
+                    if rest.is_running() {
+                        client.suspended()
+                    } else {
+                        client.complete(completion)
+                    }
+                    *unstarted = Some((rest, completion));
+                    return Ok(());
+                };
+                unstarted.insert((rows.into(), completion))
+            }
+        };
+        let count =
+            Box::pin(self.fetch_rest(rest, most, portal.prepared.columns.as_deref(), &mut sink)).await?;
+        match completion.tag {
+            _ if count == most => client.suspended(),
+            "SELECT" => client.complete(Completion { rows: Some(count), ..*completion }),
+            _ => client.complete(*completion),
+        }
+        Ok(())
+    }
+
+    /// Commits the implicit transaction.
+    pub async fn sync(&mut self, client: &mut dyn Client) -> Result<()> {
+        let mut done = Ok(());
+        if self.status == Status::Idle && self.open.is_some() {
+            self.begin_limits();
+            done = Box::pin(self.commit_pipeline(client)).await;
+        }
+        self.history = None;
+        self.conclude(done)
+    }
+
+    pub fn close_statement(&mut self, name: &str) {
+        self.prepared.remove(name);
+    }
+
+    pub fn close_portal(&mut self, name: &str) {
+        self.portals.retain(|portal| portal.name != name);
+    }
+
+    fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
+        self.engine.limit_cached_plans();
+        done.map_err(|failure: Failure| {
+            let error = failure.into_error(&self.context);
+            self.fail();
+            error
+        })
+    }
+}
+
+fn check_room(count: usize, what: &str) -> Result<()> {
+    if count < MOST_NAMES {
+        Ok(())
+    } else {
+        Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, format!("too many {what}")))
+    }
+}
+
+/// The parser counts bytes, and clients count characters.
+fn in_characters(mut error: Error, text: &str) -> Error {
+    error.position =
+        error.position.and_then(|byte| Some(text.get(..byte as usize - 1)?.chars().count() as u32 + 1));
+    error
+}

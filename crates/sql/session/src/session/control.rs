@@ -1,0 +1,257 @@
+//! Beginning and ending transactions, and savepoints.
+
+use std::rc::Rc;
+
+use executor::context::Revocable;
+use executor::execute;
+use executor::failure::Outcome;
+use parser::{Syntax, ast, literal_text, required, unpack};
+use transaction::{Isolation, Savepoint, Transaction};
+use types::{Error, Result, code};
+
+use super::foresight::Foresight;
+use super::statement::Statement;
+use super::{Session, Status};
+
+/// The session's transaction, implicit or not.
+pub struct Open {
+    pub transaction: Rc<Transaction>,
+    /// It has run no statement yet.
+    pub is_fresh: bool,
+    /// The session has waited for its client since the transaction was opened.
+    pub has_paused: bool,
+    pub foresight: Foresight,
+    pub before: Revocable,
+    first_isolation: &'static str,
+    pub savepoints: Vec<(String, Savepoint, Revocable)>,
+}
+
+impl Session {
+    /// Opens a transaction, unless one is open.
+    pub(super) fn begin(&mut self) -> &mut Open {
+        let context = &self.context;
+        self.open.get_or_insert_with(|| {
+            let mut state = context.state.borrow_mut();
+            // A block that has failed keeps those that it began with, for AND CHAIN.
+            if self.status != Status::Failed {
+                state.read_only = state.settings.read_only;
+                context.isolation.set(state.settings.isolation);
+            }
+            context.locks.have_changed.set(false);
+            context.transaction_time.set(context.services.host.now_micros());
+            Open {
+                transaction: Rc::new(context.services.database.begin(Isolation::Snapshot)),
+                is_fresh: true,
+                has_paused: false,
+                foresight: Foresight::default(),
+                before: state.clone(),
+                first_isolation: context.isolation.get(),
+                savepoints: Vec::new(),
+            }
+        })
+    }
+
+    pub(super) fn savepoints(&self) -> usize {
+        self.open.as_ref().map_or(0, |open| open.savepoints.len())
+    }
+
+    /// Whether the next statement is the first of its transaction.
+    pub(super) fn is_between_transactions(&self) -> bool {
+        self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh)
+    }
+
+    /// Runs a change of schema, again on the newer catalog whenever it has had to wait for another.
+    pub(super) async fn edit_catalog<T>(
+        &mut self,
+        mut edit: impl AsyncFnMut(&Session, &Transaction) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let transaction = self.load_catalog().await?;
+        transaction.begin_statement();
+        let notices = self.context.notices.borrow().len();
+        let done = loop {
+            let catalog = self.context.catalog();
+            match self.interruptible(edit(self, &transaction)).await {
+                Err(failure) if failure.is_rerun() => {}
+                done => break done,
+            }
+            self.context.state.borrow_mut().catalog = catalog;
+            self.context.notices.borrow_mut().truncate(notices);
+            if let Err(failure) = self.load_catalog().await {
+                break Err(failure);
+            }
+        };
+        transaction.end_statement();
+        done
+    }
+
+    /// Ends the transaction, whether or not it commits.
+    pub(super) async fn commit(&mut self) -> Outcome<()> {
+        if self.portals.iter().any(|portal| portal.held && !portal.committed) {
+            Box::pin(self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
+        }
+        let Some(open) = &self.open else { return Ok(()) };
+        let committed = async {
+            if !self.context.deferred.borrow().is_empty() {
+                let checks = execute::check_deferred(&self.context, &open.transaction, |_| false);
+                Box::pin(self.interruptible(checks)).await?;
+            }
+            if !self.context.locks.are_none() && self.context.has_snapshot.get() {
+                Box::pin(self.context.locks.fence(&open.transaction)).await?;
+            }
+            Ok(open.transaction.commit().await?)
+        };
+        if let Err(failure) = committed.await {
+            self.rollback();
+            return Err(failure);
+        }
+        if !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog) {
+            self.context.services.untidy.raise();
+        }
+        self.end();
+        if !self.context.locks.are_none() {
+            Box::pin(self.context.locks.give_up(&self.context.services)).await;
+        }
+        Ok(())
+    }
+
+    pub(super) fn rollback(&mut self) {
+        if let Some(open) = self.open.take() {
+            *self.context.state.borrow_mut() = open.before;
+            self.context.isolation.set(open.first_isolation);
+            self.portals.retain(|portal| portal.committed);
+        }
+        self.end();
+    }
+
+    fn end(&mut self) {
+        (self.open, self.status) = (None, Status::Idle);
+        self.portals.retain(|portal| portal.held);
+        self.portals.iter_mut().for_each(|portal| portal.committed = true);
+        let mut state = self.context.state.borrow_mut();
+        state.settings = state.lasting_settings.clone();
+        state.constraint_modes.clear();
+        self.context.has_snapshot.set(false);
+        self.context.locks.in_use.set(false);
+        self.context.deferred.borrow_mut().clear();
+    }
+
+    /// To be called after any error. It frees the transaction's claims, if no savepoint can save it.
+    pub fn fail(&mut self) {
+        let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
+        if self.open.as_ref().is_none_or(|open| open.savepoints.is_empty()) {
+            self.rollback();
+        }
+        self.context.notices.borrow_mut().clear();
+        (self.status, self.history) = (status, None);
+    }
+
+    pub(super) fn check_not_failed(&self, statement: &Statement) -> Result<()> {
+        use ast::TransactionStmtKind::*;
+        match &statement.syntax {
+            _ if self.status != Status::Failed => Ok(()),
+            Syntax::TransactionStmt(control)
+                if matches!(control.kind(), TransStmtCommit | TransStmtRollback | TransStmtRollbackTo) =>
+            {
+                Ok(())
+            }
+            _ => Err(Error::new(
+                code::IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block",
+            )),
+        }
+    }
+
+    /// Returns the command's tag.
+    pub(super) async fn control(&mut self, control: &ast::TransactionStmt) -> Outcome<&'static str> {
+        use ast::TransactionStmtKind::*;
+        let kind = control.kind();
+        match kind {
+            TransStmtBegin | TransStmtStart => {
+                if self.status == Status::InTransaction {
+                    self.context
+                        .warn(code::ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+                }
+                self.status = Status::InTransaction;
+                self.set_characteristics("", &control.options)?;
+                Ok(if kind == TransStmtBegin { "BEGIN" } else { "START TRANSACTION" })
+            }
+            TransStmtCommit | TransStmtRollback => {
+                if control.chain {
+                    self.require_block("AND CHAIN")?;
+                } else if self.status == Status::Idle {
+                    self.context.warn(code::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+                }
+                let commits = kind == TransStmtCommit && self.status != Status::Failed;
+                let characteristics = (self.context.isolation.get(), self.context.state.borrow().read_only);
+                if commits {
+                    self.commit().await?
+                } else {
+                    self.rollback()
+                }
+                if control.chain {
+                    let open = self.begin();
+                    (open.first_isolation, open.before.read_only) = characteristics;
+                    self.status = Status::InTransaction;
+                    self.context.isolation.set(characteristics.0);
+                    self.context.state.borrow_mut().read_only = characteristics.1;
+                }
+                Ok(if commits { "COMMIT" } else { "ROLLBACK" })
+            }
+            TransStmtSavepoint | TransStmtRelease | TransStmtRollbackTo => {
+                Ok(self.savepoint(kind, &control.savepoint_name)?)
+            }
+            _ => Err(Error::unsupported("two-phase commit").into()),
+        }
+    }
+
+    /// Applies ISOLATION LEVEL and the like to the settings whose names have this prefix.
+    pub(super) fn set_characteristics(&self, prefix: &str, options: &[ast::Node]) -> Result<()> {
+        for option in options {
+            let option = unpack!(option, DefElem)?;
+            self.context.set(
+                &format!("{prefix}{}", option.defname),
+                Some(&literal_text(required(&option.arg)?)?),
+                false,
+            )?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn require_block(&self, what: &str) -> Result<()> {
+        let message = || format!("{what} can only be used in transaction blocks");
+        if self.status == Status::Idle {
+            Err(Error::new(code::NO_ACTIVE_SQL_TRANSACTION, message()))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn savepoint(&mut self, kind: ast::TransactionStmtKind, name: &str) -> Result<&'static str> {
+        self.require_block("SAVEPOINT")?;
+        let state = self.context.state.borrow().clone();
+        let Open { transaction, savepoints, .. } = self.begin();
+        if kind == ast::TransactionStmtKind::TransStmtSavepoint {
+            super::check_room(savepoints.len(), "savepoints")?;
+            savepoints.push((name.into(), transaction.savepoint(), state));
+            return Ok("SAVEPOINT");
+        }
+        let place = savepoints.iter().rposition(|savepoint| savepoint.0 == name);
+        let place = place.ok_or_else(|| {
+            Error::new(code::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
+        })?;
+        if kind == ast::TransactionStmtKind::TransStmtRelease {
+            let read_only = savepoints[place].2.read_only;
+            savepoints.truncate(place);
+            self.context.state.borrow_mut().read_only = read_only;
+            self.portals.iter_mut().for_each(|portal| portal.savepoints = portal.savepoints.min(place));
+            return Ok("RELEASE");
+        }
+        savepoints.truncate(place + 1);
+        transaction.rollback_to(savepoints[place].1);
+        let state = savepoints[place].2.clone();
+        *self.context.state.borrow_mut() = state;
+        self.portals.retain(|portal| portal.committed || portal.savepoints <= place);
+        self.status = Status::InTransaction;
+        Ok("ROLLBACK")
+    }
+}

@@ -1,0 +1,90 @@
+//! Holds a session's statements to their limits, by way of the `governor` crate.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use executor::failure::Outcome;
+use executor::services::Services;
+use governor::{Governor, Limits, Pause, Stop};
+
+use super::Session;
+use crate::Canceller;
+
+/// A session's thread, as its governor sees it.
+struct Thread {
+    services: Rc<Services>,
+    canceller: Canceller,
+}
+
+impl governor::Host for Thread {
+    fn now_micros(&self) -> i64 {
+        self.services.host.now_micros()
+    }
+
+    fn pause(&self, duration: Duration) -> Pause {
+        let turn = duration.is_zero().then(|| self.services.host.yield_now()).flatten();
+        turn.unwrap_or_else(|| Box::pin(self.services.database.sleep(duration)))
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.canceller.0.is_raised()
+    }
+}
+
+pub(super) fn new_governor(services: &Rc<Services>, canceller: &Canceller) -> Rc<Governor> {
+    Rc::new(Governor::new(Thread { services: services.clone(), canceller: canceller.clone() }))
+}
+
+impl Session {
+    /// Execution is always governed. Run all of the session's calls under this, and parsing and planning are too.
+    pub fn governor(&self) -> Rc<Governor> {
+        self.governor.clone()
+    }
+
+    /// For each message that asks for work. A cancel that came before it is forgotten.
+    pub(super) fn begin_request(&self) {
+        self.canceller.0.lower();
+        self.begin_limits();
+    }
+
+    /// Starts the time and the memory of a statement afresh.
+    pub(super) fn begin_limits(&self) {
+        let settings = self.context.settings();
+        let timeout = settings.statement_timeout.into_iter().chain(settings.statement_time_limit).min();
+        self.governor.begin_statement(Limits {
+            deadline_micros: timeout
+                .map(|time| self.context.services.host.now_micros() + time.as_micros() as i64),
+            memory_bytes: settings.statement_memory_bytes,
+        });
+    }
+
+    /// A script of many short statements can be preempted and cancelled too.
+    pub(super) fn check_between_statements(&self) -> Outcome<()> {
+        executor::execute::pace(1);
+        if self.canceller.0.is_raised() { Err(types::stopped(Stop::Cancelled).into()) } else { Ok(()) }
+    }
+
+    /// Gives `work` up if the client cancels it or it passes a limit, whether it is then waiting or computing.
+    /// Never used for a commit.
+    pub(super) async fn interruptible<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let (mut work, deadline) = (pin!(work), self.governor.limits().deadline_micros);
+        let watched = pin!(poll_fn(|task| {
+            let stop = match governor::stoppable(|| work.as_mut().poll(task)) {
+                Err(stop) => stop,
+                Ok(Poll::Pending) if self.canceller.0.poll(task).is_ready() => Stop::Cancelled,
+                Ok(Poll::Pending)
+                    if deadline
+                        .is_some_and(|at| self.alarm.poll(at, &self.context.services, task).is_ready()) =>
+                {
+                    Stop::TimedOut
+                }
+                Ok(polled) => return polled,
+            };
+            Poll::Ready(Err(types::stopped(stop).into()))
+        }));
+        self.governor.run(watched).await
+    }
+}

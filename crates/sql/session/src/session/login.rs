@@ -1,0 +1,93 @@
+//! From a user's name to a session that has a role, a database and its settings.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, EVERYONE, FOUNDER, Privileges, denied};
+use executor::context::Context;
+use executor::settings::Settings;
+use types::{Error, Result, code};
+
+use super::Session;
+use crate::Verifier;
+
+impl Session {
+    /// Has the client prove who it is, by `challenge`. The founder's password is `initial` until it is changed.
+    pub async fn log_in(
+        &mut self,
+        initial: &Verifier,
+        challenge: impl AsyncFnOnce(&Verifier) -> Result<bool>,
+    ) -> Result<()> {
+        let catalog = self.fresh_catalog().await?;
+        let context = self.context_mut();
+        let role = catalog.role_named(&context.user).filter(|role| role.login);
+        let verifier = role.and_then(|role| match &role.verifier {
+            Some(text) => Verifier::parse(text),
+            None => (role.oid == FOUNDER).then(|| initial.clone()),
+        });
+        let is_proven = challenge(&verifier.unwrap_or_else(|| initial.decoy(&context.user))).await?;
+        context.login = role.filter(|_| is_proven).map_or(EVERYONE, |role| role.oid);
+        context.gave_password = true;
+        let message = || format!("password authentication failed for user \"{}\"", context.user);
+        is_proven.then_some(()).ok_or_else(|| Error::new(code::INVALID_PASSWORD, message()))
+    }
+
+    /// Goes into the database that the client named, if its role may. Until then, the session is in the
+    /// first. `startup` is what [`Session::new`] was given, and its settings take effect now.
+    pub async fn enter_database(&mut self, startup: &[(String, String)]) -> Result<()> {
+        let catalog = self.fresh_catalog().await?;
+        let context = self.context_mut();
+        if !context.gave_password {
+            context.login = catalog.role_named(&context.user).map_or(FOUNDER, |role| role.oid);
+        }
+        if !catalog.role(context.login).is_some_and(|role| role.login) {
+            let message = format!("role \"{}\" is not permitted to log in", context.user);
+            return Err(Error::new(code::INVALID_AUTHORIZATION_SPECIFICATION, message));
+        }
+        context.database = catalog.database_oid(&context.database_name)?;
+        if !catalog.privileges(context.login, context.database).contains(Privileges::CONNECT) {
+            let error = denied(format!("permission denied for database \"{}\"", context.database_name));
+            return Err(error.with_detail("User does not have CONNECT privilege."));
+        }
+        context.initial_settings = settings_at_login(context, &catalog, startup)?;
+        context.isolation.set(context.initial_settings.isolation);
+        self.reset_settings_and_identity();
+        Ok(())
+    }
+
+    fn context_mut(&mut self) -> &mut Context {
+        Rc::get_mut(&mut self.context).expect("only a portal shares the context")
+    }
+
+    /// The catalog of the present, whatever the session's transaction sees.
+    pub(super) async fn fresh_catalog(&self) -> Result<Rc<Catalog>> {
+        let (context, engine) = (&self.context, &self.context.services);
+        let catalog =
+            engine.aside(async |transaction| engine.catalog(transaction, context.database).await).await;
+        catalog.map_err(|failure| failure.into_error(context))
+    }
+}
+
+/// What the client asked for, on top of the defaults of its role and database.
+fn settings_at_login(
+    context: &Context,
+    catalog: &Catalog,
+    startup: &[(String, String)],
+) -> Result<Rc<Settings>> {
+    let user = (context.login, context.user.as_str());
+    let mut settings = Settings::new(&context.user)?;
+    context.assume(&mut settings, user, executor::settings::NO_ROLE, catalog)?;
+    for (name, value) in catalog.defaults(context.login, context.database) {
+        let applied = match name.as_str() {
+            "role" => context.assume(&mut settings, user, value, catalog),
+            _ => settings.impose(name, value),
+        };
+        // A default that has gone bad must not lock out the one who could mend it.
+        if let Err(error) = applied {
+            context.warn(error.code, &error.message);
+        }
+    }
+    settings.set_from_startup(startup)?;
+    let role = settings.role().to_owned();
+    context.assume(&mut settings, user, &role, catalog)?;
+    Ok(context.services.share_settings(settings))
+}

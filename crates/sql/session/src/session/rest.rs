@@ -1,0 +1,259 @@
+//! The rows of a portal or cursor that have not been fetched. A query makes them as they are asked for.
+//!
+//! Invariant: a paused query never sees a later write of its transaction, since it is run ahead to its
+//! end before one. The client cannot tell: an error waits for its row, and a side effect is refused.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use executor::context::Context;
+use executor::execute::{Execution, Reservation, pace};
+use executor::failure::{Failure, Outcome};
+use executor::settings::Settings;
+use futures_util::future::LocalBoxFuture;
+use parser::refuse;
+use planner::plan::Program;
+use transaction::Transaction;
+use types::{Error, Value, code};
+
+use super::sink::Sink;
+use super::{Portal, Session};
+use crate::OutputColumn;
+
+/// A snapshot lasts five minutes, so a query that is fetched for this long is run ahead.
+const LONGEST_RUN_MICROS: i64 = 180_000_000;
+
+#[derive(Default)]
+pub struct Rest {
+    rows: VecDeque<Vec<Value>>,
+    /// What comes after those.
+    sequel: Option<Box<Sequel>>,
+    /// Those under which rows were made ahead of time.
+    settings: Option<Rc<Settings>>,
+}
+
+enum Sequel {
+    /// The query puts a row in `row`, and is then pending until it is polled again.
+    Running {
+        query: LocalBoxFuture<'static, Outcome<()>>,
+        row: Rc<Cell<Option<Vec<Value>>>>,
+    },
+    Failed(Failure),
+}
+
+impl From<VecDeque<Vec<Value>>> for Rest {
+    fn from(rows: VecDeque<Vec<Value>>) -> Rest {
+        Rest { rows, ..Rest::default() }
+    }
+}
+
+impl Rest {
+    /// Of a program that neither writes nor locks rows.
+    pub fn of(
+        context: &Rc<Context>,
+        transaction: &Rc<Transaction>,
+        program: &Rc<Program>,
+        parameters: &[Value],
+    ) -> Rest {
+        let (context, transaction, program) = (context.clone(), transaction.clone(), program.clone());
+        let (parameters, row) = (parameters.to_vec(), Rc::new(Cell::new(None)));
+        let out = row.clone();
+        let query = Box::pin(async move {
+            let execution = Execution::new(&context, &transaction, &program, &parameters);
+            let mut cursor = execution.start();
+            while cursor.next().await? {
+                let mut row = Vec::new();
+                execution.output(&mut row).await?;
+                // Each row may be the last that is asked for.
+                execution.finish().await?;
+                out.set(Some(row));
+                let mut is_taken = false;
+                poll_fn(
+                    |_| if std::mem::replace(&mut is_taken, true) { Poll::Ready(()) } else { Poll::Pending },
+                )
+                .await;
+            }
+            execution.finish().await
+        });
+        Rest { sequel: Some(Box::new(Sequel::Running { query, row })), ..Rest::default() }
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.sequel.as_deref(), Some(Sequel::Running { .. }))
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.sequel = Some(Box::new(Sequel::Failed(failure)));
+    }
+
+    /// The next row of the sequel.
+    async fn make_row(&mut self) -> Outcome<Option<Vec<Value>>> {
+        let made = match self.sequel.as_deref_mut() {
+            None => return Ok(None),
+            Some(Sequel::Failed(failure)) => return Err(std::mem::replace(failure, broken())),
+            Some(Sequel::Running { query, row }) => {
+                poll_fn(|task| match governor::stoppable(|| query.as_mut().poll(task)) {
+                    // A query that has been stopped must never be polled again.
+                    Err(stop) => Poll::Ready(Err(types::stopped(stop).into())),
+                    Ok(Poll::Ready(ended)) => Poll::Ready(ended.map(|()| None)),
+                    Ok(Poll::Pending) => row.take().map_or(Poll::Pending, |row| Poll::Ready(Ok(Some(row)))),
+                })
+            }
+        };
+        let made = made.await;
+        if !matches!(made, Ok(Some(_))) {
+            self.sequel = None;
+        }
+        made
+    }
+
+    /// Makes all the rows, as far as the memory limit lets it.
+    async fn store(&mut self, context: &Context) -> Outcome<()> {
+        let total = Cell::new(0);
+        let mut memory = Reservation::new(&total, context);
+        while let Some(row) = self.make_row().await? {
+            memory.add_row(&row)?;
+            self.rows.push_back(row);
+        }
+        Ok(())
+    }
+
+    async fn run_ahead(&mut self, context: &Context) -> Outcome<()> {
+        if self.is_running() {
+            let _ahead = context.get_ahead_of_client();
+            self.settings = Some(context.settings().clone());
+            if let Err(failure) = self.store(context).await {
+                self.fail(failure);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_settings(&self, context: &Context) -> Outcome<()> {
+        let differ =
+            self.settings.as_ref().is_some_and(|then| !then.give_the_answers_of(&context.settings()));
+        Ok(refuse([(differ, "fetching from a cursor after both a write and a change of settings")])?)
+    }
+
+    /// Takes up to `most` rows and counts them. They are sent if there are `columns`.
+    async fn take(
+        &mut self,
+        most: u64,
+        count: &mut u64,
+        columns: Option<&[OutputColumn]>,
+        sink: &mut Sink<'_>,
+        context: &Context,
+    ) -> Outcome<()> {
+        self.check_settings(context)?;
+        let total = Cell::new(0);
+        let mut memory = Reservation::new(&total, context);
+        columns.iter().for_each(|columns| sink.begin(columns));
+        while *count < most {
+            let row = if self.rows.is_empty() { self.make_row().await? } else { self.rows.pop_front() };
+            let Some(row) = row else { break };
+            *count += 1;
+            pace(1);
+            let Some(columns) = columns else { continue };
+            sink.send(&row, columns, context)?;
+            if sink.kept.is_some() {
+                memory.add_row(&row)?;
+            } else if sink.client.is_full() {
+                sink.client.flush().await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn broken() -> Failure {
+    Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has failed, and cannot be run").into()
+}
+
+impl Session {
+    /// Starts a query whose first `most` rows are asked for, and leaves the rest in the sink.
+    pub(super) async fn start_portal(
+        &self,
+        transaction: &Rc<Transaction>,
+        program: &Rc<Program>,
+        parameters: &[Value],
+        most: u64,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<u64> {
+        let context = &self.context;
+        sink.kept = None;
+        self.as_statement(transaction, program, async |_| {
+            sink.retract();
+            let (mut rest, mut count) = (Rest::of(context, transaction, program, parameters), 0);
+            match rest.take(most, &mut count, program.columns.as_deref(), sink, context).await {
+                // What a row did cannot be done again.
+                Err(failure) if failure.is_rerun() && count > 0 => {
+                    return Err(failure.into_error(context).into());
+                }
+                taken => taken?,
+            }
+            sink.rest = Some(rest);
+            Ok(count)
+        })
+        .await
+    }
+
+    pub(super) async fn fetch_rest(
+        &self,
+        rest: &mut Rest,
+        most: u64,
+        columns: Option<&[OutputColumn]>,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<u64> {
+        let (context, mut count) = (&self.context, 0);
+        self.open.iter().for_each(|open| open.transaction.begin_statement());
+        let taken = self.interruptible(async {
+            if context.statement_time.get() - context.transaction_time.get() > LONGEST_RUN_MICROS {
+                rest.run_ahead(context).await?;
+            }
+            rest.take(most, &mut count, columns, sink, context).await
+        });
+        let taken = taken.await;
+        self.open.iter().for_each(|open| open.transaction.end_statement());
+        if taken.is_err() {
+            rest.rows.clear();
+            rest.fail(broken());
+        }
+        taken.map(|()| count)
+    }
+
+    /// To be called before anything that may write.
+    pub(super) async fn run_portals_ahead(&mut self) -> Outcome<()> {
+        self.for_each_rest(|_| true, Rest::run_ahead).await
+    }
+
+    /// As in PostgreSQL, the commit makes the rows of a cursor WITH HOLD, and fails if that does.
+    pub(super) async fn store_held_portals(&mut self) -> Outcome<()> {
+        let store = async |rest: &mut Rest, context: &Context| {
+            rest.check_settings(context)?;
+            rest.settings = None;
+            rest.store(context).await
+        };
+        self.for_each_rest(|portal| portal.held && !portal.committed, store).await
+    }
+
+    async fn for_each_rest(
+        &mut self,
+        is_chosen: impl Fn(&Portal) -> bool,
+        work: impl AsyncFn(&mut Rest, &Context) -> Outcome<()>,
+    ) -> Outcome<()> {
+        let mut portals = std::mem::take(&mut self.portals);
+        let done = self.interruptible(async {
+            let chosen = portals.iter_mut().filter(|portal| is_chosen(portal));
+            for (rest, _) in chosen.filter_map(|portal| portal.rest.as_mut()) {
+                work(rest, &self.context).await?;
+            }
+            Ok(())
+        });
+        let done = done.await;
+        self.portals = portals;
+        done
+    }
+}

@@ -1,0 +1,289 @@
+//! Runs one statement, and runs it or its transaction again when that is called for.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use executor::context::Context;
+use executor::execute::{Execution, Lookout};
+use executor::failure::{Failure, Outcome};
+use parser::{Syntax, ast};
+use planner::plan::Program;
+use transaction::Transaction;
+use types::{Error, Value, code};
+
+use super::rest::Rest;
+use super::sink::Sink;
+use super::statement::Statement;
+use super::{Call, Prepared, Session, Status};
+use crate::{Client, Completion, Formats};
+
+/// A longer pipeline is not run again: its conflict goes to the client.
+const LONGEST_HISTORY: usize = 4096;
+
+/// A statement of a pipeline, and what it gave.
+pub struct Step {
+    prepared: Rc<Prepared>,
+    parameters: Vec<Value>,
+    result: (Completion, Option<u64>),
+}
+
+/// Whether rolling back undoes all that the statement did.
+pub fn can_repeat(statement: &Statement) -> bool {
+    match &statement.syntax {
+        Syntax::CopyStmt(copy) => !copy.is_from,
+        Syntax::TransactionStmt(control) => !control.chain,
+        Syntax::PrepareStmt(_) | Syntax::DeallocateStmt(_) | Syntax::DiscardStmt(_) => false,
+        Syntax::DeclareCursorStmt(_) | Syntax::FetchStmt(_) | Syntax::ClosePortalStmt(_) => false,
+        _ => true,
+    }
+}
+
+impl Session {
+    /// Runs a statement, and commits if it is the last of an implicit transaction.
+    pub(super) async fn run(&mut self, call: Call<'_>, sink: &mut Sink<'_>) -> Outcome<Completion> {
+        self.check_not_failed(call.statement)?;
+        let open = self.begin();
+        let (is_first, has_paused) = (std::mem::take(&mut open.is_fresh), open.has_paused);
+        let is_alone = is_first && call.is_last && self.status == Status::Idle;
+        let context = &self.context;
+        context.statement_time.set(if is_first && !has_paused {
+            context.transaction_time.get()
+        } else {
+            context.services.host.now_micros()
+        });
+        let done = async {
+            let completion = match &call.statement.syntax {
+                Syntax::TransactionStmt(control) => {
+                    Completion { tag: self.control(control).await?, rows: None }
+                }
+                Syntax::SelectStmt(_)
+                | Syntax::InsertStmt(_)
+                | Syntax::UpdateStmt(_)
+                | Syntax::DeleteStmt(_) => self.query(call, is_alone, sink).await?,
+                _ => Box::pin(self.utility(call, is_alone, sink)).await?,
+            };
+            if call.is_last && self.status == Status::Idle {
+                self.commit().await?;
+            }
+            Ok(completion)
+        };
+        let done = done.await;
+        match done {
+            Ok(_) => sink.send_notices(&self.context),
+            Err(_) => drop(sink.retract()),
+        }
+        done
+    }
+
+    pub(super) async fn plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
+        let transaction = self.load_catalog().await?;
+        Ok((transaction, self.program(call)?))
+    }
+
+    /// The plan under the catalog that has been loaded.
+    pub(super) fn program(&self, call: Call<'_>) -> Outcome<Rc<Program>> {
+        let program = match call.prepared {
+            Some(prepared) => prepared.plan(call.statement, &self.context)?,
+            None => call.statement.plan(&[], &self.context)?,
+        };
+        if program.parameters.len() > call.parameters.len() {
+            let message = format!("there is no parameter ${}", program.parameters.len());
+            return Err(Error::new(code::UNDEFINED_PARAMETER, message).into());
+        }
+        Ok(program)
+    }
+
+    pub(super) async fn query(
+        &mut self,
+        call: Call<'_>,
+        is_alone: bool,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
+        let (transaction, program) = self.plan(call).await?;
+        if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
+            prepared.check_columns(program.columns.as_ref())?;
+        }
+        if is_alone && !program.writes {
+            transaction.stop_tracking();
+        }
+        if let Some(open) = self.open.as_mut().filter(|_| !is_alone) {
+            open.foresight.before(call.statement, call.parameters, &transaction);
+        }
+        if program.writes && !self.portals.is_empty() {
+            Box::pin(self.run_portals_ahead()).await?;
+        }
+        let rows = Some(match sink.wanted {
+            Some(most) if !program.writes => {
+                Box::pin(self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
+            }
+            _ => {
+                let open = self.open.as_ref().filter(|_| !is_alone);
+                let lookout = |row: &[Value]| {
+                    open.inspect(|open| open.foresight.found(call.statement, row, &transaction));
+                };
+                self.as_statement(&transaction, &program, async |program| {
+                    sink.retract();
+                    stream(&self.context, &transaction, program, call.parameters, &lookout, sink).await
+                })
+                .await?
+            }
+        });
+        self.open.iter_mut().for_each(|open| open.foresight.after(call.statement, &transaction));
+        Ok(Completion { tag: program.tag, rows })
+    }
+
+    /// Calls `run` with the program, again whenever the snapshot moves on or deltas will not do.
+    pub(super) async fn as_statement<T>(
+        &self,
+        transaction: &Transaction,
+        mut program: &Program,
+        mut run: impl AsyncFnMut(&Program) -> Outcome<T>,
+    ) -> Outcome<T> {
+        if program.writes {
+            self.context.check_writable(program.tag.trim_end_matches(" 0"))?;
+            transaction.expect_writes();
+        }
+        transaction.begin_statement();
+        let done = self.interruptible(async {
+            loop {
+                match (run(program).await, &program.without_deltas) {
+                    (Err(Failure::CounterMatters), Some(plain)) => program = plain,
+                    (Err(failure), _) if failure.is_rerun() => {}
+                    (done, _) => return done,
+                }
+            }
+        });
+        let done = done.await;
+        transaction.end_statement();
+        done
+    }
+
+    /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has
+    /// been tried enough, and then it stays failed.
+    pub(super) async fn make_way(&mut self, attempt: &mut u32) -> bool {
+        self.fail();
+        let engine = &self.context.services;
+        !self.context.locks.have_changed.get()
+            && Box::pin(self.interruptible(async { Ok(engine.back_off(attempt).await) }))
+                .await
+                .unwrap_or(false)
+    }
+
+    /// Runs a statement of the extended protocol, whose earlier results cannot be taken back.
+    pub(super) async fn run_in_pipeline(
+        &mut self,
+        call: Call<'_>,
+        prepared: &Rc<Prepared>,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
+        let history = if self.is_between_transactions() { Some(Vec::new()) } else { self.history.take() };
+        let history = history.filter(|history| history.len() < LONGEST_HISTORY && can_repeat(call.statement));
+        sink.digest = (history.is_some() && !call.is_last).then_some(0);
+        let mut attempt = 0;
+        let completion = loop {
+            match (self.run(call, sink).await, &history) {
+                (Err(failure), Some(history)) if failure.is_conflict() && sink.retract() => {
+                    Box::pin(self.replay(failure, history, &mut attempt, sink.client)).await?;
+                }
+                (done, _) => break done?,
+            }
+        };
+        let is_rolled_back = matches!(&call.statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
+        let is_paused = sink.rest.as_ref().is_some_and(Rest::is_running);
+        self.history =
+            history.filter(|_| !call.is_last && self.open.is_some() && !is_rolled_back && !is_paused);
+        if let Some(history) = &mut self.history {
+            history.push(Step {
+                prepared: prepared.clone(),
+                parameters: call.parameters.to_vec(),
+                result: (completion, sink.digest),
+            });
+        }
+        Ok(completion)
+    }
+
+    pub(super) async fn commit_pipeline(&mut self, client: &mut dyn Client) -> Outcome<()> {
+        let (history, mut attempt) = (self.history.take(), 0);
+        loop {
+            match (self.commit().await, &history) {
+                (Err(failure), Some(history)) if failure.is_conflict() => {
+                    self.replay(failure, history, &mut attempt, client).await?
+                }
+                (done, _) => return done,
+            }
+        }
+    }
+
+    /// Brings a new transaction to where the one that met `conflict` was. Fails with the conflict if
+    /// any result is different.
+    async fn replay(
+        &mut self,
+        conflict: Failure,
+        history: &[Step],
+        attempt: &mut u32,
+        client: &mut dyn Client,
+    ) -> Outcome<()> {
+        let (time, formats) = (self.context.transaction_time.get(), Formats::default());
+        let portals = std::mem::take(&mut self.portals);
+        'attempts: while self.make_way(attempt).await {
+            self.rollback();
+            self.begin();
+            self.context.transaction_time.set(time);
+            for Step { prepared, parameters, result } in history {
+                let statement = prepared.statement.as_ref().expect("an empty query is never run");
+                let mut sink = Sink::new(client, &formats, false);
+                (sink.kept, sink.digest) = (Some(VecDeque::new()), Some(0));
+                match self
+                    .run(Call { statement, prepared: Some(prepared), parameters, is_last: false }, &mut sink)
+                    .await
+                {
+                    Ok(completion) if (completion, sink.digest) == *result => {}
+                    Err(failure) if failure.is_conflict() => continue 'attempts,
+                    _ => break 'attempts,
+                }
+            }
+            self.portals = portals;
+            return Ok(());
+        }
+        Err(conflict)
+    }
+}
+
+/// Sends a program's rows and makes its writes. Returns how many rows there were.
+async fn stream(
+    context: &Context,
+    transaction: &Transaction,
+    program: &Program,
+    parameters: &[Value],
+    lookout: Lookout<'_>,
+    sink: &mut Sink<'_>,
+) -> Outcome<u64> {
+    let mut execution = Execution::new(context, transaction, program, parameters);
+    execution.lookout = Some(lookout);
+    let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
+    // The rows of a write stay unsent, since it may yet fail or be run again.
+    let (holds_rows, mut memory) = (program.writes || sink.kept.is_some(), execution.reservation());
+    program.columns.iter().for_each(|columns| sink.begin(columns));
+    // PostgreSQL would pause a query that only locks. Here it may have to start again, so it cannot.
+    let (wanted, mut ahead) = (sink.wanted.filter(|_| !program.ctes.iter().any(|cte| cte.writes)), None);
+    loop {
+        if wanted == Some(count) {
+            ahead = Some(context.get_ahead_of_client());
+        }
+        if !cursor.next().await? {
+            break;
+        }
+        count += 1;
+        let Some(columns) = &program.columns else { continue };
+        execution.output(&mut row).await?;
+        sink.send(&row, columns, context)?;
+        if holds_rows {
+            memory.add_row(&row)?;
+        } else if sink.client.is_full() {
+            sink.client.flush().await?;
+        }
+    }
+    drop(ahead);
+    execution.finish().await?;
+    Ok(count)
+}

@@ -1,0 +1,107 @@
+//! When a transaction takes its snapshot.
+//!
+//! Invariant: a transaction's snapshot is requested after the message that runs its first statement has
+//! arrived. That statement therefore sees every commit that was acknowledged before the client sent it.
+//!
+//! Parse, Describe, Bind and the like read no rows, but need a current catalog, and so a snapshot too.
+//! Theirs is *provisional*: it becomes the transaction's if a statement that had already arrived runs
+//! next, and it is dropped as soon as the session waits for its client. PostgreSQL at REPEATABLE READ
+//! keeps it, which makes a driver's prepare-then-fetch stale.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use executor::catalog_store;
+use executor::failure::Outcome;
+use transaction::{Isolation, Transaction};
+
+use super::Session;
+
+/// A statement that is run this soon after it was prepared is, to the driver's user, the same read.
+const AT_ONCE: Duration = Duration::from_millis(250);
+
+impl Session {
+    /// Must be called whenever the client's next message has yet to arrive, before waiting for it.
+    pub fn pause(&mut self) {
+        let is_unused = self.is_between_transactions() && self.portals.iter().all(|portal| portal.committed);
+        let Some(open) = &mut self.open else { return };
+        open.has_paused = true;
+        if is_unused {
+            self.rollback();
+        } else if !self.context.has_snapshot.get() && open.transaction.has_snapshot() {
+            open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
+        }
+    }
+
+    /// Fixes the transaction's snapshot, if it has none, and loads the catalog that goes with it.
+    pub(super) async fn load_catalog(&mut self) -> Outcome<Rc<Transaction>> {
+        let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
+        let transaction = open.transaction.clone();
+        if !context.has_snapshot.get() {
+            if context.isolation.get() == "serializable" {
+                transaction.set_isolation(Isolation::Serializable);
+            }
+            if context.state.borrow().read_only && open.savepoints.is_empty() {
+                transaction.stop_tracking();
+            }
+            self.read_catalog().await?;
+            self.context.rights.start_at(transaction.schema_version().await?);
+            self.context.has_snapshot.set(true);
+            self.preparation = None;
+        } else if transaction.advance_schema() {
+            Box::pin(self.follow_schema(&transaction)).await?;
+        }
+        if let Some(open) = self.open.as_ref().filter(|_| self.context.has_stale_rights()) {
+            Box::pin(self.context.review_rights(open.before.catalog.clone())).await?;
+        }
+        Ok(transaction)
+    }
+
+    /// Loads the catalog for work that reads no rows: the transaction's, or else that of a provisional snapshot.
+    pub(super) async fn preview_catalog(&mut self) -> Outcome<Rc<Transaction>> {
+        let transaction = self.begin().transaction.clone();
+        if !self.context.has_snapshot.get() {
+            let (is_first, began) = (!transaction.has_snapshot(), self.context.services.database.now());
+            self.read_catalog().await?;
+            if is_first {
+                self.preparation = Some(began..self.context.services.database.now());
+            }
+        } else if transaction.advance_schema() {
+            Box::pin(self.follow_schema(&transaction)).await?;
+        }
+        Ok(transaction)
+    }
+
+    /// Replaces the catalog, once a refresh has moved the snapshot past a change of schema.
+    async fn follow_schema(&mut self, transaction: &Transaction) -> Outcome<()> {
+        let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
+        let (mut catalog, version) = (None, transaction.schema_version().await?);
+        if context.catalog().is_private {
+            let mut own = catalog_store::load(transaction, context.database).await?;
+            own.is_private = true;
+            catalog = Some(Rc::new(own));
+        }
+        let committed = context.services.catalog(&transaction.without_own_writes(), context.database).await?;
+        context.state.borrow_mut().catalog = catalog.unwrap_or_else(|| committed.clone());
+        // Rights are from now on compared with these.
+        open.before.catalog = committed;
+        context.rights.start_at(version);
+        Ok(())
+    }
+
+    async fn read_catalog(&mut self) -> Outcome<()> {
+        let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
+        if !open.transaction.has_snapshot()
+            && let Some(wait) = self.preparation.take()
+            && context.services.database.now() - wait.end < AT_ONCE
+        {
+            open.transaction.count_wait(wait.end - wait.start);
+        }
+        let catalog = context.services.catalog(&open.transaction, context.database).await?;
+        let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
+        saved
+            .chain([&mut open.before, &mut *context.state.borrow_mut()])
+            .for_each(|state| state.catalog = catalog.clone());
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! A parsed statement, with the plans that have been made for it.
+
+use std::any::Any;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::{Rc, Weak};
+
+use catalog::Catalog;
+use executor::context::Context;
+use executor::failure::stoppable;
+use parser::Syntax;
+use planner::bind;
+use planner::plan::Program;
+use types::{Result, Type};
+
+use super::Prepared;
+use super::foresight::Habits;
+
+const PLANS_PER_STATEMENT: usize = 4;
+
+pub(crate) type Script = Rc<[Rc<Statement>]>;
+
+pub(crate) struct Statement {
+    pub syntax: Syntax,
+    pub habits: Rc<Habits>,
+    /// How a session last prepared it, which the next will share if it can.
+    pub prepared: Cell<Weak<Prepared>>,
+    /// For the caller's use. See [`crate::Session::note`].
+    pub note: OnceCell<Rc<dyn Any>>,
+    plans: RefCell<Vec<CachedPlan>>,
+}
+
+struct CachedPlan {
+    catalog: Weak<Catalog>,
+    settings: Rc<str>,
+    /// A plan is also a permission, and a role may be dropped and its name reused.
+    role: u32,
+    declared: Vec<Type>,
+    program: Rc<Program>,
+}
+
+impl Statement {
+    pub fn new(syntax: Syntax) -> Rc<Statement> {
+        let (habits, prepared, note, plans) = Default::default();
+        Rc::new(Statement { syntax, habits, prepared, note, plans })
+    }
+
+    /// The query or write that this statement is, or is about.
+    pub fn query(&self) -> Option<&Syntax> {
+        match &self.syntax {
+            Syntax::SelectStmt(_) | Syntax::InsertStmt(_) | Syntax::UpdateStmt(_) | Syntax::DeleteStmt(_) => {
+                Some(&self.syntax)
+            }
+            Syntax::ExplainStmt(explain) => explain.query.as_ref()?.node.as_ref(),
+            Syntax::DeclareCursorStmt(declare) => declare.query.as_ref()?.node.as_ref(),
+            Syntax::CreateTableAsStmt(create) => create.query.as_ref()?.node.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Whether it is maintenance, which nobody expects to be answered at once.
+    pub fn can_wait(&self) -> bool {
+        matches!(
+            self.syntax,
+            Syntax::CreateStmt(_)
+                | Syntax::AlterTableStmt(_)
+                | Syntax::IndexStmt(_)
+                | Syntax::DropStmt(_)
+                | Syntax::TruncateStmt(_)
+                | Syntax::VacuumStmt(_)
+        )
+    }
+
+    fn cached_plan(
+        &self,
+        parameters: &[Type],
+        catalog: &Rc<Catalog>,
+        context: &Context,
+    ) -> Option<Rc<Program>> {
+        let settings = &context.settings().for_plans;
+        let fits = |plan: &&CachedPlan| {
+            plan.catalog.as_ptr() == Rc::as_ptr(catalog)
+                && (plan.program.parameters == parameters || plan.declared == parameters)
+                && plan.settings == *settings
+                && plan.role == context.role()
+                && !context.rights.are_reduced()
+        };
+        self.plans.borrow().iter().rfind(fits).map(|plan| plan.program.clone())
+    }
+
+    /// Whether it has been planned under the newest schema that this thread has heard of.
+    pub fn has_current_plan(&self, parameters: &[Type], context: &Context) -> bool {
+        let engine = &context.services;
+        let catalog = engine
+            .database
+            .newest_schema_version()
+            .and_then(|version| engine.cached_catalog(version, context.database));
+        catalog.is_some_and(|catalog| self.cached_plan(parameters, &catalog, context).is_some())
+    }
+
+    /// The plan of [`Self::query`] under the session's catalog and settings.
+    pub fn plan(&self, parameters: &[Type], context: &Context) -> Result<Rc<Program>> {
+        let catalog = context.catalog();
+        if let Some(program) = self.cached_plan(parameters, &catalog, context) {
+            return Ok(program);
+        }
+        let (query, memory_before) = (self.query().unwrap_or(&self.syntax), governor::memory_left());
+        let program = Rc::new(stoppable(|| bind::compile(query, parameters, context))?);
+        let plan_bytes = memory_before.saturating_sub(governor::memory_left());
+        context.services.planned_bytes.update(|bytes| bytes + plan_bytes);
+        if context.rights.are_reduced() {
+            return Ok(program);
+        }
+        let mut plans = self.plans.borrow_mut();
+        if plans.len() == PLANS_PER_STATEMENT {
+            plans.remove(0);
+        }
+        plans.push(CachedPlan {
+            catalog: Rc::downgrade(&catalog),
+            settings: context.settings().for_plans.clone(),
+            role: context.role(),
+            declared: parameters.to_vec(),
+            program: program.clone(),
+        });
+        Ok(program)
+    }
+}

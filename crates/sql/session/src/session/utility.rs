@@ -1,0 +1,382 @@
+//! The statements that are neither queries nor transaction control.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use executor::context::Context;
+use executor::execute::{self, Execution};
+use executor::failure::Outcome;
+use executor::{copy, ddl, explain, settings};
+use parser::{Syntax, ast, literal_text, malformed, refuse, required, syntax_error, unpack};
+use planner::bind::Binder;
+use transaction::Transaction;
+use types::{Error, NO_MODIFIER, Result, Type, code};
+
+use super::rest::Rest;
+use super::sink::Sink;
+use super::statement::Statement;
+use super::{Call, Portal, Prepared, Session, Status};
+use crate::{Completion, Formats, OutputColumn};
+
+/// Bits of `DeclareCursorStmt::options`.
+const BINARY: i32 = 0x1;
+const SCROLL: i32 = 0x2;
+const HOLD: i32 = 0x20;
+
+fn text_columns(names: &[&str]) -> Rc<[OutputColumn]> {
+    let column = |&name: &&str| OutputColumn {
+        name: name.into(),
+        ty: Type::TEXT,
+        modifier: NO_MODIFIER,
+        table: 0,
+        attribute: 0,
+    };
+    names.iter().map(column).collect()
+}
+
+impl Session {
+    /// What a statement returns, given what the query in it does.
+    pub(super) fn result_columns(
+        &self,
+        statement: &Statement,
+        of_query: Option<Rc<[OutputColumn]>>,
+    ) -> Option<Rc<[OutputColumn]>> {
+        match &statement.syntax {
+            Syntax::ExplainStmt(_) => Some(text_columns(&["QUERY PLAN"])),
+            Syntax::VariableShowStmt(show) if show.name == "all" => Some(text_columns(&["name", "setting"])),
+            Syntax::VariableShowStmt(show) => Some(text_columns(&[settings::proper_name(&show.name)])),
+            Syntax::ExecuteStmt(execute) => self.find_prepared(&execute.name).ok()?.columns.clone(),
+            Syntax::FetchStmt(fetch) if !fetch.ismove => {
+                self.portals[self.find_portal(&fetch.portalname).ok()?].prepared.columns.clone()
+            }
+            Syntax::DeclareCursorStmt(_) | Syntax::CreateTableAsStmt(_) => None,
+            _ => of_query,
+        }
+    }
+
+    pub(super) async fn utility(
+        &mut self,
+        call: Call<'_>,
+        is_alone: bool,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
+        let columns = self.result_columns(call.statement, None);
+        if let Some(prepared) = call.prepared.filter(|_| columns.is_some()) {
+            prepared.check_columns(columns.as_ref())?;
+        }
+        let columns = columns.unwrap_or_default();
+        let tag = match &call.statement.syntax {
+            Syntax::VariableSetStmt(set) => self.set(set).await?,
+            Syntax::VariableShowStmt(show) => {
+                let rows = match show.name.as_str() {
+                    "all" => self
+                        .context
+                        .settings()
+                        .all()
+                        .map(|(name, value)| vec![name.into(), value.into()])
+                        .collect(),
+                    name => vec![vec![self.context.show(name)?.into()]],
+                };
+                sink.send_all(rows, &columns, &self.context).await?;
+                "SHOW"
+            }
+            Syntax::ExplainStmt(statement) => {
+                let lines = self.explain(call, statement).await?;
+                sink.send_all(lines.into_iter().map(|line| vec![line.into()]), &columns, &self.context)
+                    .await?;
+                "EXPLAIN"
+            }
+            Syntax::PrepareStmt(prepare) => self.prepare_statement(prepare).await?,
+            Syntax::ExecuteStmt(execute) => return self.execute_statement(execute, is_alone, sink).await,
+            Syntax::DeallocateStmt(deallocate) if deallocate.isall => {
+                self.prepared.clear();
+                "DEALLOCATE ALL"
+            }
+            Syntax::DeallocateStmt(deallocate) => {
+                self.find_prepared(&deallocate.name)?;
+                self.close_statement(&deallocate.name);
+                "DEALLOCATE"
+            }
+            // Pools say this when they reset a connection, and nobody can be listening.
+            Syntax::UnlistenStmt(_) => "UNLISTEN",
+            Syntax::DiscardStmt(discard) => self.discard(discard.target())?,
+            Syntax::DeclareCursorStmt(declare) => self.declare(call, declare, sink).await?,
+            Syntax::FetchStmt(fetch) => return self.fetch(fetch, &columns, sink).await,
+            Syntax::ClosePortalStmt(close) if close.portalname.is_empty() => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            Syntax::ClosePortalStmt(close) => {
+                self.portals.swap_remove(self.find_portal(&close.portalname)?);
+                "CLOSE CURSOR"
+            }
+            Syntax::ConstraintsSetStmt(set) => self.set_constraints(set).await?,
+            Syntax::CopyStmt(statement) => {
+                self.run_portals_ahead().await?;
+                let transaction = self.load_catalog().await?;
+                let rows = self
+                    .interruptible(copy::run(&self.context, &transaction, statement, sink.client))
+                    .await?;
+                return Ok(Completion { tag: "COPY", rows: Some(rows) });
+            }
+            Syntax::CreateTableAsStmt(create) => {
+                self.run_portals_ahead().await?;
+                let created = self.edit_catalog(async |session, transaction| {
+                    let (context, program) = (&session.context, session.program(call)?);
+                    ddl::create_table_as(context, transaction, create, &program, call.parameters).await
+                });
+                return created.await;
+            }
+            other => self.change_schema(other, is_alone).await?,
+        };
+        Ok(Completion { tag, rows: None })
+    }
+
+    async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
+        self.run_portals_ahead().await?;
+        let change = async |session: &Session, transaction: &Transaction| {
+            ddl::run(&session.context, transaction, statement, is_alone).await
+        };
+        let (tag, unfinished) = if matches!(statement, Syntax::VacuumStmt(_) | Syntax::LockStmt(_)) {
+            let transaction = self.preview_catalog().await?;
+            change(self, &transaction).await?
+        } else {
+            self.edit_catalog(change).await?
+        };
+        if let Some(task) = unfinished {
+            self.commit().await?;
+            let done = self.interruptible(task.run_online(&self.context)).await;
+            task.conclude(&self.context, done).await?;
+        }
+        Ok(tag)
+    }
+
+    async fn explain(&mut self, call: Call<'_>, statement: &ast::ExplainStmt) -> Outcome<Vec<String>> {
+        if !explain::analyzes(statement)? {
+            self.preview_catalog().await?;
+            return Ok(explain::lines(&*self.program(call)?, None));
+        }
+        let (transaction, program) = self.plan(call).await?;
+        self.run_portals_ahead().await?;
+        let context = &self.context;
+        self.as_statement(&transaction, &program, async |program| {
+            explain::analyze(context, &transaction, program, call.parameters).await
+        })
+        .await
+    }
+
+    async fn set(&mut self, set: &ast::VariableSetStmt) -> Outcome<&'static str> {
+        use ast::VariableSetKind::*;
+        match (set.kind(), set.name.as_str()) {
+            (VarSetValue | VarSetDefault | VarReset, name) if Context::is_identity(name) => {
+                let value = (set.kind() == VarSetValue).then(|| settings::written_value(set)).transpose()?;
+                // It takes no snapshot, so that SET TRANSACTION may follow.
+                let catalog = if self.context.has_snapshot.get() {
+                    self.load_catalog().await?;
+                    self.context.catalog()
+                } else {
+                    self.fresh_catalog().await?
+                };
+                self.context.set_identity(name, value.as_deref(), set.is_local, &catalog)?;
+            }
+            (VarSetValue, name) => {
+                self.context.set(name, Some(&settings::written_value(set)?), set.is_local)?
+            }
+            (VarSetDefault | VarReset, name) => self.context.set(name, None, set.is_local)?,
+            (VarResetAll, _) => self.reset_settings()?,
+            (VarSetMulti, "TRANSACTION") => self.set_characteristics("", &set.args)?,
+            (VarSetMulti, "SESSION CHARACTERISTICS") => self.set_characteristics("default_", &set.args)?,
+            (VarSetMulti, "TRANSACTION SNAPSHOT") => {
+                if self.context.has_snapshot.get() {
+                    let message = "SET TRANSACTION SNAPSHOT must be called before any query";
+                    return Err(Error::new(code::ACTIVE_SQL_TRANSACTION, message).into());
+                }
+                let snapshot =
+                    execute::parse_snapshot(&literal_text(set.args.first().ok_or_else(malformed)?)?)?;
+                self.begin().transaction.clone().import_snapshot(snapshot).await?;
+                self.load_catalog().await?;
+            }
+            _ => return Err(Error::unsupported("SET FROM CURRENT").into()),
+        }
+        Ok(if matches!(set.kind(), VarReset | VarResetAll) { "RESET" } else { "SET" })
+    }
+
+    /// RESET ALL leaves the session who it is.
+    fn reset_settings(&self) -> Result<()> {
+        let state = &mut *self.context.state.borrow_mut();
+        for settings in [&mut state.settings, &mut state.lasting_settings] {
+            let old = std::mem::replace(settings, self.context.initial_settings.clone());
+            if old.identity != settings.identity || old.role() != settings.role() {
+                let is_superuser = old.get("is_superuser")? == "on";
+                Rc::make_mut(settings).assume(old.identity, old.session_user(), old.role(), is_superuser)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn reset_settings_and_identity(&self) {
+        let (mut state, initial) = (self.context.state.borrow_mut(), &self.context.initial_settings);
+        (state.settings, state.lasting_settings) = (initial.clone(), initial.clone());
+    }
+
+    fn discard(&mut self, target: ast::DiscardMode) -> Result<&'static str> {
+        Ok(match target {
+            ast::DiscardMode::DiscardAll if self.status != Status::Idle => {
+                return Err(Error::new(
+                    code::ACTIVE_SQL_TRANSACTION,
+                    "DISCARD ALL cannot run inside a transaction block",
+                ));
+            }
+            ast::DiscardMode::DiscardAll => {
+                self.reset_settings_and_identity();
+                self.prepared.clear();
+                self.portals.clear();
+                self.context.sequence_values.take();
+                self.context.locks.unlock_all();
+                "DISCARD ALL"
+            }
+            ast::DiscardMode::DiscardSequences => {
+                self.context.sequence_values.take();
+                "DISCARD SEQUENCES"
+            }
+            ast::DiscardMode::DiscardPlans => "DISCARD PLANS",
+            _ => "DISCARD TEMP",
+        })
+    }
+
+    async fn prepare_statement(&mut self, prepare: &ast::PrepareStmt) -> Outcome<&'static str> {
+        self.preview_catalog().await?;
+        let catalog = self.context.catalog();
+        let type_of = |name: &ast::Node| {
+            Ok(Binder::new(&*self.context, &catalog).type_name(unpack!(name, TypeName)?)?.0)
+        };
+        let types = prepare.argtypes.iter().map(type_of).collect::<Result<_>>()?;
+        let statement = Statement::new(required(&required(&prepare.query)?.node)?.clone());
+        self.define(&prepare.name, Some(statement), types, false).await?;
+        Ok("PREPARE")
+    }
+
+    async fn execute_statement(
+        &mut self,
+        execute: &ast::ExecuteStmt,
+        is_alone: bool,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
+        let prepared = self.planned(&execute.name).await?;
+        if execute.params.len() != prepared.parameters.len() {
+            return Err(syntax_error(format!(
+                "wrong number of parameters for prepared statement \"{}\"",
+                execute.name
+            ))
+            .into());
+        }
+        let statement =
+            prepared.statement.as_deref().filter(|statement| statement.query() == Some(&statement.syntax));
+        let statement = statement.ok_or_else(|| Error::unsupported("EXECUTE of this statement"))?;
+        let transaction = self.load_catalog().await?;
+        let arguments = Binder::new(&*self.context, &self.context.catalog())
+            .arguments(&execute.params, &prepared.parameters)?;
+        refuse([(arguments.writes, "locking rows in the arguments of EXECUTE")])?;
+        let parameters =
+            Execution::new(&self.context, &transaction, &arguments, &[]).collect().await?.remove(0);
+        self.query(
+            Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last: false },
+            is_alone,
+            sink,
+        )
+        .await
+    }
+
+    async fn declare(
+        &mut self,
+        call: Call<'_>,
+        declare: &ast::DeclareCursorStmt,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<&'static str> {
+        refuse([(declare.options & (BINARY | SCROLL) != 0, "a BINARY or SCROLL cursor")])?;
+        let held = declare.options & HOLD != 0;
+        if !held && call.is_last {
+            self.require_block("DECLARE CURSOR")?;
+        }
+        let (formats, program) = (Formats::default(), self.plan(call).await?.1);
+        refuse([
+            (program.ctes.iter().any(|cte| cte.writes), "a cursor that writes"),
+            (held && program.writes, "a cursor WITH HOLD that locks rows"),
+        ])?;
+        let (mut rows, columns) = (Sink::new(sink.client, &formats, false), program.columns.clone());
+        (rows.kept, rows.wanted) = (Some(VecDeque::new()), Some(0));
+        let completion = self.query(call, false, &mut rows).await?;
+        let prepared = Rc::new(Prepared {
+            is_deferred: false,
+            statement: Some(Statement::new(call.statement.syntax.clone())),
+            parameters: Vec::new(),
+            columns,
+            settings: self.context.settings().clone(),
+        });
+        let rest = rows.rest.or(rows.kept.map(Rest::from)).map(|rest| (rest, completion));
+        self.add_portal(Portal {
+            name: declare.portalname.as_str().into(),
+            prepared,
+            parameters: Vec::new(),
+            formats,
+            rest,
+            held,
+            committed: false,
+            savepoints: self.savepoints(),
+        })?;
+        Ok("DECLARE CURSOR")
+    }
+
+    async fn fetch(
+        &mut self,
+        fetch: &ast::FetchStmt,
+        columns: &[OutputColumn],
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
+        refuse([(
+            fetch.direction() != ast::FetchDirection::FetchForward || fetch.how_many <= 0,
+            "fetching other than forward",
+        )])?;
+        let place = self.find_portal(&fetch.portalname)?;
+        let taken = self.portals[place].rest.take();
+        let (mut rest, completion) =
+            taken.ok_or_else(|| Error::unsupported("FETCH from a portal that has not run"))?;
+        let count =
+            self.fetch_rest(&mut rest, fetch.how_many as u64, (!fetch.ismove).then_some(columns), sink).await;
+        self.portals[place].rest = Some((rest, completion));
+        Ok(Completion { tag: if fetch.ismove { "MOVE" } else { "FETCH" }, rows: Some(count?) })
+    }
+
+    async fn set_constraints(&mut self, set: &ast::ConstraintsSetStmt) -> Outcome<&'static str> {
+        let transaction = self.preview_catalog().await?;
+        let (catalog, mut modes) = (self.context.catalog(), Vec::new());
+        for name in &set.constraints {
+            let name = &unpack!(name, RangeVar)?.relname;
+            if !catalog.tables().any(|table| table.constraint_names().any(|known| known == name)) {
+                return Err(Error::new(
+                    code::UNDEFINED_OBJECT,
+                    format!("constraint \"{name}\" does not exist"),
+                )
+                .into());
+            }
+            let keys = catalog
+                .tables()
+                .flat_map(|table| &table.foreign_keys)
+                .filter(|key| key.name == *name && key.deferrable);
+            let known = modes.len();
+            modes.extend(keys.map(|key| (Some(key.oid), set.deferred)));
+            if set.deferred && modes.len() == known {
+                return Err(Error::new(
+                    code::WRONG_OBJECT_TYPE,
+                    format!("constraint \"{name}\" is not deferrable"),
+                )
+                .into());
+            }
+        }
+        modes.extend(set.constraints.is_empty().then_some((None, set.deferred)));
+        self.context.state.borrow_mut().constraint_modes.extend(modes);
+        let still_deferred = |key: &_| self.context.is_deferred(key);
+        self.interruptible(execute::check_deferred(&self.context, &transaction, still_deferred)).await?;
+        Ok("SET CONSTRAINTS")
+    }
+}

@@ -1,0 +1,42 @@
+//! PostgreSQL's values, types, casts, operators and functions.
+//!
+//! Invariant: every answer is PostgreSQL's answer under the C collation, or an error. Nothing here
+//! does I/O: the time, the zone, randomness and the catalog come from an [`Environment`].
+//!
+//! A [`Value`] is only a representation, and the [`Type`] that the binder worked out says what it
+//! means. That keeps comparing, hashing, keys and storage free of types.
+//!
+//! This is the lowest layer of SQL. It must never know a table, a statement or a transaction.
+
+mod array;
+mod binary;
+pub mod calendar;
+mod cast;
+mod cell;
+mod environment;
+mod error;
+mod function;
+mod functions;
+mod interval;
+mod json;
+pub mod key;
+mod large;
+mod network;
+mod numeric;
+mod text;
+mod types;
+mod value;
+
+pub use array::{slice, subscript};
+pub use binary::{parse_binary, write_binary, write_framed};
+pub use cast::{Cast, Coercion, common_type};
+pub use environment::{Enumeration, Environment, Fixed, TimeZone};
+pub use error::{Details, Error, Result, code};
+pub use function::{Accumulator, Function, Kind, Rows, Volatility};
+pub use interval::Interval;
+pub use json::Json;
+pub use large::stopped;
+pub use numeric::Numeric;
+pub use text::{parse_text, quote_identifier, quote_literal, to_text, utf8, write_text};
+pub use types::{Category, NO_MODIFIER, Type};
+pub use value::{Field, Text, Value};

@@ -1,0 +1,111 @@
+//! Creates the rows of `benchmarks/onsale/load.sh`, through every gateway at once.
+
+use std::cell::{Cell, RefCell};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+
+use crate::arguments::Load;
+use crate::meeting::Meeting;
+use crate::session::Session;
+use crate::stock::SEATS_PER_EVENT;
+
+const SCHEMA: &str = include_str!("../../../../benchmarks/onsale/schema.sql");
+const WALLETS_PER_BATCH: i64 = 50_000;
+pub const OPENING_BALANCE: i64 = 100_000_000;
+
+/// Statements that each commit by themselves.
+pub struct Batch {
+    statements: Vec<String>,
+    rows: i64,
+}
+
+pub fn event(id: i64, seats: i64) -> Batch {
+    let series = format!("generate_series(0, {}) AS n", seats - 1);
+    let statements = vec![
+        format!("INSERT INTO seats SELECT {id}, n, 25000 - n / 1000 * 400, NULL FROM {series}"),
+        format!("INSERT INTO inventory VALUES ({id}, {seats}, {seats})"),
+    ];
+    Batch { statements, rows: seats }
+}
+
+fn wallets(first: i64, accounts: i64) -> Batch {
+    let rows = WALLETS_PER_BATCH.min(accounts - first);
+    let series = format!("generate_series({first}, {}) AS n", first + rows - 1);
+    Batch { statements: vec![format!("INSERT INTO wallets SELECT n, {OPENING_BALANCE} FROM {series}")], rows }
+}
+
+pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
+    let began = Instant::now();
+    meeting.ensure_nobody_is_absent()?;
+    let mut first = Session::open(&load.urls, 0, &[]).await?;
+    if meeting.is_chair() {
+        create_tables(&mut first, load.replace).await?;
+    }
+    meeting.announce(()).await?;
+
+    let firsts = (0..load.accounts).step_by(WALLETS_PER_BATCH as usize);
+    let batches = (firsts.map(|first| wallets(first, load.accounts)))
+        .chain((0..load.events).map(|id| event(id, SEATS_PER_EVENT)));
+    let (total, batches) = (load.accounts + load.events * SEATS_PER_EVENT, load.company.part.of(batches));
+    let (batches, done, shown) = (RefCell::new(batches), Cell::new(0), Cell::new(began));
+    let next = || batches.borrow_mut().next();
+    let work = async |number| {
+        let mut session = Session::open(&load.urls, number, &[]).await?;
+        while let Some(batch) = next() {
+            insert(&mut session, &batch).await?;
+            done.set(done.get() + batch.rows);
+            if load.company.part.count == 1 && shown.get().elapsed() > Duration::from_secs(2) {
+                shown.set(Instant::now());
+                eprintln!("{:>4} s  {} of {total} rows", began.elapsed().as_secs(), done.get());
+            }
+        }
+        anyhow::Ok(())
+    };
+    try_join_all((0..load.connections.get() * load.urls.len()).map(work)).await?;
+    meeting.report((), 3 * began.elapsed()).await?;
+    meeting.ensure_nobody_is_absent().context("the load is incomplete")?;
+    if !meeting.is_chair() {
+        return Ok(());
+    }
+    apply(&mut first, "ANALYZE").await?;
+
+    let seconds = began.elapsed().as_secs_f64();
+    println!("Loaded {total} rows in {seconds:.1} s ({:.0} a second).", total as f64 / seconds);
+    Ok(())
+}
+
+async fn create_tables(session: &mut Session<'_>, replace: bool) -> Result<()> {
+    for table in ["orders", "seats", "inventory", "wallets"].iter().filter(|_| replace) {
+        apply(session, &format!("DROP TABLE IF EXISTS {table}")).await?;
+    }
+    for statement in SCHEMA.split(';').map(str::trim).filter(|statement| !statement.is_empty()) {
+        apply(session, statement).await.context("creating the tables (--replace drops old ones)")?;
+    }
+    Ok(())
+}
+
+pub async fn insert(session: &mut Session<'_>, batch: &Batch) -> Result<()> {
+    for statement in &batch.statements {
+        apply(session, statement).await.with_context(|| statement.clone())?;
+    }
+    Ok(())
+}
+
+/// Runs a statement exactly once. If a try ended in doubt, the next finding its work done means success.
+async fn apply(session: &mut Session<'_>, statement: &str) -> client::Result<()> {
+    let mut doubted = false;
+    let once = async |connection: &mut client::Connection| {
+        let doubted_before = std::mem::replace(&mut doubted, true);
+        match connection.run(statement).await {
+            Err(error) if doubted_before && matches!(error.code(), "23505" | "42P07") => Ok(()),
+            Err(error) => {
+                doubted = doubted_before || error.leaves_doubt();
+                Err(error)
+            }
+            Ok(_) => Ok(()),
+        }
+    };
+    session.persist(once).await
+}

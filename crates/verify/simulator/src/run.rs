@@ -1,0 +1,359 @@
+//! One seed, from founding to audit.
+//!
+//! 1. Clients work while the [`crate::nemesis`] strikes.
+//! 2. The faults stop, and every node must become ready again.
+//! 3. Perhaps one machine or one link is then lost, as the promises allow. Every client must finish
+//!    all the same, and every gateway must commit all over the key space.
+//! 4. Every replica is read in full, `verify` must pass, and nothing may be left pending.
+
+use crate::cluster::{Cluster, metric};
+use crate::dice::Dice;
+use crate::inspector::Inspector;
+use crate::nemesis::{Damage, Repair};
+use crate::plan::Plan;
+use crate::sessions::on_sale::Sale;
+use crate::trace::{Trace, Verbosity};
+use crate::workload::{Client, GatewayTimes, Mix, Stage};
+use futures_util::FutureExt;
+use protocol::{JournalId, NodeId, Position, Time, Topology};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::ManuallyDrop;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// How long anything may take once the faults have stopped.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a run that kept every promise went through.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub fingerprint: u64,
+    /// How often each path was taken.
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Transactions under every fault, held to the five promises
+    #[default]
+    Storm,
+    /// The same faults, under an on-sale in SQL
+    OnSale,
+    /// One loss, with the settings as shipped: commits must resume within a second
+    Failover,
+    /// The same limit when two live machines cannot reach each other
+    CutLink,
+    /// Garbled messages, which no node may panic at
+    Nonsense,
+    /// Garbled SQL, which must get rows or an SQLSTATE
+    Gibberish,
+    /// Random queries, which must get the same rows with indexes and without
+    Twins,
+}
+
+impl std::fmt::Display for Scenario {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(clap::ValueEnum::to_possible_value(self).expect("none is skipped").get_name())
+    }
+}
+
+/// Returns the broken promise, or the node's own panic, with the simulated time at which it came.
+pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
+    let play = move || {
+        let trace = Trace::new(verbosity);
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            // After a panic its parts are in no state to be dropped.
+            let mut run = ManuallyDrop::new(Run::new(scenario, seed, trace.clone()));
+            match scenario {
+                Scenario::Storm | Scenario::OnSale => run.play(),
+                Scenario::Failover => run.fail_over(),
+                Scenario::CutLink => run.go_around(),
+                Scenario::Nonsense => run.talk_nonsense(),
+                Scenario::Twins => run.question_twins(),
+                Scenario::Gibberish => run.talk_gibberish(),
+            }
+            ManuallyDrop::into_inner(run).summary()
+        }));
+        result.map_err(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            format!("{} (at {} ms)", text.unwrap_or("a panic"), trace.clock.now().micros / 1000)
+        })
+    };
+    let thread = std::thread::Builder::new().stack_size(session::STACK_BYTES).spawn(play);
+    thread.expect("a thread can be started").join().expect("its panics are caught")
+}
+
+pub struct Run {
+    pub cluster: Cluster,
+    pub stage: Rc<Stage>,
+    pub dice: Dice,
+    pub gateways: BTreeMap<NodeId, GatewayProcess>,
+    pub repairs: Vec<(Time, Repair)>,
+    pub damage: Damage,
+    /// Nodes whose disks have given them a reason to stop.
+    pub excused: BTreeSet<NodeId>,
+    /// Until then a sync may be stalled, so every acknowledgement is worth following to the disks.
+    pub watch_disks_until: Time,
+    /// The topology whose nodes have been started.
+    pub supervised: Arc<Topology>,
+    /// `None` if clients use transactions directly, without SQL.
+    sale: Option<Rc<Sale>>,
+    gateways_started: u64,
+}
+
+pub struct GatewayProcess {
+    pub machine: String,
+    pub times: Rc<GatewayTimes>,
+}
+
+impl Run {
+    fn new(scenario: Scenario, seed: u64, trace: Trace) -> Run {
+        let mut dice = Dice::new(seed);
+        let (mut plan, mut mix) = (Plan::draw(&mut dice.fork()), Mix::draw(&mut dice.fork()));
+        match scenario {
+            Scenario::Failover | Scenario::CutLink => {
+                (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady())
+            }
+            // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
+            Scenario::OnSale => plan.settings.journal.piece_bytes *= 40,
+            Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
+            _ => {}
+        }
+        trace.note(format_args!("{plan:?}\n{mix:?}"));
+        let cluster = Cluster::found(plan, dice.fork(), trace.clone());
+        Run {
+            stage: Rc::new(Stage::new(cluster.oracle.clone(), trace, mix)),
+            supervised: cluster.topology(),
+            cluster,
+            dice,
+            gateways: BTreeMap::new(),
+            repairs: Vec::new(),
+            damage: Damage::default(),
+            excused: BTreeSet::new(),
+            watch_disks_until: Time::ZERO,
+            sale: (scenario == Scenario::OnSale).then(Rc::default),
+            gateways_started: 0,
+        }
+    }
+
+    pub fn open(&mut self) {
+        for machine in self.cluster.plan.machines.clone().into_iter().take(self.dice.between(2..=3)) {
+            self.start_gateway(machine);
+        }
+    }
+
+    fn play(&mut self) {
+        self.open();
+        let inspector = Inspector::idle(self.cluster.oracle.clone(), self.dice.fork());
+        let inspector = self.visit(Box::new(inspector));
+        self.storm();
+        self.cluster.world.kill(inspector, true);
+        self.recover();
+        self.perhaps_destroy_a_machine();
+        let lost = self.dice.percent(40).then(|| self.lose_a_machine());
+        if lost.is_none() && self.dice.percent(40) {
+            self.cut_a_link();
+            self.close(None);
+            self.recover();
+        }
+        self.close(lost.as_deref());
+        if self.dice.percent(10) {
+            self.await_trimming(lost.as_deref());
+        }
+        if lost.is_some() {
+            self.recover();
+            self.close(None);
+        }
+        self.audit();
+        self.await_none("these hold on to work that is over", Run::hoarders);
+    }
+
+    pub fn recover(&mut self) {
+        self.note(format_args!("the faults stop"));
+        self.mend_everything();
+        self.await_none("these never become ready", |run| {
+            run.cluster.unready().chain(run.unsettled()).collect()
+        });
+    }
+
+    fn close(&mut self, lost_machine: Option<&str>) {
+        self.note(format_args!("the clients finish"));
+        self.stage.closing.set(true);
+        let working = |run: &Run| {
+            let has_clients = |id| run.cluster.world.report(id).is_some_and(|it| metric(&it, "clients") > 0);
+            let gateways = run.gateways.iter().filter(|(_, it)| Some(it.machine.as_str()) != lost_machine);
+            gateways.map(|(id, _)| *id).filter(|id| has_clients(*id)).collect()
+        };
+        self.await_none("the clients of these gateways never finish", working);
+    }
+
+    /// No disk grows without bound, and a dead subscriber cannot prevent that.
+    fn await_trimming(&mut self, lost_machine: Option<&str>) {
+        // What is left are the entries of Raft's own that no cut has had reason to cover.
+        const RESIDUE_BYTES: u64 = 256;
+        self.await_none("these journals are never trimmed", |run| {
+            let topology = run.cluster.topology();
+            let is_long = |id| {
+                run.cluster
+                    .world
+                    .report(id)
+                    .is_some_and(|it| metric(&it, "journal_log_bytes") > RESIDUE_BYTES)
+            };
+            let replicas =
+                topology.journals.values().filter(|it| it.open).flat_map(|it| it.replicas.iter().copied());
+            replicas
+                .filter(|id| Some(topology.nodes[id].machine.as_str()) != lost_machine && is_long(*id))
+                .collect()
+        });
+    }
+
+    fn hoarders(&self) -> Vec<NodeId> {
+        const HELD: [&str; 5] = [
+            "checker_intents",
+            "checker_claimants",
+            "gateway_attempts_pending",
+            "gateway_lookups_pending",
+            "journal_waiting_bytes",
+        ];
+        let holds = |(name, count): &(String, u64)| *count > 0 && HELD.contains(&name.as_str());
+        let world = &self.cluster.world;
+        world
+            .running()
+            .into_iter()
+            .filter(|id| world.report(*id).is_some_and(|it| it.metrics.iter().any(holds)))
+            .collect()
+    }
+
+    fn audit(&mut self) {
+        if !self.cluster.planners.is_empty() {
+            self.recover();
+            self.cluster.plan.settings.placement = None;
+            std::mem::take(&mut self.cluster.planners)
+                .into_values()
+                .for_each(|id| self.cluster.world.kill(id, true));
+            // A last proposal may be on its way.
+            self.pass(Duration::from_millis(200));
+        }
+        self.note(format_args!("the audit begins"));
+        let verdict = Arc::new(OnceLock::new());
+        let told = verdict.clone();
+        let verifier = storage::Verifier::new(self.cluster.topology(), move |it| _ = told.set(it));
+        let inspector = Inspector::thorough(self.cluster.oracle.clone(), self.dice.fork());
+        let auditors = [self.visit(Box::new(verifier)), self.visit(Box::new(inspector))];
+        let is_done = |run: &Run, id| run.cluster.world.report(id).is_some_and(|report| report.ready);
+        self.await_none("the audit never ends", |run| {
+            auditors.into_iter().filter(|id| !is_done(run, *id)).collect()
+        });
+        let verdict = verdict.get().expect("the verifier is done");
+        assert!(verdict.agrees(), "replicas differ: {verdict}");
+    }
+
+    pub fn await_none(&mut self, complaint: &str, laggards: impl Fn(&Run) -> Vec<NodeId>) {
+        let limit = self.now() + PATIENCE;
+        while let laggards @ [first, ..] = &laggards(self)[..] {
+            assert!(
+                self.now() < limit,
+                "no progress: {complaint}: {laggards:?}; {:?}",
+                self.cluster.world.report(*first)
+            );
+            self.pass(Duration::from_millis(25));
+        }
+    }
+
+    /// Lets time pass, making the repairs that fall due.
+    pub fn pass(&mut self, duration: Duration) {
+        let end = self.now() + duration;
+        while self.now() < end {
+            let next_repair = self.repairs.iter().map(|(time, _)| *time).min().unwrap_or(Time::NEVER);
+            while self.now() < end.min(next_repair) && self.cluster.world.stopped.is_empty() {
+                self.cluster.world.step(end.min(next_repair));
+                let acknowledged = std::mem::take(&mut self.cluster.oracle.borrow_mut().to_find);
+                acknowledged
+                    .into_iter()
+                    .for_each(|(journal, position)| self.find_on_disks(journal, position));
+                self.follow_topology();
+            }
+            self.supervise();
+        }
+    }
+
+    /// The first promise. Reading three logs is slow, so most acknowledgements are taken on trust
+    /// here, and left for a loss of power to expose.
+    fn find_on_disks(&mut self, journal: Option<JournalId>, position: Position) {
+        if !self.dice.percent(if self.now() < self.watch_disks_until { 30 } else { 1 }) {
+            return;
+        }
+        let holds = |replica: &NodeId| {
+            let Some(disk) = self.cluster.disks.get(replica).and_then(|disk| disk.log()) else {
+                return false;
+            };
+            let config = consensus::Config::new(
+                self.cluster.plan.topology.cluster,
+                *replica,
+                consensus::Timing::RELAXED,
+            );
+            let log = consensus::Group::open(config, Box::new(disk.clone()));
+            log.is_ok_and(|log| {
+                position.index <= log.base().index || log.term_at(position.index) == Some(position.term)
+            })
+        };
+        let replicas = self.cluster.oracle.borrow().replicas_ever(journal);
+        let holders: Vec<_> = replicas.iter().filter(|it| self.damage.afflicts(**it) || holds(it)).collect();
+        assert!(
+            holders.len() >= 2,
+            "not durable: {journal:?} {position:?} is relied on, and synced on {holders:?}"
+        );
+        self.stage.count("acknowledgements_found_on_disks_total");
+    }
+
+    pub fn start_gateway(&mut self, machine: String) {
+        self.gateways_started += 1;
+        let (gateway, clients) =
+            (self.gateways_started, self.dice.between(1..=self.stage.mix.most_clients_of_a_gateway));
+        let times = Rc::new(GatewayTimes::default());
+        let (id, _) = self.cluster.start_gateway(|database| {
+            let client = |number| Client {
+                gateway,
+                number,
+                database: database.clone(),
+                stage: self.stage.clone(),
+                dice: RefCell::new(self.dice.fork()),
+                times: times.clone(),
+            };
+            let clients = (0..clients).map(client);
+            match &self.sale {
+                Some(sale) => sale.attend(clients.collect()),
+                None => clients.map(|client| client.run().boxed_local()).collect(),
+            }
+        });
+        self.note(format_args!("gateway {gateway} starts on {machine} as {id}"));
+        self.gateways.insert(id, GatewayProcess { machine, times });
+    }
+
+    pub fn visit(&mut self, node: Box<dyn protocol::Node>) -> NodeId {
+        let id = self.cluster.visitor_id();
+        self.cluster.world.start(id, node, None);
+        id
+    }
+
+    pub fn now(&self) -> Time {
+        self.cluster.world.now()
+    }
+
+    pub fn note(&self, line: std::fmt::Arguments<'_>) {
+        self.stage.trace.note(line);
+    }
+
+    fn summary(mut self) -> Summary {
+        let world = &mut self.cluster.world;
+        world.running().into_iter().for_each(|id| world.kill(id, false));
+        let mut counters = std::mem::take(&mut world.counters);
+        counters.extend(self.stage.tally.take().into_iter().map(|(name, count)| (name.into(), count)));
+        counters.insert("simulated_turns_total".into(), world.turns);
+        counters.insert("simulated_milliseconds_total".into(), world.now().micros / 1000);
+        Summary { fingerprint: world.trace.fingerprint(), counters }
+    }
+}

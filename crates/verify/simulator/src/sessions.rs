@@ -1,0 +1,145 @@
+//! Real SQL sessions on the simulated cluster: all of a gateway but its sockets.
+
+pub mod contention;
+mod gibberish;
+pub mod on_sale;
+mod twins;
+
+use crate::clock::Clock;
+use crate::dice::Dice;
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use session::{Completion, Engine, Formats, OutputColumn, Session};
+use std::cell::RefCell;
+use std::rc::Rc;
+use transaction::Database;
+use types::{Environment, Error, Result, Value};
+
+struct Host {
+    clock: Clock,
+    dice: RefCell<Dice>,
+    /// Each gateway's calendar is wrong in its own way.
+    started_micros: i64,
+}
+
+impl session::Host for Host {
+    fn now_micros(&self) -> i64 {
+        self.started_micros + self.clock.now().micros as i64
+    }
+
+    fn random(&self) -> u64 {
+        self.dice.borrow_mut().number()
+    }
+}
+
+fn engine(database: &Database, clock: Clock, mut dice: Dice) -> Rc<Engine> {
+    let started_micros = dice.between(1_700_000_000_000_000..=1_900_000_000_000_000);
+    Engine::new(database.clone(), Rc::new(Host { clock, dice: RefCell::new(dice), started_micros }))
+}
+
+/// Each row is its values as text, with a bar between them.
+type Rows = Vec<String>;
+
+struct Connection {
+    session: Session,
+    inbox: Inbox,
+}
+
+impl Connection {
+    fn open(engine: Rc<Engine>) -> Connection {
+        let startup =
+            [("user", "ledgerline"), ("database", "ledgerline")].map(|(name, it)| (name.into(), it.into()));
+        Connection {
+            session: Session::new(engine, 1, &startup).expect("the settings are valid"),
+            inbox: Inbox::default(),
+        }
+    }
+
+    async fn simple(&mut self, text: &str) -> Result<Rows> {
+        let result = self.session.simple(text, &mut self.inbox).await;
+        self.conclude(result)
+    }
+
+    /// Parse, Bind and Execute for each statement, and then one Sync.
+    async fn pipeline(&mut self, statements: &[(&str, &[i64])]) -> Result<Rows> {
+        let Connection { session, inbox } = self;
+        let run = async {
+            for (place, (text, parameters)) in statements.iter().enumerate() {
+                let parameters: Vec<String> = parameters.iter().map(i64::to_string).collect();
+                let parameters: Vec<_> = parameters.iter().map(|text| Some(text.as_bytes())).collect();
+                session.prepare("", text, &[]).await?;
+                session.bind("", "", &parameters, &Formats::default(), Formats::default()).await?;
+                session.execute("", 0, place + 1 == statements.len(), inbox).await?;
+            }
+            Ok(())
+        };
+        let result: Result<()> = run.await;
+        if result.is_err() {
+            session.fail();
+        }
+        let synced = session.sync(inbox).await;
+        self.conclude(result.and(synced))
+    }
+
+    fn conclude(&mut self, result: Result<()>) -> Result<Rows> {
+        let rows = std::mem::take(&mut self.inbox.rows);
+        self.inbox.sent += rows.len();
+        result.inspect_err(|_| self.session.fail()).map(|()| rows)
+    }
+}
+
+#[derive(Default)]
+struct Inbox {
+    rows: Rows,
+    /// How many rows the client has seen, which no retry can take back.
+    sent: usize,
+    copy_data: Vec<Bytes>,
+}
+
+impl session::Client for Inbox {
+    fn row(
+        &mut self,
+        values: &[Value],
+        columns: &[OutputColumn],
+        _: &Formats,
+        environment: &dyn Environment,
+    ) -> Result<()> {
+        let texts =
+            values.iter().zip(columns).map(|(value, column)| types::to_text(value, column.ty, environment));
+        self.rows.push(texts.collect::<Result<Vec<_>>>()?.join("|"));
+        Ok(())
+    }
+
+    fn position(&self) -> u64 {
+        (self.sent + self.rows.len()) as u64
+    }
+
+    fn rewind(&mut self, position: u64) -> bool {
+        (position as usize).checked_sub(self.sent).map(|kept| self.rows.truncate(kept)).is_some()
+    }
+
+    fn is_full(&self) -> bool {
+        self.rows.len() > 10_000
+    }
+
+    /// Nothing here asks for so much but a runaway, whose client has hung up.
+    fn flush(&mut self) -> LocalBoxFuture<'_, Result<()>> {
+        let result = if self.is_full() { Err(Error::new("08006", "the client has gone")) } else { Ok(()) };
+        std::future::ready(result).boxed_local()
+    }
+
+    fn read_copy_data(&mut self) -> LocalBoxFuture<'_, Result<Option<Bytes>>> {
+        std::future::ready(Ok(self.copy_data.pop())).boxed_local()
+    }
+
+    fn columns(&mut self, _: &[OutputColumn], _: &Formats) {}
+    fn complete(&mut self, _: Completion) {}
+    fn empty(&mut self) {}
+    fn suspended(&mut self) {}
+    fn notice(&mut self, _: &'static str, _: &Error) {}
+    fn begin_copy_in(&mut self, _: usize, _: bool) {}
+    fn begin_copy_out(&mut self, _: usize, _: bool) {}
+    fn write_copy_data(&mut self, _: &[u8]) {}
+    fn end_copy_out(&mut self) {}
+}

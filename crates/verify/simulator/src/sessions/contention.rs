@@ -1,0 +1,359 @@
+//! The benchmark's peak in simulated time, to see what contested seats do to latency.
+//!
+//! How long a queue for seats grows depends on how often each pair is asked for, and not on how
+//! many pairs there are. So a few pairs, each asked for as often as in the real thing, stand for all.
+//! Processors are infinitely fast here, unless checkers are given a cost for each message.
+
+use super::{Connection, engine};
+use crate::Cluster;
+use crate::clock::Clock;
+use crate::dice::Dice;
+use crate::plan::Plan;
+use futures_util::FutureExt;
+use protocol::message::check::{FromChecker, Question, Reply, ToChecker};
+use protocol::message::stream::{FromRouter, ToRouter};
+use protocol::{Message, NodeId, Role, Time};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+use types::Result;
+
+const SCHEMA: &str = include_str!("../../../../../benchmarks/onsale/schema.sql");
+const REAL_PAIRS: f64 = 2_000.0;
+const PAIRS: i64 = 40;
+const ACCOUNTS: i64 = 50_000;
+const EVENTS: i64 = 100;
+/// How many of the real cluster's requests, clients or messages each one here stands for.
+const SCALE: f64 = REAL_PAIRS / PAIRS as f64;
+const GATEWAYS: usize = 4;
+/// Long enough for the gateways to learn what to read ahead.
+const WARM_UP: Duration = Duration::from_secs(3);
+
+/// Runs the benchmark's peak on a simulated network, and reports its latencies.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Contention {
+    /// The commits a second whose contention is to be felt
+    #[arg(long, default_value_t = 150_000)]
+    rate: u32,
+    /// Reads of one row each second, beside the commits
+    #[arg(long, default_value_t = 0)]
+    reads: u32,
+    #[arg(long, default_value_t = 16)]
+    checkers: usize,
+    /// The mean between two nodes. Each is up to a third more or less
+    #[arg(long, default_value_t = 3_000)]
+    round_trip_micros: u64,
+    #[arg(long, default_value_t = 300)]
+    client_round_trip_micros: u64,
+    /// The share of its time for which each process is frozen
+    #[arg(long, default_value_t = 0.0)]
+    frozen_percent: f64,
+    /// The mean length of a freeze. Each is up to a third more or less
+    #[arg(long, default_value_t = 30)]
+    freeze_millis: u64,
+    /// How many of the eight routers are starved: what passes through them takes 3 to 8 ms longer
+    #[arg(long, default_value_t = 0)]
+    starved_routers: usize,
+    /// The share of the other servers that is starved
+    #[arg(long, default_value_t = 0)]
+    starved_percent: u32,
+    /// What a checker of the real cluster spends on each message to or from a gateway
+    #[arg(long, default_value_t = 0.0)]
+    message_micros: f64,
+    /// The connections of the real cluster
+    #[arg(long, default_value_t = 30_000)]
+    clients: usize,
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Request {
+    Checkout { order: i64, account: i64, event: i64, seat: i64 },
+    Refund { seat: i64 },
+    Read { account: i64 },
+}
+
+#[derive(Default)]
+struct Tally {
+    latencies: BTreeMap<&'static str, Vec<Duration>>,
+    counts: BTreeMap<&'static str, u64>,
+    errors: BTreeMap<String, u64>,
+    /// The messages that each checker received and sent, by kind.
+    checkers: BTreeMap<NodeId, [BTreeMap<&'static str, u64>; 2]>,
+}
+
+impl Contention {
+    pub fn run(&self) -> String {
+        let mut dice = Dice::new(self.seed);
+        let mut cluster = Cluster::start_with(Plan::wide(self.checkers, self.round_trip_micros / 3));
+        let tally = Rc::new(RefCell::new(Tally::default()));
+        let (length, clock) = (WARM_UP + Duration::from_secs(self.seconds), cluster.clock());
+        let (mut requests, unsold_pairs) = self.requests(length, &mut dice);
+        cluster.world.wiretap = Box::new(|_, _, _| {});
+        load(&mut cluster, unsold_pairs);
+
+        let start = clock.now() + Duration::from_millis(100);
+        cluster.world.checker_message_cost = Duration::from_secs_f64(self.message_micros * SCALE / 1e6);
+        self.starve(&mut cluster, &mut dice);
+        requests.reverse();
+        for gateway in 0..GATEWAYS {
+            let share: Vec<_> = requests.iter().skip(gateway).step_by(GATEWAYS).copied().collect();
+            let share = Rc::new(RefCell::new(share));
+            cluster.start_gateway(|database| {
+                let engine = engine(database, clock.clone(), dice.fork());
+                let fan = |_| Fan {
+                    connection: Connection::open(engine.clone()),
+                    clock: clock.clone(),
+                    round_trip: Duration::from_micros(self.client_round_trip_micros),
+                };
+                let fans = (0..self.clients / SCALE as usize / GATEWAYS).map(fan);
+                fans.map(|fan| fan.serve(start, share.clone(), tally.clone()).boxed_local()).collect()
+            });
+        }
+        cluster.block_on(clock.sleep(start + WARM_UP - clock.now()));
+        let listener = tally.clone();
+        cluster.world.wiretap =
+            Box::new(move |from, to, message| listener.borrow_mut().hear(from, to, message));
+        self.freeze_until(start + length, &mut cluster, &mut dice);
+        let rates = tally.borrow().rates(self.seconds);
+        cluster.block_on(clock.sleep(Duration::from_secs(2)));
+        format!("{}\n{rates}", tally.take().report())
+    }
+
+    /// In order of arrival, with the number of uncontested pairs that they buy.
+    fn requests(&self, length: Duration, dice: &mut Dice) -> (Vec<(Duration, Request)>, i64) {
+        // For each commit, 0.75 checkouts elsewhere, 0.25 contested ones and 0.25 refunds.
+        let each_second = 1.25 * f64::from(self.rate) / SCALE;
+        let (mut requests, mut sold) = (Vec::new(), 0);
+        for _ in 0..(each_second * length.as_secs_f64()) as u64 {
+            let (order, account) = (dice.between(1..=i64::MAX), dice.between(0..=ACCOUNTS - 1));
+            let seat = 2 * dice.between(0..=PAIRS - 1);
+            let request = match dice.between(1..=5) {
+                1 => Request::Refund { seat },
+                2 => Request::Checkout { order, account, event: 0, seat },
+                _ => {
+                    sold += 1;
+                    Request::Checkout { order, account, event: 1 + sold % EVENTS, seat: 2 * (sold / EVENTS) }
+                }
+            };
+            requests.push((dice.between(Duration::ZERO..=length), request));
+        }
+        for _ in 0..(f64::from(self.reads) / SCALE * length.as_secs_f64()) as u64 {
+            let request = Request::Read { account: dice.between(0..=ACCOUNTS - 1) };
+            requests.push((dice.between(Duration::ZERO..=length), request));
+        }
+        requests.sort_by_key(|(arrival, _)| *arrival);
+        (requests, sold)
+    }
+
+    fn starve(&self, cluster: &mut Cluster, dice: &mut Dice) {
+        let topology = cluster.topology();
+        let (mut routers, mut others): (Vec<NodeId>, Vec<_>) =
+            topology.nodes.keys().partition(|node| topology.nodes[node].role == Role::Router);
+        dice.shuffle(&mut routers);
+        routers.truncate(self.starved_routers);
+        others.retain(|_| dice.percent(self.starved_percent));
+        cluster.world.network.starved = [routers, others].concat();
+    }
+
+    fn freeze_until(&self, end: Time, cluster: &mut Cluster, dice: &mut Dice) {
+        let mut thaws: BTreeMap<NodeId, Time> = BTreeMap::new();
+        let chance_per_million = (self.frozen_percent / 100.0 / self.freeze_millis as f64 * 1e6) as u32;
+        let lengths = self.freeze_millis * 2 / 3..=self.freeze_millis * 4 / 3;
+        while cluster.world.now() < end || !thaws.is_empty() {
+            let now = cluster.world.now();
+            thaws.extract_if(.., |_, thaw| *thaw <= now).for_each(|(id, _)| cluster.world.pause(id, false));
+            for id in cluster.world.running() {
+                if now < end && dice.between(1..=1_000_000) <= chance_per_million {
+                    thaws.insert(id, now + Duration::from_millis(dice.between(lengths.clone())));
+                    cluster.world.pause(id, true);
+                }
+            }
+            cluster.block_on(cluster.clock().sleep(Duration::from_millis(1)));
+        }
+    }
+}
+
+fn load(cluster: &mut Cluster, unsold_pairs: i64) {
+    let mut connection = Connection::open(engine(&cluster.add_gateway(), cluster.clock(), Dice::new(0)));
+    let last_seat = 2 * (unsold_pairs / EVENTS).max(PAIRS) + 1;
+    let rows = format!(
+        "INSERT INTO wallets SELECT n, 1000000 FROM generate_series(0, {ACCOUNTS}) n;
+         INSERT INTO inventory SELECT n, 50000, 50000 FROM generate_series(0, {EVENTS}) n;
+         INSERT INTO seats SELECT e, s, 50 FROM generate_series(0, {EVENTS}) e, generate_series(0, {last_seat}) s"
+    );
+    for text in [SCHEMA, &rows] {
+        cluster.block_on(connection.simple(text)).expect("nothing else is going on");
+    }
+}
+
+struct Fan {
+    connection: Connection,
+    clock: Clock,
+    round_trip: Duration,
+}
+
+impl Fan {
+    async fn serve(
+        mut self,
+        start: Time,
+        requests: Rc<RefCell<Vec<(Duration, Request)>>>,
+        tally: Rc<RefCell<Tally>>,
+    ) {
+        while let Some((arrival, request)) = std::iter::from_fn(|| requests.borrow_mut().pop()).next() {
+            self.clock.sleep(start + arrival - self.clock.now()).await;
+            let committed = loop {
+                let error = match self.send(request).await {
+                    Ok(committed) => break committed,
+                    Err(error) => error,
+                };
+                assert!(error.code.starts_with("40"), "{error:?}");
+                *tally.borrow_mut().errors.entry(error.message.to_string()).or_default() += 1;
+                self.ask("ROLLBACK", &[]).await.expect("a rollback cannot fail");
+            };
+            let kinds: &[_] = match (request, committed) {
+                (Request::Checkout { event: 0, .. }, true) => &["commits", "commits: contested checkouts"],
+                (Request::Checkout { .. }, true) => &["commits", "commits: other checkouts"],
+                (Request::Refund { .. }, true) => &["commits", "commits: refunds"],
+                (Request::Checkout { .. }, false) => &["refusals", "refusals: checkouts"],
+                (Request::Refund { .. }, false) => &["refusals", "refusals: refunds"],
+                (Request::Read { .. }, _) => &["reads"],
+            };
+            for &kind in kinds.iter().filter(|_| arrival >= WARM_UP) {
+                let latency = self.clock.now() - (start + arrival);
+                tally.borrow_mut().latencies.entry(kind).or_default().push(latency);
+            }
+        }
+    }
+
+    /// Returns whether there was anything to commit.
+    async fn send(&mut self, request: Request) -> Result<bool> {
+        let commits = match request {
+            Request::Checkout { order, account, event, seat } => {
+                self.checkout(order, account, event, seat).await?
+            }
+            Request::Refund { seat } => self.refund(seat).await?,
+            Request::Read { account } => {
+                self.ask("SELECT balance FROM wallets WHERE account_id = $1", &[account]).await?;
+                return Ok(false);
+            }
+        };
+        self.ask(if commits { "COMMIT" } else { "ROLLBACK" }, &[]).await?;
+        Ok(commits)
+    }
+
+    async fn checkout(&mut self, order: i64, account: i64, event: i64, seat: i64) -> Result<bool> {
+        self.ask("BEGIN", &[]).await?;
+        let take = "UPDATE seats SET order_id = $1
+            WHERE event_id = $2 AND seat_no BETWEEN $3 AND $4 AND order_id IS NULL RETURNING price";
+        let total = self.ask(take, &[order, event, seat, seat + 1]).await?.iter().sum();
+        if total > 0 {
+            let record = "INSERT INTO orders VALUES ($1, $2, $3, 2, $4, 'paid')";
+            self.ask("UPDATE wallets SET balance = balance - $1 WHERE account_id = $2", &[total, account])
+                .await?;
+            self.ask(record, &[order, account, event, total]).await?;
+            self.ask("UPDATE inventory SET remaining = remaining - 2 WHERE event_id = $1", &[event]).await?;
+        }
+        Ok(total > 0)
+    }
+
+    async fn refund(&mut self, seat: i64) -> Result<bool> {
+        self.ask("BEGIN", &[]).await?;
+        let find = "SELECT coalesce(order_id, 0) FROM seats WHERE event_id = 0 AND seat_no = $1 FOR UPDATE";
+        let order = self.ask(find, &[seat]).await?[0];
+        if order > 0 {
+            let free = "UPDATE seats SET order_id = NULL WHERE event_id = 0 AND seat_no BETWEEN $1 AND $2";
+            let cancel =
+                "UPDATE orders SET status = 'refunded' WHERE order_id = $1 RETURNING total, account_id";
+            self.ask(free, &[seat, seat + 1]).await?;
+            let payment = self.ask(cancel, &[order]).await?;
+            self.ask("UPDATE wallets SET balance = balance + $1 WHERE account_id = $2", &payment).await?;
+            self.ask("UPDATE inventory SET remaining = remaining + 2 WHERE event_id = 0", &[]).await?;
+        }
+        Ok(order > 0)
+    }
+
+    /// Returns every value of every row.
+    async fn ask(&mut self, text: &str, parameters: &[i64]) -> Result<Vec<i64>> {
+        let rows = self.connection.pipeline(&[(text, parameters)]).await?;
+        self.clock.sleep(self.round_trip).await;
+        Ok(rows.iter().flat_map(|row| row.split('|')).map(|it| it.parse().expect("a number")).collect())
+    }
+}
+
+impl Tally {
+    fn hear(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        let kind = match message {
+            Message::ToChecker(message) => {
+                let kind = match message {
+                    ToChecker::Check(_) => "checks",
+                    ToChecker::Abandon(_) => "abandons",
+                    ToChecker::Ask { question: Question::Claim { .. }, .. } => "claims",
+                    ToChecker::Ask { .. } => "other questions",
+                    ToChecker::Release { .. } => "releases",
+                    ToChecker::Renew(_) => "renewals",
+                };
+                *self.checkers.entry(to).or_default()[0].entry(kind).or_default() += 1;
+                "messages to checkers"
+            }
+            Message::FromChecker(message) => {
+                let kind = match message {
+                    FromChecker::Checked { result: Ok(()), .. } => "grants",
+                    FromChecker::Checked { .. } => "refusals",
+                    FromChecker::Reply { reply: Reply::Turn, .. } => "turns",
+                    FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
+                    FromChecker::Reply { .. } => "other replies",
+                };
+                *self.checkers.entry(from).or_default()[1].entry(kind).or_default() += 1;
+                "messages from checkers"
+            }
+            Message::Read(_) => "lookups",
+            Message::ToRouter(ToRouter::GetSnapshot { .. }) => "requests to routers for snapshots",
+            Message::FromRouter(FromRouter::Batch(_)) => "batches from routers",
+            Message::Replication(_) => "messages between replicas",
+            Message::FromJournal(_) => "messages from journals to routers",
+            Message::ToSequencer(_) => "messages to the sequencer",
+            Message::FromSequencer(_) => "messages from the sequencer",
+            _ => return,
+        };
+        *self.counts.entry(kind).or_default() += 1;
+    }
+
+    /// As the real cluster would have them.
+    fn rates(&self, seconds: u64) -> String {
+        let rate = |count: u64| (count as f64 * SCALE / seconds as f64).round();
+        let count = |kind| rate(self.latencies.get(kind).map_or(0, Vec::len) as u64);
+        let contested = count("commits: contested checkouts") + count("commits: refunds");
+        let busiest = self.checkers.values().max_by_key(|[received, _]| received.values().sum::<u64>());
+        let [received, sent] = busiest.cloned().unwrap_or_default().map(|kinds| {
+            let each: Vec<_> = kinds.iter().map(|(kind, count)| format!("{} {kind}", rate(*count))).collect();
+            format!("{} ({})", rate(kinds.values().sum()), each.join(", "))
+        });
+        format!(
+            "each second: {} commits, {contested} contested; the busiest checker gets {received} and sends {sent}",
+            count("commits")
+        )
+    }
+
+    fn report(mut self) -> String {
+        let mut lines = vec![format!("{:30} {:>7} {:>7} {:>7} {:>7}", "ms", "count", "p50", "p99", "p99.9")];
+        for (kind, latencies) in &mut self.latencies {
+            latencies.sort_unstable();
+            let [median, high, highest] =
+                [500, 990, 999].map(|rank| latencies[latencies.len() * rank / 1000].as_secs_f64() * 1e3);
+            lines.push(format!("{kind:30} {:7} {median:7.1} {high:7.1} {highest:7.1}", latencies.len()));
+        }
+        let commits = self.latencies.get("commits").map_or(0, Vec::len) as f64;
+        lines.extend(
+            self.counts
+                .iter()
+                .map(|(kind, count)| format!("{:.3} {kind} for each commit", *count as f64 / commits)),
+        );
+        lines.extend(self.errors.iter().map(|(message, count)| format!("{count} errors: {message}")));
+        lines.join("\n")
+    }
+}

@@ -1,0 +1,102 @@
+//! A little of what `make simulate` and `make mutants` do at length.
+
+use clap::ValueEnum;
+use simulator::{Mutant, Scenario, Verbosity, simulate};
+use std::path::Path;
+
+fn check(scenario: Scenario, seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        if let Err(failure) = simulate(scenario, seed, Verbosity::Silent) {
+            panic!("{failure}\nto see how: cargo run --release -p simulator -- -s {scenario} {seed} -v");
+        }
+    }
+}
+
+#[test]
+fn the_fixed_seeds_keep_every_promise() {
+    check(Scenario::Storm, 0..300);
+}
+
+#[test]
+fn roles_leave_starved_machines_among_the_other_faults() {
+    let mut awaited = vec!["placement_seat_moves_total", "placement_leader_moves_total"];
+    for seed in 0..300 {
+        let counters = simulate(Scenario::Storm, seed, Verbosity::Silent).unwrap().counters;
+        awaited.retain(|name| !counters.contains_key(*name));
+        if awaited.is_empty() {
+            return;
+        }
+    }
+    panic!("no seed has {awaited:?}");
+}
+
+/// A failure here is a bug that nobody has seen before. Add its seed to the test below.
+#[test]
+fn fresh_seeds_keep_every_promise() {
+    let first = u64::from(rand::random::<u32>());
+    check(Scenario::Storm, first..first + 100);
+}
+
+/// A change to any role sends a seed down another path, but it keeps its cluster and its settings,
+/// and those are what made most of these fail.
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    check(Scenario::Storm, [382, 700, 1554, 3469, 3933, 4905, 8734, 8849, 8994, 10721, 10868, 15145]);
+    check(Scenario::Storm, [1_015_916, 1_018_132, 1_022_143, 1_026_938]);
+    check(
+        Scenario::Storm,
+        [2_025_086, 2_043_168, 3_003_178, 3_079_737, 4_028_674, 8_002_154, 8_004_629, 8_016_062, 9_024_535],
+    );
+    check(Scenario::Failover, [3389]);
+    check(Scenario::Nonsense, [116, 1253, 1691, 400_040]);
+}
+
+#[test]
+fn the_on_sale_keeps_its_books_through_every_fault() {
+    check(Scenario::OnSale, 0..40);
+}
+
+#[test]
+fn garbled_sql_gets_rows_or_an_sqlstate() {
+    check(Scenario::Gibberish, (0..40).chain([65]));
+}
+
+#[test]
+fn indexes_and_rewrites_change_no_answer() {
+    check(Scenario::Twins, 0..30);
+}
+
+#[test]
+fn commits_resume_within_a_second_of_any_one_loss() {
+    check(Scenario::Failover, 0..50);
+}
+
+#[test]
+fn commits_resume_within_a_second_of_any_one_cut_link() {
+    check(Scenario::CutLink, (0..50).chain([113, 942, 1493]));
+}
+
+#[test]
+fn no_node_panics_at_nonsense() {
+    check(Scenario::Nonsense, 0..60);
+}
+
+#[test]
+fn a_seed_replays_exactly_and_no_two_are_alike() {
+    for &scenario in Scenario::value_variants() {
+        let run = |seed| simulate(scenario, seed, Verbosity::Silent);
+        for seed in 0..6 {
+            assert_eq!(run(seed), run(seed), "{scenario:?}, seed {seed}");
+        }
+        assert_ne!(run(0).unwrap().fingerprint, run(1).unwrap().fingerprint);
+    }
+}
+
+#[test]
+fn every_mutant_still_applies() {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let stale =
+        |mutant: &Mutant| mutant.apply(&crates).err().map(|error| format!("{}: {error}", mutant.name));
+    let stale: Vec<String> = Mutant::all().iter().filter_map(stale).collect();
+    assert!(stale.is_empty(), "bring crates/verify/simulator/mutants.txt up to date: {stale:#?}");
+}
