@@ -11,7 +11,6 @@
 mod object;
 mod oids;
 mod password;
-mod role;
 pub mod system;
 
 use std::any::Any;
@@ -26,7 +25,6 @@ use types::{Error, Result, code};
 pub use object::*;
 pub use oids::*;
 pub use password::Verifier;
-pub use role::*;
 
 /// The objects of the catalog.
 pub const CATALOG: TableId = TableId::FIRST_FOR_SQL;

@@ -1,11 +1,14 @@
 //! What the catalog stores. Expressions and queries are kept as SQL text.
 
+mod role;
+
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use types::Type;
 
-use super::{DATABASES, Defaults, ROLES, Role};
+pub use self::role::*;
+use super::DATABASES;
 
 /// Identifies an object. The ids of stored rows, `protocol::TableId`, come from the same counter.
 pub type Oid = u32;

@@ -2,11 +2,9 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, IndexKind, KeySource, Privileges, Table};
+use catalog::{Catalog, IndexKind, KeySource, Table};
 use protocol::Key;
-use types::{Environment, Error, code, to_text};
-
-use crate::context::Context;
+use types::{Environment, Error, to_text};
 
 pub type Outcome<T> = Result<T, Failure>;
 
@@ -52,43 +50,6 @@ impl Failure {
         use transaction::Error::{Overloaded, SnapshotTooOld, Unavailable};
         matches!(self, Failure::Transaction(error) if matches!(**error, Unavailable(_) | Overloaded | SnapshotTooOld))
     }
-
-    pub fn into_error(self, context: &Context) -> Error {
-        use transaction::Error as Cause;
-        let cause = match self {
-            Failure::Sql(error) => return error,
-            Failure::Transaction(cause) => *cause,
-            Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
-        };
-        let (code, key) = match &cause {
-            Cause::Conflict(key) => (code::SERIALIZATION_FAILURE, Some(key)),
-            Cause::Deadlock(key) => (code::DEADLOCK_DETECTED, Some(key)),
-            Cause::LockNotAvailable(key) => (code::LOCK_NOT_AVAILABLE, Some(key)),
-            Cause::TooLarge(_) => (code::PROGRAM_LIMIT_EXCEEDED, None),
-            Cause::InTheFuture(_) => (code::INVALID_PARAMETER_VALUE, None),
-            Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),
-            _ => (code::SERIALIZATION_FAILURE, None),
-        };
-        let error = Error::new(code, cause.to_string());
-        let Some((table, key)) = key.and_then(|key| describe(key, &context.catalog(), context)) else {
-            return error;
-        };
-        let detail = match key.filter(|_| context.may(Privileges::SELECT, table.oid)) {
-            Some(key) => format!("Key {key} of table \"{}\".", table.name),
-            None => format!("A row of table \"{}\".", table.name),
-        };
-        error.with_detail(detail).with_table(&table.name)
-    }
-}
-
-/// Gives an error a detail that shows values of a table, unless the session may not read that table.
-pub(crate) fn with_values(
-    error: Error,
-    table: &Table,
-    context: &Context,
-    detail: impl FnOnce() -> String,
-) -> Error {
-    if context.may(Privileges::SELECT, table.oid) { error.with_detail(detail()) } else { error }
 }
 
 /// The table that a key belongs to, and the key in SQL's terms.

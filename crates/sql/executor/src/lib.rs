@@ -17,6 +17,7 @@ mod environment;
 pub mod execute;
 pub mod explain;
 pub mod failure;
+mod report;
 mod retired;
 pub mod services;
 pub mod settings;

@@ -6,9 +6,8 @@ use futures_util::future::LocalBoxFuture;
 use session::{Client, Completion, Formats, OutputColumn, Session, Status};
 use types::{Environment, Error, Result, Type, Value, code};
 
-use crate::frontend::{self, MAX_MESSAGE_BYTES, Reader};
+use crate::frontend::{self, CancelKey, MAX_MESSAGE_BYTES, Reader};
 use crate::socket::Socket;
-use crate::worker::CancelKey;
 
 /// The messages that have no body.
 #[derive(Clone, Copy)]

@@ -20,7 +20,12 @@ use crate::socket::{Caller, Socket};
 use crate::startup::{self, STARTUP_TIME};
 use crate::worker::{Seat, Worker};
 
-pub async fn serve(caller: Caller, _seat: Seat, worker: Rc<Worker>) {
+/// Serves a client in a task of its own, on this thread.
+pub fn spawn(caller: Caller, seat: Seat, worker: Rc<Worker>) {
+    tokio::task::spawn_local(serve(caller, seat, worker));
+}
+
+async fn serve(caller: Caller, _seat: Seat, worker: Rc<Worker>) {
     let Ok(socket) = Socket::new(caller) else { return };
     let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
     let Ok(Some((socket, session, key))) = greeting.await else { return };

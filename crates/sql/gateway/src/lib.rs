@@ -69,7 +69,7 @@ pub fn run(config: Config) -> Fatal {
     governor::set_process_limit(config.memory_bytes);
     governor::allow_helper_threads(HELPER_THREADS);
     runtime::block_on(async {
-        let (crew, mut failures) = match Crew::start(&config) {
+        let (crew, mut failures) = match Crew::start(&config, conversation::spawn) {
             Ok(started) => started,
             Err(error) => return error.into(),
         };

@@ -6,10 +6,10 @@ use session::Session;
 use types::{Error, Result, code};
 
 use crate::backend::Authentication;
-use crate::frontend::Reader;
+use crate::frontend::{CancelKey, Reader};
 use crate::scram;
 use crate::socket::Socket;
-use crate::worker::{CancelKey, Worker};
+use crate::worker::Worker;
 
 pub const STARTUP_TIME: Duration = Duration::from_secs(20);
 const MAX_STARTUP_BYTES: usize = 10_000;

@@ -14,9 +14,10 @@ use session::{Canceller, Engine};
 use tokio::sync::mpsc;
 use transaction::Database;
 
+use crate::frontend::CancelKey;
 use crate::metrics::{Rankings, Timings};
 use crate::socket::{Caller, Stream};
-use crate::{Config, Guard, conversation};
+use crate::{Config, Guard};
 
 /// When a worker's queue is full, whoever has a command for it waits.
 const QUEUED_COMMANDS: usize = 256;
@@ -26,17 +27,12 @@ const RANKED_ROWS: usize = 8;
 /// A statement whose client has hung up is cancelled after one to two of these.
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
+/// Starts a task on this thread that talks with a client until it leaves.
+pub type Serve = fn(Caller, Seat, Rc<Worker>);
+
 pub enum Command {
     Serve(Caller, Seat),
     Cancel(CancelKey),
-}
-
-/// What a client must show, on another connection, to cancel its statement.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct CancelKey {
-    /// Leaves the worker's index when divided by the number of workers.
-    pub process_id: i32,
-    pub secret: i32,
 }
 
 /// All the workers, as any thread sees them.
@@ -74,7 +70,7 @@ impl Drop for Seat {
 
 impl Crew {
     /// Also returns where a worker says why it has stopped.
-    pub fn start(config: &Config) -> std::io::Result<(Arc<Crew>, mpsc::Receiver<Fatal>)> {
+    pub fn start(config: &Config, serve: Serve) -> std::io::Result<(Arc<Crew>, mpsc::Receiver<Fatal>)> {
         let member = |_| {
             let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
             let status = Mutex::new(Status {
@@ -105,7 +101,7 @@ impl Crew {
                     tracing::warn!(%error, "a worker cannot keep to its core");
                 }
                 let worker = Worker::new(crew, index, Database::new(endpoint.id(), seed, transactions));
-                let _ = failed.try_send(runtime::block_on(worker.run(inbox, endpoint)));
+                let _ = failed.try_send(runtime::block_on(worker.run(inbox, endpoint, serve)));
             })?;
         }
         Ok((crew, failures))
@@ -202,8 +198,13 @@ impl Worker {
         })
     }
 
-    async fn run(self: Rc<Worker>, inbox: mpsc::Receiver<Command>, endpoint: Endpoint) -> Fatal {
-        tokio::task::spawn_local(self.clone().obey(inbox));
+    async fn run(
+        self: Rc<Worker>,
+        inbox: mpsc::Receiver<Command>,
+        endpoint: Endpoint,
+        serve: Serve,
+    ) -> Fatal {
+        tokio::task::spawn_local(self.clone().obey(inbox, serve));
         tokio::task::spawn_local(self.clone().every(PUBLISH_EVERY, Worker::publish));
         tokio::task::spawn_local(self.clone().every(SWEEP_EVERY, Worker::sweep));
         tokio::task::spawn_local(self.engine.clone().tidy());
@@ -212,12 +213,10 @@ impl Worker {
         driver.await.unwrap_or_else(|error| Fatal(error.to_string()))
     }
 
-    async fn obey(self: Rc<Worker>, mut inbox: mpsc::Receiver<Command>) {
+    async fn obey(self: Rc<Worker>, mut inbox: mpsc::Receiver<Command>, serve: Serve) {
         while let Some(command) = inbox.recv().await {
             match command {
-                Command::Serve(caller, seat) => {
-                    drop(tokio::task::spawn_local(conversation::serve(caller, seat, self.clone())))
-                }
+                Command::Serve(caller, seat) => serve(caller, seat, self.clone()),
                 Command::Cancel(key) => {
                     if let Some(listing) =
                         self.sessions.borrow().get(&key.process_id).filter(|it| it.key == key)

@@ -214,7 +214,7 @@ fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
 }
 
 fn write_array(value: &Value, ty: Type, environment: &dyn Environment, out: &mut Vec<u8>) -> Result<()> {
-    let (lengths, elements) = (array::dimensions(value), value.elements());
+    let (lengths, elements) = (crate::value::dimensions(value), value.elements());
     let element_type = ty.element().expect("an array's type");
     write_words(
         &[lengths.len() as i32, elements.contains(&Value::Null).into(), element_type.oid() as i32],

@@ -3,7 +3,7 @@
 use crate::calendar::{self, DAY};
 use crate::network::Inet;
 use crate::text::{float_text, truncate_name};
-use crate::value::unpadded;
+use crate::value::{integer, unpadded};
 use crate::{
     Category, Environment, Error, Interval, Json, NO_MODIFIER, Numeric, Result, Type, Value, Volatility,
     array, code, large, parse_text, to_text,
@@ -237,17 +237,6 @@ fn from_json(value: Value, cast: &Cast, environment: &dyn Environment) -> Result
             Err(Error::invalid_parameter(format!("cannot cast jsonb {} to type {to}", json.kind())))
         }
     }
-}
-
-/// Checks that the result of integer arithmetic, None if it overflowed, fits its type.
-#[inline]
-pub(crate) fn integer(value: Option<i64>, ty: Type) -> Result<Value> {
-    let fits = |value: &i64| match ty {
-        Type::INT2 => i16::try_from(*value).is_ok(),
-        Type::INT4 => i32::try_from(*value).is_ok(),
-        _ => true,
-    };
-    value.filter(fits).map(Value::Int).ok_or_else(|| Error::out_of_range(ty))
 }
 
 /// Rounds to the type's precision. The flags say whether the inputs explain an infinity or a zero.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 pub use jiff::tz::TimeZone;
 
+use crate::calendar::Present;
 use crate::{Error, Result, Type, Value};
 
 /// Times are in microseconds since 1970.
@@ -74,5 +75,25 @@ impl Environment for Fixed {
     fn random(&self) -> u64 {
         self.draws.set(self.draws.get() + 1);
         self.draws.get().wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}
+
+/// How much of its [`Environment`] a function or a cast depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Volatility {
+    /// Depends on its arguments alone, so it may be folded into a cached plan.
+    Immutable,
+    /// Does not change within a statement.
+    Stable,
+    Volatile,
+}
+
+impl Present for &dyn Environment {
+    fn time_zone(&self) -> TimeZone {
+        Environment::time_zone(*self)
+    }
+
+    fn transaction_time(&self) -> i64 {
+        Environment::transaction_time(*self)
     }
 }

@@ -5,7 +5,7 @@ use std::fmt::{self, Write};
 use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 
-use crate::large::PIECE_BYTES;
+use crate::PIECE_BYTES;
 use crate::{Error, Numeric, Result, Text, code};
 
 /// Bounds the recursion of everything that walks a tree.

@@ -4,8 +4,9 @@
 //! and no encoding is a prefix of another, so parts can follow one another. All integer types are one
 //! type here. NULL is last.
 
-use crate::value::{float_order, unpadded};
-use crate::{Error, Interval, Json, Numeric, Result, Type, Value, array, calendar, code};
+use crate::numeric::float_order;
+use crate::value::{dimensions, unpadded};
+use crate::{Error, Interval, Json, Numeric, Result, Type, Value, calendar, code};
 
 /// No other encoding starts with this byte.
 const NULL: u8 = 0xff;
@@ -45,7 +46,7 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         }
         Value::Array(_) => {
             encode_list(value.elements().iter(), out);
-            let lengths = array::dimensions(value);
+            let lengths = dimensions(value);
             out.push(lengths.len() as u8);
             lengths.into_iter().for_each(|length| encode_integer(length as i64, out));
         }
@@ -215,8 +216,9 @@ impl Reader<'_, '_> {
             Type::BYTEA | Type::UUID | Type::INET => self.byte().and_then(|_| self.bytes())?.into(),
             Type::INTERVAL => {
                 let (days, micros) = (self.integer()?, self.integer()?);
-                let months = (days / crate::interval::MONTH_DAYS).clamp(i32::MIN.into(), i32::MAX.into());
-                let days = days - months * crate::interval::MONTH_DAYS;
+                let months =
+                    (days / crate::calendar::interval::MONTH_DAYS).clamp(i32::MIN.into(), i32::MAX.into());
+                let days = days - months * crate::calendar::interval::MONTH_DAYS;
                 Interval::new(months.into(), days.into(), micros.into()).ok()?.into()
             }
             Type::JSONB => self.byte().and_then(|_| self.json())?.into(),

@@ -9,15 +9,12 @@ use std::rc::Rc;
 
 use governor::Stop;
 
-use crate::{Enumeration, Environment, Error, Result, TimeZone, Type, Value, code};
+use crate::{Enumeration, Environment, Error, PIECE_BYTES, Result, TimeZone, Type, Value, code};
 
 /// A pass over this many bytes takes up to a few milliseconds.
 pub(crate) const OFFLOADED_BYTES: usize = 512 << 10;
 /// The largest string or array that a function may build.
 const MAX_RESULT_BYTES: usize = 256 << 20;
-/// Long strings are copied in pieces of this size, with a checkpoint for each.
-pub(crate) const PIECE_BYTES: usize = 32 << 10;
-
 /// The error that a client gets for a statement that the governor has stopped.
 pub fn stopped(stop: Stop) -> Error {
     match stop {

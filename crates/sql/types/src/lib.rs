@@ -15,9 +15,7 @@ mod cast;
 mod cell;
 mod environment;
 mod error;
-mod function;
 mod functions;
-mod interval;
 mod json;
 pub mod key;
 mod large;
@@ -29,14 +27,20 @@ mod value;
 
 pub use array::{slice, subscript};
 pub use binary::{parse_binary, write_binary, write_framed};
+pub use calendar::interval::Interval;
 pub use cast::{Cast, Coercion, common_type};
-pub use environment::{Enumeration, Environment, Fixed, TimeZone};
+pub use environment::{Enumeration, Environment, Fixed, TimeZone, Volatility};
 pub use error::{Details, Error, Result, code};
-pub use function::{Accumulator, Function, Kind, Rows, Volatility};
-pub use interval::Interval;
+pub use functions::{Accumulator, Function, Kind, Rows};
 pub use json::Json;
 pub use large::stopped;
 pub use numeric::Numeric;
 pub use text::{parse_text, quote_identifier, quote_literal, to_text, utf8, write_text};
 pub use types::{Category, NO_MODIFIER, Type};
-pub use value::{Field, Text, Value};
+pub use value::{Field, Value};
+
+/// Up to 15 bytes inline; longer strings are shared.
+pub type Text = ecow::EcoString;
+
+/// Long strings are copied in pieces of this size, with a checkpoint for each.
+const PIECE_BYTES: usize = 32 << 10;

@@ -1,11 +1,16 @@
 //! Each type's text format.
 
+mod array_literal;
+
 use std::io::Write;
 use std::num::IntErrorKind;
 
-use crate::large::{PIECE_BYTES, write_quoted};
+use crate::large::write_quoted;
 use crate::network::Inet;
-use crate::{Environment, Error, Field, Json, Numeric, Result, Type, Value, array, calendar, cast, code};
+use crate::value::integer;
+use crate::{
+    Environment, Error, Field, Json, Numeric, PIECE_BYTES, Result, Type, Value, array, calendar, code,
+};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -65,7 +70,7 @@ pub fn parse_text(ty: Type, input: &str, environment: &dyn Environment) -> Resul
                 .split_ascii_whitespace()
                 .map(|word| parse_text(element, word, environment))
                 .collect::<Result<_>>()?,
-            Some(element) => array::parse(input, element, environment)?,
+            Some(element) => array_literal::parse(input, element, environment)?,
             None => return Err(Error::unsupported(format_args!("input of type {ty}"))),
         },
     })
@@ -80,7 +85,7 @@ fn parse_integer(ty: Type, input: &str) -> Result<Value> {
         Err(error) if matches!(error.kind(), IntErrorKind::Empty | IntErrorKind::InvalidDigit) => {
             Err(Error::invalid_input(ty, input))
         }
-        parsed => cast::integer(parsed.ok(), ty).map_err(|_| input_out_of_range(ty, input)),
+        parsed => integer(parsed.ok(), ty).map_err(|_| input_out_of_range(ty, input)),
     }
 }
 
@@ -193,7 +198,9 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
                 elements.iter().map(|element| element.int().to_string()).collect::<Vec<_>>().join(" "),
             );
         }
-        Value::Array(_) => array::write(value, ty.element().expect("an array's type"), environment, out)?,
+        Value::Array(_) => {
+            array_literal::write(value, ty.element().expect("an array's type"), environment, out)?
+        }
         Value::Record(fields) => {
             out.push(b'(');
             for (place, field) in fields.iter().enumerate() {
@@ -237,7 +244,7 @@ fn counted_text(number: i64, ty: Type, environment: &dyn Environment) -> Result<
 
 fn write_field(field: &Field, environment: &dyn Environment, out: &mut Vec<u8>) -> Result<()> {
     let text = to_text(&field.value, field.ty, environment)?;
-    if !field.value.is_null() && array::needs_quotes(&text, "()") {
+    if !field.value.is_null() && array_literal::needs_quotes(&text, "()") {
         return write_quoted(&text, |doubled| doubled, out);
     }
     out.extend(text.bytes());

@@ -9,14 +9,11 @@ use std::sync::Arc;
 
 use governor::paced;
 
-use crate::array::dimensions;
-use crate::{Error, Interval, Json, Numeric, Result, Type, code};
+use crate::numeric::float_order;
+use crate::{Error, Interval, Json, Numeric, Result, Text, Type, code};
 
 /// Bounds the recursion of everything that walks a record, dropping it included.
 const MAX_RECORD_DEPTH: usize = 500;
-
-/// Up to 15 bytes inline; longer strings are shared.
-pub type Text = ecow::EcoString;
 
 #[derive(Clone, Debug, Default)]
 pub enum Value {
@@ -160,10 +157,26 @@ impl Value {
     }
 }
 
-/// Bits that order as PostgreSQL orders floats: one zero, and one NaN above everything.
-pub(crate) fn float_order(float: f64) -> u64 {
-    let bits = if float.is_nan() { f64::NAN.abs().to_bits() } else { (float + 0.0).to_bits() };
-    if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
+/// The length of each dimension; none for an empty array.
+pub(crate) fn dimensions(mut array: &Value) -> Vec<usize> {
+    let mut lengths = Vec::new();
+    while let Value::Array(elements) = array {
+        let Some(first) = elements.first() else { return Vec::new() };
+        lengths.push(elements.len());
+        array = first;
+    }
+    lengths
+}
+
+/// Checks that the result of integer arithmetic, None if it overflowed, fits its type.
+#[inline]
+pub(crate) fn integer(value: Option<i64>, ty: Type) -> Result<Value> {
+    let fits = |value: &i64| match ty {
+        Type::INT2 => i16::try_from(*value).is_ok(),
+        Type::INT4 => i32::try_from(*value).is_ok(),
+        _ => true,
+    };
+    value.filter(fits).map(Value::Int).ok_or_else(|| Error::out_of_range(ty))
 }
 
 pub(crate) fn unpadded(text: &str) -> &str {

@@ -15,7 +15,8 @@ use types::{Error, Result, Value, code};
 
 use super::{foreign, pace};
 use crate::context::Context;
-use crate::failure::{Outcome, show, with_values};
+use crate::failure::{Outcome, show};
+use crate::report::with_values;
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
 const MOST_QUEUED_FOR: usize = 64;

@@ -3,6 +3,7 @@
 //! As in PostgreSQL, a date counts days and a timestamp microseconds from 2000-01-01, and the ends of
 //! their integer ranges mean -infinity and infinity. A `timestamptz` counts in UTC.
 
+pub(crate) mod interval;
 mod parse;
 pub(crate) mod tokens;
 
@@ -10,7 +11,7 @@ use std::fmt::Write;
 
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
-pub(crate) use self::parse::{is_keyword, parse, parse_displacement};
+pub(crate) use self::parse::{Present, is_keyword, parse, parse_displacement};
 use crate::{Error, Interval, Result, code};
 
 pub const SECOND: i64 = 1_000_000;

@@ -7,7 +7,15 @@ use jiff::tz::{Offset, TimeZone};
 
 use super::tokens::{Clock, Fault, Token, fraction_micros, number, tokens};
 use super::*;
-use crate::{Environment, Type};
+use crate::Type;
+
+/// What gives a meaning to `today`, and to a time that names no zone.
+pub(crate) trait Present {
+    fn time_zone(&self) -> TimeZone;
+
+    /// Microseconds since 1970.
+    fn transaction_time(&self) -> i64;
+}
 
 /// The words other than the names of months and weekdays that digits may follow at once.
 const KEYWORDS: [&str; 17] =
@@ -35,15 +43,15 @@ struct Fields {
     zone: Option<TimeZone>,
 }
 
-pub(crate) fn parse(ty: Type, input: &str, environment: &dyn Environment) -> Result<i64> {
+pub(crate) fn parse(ty: Type, input: &str, present: impl Present) -> Result<i64> {
     let text = input.trim_ascii().to_ascii_lowercase();
-    let zone = if ty == Type::TIMESTAMPTZ { environment.time_zone() } else { TimeZone::UTC };
-    let now = || to_local(environment.transaction_time() + UNIX_EPOCH, &environment.time_zone());
+    let zone = if ty == Type::TIMESTAMPTZ { present.time_zone() } else { TimeZone::UTC };
+    let now = || to_local(present.transaction_time() + UNIX_EPOCH, &present.time_zone());
     let local = match text.as_str() {
         "infinity" if ty != Type::TIME => i64::MAX,
         "-infinity" if ty != Type::TIME => i64::MIN,
         "epoch" if ty != Type::TIME => to_local(UNIX_EPOCH, &zone)?,
-        "now" | "now()" if ty == Type::TIMESTAMPTZ => return Ok(environment.transaction_time() + UNIX_EPOCH),
+        "now" | "now()" if ty == Type::TIMESTAMPTZ => return Ok(present.transaction_time() + UNIX_EPOCH),
         "now" | "now()" => now()?,
         _ => {
             let name = if ty == Type::TIMESTAMPTZ { "timestamp with time zone" } else { ty.name() };

@@ -1,9 +1,9 @@
 //! Aggregates. Each folds rows into a short list of values, which is empty until the first row.
 
 use super::first;
+use super::function::{Call, Table};
 use super::numbers::add_floats;
-use crate::cast::integer;
-use crate::function::{Call, Table};
+use crate::value::integer;
 use crate::{Error, Numeric, Result, Type, Value, code};
 
 pub(super) fn define(table: &mut Table) {

@@ -2,9 +2,10 @@
 
 use governor::paced;
 
+use super::function::{Call, Table};
 use super::{check_size, count, rows};
-use crate::array::{dimensions, lower_bound, map};
-use crate::function::{Call, Table};
+use crate::array::{lower_bound, map};
+use crate::value::dimensions;
 use crate::{Error, Result, Value, code, to_text};
 
 pub(super) fn define(table: &mut Table) {

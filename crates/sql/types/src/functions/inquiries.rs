@@ -1,7 +1,7 @@
 //! Questions about types, the catalog and the session. The environment answers most of them.
 
+use super::function::{Call, Table};
 use super::rows;
-use crate::function::{Call, Table};
 use crate::large::OFFLOADED_BYTES;
 use crate::text::KEYWORDS;
 use crate::{Error, Result, Value, code};

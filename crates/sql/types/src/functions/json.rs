@@ -1,8 +1,8 @@
 //! Functions on `json` and `jsonb`. Most are written once, for a [`Node`] that is either.
 
 use super::aggregates::collect;
+use super::function::{Call, Table};
 use super::{check_size, count, rows};
-use crate::function::{Call, Table};
 use crate::json::raw_children;
 use crate::{Error, Field, Json, Result, Rows, Text, Type, Value, calendar, code, parse_text, to_text};
 

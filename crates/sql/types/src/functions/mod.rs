@@ -5,6 +5,7 @@
 mod aggregates;
 mod arrays;
 mod automaton;
+mod function;
 mod groups;
 mod inquiries;
 mod json;
@@ -16,9 +17,10 @@ mod strings;
 mod templates;
 mod time;
 
-use crate::function::{Call, Table};
+pub use self::function::{Accumulator, Function, Kind, Rows};
+use self::function::{Call, Table};
 use crate::large::check_size;
-use crate::{Error, Field, Result, Rows, Type, Value, to_text};
+use crate::{Error, Field, Result, Type, Value, to_text};
 
 pub(crate) fn define(table: &mut Table) {
     comparisons(table);

@@ -1,7 +1,7 @@
 //! Functions on `inet`.
 
+use super::function::Table;
 use crate::Value;
-use crate::function::Table;
 use crate::network::Inet;
 
 pub(super) fn define(table: &mut Table) {

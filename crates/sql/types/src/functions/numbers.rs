@@ -2,10 +2,11 @@
 
 use num_integer::Integer;
 
+use super::function::{Call, Table};
 use super::{first, series};
-use crate::cast::{float, float_to_integer, integer};
-use crate::function::{Call, Table};
+use crate::cast::{float, float_to_integer};
 use crate::numeric::domain;
+use crate::value::integer;
 use crate::{Error, Numeric, Result, Type, Value, code};
 
 pub(super) fn define(table: &mut Table) {

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
+use super::function::Table;
 use super::regex::compile;
 use super::{count, rows};
-use crate::function::Table;
 use crate::large::check_length;
 use crate::{Error, Result, Value, code};
 

@@ -7,12 +7,14 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use governor::paced;
 use sha2::Digest;
 
+use super::function::{Call, Table};
 use super::{check_size, count, rows};
-use crate::function::{Call, Table};
-use crate::large::{PIECE_BYTES, check_length};
+use crate::large::check_length;
 use crate::text::{parse_escaped, parse_hex};
 use crate::value::unpadded;
-use crate::{Cast, Error, Result, Text, Type, Value, code, quote_identifier, quote_literal, utf8};
+use crate::{
+    Cast, Error, PIECE_BYTES, Result, Text, Type, Value, code, quote_identifier, quote_literal, utf8,
+};
 
 pub(super) fn define(table: &mut Table) {
     joining(table);

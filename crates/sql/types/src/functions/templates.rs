@@ -3,9 +3,9 @@
 mod read;
 
 use self::read::Reading;
+use super::function::{Call, Table};
 use super::time::date_field;
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, split};
-use crate::function::{Call, Table};
 use crate::{Error, Numeric, Result, TimeZone, Type, Value};
 
 pub(super) fn define(table: &mut Table) {

@@ -1,10 +1,10 @@
 //! Arithmetic on dates, times and intervals, and their fields.
 
+use super::function::{Call, Table};
 use super::series;
+use crate::calendar::interval::{MONTH_DAYS, Unit};
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, is_finite, is_finite_date, split};
 use crate::cast::float_to_integer;
-use crate::function::{Call, Table};
-use crate::interval::{MONTH_DAYS, Unit};
 use crate::{Cast, Error, Interval, Numeric, Result, TimeZone, Type, Value, code};
 
 pub(super) fn define(table: &mut Table) {

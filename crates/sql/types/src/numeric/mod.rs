@@ -394,6 +394,12 @@ impl fmt::Display for Numeric {
     }
 }
 
+/// Bits that order as PostgreSQL orders floats: one zero, and one NaN above everything.
+pub(crate) fn float_order(float: f64) -> u64 {
+    let bits = if float.is_nan() { f64::NAN.abs().to_bits() } else { (float + 0.0).to_bits() };
+    if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
+}
+
 impl Ord for Numeric {
     fn cmp(&self, other: &Self) -> Ordering {
         if let Some((left, right, _)) = self.aligned(other) {
@@ -402,7 +408,7 @@ impl Ord for Numeric {
             let scale = self.scale().max(other.scale());
             self.mantissa_at(scale).cmp(&other.mantissa_at(scale))
         } else {
-            crate::value::float_order(self.outline()).cmp(&crate::value::float_order(other.outline()))
+            float_order(self.outline()).cmp(&float_order(other.outline()))
         }
     }
 }

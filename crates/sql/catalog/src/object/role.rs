@@ -11,7 +11,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use types::{Error, Result, code};
 
-use super::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, corrupt};
+use crate::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, corrupt};
 
 /// Stands in for the schema of roles' names.
 pub(crate) const ROLES: Oid = 1;
@@ -101,7 +101,7 @@ impl Class {
 }
 
 impl Role {
-    pub(super) fn founding() -> [Role; 5] {
+    pub(crate) fn founding() -> [Role; 5] {
         let named = |oid, name: &str| Role { oid, name: name.into(), ..Role::default() };
         let grants =
             BTreeMap::from([(PUBLIC_SCHEMA, Privileges::USAGE), (FIRST_DATABASE, Privileges::OPEN_DATABASE)]);
@@ -239,7 +239,7 @@ impl Catalog {
         rights
     }
 
-    pub(super) fn add_rights(&mut self, object: Oid, Rights { owner, grants }: Rights) -> Result<()> {
+    pub(crate) fn add_rights(&mut self, object: Oid, Rights { owner, grants }: Rights) -> Result<()> {
         if let Some(owner) = owner {
             self.stored_role(owner)?.owns.insert(object);
         }

@@ -5,17 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use crate::{
-    Cast, Category, Coercion, Environment, Error, Result, Type, Value, code, common_type, functions, large,
+    Cast, Category, Coercion, Environment, Error, Result, Type, Value, Volatility, code, common_type,
+    functions, large,
 };
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Volatility {
-    /// Depends on its arguments alone, so it may be folded into a cached plan.
-    Immutable,
-    /// Does not change within a statement.
-    Stable,
-    Volatile,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

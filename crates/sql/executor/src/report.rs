@@ -1,0 +1,47 @@
+//! Errors as a client gets them, with no value that its role may not read.
+
+use catalog::{Privileges, Table};
+use types::{Error, code};
+
+use crate::context::Context;
+use crate::failure::{Failure, describe};
+
+impl Failure {
+    /// What to tell the client.
+    pub fn into_error(self, context: &Context) -> Error {
+        use transaction::Error as Cause;
+        let cause = match self {
+            Failure::Sql(error) => return error,
+            Failure::Transaction(cause) => *cause,
+            Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
+        };
+        let (code, key) = match &cause {
+            Cause::Conflict(key) => (code::SERIALIZATION_FAILURE, Some(key)),
+            Cause::Deadlock(key) => (code::DEADLOCK_DETECTED, Some(key)),
+            Cause::LockNotAvailable(key) => (code::LOCK_NOT_AVAILABLE, Some(key)),
+            Cause::TooLarge(_) => (code::PROGRAM_LIMIT_EXCEEDED, None),
+            Cause::InTheFuture(_) => (code::INVALID_PARAMETER_VALUE, None),
+            Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),
+            _ => (code::SERIALIZATION_FAILURE, None),
+        };
+        let error = Error::new(code, cause.to_string());
+        let Some((table, key)) = key.and_then(|key| describe(key, &context.catalog(), context)) else {
+            return error;
+        };
+        let detail = match key.filter(|_| context.may(Privileges::SELECT, table.oid)) {
+            Some(key) => format!("Key {key} of table \"{}\".", table.name),
+            None => format!("A row of table \"{}\".", table.name),
+        };
+        error.with_detail(detail).with_table(&table.name)
+    }
+}
+
+/// Gives an error a detail that shows values of a table, unless the session may not read that table.
+pub(crate) fn with_values(
+    error: Error,
+    table: &Table,
+    context: &Context,
+    detail: impl FnOnce() -> String,
+) -> Error {
+    if context.may(Privileges::SELECT, table.oid) { error.with_detail(detail()) } else { error }
+}
