@@ -6,6 +6,7 @@
 //! First every operation's fate is settled from the mark that it left, or did not leave, in the final state. That is
 //! held against what its client was told. Then each workload checks its own calls, knowing which took effect.
 
+mod backups;
 pub mod graph;
 mod report;
 #[cfg(test)]
@@ -18,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{History, Operation, Outcome, Status, Tables};
 use crate::workloads::{
-    Call, bank, batons, chores, families, guards, lists, names, offices, prices, seats, stock, tallies,
-    tenants, tenures,
+    Call, bank, batons, builds, chores, families, guards, lists, names, offices, prices, seats, stock,
+    tallies, tenants, tenures,
 };
 pub use report::Report;
 
@@ -45,6 +46,7 @@ pub enum Promise {
     Locks,
     Constraints,
     Catalog,
+    Backups,
     Drains,
     Recovers,
     NoPanic,
@@ -286,5 +288,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     check_workload!(Offices, offices);
     check_workload!(Tenants, tenants);
     check_workload!(Batons, batons);
+    check_workload!(Builds, builds);
+    history.backups.iter().for_each(|backup| backups::check(backup, history, &marks, &mut judge));
     judge.violations
 }

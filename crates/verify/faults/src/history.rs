@@ -78,6 +78,15 @@ pub struct Fault {
 /// follow its key.
 pub type Tables = BTreeMap<String, Vec<Vec<i64>>>;
 
+/// A backup that was taken among the faults, and restored into another cluster afterwards.
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    /// While `ledgerline backup` ran.
+    pub span: Span,
+    /// What the other cluster then held.
+    pub tables: Tables,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Event {
     /// For finding an operation in the nodes' logs.
@@ -94,6 +103,7 @@ pub enum Event {
     /// One that was plain to see as it happened.
     Violation(Violation),
     FinalState(Tables),
+    Backup(Backup),
 }
 
 #[derive(Default)]
@@ -103,6 +113,7 @@ pub struct History {
     pub faults: Vec<Fault>,
     pub violations: Vec<Violation>,
     pub final_state: Option<Tables>,
+    pub backups: Vec<Backup>,
 }
 
 impl History {
@@ -119,6 +130,7 @@ impl History {
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Violation(violation) => history.violations.push(violation),
                 Event::FinalState(tables) => history.final_state = Some(tables),
+                Event::Backup(backup) => history.backups.push(backup),
             }
         }
         Ok(history)

@@ -3,6 +3,7 @@
 //! Invariant: a fault starts only on a cluster that says it is healthy, and nothing but the end of the fault helps
 //! it recover. So a cluster that does not come back has broken a promise, and has no second fault to blame.
 
+mod backups;
 mod cluster;
 mod faults;
 mod network;
@@ -87,7 +88,17 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         urls.iter().map(|url| url.parse().map_err(anyhow::Error::msg)).collect::<Result<Vec<_>>>()?;
     let sockets: Vec<_> = parsed.iter().map(|url| nemesis.cluster.socket(url)).collect();
     let expected = Duration::from_secs(arguments.seconds.into());
-    recorder::record(&parsed, &sockets, &arguments.clients, expected, &writer, || nemesis.rampage(expected))?;
+    let (disk, mut taken) = (nemesis.cluster.disk(0), Vec::new());
+    let rampage = || {
+        std::thread::scope(|scope| {
+            let taking = scope.spawn(|| backups::take(&disk, &arguments.dir, arguments.seconds, &writer));
+            nemesis.rampage(expected)?;
+            taken = taking.join().expect("it does not panic")?;
+            Ok(())
+        })
+    };
+    recorder::record(&parsed, &sockets, &arguments.clients, expected, &writer, rampage)?;
+    taken.iter().try_for_each(|backup| backup.restore(&writer))?;
     nemesis.inspect()
 }
 

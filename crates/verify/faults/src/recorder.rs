@@ -335,7 +335,8 @@ impl Recorder<'_> {
     }
 }
 
-async fn read_tables(url: &Url) -> client::Result<Tables> {
+/// Every workload's tables, at one snapshot.
+pub async fn read_tables(url: &Url) -> client::Result<Tables> {
     let mut connection = Connection::open(url).await?;
     connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
     let mut tables = Tables::new();

@@ -92,6 +92,11 @@ impl<'a> Transaction<'a> {
         self.connection.run(sql).await.map(drop)
     }
 
+    /// How many rows a query with names in it returns.
+    pub async fn count(&mut self, sql: &str) -> Result<u64> {
+        self.connection.run(sql).await
+    }
+
     pub async fn define_alone(&mut self, sql: &str) -> Result<()> {
         self.commit_sent = true;
         self.define(sql).await

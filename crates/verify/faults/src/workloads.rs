@@ -5,6 +5,7 @@
 
 pub mod bank;
 pub mod batons;
+pub mod builds;
 pub mod chores;
 pub mod families;
 pub mod guards;
@@ -87,6 +88,7 @@ pub fn schema(sizes: Sizes) -> Vec<String> {
         prices::schema,
         offices::schema,
         batons::schema,
+        builds::schema,
     ];
     statements.extend(schemas.iter().flat_map(|schema| schema(sizes)));
     statements
@@ -108,6 +110,7 @@ pub enum Call {
     Offices(offices::Call),
     Tenants(tenants::Call),
     Batons(batons::Call),
+    Builds(builds::Call),
 }
 
 impl Call {
@@ -143,6 +146,7 @@ impl Call {
             Call::Offices(call) => call.run(transaction).await,
             Call::Tenants(call) => call.run(transaction).await,
             Call::Batons(call) => call.run(transaction).await,
+            Call::Builds(call) => call.run(transaction).await,
         }
     }
 
@@ -162,6 +166,7 @@ impl Call {
             Call::Offices(_) => "offices",
             Call::Tenants(_) => "tenants",
             Call::Batons(_) => "batons",
+            Call::Builds(_) => "builds",
         }
     }
 
@@ -177,6 +182,7 @@ impl Call {
             Call::Tenures(tenures::Call::Step { .. }) => Some(tenures::LOCK_LOST),
             Call::Offices(offices::Call::Inspect { .. }) => Some(offices::NOT_ALLOWED),
             Call::Tenants(tenants::Call::Trespass) => Some(tenants::NO_SUCH_DATABASE),
+            Call::Builds(call) => call.constraint(),
             _ => None,
         }
     }

@@ -398,3 +398,43 @@ fn a_rolling_restart_gives_an_open_transaction_a_second() {
 fn a_history_without_an_end_does_not_pass() {
     Story(History::default()).breaks(&[Recovers]);
 }
+
+#[test]
+fn a_build_over_a_flawed_row_must_fail_and_one_over_sound_rows_must_not() {
+    let call = |is_flawed, step| {
+        Call::Builds(builds::Call {
+            site: builds::Site { number: 1, rule: builds::Rule::UniqueIndex, is_flawed },
+            step,
+        })
+    };
+    let build = |is_flawed| Story::new().call(0..1, call(is_flawed, builds::Step::Build));
+    build(true).breaks(&[Constraints]);
+    build(true).failing("23505").breaks(&[]);
+    build(false).breaks(&[]);
+    build(false).failing("23505").breaks(&[HonestErrors]);
+    let count = |found| build(false).call(2..3, call(false, builds::Step::Count { found: Some(found) }));
+    count(builds::ROWS).breaks(&[]);
+    count(builds::ROWS - 1).breaks(&[WholeSnapshots]);
+}
+
+#[test]
+fn a_backup_is_the_state_at_one_moment_while_it_ran() {
+    // Names 10 and 20 are registered one after the other.
+    let story = |span, marks: &[[i64; 1]], names: &[[i64; 2]]| {
+        let register = |story: Story, span, name| {
+            story.call(span, Call::Names(names::Call::Register { name })).with(|last| last.marked = true)
+        };
+        let mut story = register(register(Story::new(), 10..20, 10), 30..40, 20)
+            .ending_with("check_marks", &[[1], [2]])
+            .ending_with("check_names", &[[1, 10], [2, 20]]);
+        let restored = Story::new().ending_with("check_marks", marks).ending_with("check_names", names);
+        story.0.backups.push(crate::history::Backup { span, tables: restored.0.final_state.unwrap() });
+        story
+    };
+    story(0..50, &[], &[]).breaks(&[]);
+    story(25..50, &[[1]], &[[1, 10]]).breaks(&[]);
+    story(25..50, &[], &[]).breaks(&[Backups]);
+    story(0..50, &[[2]], &[[2, 20]]).breaks(&[Backups]);
+    story(0..25, &[[1], [2]], &[[1, 10], [2, 20]]).breaks(&[Backups]);
+    story(25..50, &[[1]], &[[1, 10], [2, 20]]).breaks(&[Backups]);
+}

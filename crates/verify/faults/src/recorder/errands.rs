@@ -3,6 +3,7 @@
 //! They use the gateways' Unix sockets where those are known. Like a probe, each must get through its script once
 //! more after the faults have ended, which shows any lock, lane or turn that was left behind.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 
 use super::{CHORE_PAUSE, Client, PROBE_PAUSE, RETRY_PAUSE, Recorder};
 use crate::history::{Operation, Outcome};
-use crate::workloads::{Call, batons, chores, guards, offices, prices, tenants, tenures};
+use crate::workloads::{Call, batons, builds, chores, guards, offices, prices, tenants, tenures};
 
 const STEPS_OF_A_TENURE: usize = 3;
 const POSTING_PAUSE: Duration = Duration::from_secs(4);
@@ -34,6 +35,7 @@ impl Recorder<'_> {
             try_join_all(gateways().map(|gateway| self.take_turns(gateway))),
             try_join_all((0..offices::OFFICES).map(|office| self.reform(office))),
             self.keep_up("a database's life", CHORE_PAUSE, async || self.let_to_a_tenant().await),
+            self.keep_up("an online build", CHORE_PAUSE, async || self.build_under_moving_keys().await),
             self.keep_up("a burst of large commits", POSTING_PAUSE, async || self.post().await),
         )?;
         Ok(())
@@ -116,6 +118,37 @@ impl Recorder<'_> {
             self.perform(&mut tenant, Call::Tenants(tenants::Call::Trespass)).await?;
         }
         Ok(is_furnished)
+    }
+
+    /// Returns whether the build came to an answer: that it is done, or that a row breaks it.
+    async fn build_under_moving_keys(&self) -> Result<bool> {
+        let site = builds::Site::draw(&mut self.random.borrow_mut());
+        let call = |step| Call::Builds(builds::Call { site, step });
+        let (mut builder, mut mover) = (self.any_client(), self.any_client());
+        let mut outcome = None;
+        if self.perform(&mut builder, call(builds::Step::Create)).await? {
+            let is_building = Cell::new(true);
+            let build = async {
+                let operation = self.attempt(&mut builder, call(builds::Step::Build)).await;
+                is_building.set(false);
+                operation
+            };
+            let keep_moving = async {
+                while is_building.get() {
+                    self.perform(&mut mover, call(builds::Step::Move)).await?;
+                    let pause = PROBE_PAUSE.mul_f64(self.random.borrow_mut().random());
+                    sleep(pause).await;
+                }
+                Ok(())
+            };
+            outcome = tokio::try_join!(build, keep_moving)?.0.map(|operation| operation.outcome);
+        }
+        if outcome == Some(Outcome::Committed) {
+            self.perform(&mut mover, call(builds::Step::Count { found: None })).await?;
+        }
+        self.perform(&mut builder, call(builds::Step::Drop)).await?;
+        let is_refused = matches!(&outcome, Some(Outcome::Failed { code, .. }) if code == site.violation());
+        Ok(is_refused || outcome == Some(Outcome::Committed))
     }
 
     async fn post(&self) -> Result<bool> {
