@@ -120,6 +120,14 @@ fn rewriting_the_child_does_not_end_a_validation() {
 }
 
 #[test]
+fn a_rewrite_that_moves_every_row_starts_a_validation_over() {
+    assert_eq!(
+        outcomes("", ADD_FOREIGN_KEY, &["ALTER TABLE seats ALTER id TYPE bigint USING -id"]),
+        ["ERROR 23503"]
+    );
+}
+
+#[test]
 fn a_validation_follows_its_parent_to_new_storage() {
     let add_a_hall = [
         "ALTER TABLE halls ALTER spare TYPE text",

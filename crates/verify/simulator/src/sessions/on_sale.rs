@@ -3,6 +3,8 @@
 //! The oracle still checks every stream, every answer of a replica and every commit's right to its
 //! rows. What only SQL knows is checked here, by queries that must find nothing at any snapshot.
 
+mod builds;
+
 use super::{Connection, Rows, engine};
 use crate::workload::Client;
 use futures_util::FutureExt;
@@ -21,6 +23,8 @@ const SCHEMA: &str = "
     CREATE TABLE fans (fan bigserial PRIMARY KEY, name int UNIQUE, club int REFERENCES clubs, city int);
     CREATE TABLE stewards (steward int PRIMARY KEY, on_duty bool NOT NULL);
     CREATE TABLE tills (till int PRIMARY KEY, role text UNIQUE, takings int NOT NULL);
+    CREATE TABLE venues (event int PRIMARY KEY);
+    INSERT INTO venues VALUES (0);
     INSERT INTO tills VALUES (0, 'open', 0), (1, 'spare', 0);
     INSERT INTO wallets SELECT n, 50 FROM generate_series(0, 3) n;
     INSERT INTO inventory VALUES (0, 6);
@@ -56,6 +60,7 @@ enum Errand {
     Audit,
     Membership,
     ChangeSchema,
+    BuildOnline,
     GoOffDuty,
     Till,
 }
@@ -74,6 +79,7 @@ const ERRANDS: &[Errand] = {
         Membership,
         Membership,
         ChangeSchema,
+        BuildOnline,
         GoOffDuty,
         Till,
     ]
@@ -163,6 +169,7 @@ impl Buyer {
             Errand::Audit => self.audit(self.client.dice().pick(AUDITS)).await,
             Errand::Membership => self.membership().await,
             Errand::ChangeSchema => self.change_schema().await,
+            Errand::BuildOnline => self.build_online().await,
             Errand::GoOffDuty => self.go_off_duty().await,
             Errand::Till => self.till().await,
         }
