@@ -4,9 +4,6 @@
 //! two objects never writes the same row. The rows of a new cluster are implied until they are
 //! overwritten, for the same reason.
 
-mod difference;
-mod oids;
-
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -18,8 +15,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use transaction::{Reading, Transaction};
 use types::{Error, code};
-
-pub use self::difference::Difference;
 
 use crate::failure::Outcome;
 
@@ -58,7 +53,7 @@ fn being_restored() -> Error {
 }
 
 /// Puts rows of the catalog, and deletes those that are `None`.
-fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>>) -> Outcome<()> {
+pub(crate) fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>>) -> Outcome<()> {
     // Only a restore changes the catalog as a whole.
     transaction.guard_schema(CATALOG);
     let implied = implied_rows();
@@ -79,17 +74,17 @@ fn implied_rows() -> BTreeMap<Key, Bytes> {
     objects.chain(rights).collect()
 }
 
-fn object_key(oid: Oid) -> Key {
+pub(crate) fn object_key(oid: Oid) -> Key {
     Key::new(0, CATALOG, &oid.to_be_bytes())
 }
 
-fn rights_key(oid: Oid) -> Key {
+pub(crate) fn rights_key(oid: Oid) -> Key {
     let mut key = object_key(oid);
     key.extend(&[RIGHTS_SUFFIX]);
     key
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     let bytes = postcard::to_stdvec(value).expect("the catalog can be serialized");
     row::from_cells([Cell::Bytes(&bytes)])
 }
@@ -104,7 +99,7 @@ fn decode<T: DeserializeOwned>(mut row: &[u8]) -> types::Result<Option<T>> {
 }
 
 /// Lists `storage` as no longer used, so that it is emptied in the background.
-fn retire(transaction: &Transaction, storage: Oid) -> Outcome<()> {
+pub(crate) fn retire(transaction: &Transaction, storage: Oid) -> Outcome<()> {
     let listing = Key::new(0, RETIRED, &storage.to_be_bytes());
     Ok(transaction.put(listing, row::from_cells([Cell::integer(storage.into())]))?)
 }

@@ -10,6 +10,7 @@ mod alter;
 mod constraint;
 mod database;
 mod defaults;
+mod difference;
 mod drop;
 mod object;
 mod rename;
@@ -29,7 +30,7 @@ use types::{Error, Result, code};
 pub use self::table::create_table_as;
 pub use self::task::Task;
 
-use crate::catalog_store::Difference;
+use self::difference::Difference;
 use crate::context::Context;
 use crate::failure::Outcome;
 

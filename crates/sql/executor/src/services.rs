@@ -2,6 +2,7 @@
 //! of sequence values and the upkeep of advisory locks.
 
 pub mod advisory;
+mod oids;
 pub mod sequence_block;
 
 use std::cell::{Cell, RefCell};

@@ -1,4 +1,4 @@
-//! The functions that ask about the catalog or the session. `datum` declares their signatures.
+//! The functions that ask about the catalog or the session. `types` declares their signatures.
 
 use catalog::{EVERYONE, Object, Oid, Privileges};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};

@@ -9,8 +9,8 @@ use protocol::row::{self, Cell, Columns};
 use transaction::{LockMode, Wait};
 use types::{Error, code};
 
+use super::Services;
 use crate::failure::Outcome;
-use crate::services::Services;
 
 const BLOCK_SIZE: Oid = 256;
 

@@ -22,7 +22,7 @@ use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
 use transaction::{LockMode, Transaction, Wait};
 
-use super::{encode, object_key, retire, rights_key};
+use crate::catalog_store::{self, encode, object_key, retire, rights_key};
 use crate::failure::Outcome;
 use crate::system::names_in;
 
@@ -187,7 +187,7 @@ impl Difference {
             transaction.announce_schema();
         }
         self.retired.into_iter().try_for_each(|storage| retire(transaction, storage))?;
-        super::write(transaction, self.rows)
+        catalog_store::write(transaction, self.rows)
     }
 }
 
