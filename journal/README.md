@@ -26,6 +26,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The Raft log](the-raft-log.md): why we keep our own files
 - [A replica that comes back](a-replica-that-comes-back.md): keeping Raft safe with an empty or old disk
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
+- [Heavy neighbours](heavy-neighbours.md): sizing one client's work by what it costs the others
 
 ## Storage
 

@@ -21,7 +21,7 @@ pub struct Huge {
 
 impl Huge {
     pub fn hold_back(&mut self, check: Check) {
-        self.graces.push((check.attempt, GRACE_PER_KEY * check.footprint.keys.len() as u32));
+        self.graces.push((check.attempt, GRACE_PER_KEY * check.footprint.size() as u32));
         self.waiting.push((check, false));
     }
 

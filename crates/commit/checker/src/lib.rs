@@ -42,7 +42,7 @@ pub struct Config {
     pub takeover_history: Duration,
     /// Past this many attempts, or transactions with claims, new ones are told to come back later.
     pub max_pending: usize,
-    /// The sequencer is warned before an attempt with more keys than this is judged.
+    /// The sequencer is warned before an attempt that costs more than this many keys is judged.
     pub huge_keys: usize,
     /// A claim that is not renewed lapses after this long.
     pub lease: Duration,
@@ -264,7 +264,7 @@ impl Checker {
         let attempt = check.attempt;
         if self.intents.len() + self.huge.waiting() >= self.config.max_pending {
             context.send(attempt.gateway, FromChecker::Checked { attempt, result: Err(Refusal::NotNow) });
-        } else if check.footprint.keys.len() > self.config.huge_keys {
+        } else if check.footprint.size() > self.config.huge_keys {
             self.huge.hold_back(check);
         } else {
             self.consider(check, context);

@@ -86,9 +86,16 @@ impl Leader {
         for (node, progress) in std::mem::take(&mut holdings.progress) {
             match progress {
                 Progress::Storage(ranges) => self.retention.hear(node, ranges, self.proposed.cut.epoch),
-                Progress::Checker { incarnation, epoch, grace } => {
+                Progress::Checker { incarnation, epoch, arriving_bytes, grace } => {
                     let streamed = self.watermark.streamed(topology, now).unwrap_or_default();
-                    self.seating.hear(CheckerSeat { node, incarnation }, epoch, streamed, &self.config, now);
+                    self.seating.hear(
+                        CheckerSeat { node, incarnation },
+                        epoch,
+                        arriving_bytes,
+                        streamed,
+                        &self.config,
+                        now,
+                    );
                     self.seating.allow(node, grace);
                 }
             }

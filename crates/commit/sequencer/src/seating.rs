@@ -14,6 +14,8 @@ use std::time::Duration;
 struct Checker {
     incarnation: u64,
     epoch: Option<Epoch>,
+    /// What it had received of a huge epoch.
+    arriving_bytes: u64,
     /// It counts as stalled after this, unless it is seen to keep up first.
     healthy_until: Time,
     /// How much later than that it is unseated, at its own request.
@@ -33,6 +35,7 @@ impl Seating {
         let checker = |seat: &CheckerSeat| Checker {
             incarnation: seat.incarnation,
             epoch: None,
+            arriving_bytes: 0,
             healthy_until: Time::ZERO + config.checker_patience / 2,
             grace: Duration::ZERO,
             trusted_at: Time::ZERO,
@@ -47,6 +50,7 @@ impl Seating {
         &mut self,
         seat: CheckerSeat,
         epoch: Option<Epoch>,
+        arriving_bytes: u64,
         streamed: Epoch,
         config: &Config,
         now: Time,
@@ -57,6 +61,7 @@ impl Seating {
         let newcomer = || Checker {
             incarnation: seat.incarnation,
             epoch: None,
+            arriving_bytes: 0,
             healthy_until,
             grace: Duration::ZERO,
             trusted_at,
@@ -66,13 +71,17 @@ impl Seating {
             *checker = newcomer();
         }
         // It also moves back, when it is given a seat and replays that seat's recent history.
-        if epoch.unwrap_or_default() >= streamed || epoch != checker.epoch {
+        if epoch.unwrap_or_default() >= streamed
+            || epoch != checker.epoch
+            || arriving_bytes > checker.arriving_bytes
+        {
             if now > checker.healthy_until {
                 checker.trusted_at = now + config.checker_probation;
             }
             checker.healthy_until = healthy_until;
         }
         checker.epoch = epoch;
+        checker.arriving_bytes = arriving_bytes;
     }
 
     pub fn allow(&mut self, node: NodeId, grace: Duration) {

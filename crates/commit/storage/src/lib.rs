@@ -57,6 +57,8 @@ pub struct Config {
     pub most_lag: Duration,
     /// So is one that would have to wait with this many others.
     pub most_waiting_reads: usize,
+    /// Once a turn has sent one reader this much in long answers, its other reads are told to come again.
+    pub reader_bytes_per_turn: usize,
     /// A scan looks at this many rows at once. If it needs more, it is a long one.
     pub short_scan_rows: usize,
     /// Long scans, all together, look at this many rows between two rounds of reads.
@@ -90,6 +92,7 @@ impl Default for Config {
             idle_flush_interval: Duration::from_secs(60),
             most_lag: Duration::from_millis(500),
             most_waiting_reads: 1 << 15,
+            reader_bytes_per_turn: 2 << 20,
             short_scan_rows: 64,
             long_scan_rows_per_turn: 512,
             most_long_scans: 256,

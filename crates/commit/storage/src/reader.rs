@@ -2,7 +2,7 @@
 //!
 //! Invariant: an answer comes from the version of the request's own snapshot, and covers only keys
 //! that version holds. Each turn answers all that is short, and then one slice of what is long, so an
-//! audit or a copy delays a point read by a slice at most.
+//! audit or a copy delays a point read by a slice at most. Long rows are rationed to each reader likewise.
 
 use crate::Config;
 use crate::engine::{Engine, Result, Snapshot};
@@ -12,6 +12,16 @@ use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
 use protocol::{Context, Epoch, Key, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// Shorter answers are not counted against a reader's ration, since it has only thousands in flight.
+const LONG_ANSWER_BYTES: usize = 4 << 10;
+
+/// An answer of this size is slow enough on its way that the reader asks again meanwhile. Each copy would
+/// make it slower still, so for a while the question is not heard again.
+const HUGE_ANSWER_BYTES: usize = 1 << 20;
+const HUGE_ANSWER_TRAVELS: Duration = Duration::from_secs(2);
+const MOST_HUGE_ANSWERS: usize = 64;
 
 pub enum Subject {
     Read(Lookup),
@@ -75,13 +85,26 @@ pub struct Reader {
     waiting_count: usize,
     /// When there are too many, more are answered with their short beginning.
     long_scans: VecDeque<(Asker, Cursor)>,
+    /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
+    rations_used: BTreeMap<(NodeId, Epoch), usize>,
+    /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
+    huge_answers: VecDeque<(Time, Asker)>,
     pub counters: Counters,
 }
 
 impl Reader {
     pub fn new(config: Config) -> Reader {
-        let (arrived, waiting, long_scans, counters) = Default::default();
-        Reader { config, arrived, waiting, waiting_count: 0, long_scans, counters }
+        let (arrived, waiting, long_scans, rations_used, huge_answers, counters) = Default::default();
+        Reader {
+            config,
+            arrived,
+            waiting,
+            waiting_count: 0,
+            long_scans,
+            rations_used,
+            huge_answers,
+            counters,
+        }
     }
 
     pub fn receive(&mut self, asker: Asker, subject: Subject) {
@@ -91,6 +114,7 @@ impl Reader {
 
     pub fn tick<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<Time> {
         let now = context.now;
+        while self.huge_answers.pop_front_if(|(sent, _)| now - *sent >= HUGE_ANSWER_TRAVELS).is_some() {}
         let mut due = std::mem::take(&mut self.arrived);
         let is_early = |(asker, _): &mut (Asker, _)| asker.snapshot > store.applied();
         for (asker, subject) in due.extract_if(.., is_early) {
@@ -111,6 +135,7 @@ impl Reader {
         }));
         due.drain(..).try_for_each(|(asker, subject)| self.serve(asker, subject, store, context))?;
         self.arrived = due;
+        self.rations_used.clear();
         self.continue_long_scan(store, context)?;
         let expiry = self.waiting.first_key_value().map_or(Time::NEVER, |(_, first)| first.until);
         Ok(if self.long_scans.is_empty() { expiry } else { now })
@@ -135,8 +160,14 @@ impl Reader {
         context: &mut Context,
     ) -> Result<()> {
         match (subject, store.at(asker.snapshot)) {
+            (Subject::Read(_), _) if self.huge_answers.iter().any(|(_, answered)| *answered == asker) => {}
+            (Subject::Read(_), _) if self.has_had_its_ration(asker) => {
+                asker.answer(Answer::AskAgain, context)
+            }
             (Subject::Read(Lookup::Key(key)), Some(version)) if version.held.around(&key).is_some() => {
-                asker.answer(Answer::Row(store.rows(version, asker.snapshot).get(&key)?), context);
+                let row = store.rows(version, asker.snapshot).get(&key)?;
+                self.charge(asker, row.as_ref().map_or(0, |row| row.len()), context.now);
+                asker.answer(Answer::Row(row), context);
             }
             (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
                 self.start_scan(asker, Cursor::new(scan, Sink::Rows(Vec::new())), store, context)?;
@@ -152,6 +183,21 @@ impl Reader {
             (Subject::Probe(_), None) => asker.tell(None, context),
         }
         Ok(())
+    }
+
+    fn has_had_its_ration(&self, asker: Asker) -> bool {
+        let used = self.rations_used.get(&(asker.node, asker.snapshot));
+        used.is_some_and(|&bytes| bytes >= self.config.reader_bytes_per_turn)
+    }
+
+    fn charge(&mut self, asker: Asker, bytes: usize, now: Time) {
+        if bytes >= HUGE_ANSWER_BYTES {
+            self.huge_answers.drain(..self.huge_answers.len().saturating_sub(MOST_HUGE_ANSWERS - 1));
+            self.huge_answers.push_back((now, asker));
+        }
+        if bytes >= LONG_ANSWER_BYTES {
+            *self.rations_used.entry((asker.node, asker.snapshot)).or_default() += bytes;
+        }
     }
 
     /// A replica that restarted has lost versions that its sisters still have, so a snapshot is
@@ -190,6 +236,7 @@ impl Reader {
             self.counters.long_scans += 1;
             self.long_scans.push_back((asker, cursor));
         } else {
+            self.charge(asker, cursor.seen_bytes, context.now);
             asker.finish(cursor, context);
         }
         Ok(())

@@ -72,6 +72,11 @@ impl Feed {
         self.alarms == 0
     }
 
+    /// What has been received of an epoch that is arriving in parts.
+    pub fn arriving_bytes(&self) -> u64 {
+        self.unfinished_bytes
+    }
+
     pub fn has_session(&self, number: u64) -> bool {
         self.main.iter().chain(&self.backup).any(|session| session.number == number)
     }

@@ -263,7 +263,11 @@ impl Subscriber {
             Reporting::Storage(ranges) => (Progress::Storage(ranges.clone()), config.storage_report_interval),
             &Reporting::Checker { incarnation, grace } => {
                 let epoch = self.subscriptions.values().filter_map(Subscription::position).min();
-                (Progress::Checker { incarnation, epoch, grace }, config.checker_report_interval)
+                let arriving_bytes = self.subscriptions.values().map(Subscription::arriving_bytes).sum();
+                (
+                    Progress::Checker { incarnation, epoch, arriving_bytes, grace },
+                    config.checker_report_interval,
+                )
             }
         };
         let first = serving.or_else(|| self.routers.all().choose(&mut context.random));

@@ -73,6 +73,10 @@ impl Subscription {
         }
     }
 
+    pub fn arriving_bytes(&self) -> u64 {
+        self.feeds.iter().map(Feed::arriving_bytes).sum()
+    }
+
     pub fn serving_router(&self) -> Option<NodeId> {
         self.feeds.iter().filter(|feed| feed.is_flowing()).find_map(|feed| feed.serving)
     }

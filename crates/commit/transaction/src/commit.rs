@@ -10,7 +10,7 @@ use crate::commit::attempts::{Attempt, Fate};
 use crate::state::State;
 use crate::state::buffer::{Target, Write};
 use crate::state::schema::{Guard, guard_key};
-use crate::{Error, Isolation, Result, Transaction, Wait};
+use crate::{Config, Error, Isolation, Result, Transaction, Wait};
 use protocol::message::check::{Access, ClaimMode, Footprint, Refusal};
 use protocol::row::{Columns, Delta};
 use protocol::{
@@ -130,7 +130,7 @@ impl Transaction {
             let mut state = self.state();
             state.places.note_activity();
             let id = self.database.attempt_id();
-            let footprints = state.footprints(&topology, validated);
+            let footprints = state.footprints(&topology, validated, self.database.config());
             let changes = state.changes(
                 id,
                 &footprints,
@@ -177,7 +177,12 @@ impl Transaction {
 
 impl State {
     /// What each checker must confirm: writes and required reads, and if `validated` every read.
-    pub(crate) fn footprints(&self, topology: &Topology, validated: bool) -> BTreeMap<NodeId, Footprint> {
+    pub(crate) fn footprints(
+        &self,
+        topology: &Topology,
+        validated: bool,
+        config: &Config,
+    ) -> BTreeMap<NodeId, Footprint> {
         let snapshot = self.snapshot.expect("a snapshot is taken before any check");
         let blank = || Footprint { generation: topology.generation, snapshot, ..Footprint::default() };
         let checker = |seat: &Option<protocol::CheckerSeat>| seat.expect("every seat is filled").node;
@@ -200,7 +205,8 @@ impl State {
                 keys.push((guard_key(bucket, table), Access::reading(Columns::NONE)));
             }
         }
-        for read in self.reads.iter().filter(|read| validated || read.required) {
+        let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX });
+        for read in reads.iter().filter(|read| validated || read.required) {
             match &read.target {
                 Target::Key(key) => keys.push((key.clone(), Access::reading(read.columns))),
                 Target::Range(range) => {

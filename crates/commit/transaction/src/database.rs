@@ -48,6 +48,8 @@ pub struct Config {
     pub commit_patience: Duration,
     /// A commit that writes more than this waits for a lane.
     pub large_commit_bytes: usize,
+    /// Checkers are sent a summary of more reads than this, and are asked about a refresh in parts of this size.
+    pub most_exact_reads: usize,
     /// A longer row is sent to its journal in pieces of this size.
     pub row_piece_bytes: usize,
     /// Must be well under the checkers' lease.
@@ -69,6 +71,7 @@ impl Default for Config {
             least_deadline: Duration::from_millis(40),
             commit_patience: Duration::from_secs(5),
             large_commit_bytes: 256 << 10,
+            most_exact_reads: 16_384,
             row_piece_bytes: 128 << 10,
             renew_claims_every: Duration::from_millis(100),
             idle_claims_lapse_after: Duration::from_secs(5),

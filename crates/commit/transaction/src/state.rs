@@ -7,12 +7,15 @@
 pub(crate) mod buffer;
 mod refresh;
 mod reread;
+mod row_sizes;
 pub(crate) mod schema;
+mod summary;
 
 use crate::admission::Pass;
 use crate::locks::positions::Places;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
 use crate::{Database, Error, Reading, Result};
 use bytes::Bytes;
@@ -62,6 +65,8 @@ pub(crate) struct State {
     waited: Duration,
     /// See [`Transaction::expect_writes`].
     statement_is_writing: bool,
+    /// Of the rows that such a statement has read.
+    row_sizes: RowSizes,
     pub reads: ReadSet,
     pub writes: Writes,
     pub nearby: Nearby,
@@ -177,7 +182,7 @@ impl Transaction {
 
     /// Says that the statement reads in order to write, as an insert does to see that its key is free. Only a
     /// query is promised an answer within two seconds, so until the statement ends its lookups wait for as
-    /// long as a commit would.
+    /// long as a commit would. Its deltas count as the whole rows that they change.
     pub fn expect_writes(&self) {
         self.state().statement_is_writing = true;
     }
@@ -200,6 +205,7 @@ impl Transaction {
         let mut state = self.state();
         state.waited = Duration::ZERO;
         state.statement_is_writing = false;
+        state.row_sizes = RowSizes::default();
         self.leave_unwanted_places(&mut state);
     }
 
@@ -244,6 +250,9 @@ impl Transaction {
                     _ => None,
                 };
                 state.note(reading, || Target::Key(key.clone()));
+                if let Some(row) = stored.as_ref().filter(|_| state.statement_is_writing) {
+                    state.row_sizes.note(key, row);
+                }
                 rows.push(state.writes.over_row(key, stored));
             }
         }
@@ -288,6 +297,9 @@ impl Transaction {
                     continue;
                 };
                 let covered = covered(scan, &page);
+                if state.statement_is_writing {
+                    page.rows.iter().for_each(|(key, row)| state.row_sizes.note(key, row));
+                }
                 state.writes.over_page(scan, &covered, &mut page);
                 state.note(reading, || Target::Range(covered));
                 pages.push(page);
@@ -396,7 +408,8 @@ impl Transaction {
     pub fn add(&self, key: Key, additions: &[Addition]) -> Result<()> {
         let mut state = self.state();
         let snapshot = state.snapshot.expect("the row has been read");
-        state.writes.add(key, additions, snapshot);
+        let row_bytes = state.row_sizes.bytes_of(&key);
+        state.writes.add(key, additions, snapshot, row_bytes);
         state.check_size()
     }
 }

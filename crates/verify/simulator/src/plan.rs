@@ -198,6 +198,7 @@ impl Shrinker {
         }
         *gateway = shrink! { self, gateway.clone();
             row_piece_bytes: count 4..=64,
+            most_exact_reads: count 1..=8,
         };
         settings
     }

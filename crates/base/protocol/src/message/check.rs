@@ -51,6 +51,13 @@ pub struct Footprint {
     pub counters: Vec<(Key, Counter)>,
 }
 
+impl Footprint {
+    /// What it costs a checker to judge, in keys. A range costs about as much as two.
+    pub fn size(&self) -> usize {
+        self.keys.len() + self.counters.len() + 2 * self.ranges.len()
+    }
+}
+
 /// How a key is used. Any access depends on whether the row exists.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {

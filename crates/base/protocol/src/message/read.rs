@@ -60,6 +60,9 @@ pub enum Answer {
     Elsewhere,
     /// This replica no longer has the versions of that snapshot.
     TooOld,
+    /// Ask again at once. This replica has just sent the same reader as many long rows as it may in one turn.
+    /// This answer arrives behind them, so a reader is never sent rows faster than it takes them in.
+    AskAgain,
 }
 
 /// Keeps one snapshot readable beyond the retention, for a minute from each time that it is sent.

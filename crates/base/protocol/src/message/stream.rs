@@ -89,6 +89,8 @@ pub enum Progress {
     Checker {
         incarnation: u64,
         epoch: Option<Epoch>,
+        /// How much it has received of a huge epoch that is arriving in parts, while `epoch` stands still.
+        arriving_bytes: u64,
         /// How much longer than usual it may be silent, because it has huge attempts to deal with.
         grace: Duration,
     },

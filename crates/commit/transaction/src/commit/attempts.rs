@@ -221,7 +221,7 @@ impl Attempts {
         context: &mut Context,
     ) {
         let Attempt { id, transaction, generation, footprints, changes, voids } = attempt;
-        let keys_checked: usize = footprints.values().map(|part| part.keys.len() + part.ranges.len()).sum();
+        let keys_checked: usize = footprints.values().map(Footprint::size).sum();
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
         let doublings = voids.max(self.doublings).min(8);

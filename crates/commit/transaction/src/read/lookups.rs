@@ -66,7 +66,7 @@ impl Ask {
     /// How long the same replica is left alone before it is asked again. The pause grows with the age of the
     /// lookup, or thousands that wait for an overloaded replica would bury it under copies of themselves.
     fn pause(&self, began: Time, config: &Config) -> Duration {
-        let age = self.sent - began;
+        let age = self.sent.max(began) - began;
         match self.state {
             AskState::Waiting => age.max(config.ask_again_after),
             AskState::Declined | AskState::TooOld => {
@@ -132,6 +132,14 @@ impl Reads {
                 self.usual = (63 * self.usual + (now - ask.sent)) / 64;
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
                 return self.finish(id, Ok(answer));
+            }
+            (Answer::AskAgain, _) => {
+                // That was a whole exchange with a replica that is working for us, so the time limit starts anew.
+                load.answered = now;
+                load.outstanding -= u32::from(ask.state == AskState::Waiting);
+                pending.asks.retain(|ask| ask.node != from);
+                pending.began = Some(now);
+                return self.to_send.push(id);
             }
             (Answer::TooOld, _) => AskState::TooOld,
             _ => AskState::Declined,
@@ -224,7 +232,8 @@ impl Reads {
         let Some(&node) = tail.iter().chain(head).filter(may_ask).min_by_key(cost) else { return };
 
         context.send(node, Read { id, snapshot: read.snapshot, lookup: read.lookup.clone() });
-        for &suspect in &range.replicas {
+        // A lookup that has had to be repeated may be slow because its answer is huge, and is no fair trial.
+        for &suspect in range.replicas.iter().filter(|_| read.asks.is_empty()) {
             if self.suspects.contains((range.id, suspect)) {
                 self.last_id += 1;
                 self.suspects.try_out(

@@ -26,7 +26,12 @@ pub enum Write {
     Put(Bytes),
     Delete,
     Touch,
-    Add { counters: Vec<Counter>, locked: bool },
+    Add {
+        counters: Vec<Counter>,
+        locked: bool,
+        /// About the size of the row, which storage rewrites whole.
+        row_bytes: usize,
+    },
 }
 
 impl Write {
@@ -34,7 +39,7 @@ impl Write {
     /// its deltas pass those of others.
     pub fn access(&self, validated: bool) -> Access {
         match self {
-            Write::Add { counters, locked } => Access {
+            Write::Add { counters, locked, .. } => Access {
                 reads: Columns::NONE,
                 adds: counters.iter().map(|counter| counter.column).collect(),
                 exclusive: *locked || !validated,
@@ -58,7 +63,7 @@ impl Write {
         const OVERHEAD: usize = 32;
         match self {
             Write::Put(row) => OVERHEAD + row.len(),
-            Write::Add { counters, .. } => OVERHEAD * (1 + counters.len()),
+            Write::Add { counters, row_bytes, .. } => OVERHEAD * (1 + counters.len()) + row_bytes,
             Write::Delete | Write::Touch => OVERHEAD,
         }
     }
@@ -86,7 +91,7 @@ impl Writes {
         self.rows.get(key)
     }
 
-    /// An upper bound on the size of the entry.
+    /// What storage has to write, which is also an upper bound on the size of the entry.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -109,18 +114,21 @@ impl Writes {
     pub fn touch(&mut self, key: &Key) {
         match self.rows.get(key) {
             None => self.set(key.clone(), Write::Touch),
-            Some(Write::Add { counters, locked: false }) => {
-                self.set(key.clone(), Write::Add { counters: counters.clone(), locked: true });
+            Some(Write::Add { counters, locked: false, row_bytes }) => {
+                self.set(
+                    key.clone(),
+                    Write::Add { counters: counters.clone(), locked: true, row_bytes: *row_bytes },
+                );
             }
             Some(_) => {}
         }
     }
 
-    pub fn add(&mut self, key: Key, additions: &[Addition], snapshot: Epoch) {
+    pub fn add(&mut self, key: Key, additions: &[Addition], snapshot: Epoch, row_bytes: usize) {
         let (mut counters, locked) = match self.rows.get(&key) {
             None => (Vec::new(), false),
             Some(Write::Touch) => (Vec::new(), true),
-            Some(Write::Add { counters, locked }) => (counters.clone(), *locked),
+            Some(Write::Add { counters, locked, .. }) => (counters.clone(), *locked),
             Some(Write::Delete) => panic!("a delta to {key:?}, which the transaction has deleted"),
             Some(Write::Put(row)) => {
                 let sum = add(row, additions.iter().map(|addition| (addition.column, addition.amount)));
@@ -141,7 +149,7 @@ impl Writes {
                 as_of: snapshot,
             });
         }
-        self.set(key, Write::Add { counters, locked });
+        self.set(key, Write::Add { counters, locked, row_bytes });
     }
 
     /// Gives a row's deltas newer values to count from. An undo brings back the old ones, which is safe.
@@ -268,6 +276,10 @@ impl ReadSet {
 
     pub fn iter(&self) -> impl Iterator<Item = &Read> {
         self.reads.iter()
+    }
+
+    pub fn as_slice(&self) -> &[Read] {
+        &self.reads
     }
 
     pub fn mark(&self) -> usize {

@@ -8,7 +8,7 @@ use crate::state::State;
 use crate::state::buffer::{Target, Write};
 use crate::{Error, Result, Transaction};
 use futures_util::future::try_join_all;
-use protocol::message::check::{Counter, Question, Refusal, Reply};
+use protocol::message::check::{Counter, Footprint, Question, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, Key};
@@ -34,6 +34,8 @@ impl Transaction {
         let give_up = self.database.now() + config.read_patience;
         while let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
             match refusal {
+                // A summary of the reads spans the row, and a range cannot leave out what has been compared.
+                Refusal::Changed(key) if compared.contains_key(&key) => return Err(Error::changed(key)),
                 Refusal::Changed(key) => {
                     let counters =
                         if compared.len() < MOST_COMPARED { self.compare(&key, to).await? } else { None };
@@ -58,18 +60,22 @@ impl Transaction {
         except: &Compared,
     ) -> Result<std::result::Result<(), Refusal>> {
         let topology = self.database.seated_topology().await?;
-        let mut footprints = self.state().footprints(&topology, true);
+        let mut footprints = self.state().footprints(&topology, true, self.database.config());
         for footprint in footprints.values_mut() {
             footprint.keys.retain(|(key, _)| !except.contains_key(key));
             footprint.counters.retain(|(key, _)| !except.contains_key(key));
         }
-        let confirm = async |(checker, footprint)| match self
-            .database
-            .inquire(checker, Question::Refresh { footprint, to })
-            .await
-        {
-            Some(Reply::Refreshed(Err(last @ (Refusal::Changed(_) | Refusal::TooOld)))) => Err(last),
-            reply => Ok(reply == Some(Reply::Refreshed(Ok(())))),
+        let confirm = async |(checker, footprint)| {
+            for footprint in in_parts(footprint, self.database.config().most_exact_reads) {
+                match self.database.inquire(checker, Question::Refresh { footprint, to }).await {
+                    Some(Reply::Refreshed(Ok(()))) => {}
+                    Some(Reply::Refreshed(Err(last @ (Refusal::Changed(_) | Refusal::TooOld)))) => {
+                        return Err(last);
+                    }
+                    _ => return Ok(false),
+                }
+            }
+            Ok(true)
         };
         let confirmed = try_join_all(footprints.into_iter().map(confirm)).await;
         Ok(confirmed.and_then(|each| if each.contains(&false) { Err(Refusal::NotNow) } else { Ok(()) }))
@@ -101,7 +107,7 @@ impl State {
     fn dependence_on(&self, key: &Key) -> Option<(Columns, Vec<Counter>)> {
         let counters = match self.writes.get(key) {
             None => Vec::new(),
-            Some(Write::Add { counters, locked: false }) => counters.clone(),
+            Some(Write::Add { counters, locked: false, .. }) => counters.clone(),
             Some(_) => return None,
         };
         let mut columns = Columns::NONE;
@@ -114,6 +120,21 @@ impl State {
         }
         (columns != Columns::ALL).then_some((columns, counters))
     }
+}
+
+/// A refresh leaves nothing behind at a checker, so it can be asked in parts, between which others are served.
+fn in_parts(mut rest: Footprint, most: usize) -> impl Iterator<Item = Footprint> {
+    fn take_last<T>(items: &mut Vec<T>, most: usize) -> Vec<T> {
+        if items.len() <= most { std::mem::take(items) } else { items.split_off(items.len() - most) }
+    }
+    std::iter::from_fn(move || {
+        (rest.size() > 0).then(|| Footprint {
+            keys: take_last(&mut rest.keys, most),
+            ranges: take_last(&mut rest.ranges, most),
+            counters: take_last(&mut rest.counters, most),
+            ..rest
+        })
+    })
 }
 
 pub(super) fn seen(row: &[u8], columns: Columns) -> impl Iterator<Item = (u16, Cell<'_>)> {
