@@ -44,6 +44,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give
 - [Three failures explained](three-failures-explained.md): a row of 30 MB, deadlocks between transfers in order, and inserts under overload
+- [Seeing every session](seeing-every-session.md): asking all gateways on demand, and rights that end when they are revoked
 - [Silent differences](silent-differences.md): hunts for wrong answers, the groups of a pattern, cursors, and databases
 - [The client's side of a gateway](the-clients-side-of-a-gateway.md): one read and one write for each statement
 

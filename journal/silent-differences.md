@@ -45,7 +45,7 @@ others when it is loaded. No code after that point has to know. An unknown name 
 
 - **Temporary tables.** In the shared catalog they would be cheap to build, but each would have every gateway plan everything again, and wait
   its turn among changes of schema. Done properly they need a private catalog and rows that outlive a transaction's buffer.
-- **`pg_stat_activity`.** One gateway thread could list its own sessions, which would be a wrong answer. The right one needs a question to every gateway, and no client that we test asks for it.
+- **`pg_stat_activity`.** One gateway thread could list its own sessions, which would be a wrong answer. The right one needs a question to every gateway, and no client that we test asks for it. (It was [built later](seeing-every-session.md).)
 
 ## What still differs
 

@@ -10,6 +10,7 @@ pub mod probe;
 pub mod read;
 pub mod replication;
 pub mod stream;
+pub mod survey;
 pub mod tail;
 
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,8 @@ messages! {
     FromRouter(stream::FromRouter),
 
     Detour(detour::Detour),
+
+    Survey(survey::Survey),
 }
 
 impl Message {
@@ -77,6 +80,7 @@ impl Message {
                 | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)
                 | ProbeReply(_)
+                | Survey(_)
         );
         !(is_for_members_only && sender.is_visitor())
     }

@@ -57,12 +57,15 @@ pub struct Tuning {
     /// The most memory that each gateway may use. By default they share half of the machine's
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(256..))]
     pub gateway_memory: Option<u32>,
+    /// The most sessions that each gateway keeps. The last three are for superusers
+    #[arg(long, value_name = "N", default_value_t = Tuning::default().max_connections, value_parser = clap::value_parser!(u16).range(1..=i64::from(gateway::MOST_SESSIONS)))]
+    pub max_connections: u16,
 }
 
 impl Default for Tuning {
     /// For a small virtual machine.
     fn default() -> Tuning {
-        Tuning { packets: 42_000, pin: false, gateway_memory: None }
+        Tuning { packets: 42_000, pin: false, gateway_memory: None, max_connections: 30_000 }
     }
 }
 

@@ -31,6 +31,18 @@ pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result
     std::process::exit(1)
 }
 
+/// A gateway that ran out of file descriptors could let no superuser in, whatever it had reserved.
+fn within_file_limit(max_connections: u16) -> u16 {
+    /// For the sockets that have not logged in, and those to other nodes.
+    const OTHER_FILES: u64 = 3072;
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    let room = files.saturating_sub(OTHER_FILES).max(files / 4).try_into().unwrap_or(u16::MAX);
+    if room < max_connections {
+        tracing::info!(files, room, "the limit on open files lowers the limit on connections");
+    }
+    max_connections.min(room)
+}
+
 fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let seed = directory.topology()?;
     let site = directory.running()?.site;
@@ -59,6 +71,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                     .tuning
                     .gateway_memory
                     .map_or(share.gateway_memory_bytes, |megabytes| (megabytes as usize) << 20),
+                max_sessions: within_file_limit(site.tuning.max_connections),
                 // The switch has the first.
                 first_core: site.tuning.pin.then_some(1),
                 access,

@@ -9,6 +9,8 @@ use futures_util::future::LocalBoxFuture;
 use planner::plan::OutputColumn;
 use types::{Environment, Error, Result, Value};
 
+use crate::survey::{Question, Survey};
+
 /// The thread that runs sessions.
 pub trait Host {
     /// Microseconds since 1970.
@@ -19,6 +21,12 @@ pub trait Host {
     /// Waits until the thread has looked for input and served it. `None` if a turn of the database's node does that.
     fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {
         None
+    }
+
+    /// Puts a question to every engine of the cluster, this one included. A host whose sessions never log in,
+    /// as in the simulator, has nobody to ask.
+    fn survey(&self, _question: &Question) -> LocalBoxFuture<'static, Survey> {
+        Box::pin(async { Survey::default() })
     }
 }
 

@@ -1,5 +1,6 @@
 //! The part of a session that a running statement can see and change.
 
+mod activity;
 mod rights;
 
 use std::cell::{Cell, Ref, RefCell};
@@ -9,6 +10,7 @@ use std::rc::Rc;
 use catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
 use types::{Error, Result, Value, code};
 
+pub use self::activity::{Activity, Termination, Uninterruptible};
 pub use self::rights::Rights;
 use crate::services::Services;
 use crate::services::advisory::Locks;
@@ -22,6 +24,7 @@ pub struct Context {
     pub login: Oid,
     pub gave_password: bool,
     pub rights: Rights,
+    pub activity: Activity,
     pub database: Oid,
     /// As the client asked for it.
     pub database_name: String,
@@ -102,6 +105,7 @@ impl Context {
             login: settings.identity.session,
             gave_password: false,
             rights: Rights::default(),
+            activity: Activity::default(),
             database: FIRST_DATABASE,
             database_name: given("database").filter(|name| !name.is_empty()).unwrap_or(user.clone()),
             user,

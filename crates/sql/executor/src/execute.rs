@@ -65,6 +65,8 @@ pub struct Execution<'a> {
     ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
     /// Computed once, since tools read them again for each row of another.
     system_rows: RefCell<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
+    /// For `pg_blocking_pids`, which is as a rule called for every session.
+    all_locks: std::cell::OnceCell<Vec<crate::survey::LockReport>>,
     generations: Cell<i64>,
     rescans: RefCell<HashMap<*const Scan, rescan::Rescan>>,
     changes: RefCell<Vec<Changes>>,
@@ -121,6 +123,7 @@ impl<'a> Execution<'a> {
             answers: RefCell::default(),
             ctes: RefCell::default(),
             system_rows: RefCell::default(),
+            all_locks: Default::default(),
             generations: Cell::new(0),
             rescans: RefCell::default(),
             changes: RefCell::default(),

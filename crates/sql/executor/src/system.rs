@@ -3,6 +3,7 @@
 //!
 //! Invariant: a statement sees them as of its own catalog, so they always agree with what it can query.
 
+mod activity;
 mod definitions;
 mod information_schema;
 mod inquiries;
@@ -22,10 +23,22 @@ pub use self::definitions::{keep_meaning, mentions, names_in};
 use crate::context::Context;
 
 /// The rows of `table` as this session sees them.
-pub fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Value>>> {
-    let mut rows = Rows { table, blank: table.blank_row()?, rows: Vec::new() };
-    let fill = if table.schema() == PG_CATALOG { Sight::pg_catalog } else { Sight::information_schema };
-    fill(&Sight::of(context), &mut rows);
+pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Value>>> {
+    // Unlike the catalog's, these tables' numbers may be NULL.
+    let is_about_sessions = matches!(table.name, "pg_stat_activity" | "pg_locks");
+    let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
+    let mut rows = Rows { table, blank, rows: Vec::new() };
+    let sight = Sight::of(context);
+    match table.name {
+        "pg_stat_activity" => context
+            .sessions(None)
+            .await
+            .into_iter()
+            .try_for_each(|it| sight.pg_stat_activity(it, &mut rows))?,
+        "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
+        _ if table.schema() == PG_CATALOG => sight.pg_catalog(&mut rows),
+        _ => sight.information_schema(&mut rows),
+    }
     Ok(rows.rows)
 }
 

@@ -3,10 +3,10 @@
 use bytes::{BufMut, Bytes};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use session::{Client, Completion, Formats, OutputColumn, Session, Status};
+use session::{CancelKey, Client, Completion, Formats, OutputColumn, Session, Status};
 use types::{Environment, Error, Result, Type, Value, code};
 
-use crate::frontend::{self, CancelKey, MAX_MESSAGE_BYTES, Reader};
+use crate::frontend::{self, MAX_MESSAGE_BYTES, Reader};
 use crate::socket::Socket;
 
 /// The messages that have no body.

@@ -4,9 +4,11 @@
 //! extended protocol nothing is done until the next Sync. However the connection ends, the session is
 //! dropped, which rolls back its transaction.
 
+use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Instant;
 
 use futures_util::FutureExt;
@@ -16,28 +18,43 @@ use types::{Error, Result, code};
 use crate::backend::Signal;
 use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
 use crate::metrics::Shape;
-use crate::socket::{Caller, Socket};
+use crate::socket::Socket;
 use crate::startup::{self, STARTUP_TIME};
-use crate::worker::{Seat, Worker};
+use crate::worker::{Arrival, Worker};
 
 /// Serves a client in a task of its own, on this thread.
-pub fn spawn(caller: Caller, seat: Seat, worker: Rc<Worker>) {
-    tokio::task::spawn_local(serve(caller, seat, worker));
+pub fn spawn(arrival: Arrival, worker: Rc<Worker>) {
+    tokio::task::spawn_local(serve(arrival, worker));
 }
 
-async fn serve(caller: Caller, _seat: Seat, worker: Rc<Worker>) {
+async fn serve(Arrival { caller, seat: _seat, mut slot, eviction }: Arrival, worker: Rc<Worker>) {
+    let address = caller.address();
     let Ok(socket) = Socket::new(caller) else { return };
-    let greeting = tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, &worker)));
-    let Ok(Some((socket, session, key))) = greeting.await else { return };
-    worker.list(key, session.canceller(), socket.stream.clone());
+    let greeting =
+        tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, address, &mut slot, &worker)));
+    let greeted = tokio::select! {
+        greeted = greeting => greeted,
+        () = eviction.wait() => return,
+    };
+    let Ok(Some((socket, session))) = greeted else { return };
+    worker.list(slot.process_id(), session.canceller(), socket.stream.clone());
     let governor = session.governor();
+    let termination = session.termination();
     let mut conversation = Conversation { socket, session, worker: &worker, bound: None, is_busy: false };
-    let outcome = AssertUnwindSafe(governor.run(pin!(conversation.run()))).catch_unwind().await;
-    let outcome = outcome.unwrap_or_else(|_| Err(bug()));
+    let outcome = {
+        let run = pin!(conversation.run());
+        let mut run = pin!(AssertUnwindSafe(governor.run(run)).catch_unwind());
+        poll_fn(move |task| match run.as_mut().poll(task) {
+            Poll::Pending => termination.poll(task).map(Err),
+            Poll::Ready(ended) => Poll::Ready(ended.unwrap_or_else(|_| Err(bug()))),
+        })
+        .await
+    };
     conversation.set_busy(false);
     let Conversation { mut socket, session, .. } = conversation;
     drop(session);
-    worker.unlist(key);
+    worker.unlist(slot.process_id());
+    drop(slot);
     if let Err(error) = outcome {
         socket.error("FATAL", &error);
         let _ = tokio::time::timeout(STARTUP_TIME, socket.flush()).await;

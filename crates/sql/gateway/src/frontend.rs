@@ -16,14 +16,6 @@ pub const COPY_DATA: u8 = b'd';
 pub const COPY_DONE: u8 = b'c';
 pub const COPY_FAIL: u8 = b'f';
 
-/// What a client must show, on another connection, to cancel its statement.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct CancelKey {
-    /// Leaves the worker's index when divided by the number of workers.
-    pub process_id: i32,
-    pub secret: i32,
-}
-
 pub enum Request<'a> {
     Query(&'a str),
     Parse {

@@ -5,6 +5,7 @@
 //! thread only hands each new client to the worker with the fewest, and answers for the process.
 
 mod backend;
+mod connections;
 mod conversation;
 mod frontend;
 mod metrics;
@@ -24,8 +25,10 @@ use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
 use runtime::{Access, Endpoint};
 pub use tokio_rustls::TlsAcceptor;
 
+pub use crate::connections::MOST_SESSIONS;
 use crate::socket::Caller;
-use crate::worker::{Command, Crew};
+use crate::worker::survey::{self, Surveyor};
+use crate::worker::{Arrival, Command, Crew};
 
 /// How many long parses and functions of long strings may run at once. Further ones wait.
 const HELPER_THREADS: usize = 64;
@@ -38,6 +41,8 @@ pub struct Config {
     /// For clients on this machine, which need no TLS.
     pub local_listener: Option<UnixListener>,
     pub workers: usize,
+    /// The most clients that may be logged in at once. No more than [`MOST_SESSIONS`].
+    pub max_sessions: u16,
     /// If set, each worker keeps to a core, from this one up.
     pub first_core: Option<usize>,
     /// The most memory that the process may hold. Statements are stopped well before that.
@@ -69,12 +74,15 @@ pub fn run(config: Config) -> Fatal {
     governor::set_process_limit(config.memory_bytes);
     governor::allow_helper_threads(HELPER_THREADS);
     runtime::block_on(async {
-        let (crew, mut failures) = match Crew::start(&config, conversation::spawn) {
+        let (surveys, survey_events) = survey::channel();
+        let (crew, mut failures) = match Crew::start(&config, conversation::spawn, surveys) {
             Ok(started) => started,
             Err(error) => return error.into(),
         };
+        let spokesman =
+            Spokesman { crew: crew.clone(), surveyor: Surveyor::new(crew.clone(), survey_events) };
         tokio::select! {
-            fatal = runtime::drive(Spokesman(crew.clone()), config.endpoint) => fatal,
+            fatal = runtime::drive(spokesman, config.endpoint) => fatal,
             Err(error) = accept_remote(config.client_listener, &crew) => error.into(),
             Err(error) = accept_local(config.local_listener, &crew) => error.into(),
             Some(fatal) = failures.recv() => fatal,
@@ -100,7 +108,8 @@ async fn accept(next: impl AsyncFn() -> io::Result<Caller>, crew: &Arc<Crew>) ->
         match next().await {
             Ok(caller) => {
                 let seat = crew.seat();
-                crew.tell(seat.worker, Command::Serve(caller, seat)).await;
+                let (slot, eviction) = crew.connections.open().await;
+                crew.tell(seat.worker, Command::Serve(Arrival { caller, seat, slot, eviction })).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
@@ -112,33 +121,44 @@ async fn accept(next: impl AsyncFn() -> io::Result<Caller>, crew: &Arc<Crew>) ->
 }
 
 /// The gateway as a member of the topology. It tells operators how its workers are, and stops them.
-struct Spokesman(Arc<Crew>);
+/// It also carries surveys between gateways.
+struct Spokesman {
+    crew: Arc<Crew>,
+    surveyor: Surveyor,
+}
 
 impl Node for Spokesman {
-    fn receive(&mut self, _: NodeId, message: Message, _: &mut Context) {
-        if let Message::Admin(Admin::Stop) = message {
-            self.0.stop();
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        match message {
+            Message::Admin(Admin::Stop) => self.crew.stop(),
+            Message::Survey(message) => self.surveyor.receive(from, message, context),
+            _ => {}
         }
     }
 
+    fn disconnected(&mut self, peer: NodeId, _: &mut Context) {
+        self.surveyor.disconnected(peer);
+    }
+
     fn may_stop(&self) -> bool {
-        self.0.statuses().all(|status| status.is_drained)
+        self.crew.statuses().all(|status| status.is_drained)
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
-        Ok(context.now + Duration::from_millis(if self.0.is_stopping() { 10 } else { 1000 }))
+        let idle_turn = context.now + Duration::from_millis(if self.crew.is_stopping() { 10 } else { 1000 });
+        Ok(self.surveyor.tick(&self.topology(), context).min(idle_turn))
     }
 
     fn topology(&self) -> Arc<Topology> {
-        let topologies = self.0.statuses().map(|status| status.topology.clone());
+        let topologies = self.crew.statuses().map(|status| status.topology.clone());
         topologies.max_by_key(|topology| topology.version).expect("there is a worker")
     }
 
     fn report(&self) -> Report {
-        let reports: Vec<_> = self.0.statuses().map(|status| status.report.clone()).collect();
-        let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.0.clients() as u64)]);
+        let reports: Vec<_> = self.crew.statuses().map(|status| status.report.clone()).collect();
+        let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.crew.clients() as u64)]);
         metrics.insert("gateway_allocated_bytes".to_owned(), governor::process_bytes() as u64);
-        metrics.extend(self.0.rankings().metrics());
+        metrics.extend(self.crew.rankings().metrics());
         for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
             *metrics.entry(name.clone()).or_default() += value;
         }

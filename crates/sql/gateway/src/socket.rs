@@ -34,6 +34,16 @@ pub enum Caller {
     Local(std::os::unix::net::UnixStream),
 }
 
+impl Caller {
+    /// None for a Unix socket.
+    pub fn address(&self) -> Option<std::net::SocketAddr> {
+        match self {
+            Caller::Remote(socket) => socket.peer_addr().ok(),
+            Caller::Local(_) => None,
+        }
+    }
+}
+
 /// Shared, so that the worker can look at it while the session is busy.
 #[derive(Clone)]
 pub struct Stream(Rc<RefCell<Box<dyn Transport>>>);

@@ -1,20 +1,23 @@
 //! From a new connection to a session. A stranger gets little memory and little time.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use session::Session;
+use session::{CancelKey, Question, Session, Stop};
 use types::{Error, Result, code};
 
 use crate::backend::Authentication;
-use crate::frontend::{CancelKey, Reader};
+use crate::connections::Slot;
+use crate::frontend::Reader;
 use crate::scram;
 use crate::socket::Socket;
 use crate::worker::Worker;
+use crate::worker::survey;
 
 pub const STARTUP_TIME: Duration = Duration::from_secs(20);
 const MAX_STARTUP_BYTES: usize = 10_000;
-/// Any more are refused with 53300.
-const MAX_CLIENTS: usize = 30_000;
+/// How much of a stranger's text gets into the log.
+const LOGGED_CHARACTERS: usize = 200;
 
 /// What a first message may hold in place of a version.
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
@@ -23,7 +26,13 @@ const GSS_REQUEST: u32 = 1234 << 16 | 5680;
 const VERSION: u32 = 3 << 16;
 
 /// None if there is to be no session. The client has then been told why, where that is possible.
-pub async fn greet(mut socket: Socket, worker: &Worker) -> Option<(Socket, Session, CancelKey)> {
+pub async fn greet(
+    mut socket: Socket,
+    address: Option<SocketAddr>,
+    slot: &mut Slot,
+    worker: &Worker,
+) -> Option<(Socket, Session)> {
+    let mut asked = Vec::new();
     let outcome = loop {
         let body = match socket.receive_untagged(MAX_STARTUP_BYTES).await {
             Ok(body) => body,
@@ -39,7 +48,8 @@ pub async fn greet(mut socket: Socket, worker: &Worker) -> Option<(Socket, Sessi
             (Ok(TLS_REQUEST | GSS_REQUEST), _) => socket.output.push(b'N'),
             (Ok(CANCEL_REQUEST), _) => {
                 let key = CancelKey { process_id: body.u32().ok()? as i32, secret: body.u32().ok()? as i32 };
-                worker.crew.cancel(key).await;
+                // A load balancer may have sent it to any gateway.
+                survey::ask_everyone(&worker.crew, Question::Stop(key, Stop::Statement)).await;
                 return None;
             }
             (Ok(_), Some(_)) if !socket.is_private => {
@@ -48,45 +58,63 @@ pub async fn greet(mut socket: Socket, worker: &Worker) -> Option<(Socket, Sessi
                     "this cluster accepts only TLS connections",
                 ));
             }
-            (Ok(version), _) => break open(version, body, &mut socket, worker).await,
+            (Ok(version), _) => match parameters(version, body, &mut socket) {
+                Ok(parameters) => {
+                    asked = parameters;
+                    break open(&asked, address, slot, &mut socket, worker).await;
+                }
+                Err(error) => break Err(error),
+            },
             (Err(error), _) => break Err(error),
         }
     };
     match outcome {
-        Ok((session, key)) => Some((socket, session, key)),
+        Ok(session) => Some((socket, session)),
         Err(error) => {
+            log_refusal(&asked, address, &error);
             socket.error("FATAL", &error);
             socket.flush().await.ok().and(None)
         }
     }
 }
 
+/// A client that merely hangs up is not worth a line: health checks do, and so does psql to ask for a password.
+fn log_refusal(parameters: &[(String, String)], address: Option<SocketAddr>, error: &Error) {
+    if error.code == code::CONNECTION_FAILURE {
+        return;
+    }
+    let short = |text: &str| text.chars().take(LOGGED_CHARACTERS).collect::<String>();
+    let given =
+        |name| parameters.iter().find(|pair| pair.0 == name).map_or(String::new(), |pair| short(&pair.1));
+    let client = address.map_or("local".into(), |address| address.to_string());
+    // Quoted, so that nobody can forge a line.
+    let (user, database, reason) = (given("user"), given("database"), short(&error.message));
+    tracing::warn!(?user, ?database, %client, code = %error.code, ?reason, "refused a login");
+}
+
 async fn open(
-    version: u32,
-    body: Reader<'_>,
+    parameters: &[(String, String)],
+    address: Option<SocketAddr>,
+    slot: &mut Slot,
     socket: &mut Socket,
     worker: &Worker,
-) -> Result<(Session, CancelKey)> {
-    let parameters = parameters(version, body, socket)?;
+) -> Result<Session> {
     if !parameters.iter().any(|(name, _)| name == "user") {
         return Err(Error::new(
             code::INVALID_AUTHORIZATION_SPECIFICATION,
             "no user name in the startup message",
         ));
     }
-    if worker.crew.clients() > MAX_CLIENTS {
-        return Err(Error::new(code::TOO_MANY_CONNECTIONS, "sorry, too many clients already"));
-    }
-    let key = worker.new_key();
-    let mut session = Session::new(worker.engine.clone(), key.process_id, &parameters)?;
+    let mut session = Session::new(worker.engine.clone(), slot.process_id(), parameters)?;
     if let Some(guard) = &worker.crew.guard {
         session.log_in(&guard.initial, async |verifier| scram::challenge(socket, verifier).await).await?;
     }
     socket.authentication(Authentication::Ok, &[]);
-    session.enter_database(&parameters).await?;
-    socket.cancel_key(key);
+    let login = session.enter_database(parameters, address).await?;
+    slot.log_in(login.is_superuser)?;
+    socket.cancel_key(login.key);
     socket.ready(&mut session);
-    Ok((session, key))
+    Ok(session)
 }
 
 fn parameters(version: u32, mut body: Reader, socket: &mut Socket) -> Result<Vec<(String, String)>> {

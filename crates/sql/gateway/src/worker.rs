@@ -1,5 +1,7 @@
 //! The threads that serve clients, and the little that they know of one another.
 
+pub mod survey;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -8,13 +10,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::LocalBoxFuture;
-use protocol::{Fatal, Node, Report, Topology};
+use protocol::{Fatal, Node, NodeId, Report, Topology};
 use runtime::Endpoint;
-use session::{Canceller, Engine};
-use tokio::sync::mpsc;
+use session::{Answer, Canceller, Engine, Question, Survey};
+use tokio::sync::{mpsc, oneshot};
 use transaction::Database;
 
-use crate::frontend::CancelKey;
+use crate::connections::{Connections, Eviction, Slot};
 use crate::metrics::{Rankings, Timings};
 use crate::socket::{Caller, Stream};
 use crate::{Config, Guard};
@@ -28,11 +30,19 @@ const RANKED_ROWS: usize = 8;
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
 /// Starts a task on this thread that talks with a client until it leaves.
-pub type Serve = fn(Caller, Seat, Rc<Worker>);
+pub type Serve = fn(Arrival, Rc<Worker>);
 
 pub enum Command {
-    Serve(Caller, Seat),
-    Cancel(CancelKey),
+    Serve(Arrival),
+    Answer(Question, oneshot::Sender<Answer>),
+}
+
+/// A client that has just connected.
+pub struct Arrival {
+    pub caller: Caller,
+    pub seat: Seat,
+    pub slot: Slot,
+    pub eviction: Eviction,
 }
 
 /// All the workers, as any thread sees them.
@@ -41,6 +51,10 @@ pub struct Crew {
     stopping: AtomicBool,
     rankings: Mutex<Rankings>,
     pub guard: Option<Guard>,
+    pub gateway: NodeId,
+    pub connections: Arc<Connections>,
+    /// To the first thread.
+    pub surveys: mpsc::Sender<survey::Event>,
 }
 
 struct Member {
@@ -70,7 +84,11 @@ impl Drop for Seat {
 
 impl Crew {
     /// Also returns where a worker says why it has stopped.
-    pub fn start(config: &Config, serve: Serve) -> std::io::Result<(Arc<Crew>, mpsc::Receiver<Fatal>)> {
+    pub fn start(
+        config: &Config,
+        serve: Serve,
+        surveys: mpsc::Sender<survey::Event>,
+    ) -> std::io::Result<(Arc<Crew>, mpsc::Receiver<Fatal>)> {
         let member = |_| {
             let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
             let status = Mutex::new(Status {
@@ -86,6 +104,9 @@ impl Crew {
             stopping: AtomicBool::new(false),
             rankings: Mutex::default(),
             guard: config.guard.clone(),
+            gateway: config.endpoint.id(),
+            connections: Connections::new(config.endpoint.id(), config.max_sessions),
+            surveys,
         });
         let (failed, failures) = mpsc::channel(1);
         for (index, inbox) in inboxes.into_iter().enumerate() {
@@ -133,8 +154,8 @@ impl Crew {
         let _ = self.members[worker].commands.send(command).await;
     }
 
-    pub async fn cancel(&self, key: CancelKey) {
-        self.tell(key.process_id as usize % self.members.len(), Command::Cancel(key)).await;
+    pub fn workers(&self) -> usize {
+        self.members.len()
     }
 
     pub fn rankings(&self) -> MutexGuard<'_, Rankings> {
@@ -162,7 +183,6 @@ pub struct Worker {
     index: usize,
     database: Database,
     sessions: RefCell<BTreeMap<i32, Listing>>,
-    serial: Cell<usize>,
 }
 
 #[derive(Default)]
@@ -173,9 +193,8 @@ pub struct Counters {
     pub retries: Cell<u64>,
 }
 
-/// A session, as those who may interrupt it know it.
+/// A session, as the sweep for hang-ups knows it.
 struct Listing {
-    key: CancelKey,
     canceller: Canceller,
     stream: Stream,
     hung_up: bool,
@@ -183,8 +202,8 @@ struct Listing {
 
 impl Worker {
     fn new(crew: Arc<Crew>, index: usize, database: Database) -> Rc<Worker> {
-        let engine = Engine::new(database.clone(), Rc::new(Machine));
-        let (counters, timings, sessions, serial) = Default::default();
+        let engine = Engine::new(database.clone(), Rc::new(Machine(crew.clone())));
+        let (counters, timings, sessions) = Default::default();
         Rc::new(Worker {
             busy_sessions: Cell::new(0),
             crew,
@@ -194,7 +213,6 @@ impl Worker {
             index,
             database,
             sessions,
-            serial,
         })
     }
 
@@ -216,14 +234,10 @@ impl Worker {
     async fn obey(self: Rc<Worker>, mut inbox: mpsc::Receiver<Command>, serve: Serve) {
         while let Some(command) = inbox.recv().await {
             match command {
-                Command::Serve(caller, seat) => serve(caller, seat, self.clone()),
-                Command::Cancel(key) => {
-                    if let Some(listing) =
-                        self.sessions.borrow().get(&key.process_id).filter(|it| it.key == key)
-                    {
-                        listing.canceller.cancel();
-                    }
-                }
+                Command::Serve(arrival) => serve(arrival, self.clone()),
+                // Whoever asked may have given up.
+                Command::Answer(_, asker) if asker.is_closed() => {}
+                Command::Answer(question, asker) => _ = asker.send(self.engine.answer(&question)),
             }
         }
     }
@@ -272,28 +286,17 @@ impl Worker {
         }
     }
 
-    pub fn new_key(&self) -> CancelKey {
-        let workers = self.crew.members.len();
-        loop {
-            self.serial.set(self.serial.get() % (i32::MAX as usize / workers - 1) + 1);
-            let process_id = (self.serial.get() * workers + self.index) as i32;
-            if !self.sessions.borrow().contains_key(&process_id) {
-                return CancelKey { process_id, secret: rand::random() };
-            }
-        }
+    pub fn list(&self, process_id: i32, canceller: Canceller, stream: Stream) {
+        self.sessions.borrow_mut().insert(process_id, Listing { canceller, stream, hung_up: false });
     }
 
-    pub fn list(&self, key: CancelKey, canceller: Canceller, stream: Stream) {
-        self.sessions.borrow_mut().insert(key.process_id, Listing { key, canceller, stream, hung_up: false });
-    }
-
-    pub fn unlist(&self, key: CancelKey) {
-        self.sessions.borrow_mut().remove(&key.process_id);
+    pub fn unlist(&self, process_id: i32) {
+        self.sessions.borrow_mut().remove(&process_id);
     }
 }
 
-/// The real clock and real randomness.
-struct Machine;
+/// The real clock, real randomness, and the way to the other workers.
+struct Machine(Arc<Crew>);
 
 impl session::Host for Machine {
     fn now_micros(&self) -> i64 {
@@ -306,5 +309,10 @@ impl session::Host for Machine {
 
     fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {
         Some(Box::pin(tokio::task::yield_now()))
+    }
+
+    fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
+        let (crew, question) = (self.0.clone(), question.clone());
+        Box::pin(async move { survey::ask_everyone(&crew, question).await })
     }
 }

@@ -13,6 +13,8 @@ mod session;
 
 pub use catalog::Verifier;
 pub use executor::client::{Canceller, Client, Completion, Formats, Host};
+pub use executor::context::Termination;
+pub use executor::survey::{Answer, CancelKey, Question, Status, Stop, Survey};
 pub use governor::STACK_BYTES;
 pub use planner::plan::OutputColumn;
-pub use session::{Engine, Session, Status};
+pub use session::{Engine, Login, Session};

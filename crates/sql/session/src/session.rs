@@ -23,10 +23,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
+use executor::activity::{Listing, shown_query};
 use executor::context::Context;
+use executor::context::Termination;
 use executor::failure::{Failure, Outcome, stoppable};
 use executor::services::TIMEOUTS;
 use executor::settings::{REPORTED, Settings};
+use executor::survey::Status;
 use parser::{Syntax, syntax_error};
 use planner::plan::Program;
 use protocol::{HashMap, Time};
@@ -35,6 +38,7 @@ use types::{Error, Result, Text, Type, Value, code};
 use self::alarm::Alarm;
 use self::control::Open;
 pub use self::engine::Engine;
+pub use self::login::Login;
 use self::rest::Rest;
 use self::run::Step;
 use self::sink::Sink;
@@ -43,14 +47,6 @@ use crate::{Canceller, Client, Completion, Formats, OutputColumn};
 
 /// The most prepared statements, or portals, that a session may have. One more is an error.
 const MOST_NAMES: usize = 65_536;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Status {
-    /// In no transaction, or in an implicit one.
-    Idle,
-    InTransaction,
-    Failed,
-}
 
 /// Dropping it rolls its transaction back.
 pub struct Session {
@@ -63,6 +59,8 @@ pub struct Session {
     prepared: HashMap<Text, Rc<Prepared>>,
     portals: Vec<Portal>,
     canceller: Canceller,
+    /// Present once it has logged in.
+    listing: Option<Listing>,
     alarm: Alarm,
     governor: Rc<governor::Governor>,
     reported: Option<Rc<Settings>>,
@@ -170,6 +168,7 @@ impl Session {
             prepared,
             portals,
             canceller,
+            listing: None,
             alarm,
             reported,
             preparation,
@@ -189,6 +188,15 @@ impl Session {
         self.canceller.clone()
     }
 
+    pub fn termination(&self) -> Termination {
+        Termination(self.context.clone())
+    }
+
+    /// The exchange is over, and the session is idle from now on.
+    fn await_client(&self) {
+        self.context.activity.await_client(self.status, self.context.services.host.now_micros());
+    }
+
     /// The reported settings that have changed since the last call, or at first all of them.
     pub fn parameter_changes(&mut self) -> Vec<(&'static str, String)> {
         let settings = self.context.settings();
@@ -206,8 +214,11 @@ impl Session {
     pub async fn simple(&mut self, text: &str, client: &mut dyn Client) -> Result<()> {
         self.begin_request();
         self.history = None;
+        self.context.activity.begin_statement(Some(shown_query(text)));
         let done = self.run_script(text, client).await;
-        self.conclude(done).map_err(|error| in_characters(error, text))
+        let done = self.conclude(done).map_err(|error| in_characters(error, text));
+        self.await_client();
+        done
     }
 
     async fn run_script(&mut self, text: &str, client: &mut dyn Client) -> Outcome<()> {
@@ -262,6 +273,8 @@ impl Session {
             if statements.len() > 1 {
                 return Err(syntax_error("cannot insert multiple commands into a prepared statement").into());
             }
+            let shown = statements.first().map(|it| it.shown.get_or_init(|| shown_query(text)).clone());
+            self.context.activity.begin_statement(shown);
             let type_of = |&oid: &u32| match Type::from_oid(oid) {
                 None if oid == 0 => Ok(Type::UNKNOWN),
                 ty => {
@@ -480,6 +493,7 @@ impl Session {
             client.empty();
             return Ok(());
         };
+        self.context.activity.begin_statement(statement.shown.get().cloned());
         self.check_not_failed(statement)?;
         let mut sink = Sink::new(client, &portal.formats, false);
         let most = if max_rows == 0 { u64::MAX } else { max_rows };
@@ -531,7 +545,9 @@ impl Session {
             done = Box::pin(self.commit_pipeline(client)).await;
         }
         self.history = None;
-        self.conclude(done)
+        let done = self.conclude(done);
+        self.await_client();
+        done
     }
 
     pub fn close_statement(&mut self, name: &str) {

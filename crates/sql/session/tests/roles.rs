@@ -6,7 +6,7 @@ mod support;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use session::Verifier;
+use session::{Session, Verifier};
 use support::World;
 
 const SETUP: &str = "
@@ -21,6 +21,7 @@ fn check(story: &str) {
     for line in story.lines().map(str::trim).filter(|line| !line.is_empty()) {
         let (user, rest) = line.split_once(':').unwrap();
         let (statement, expected) = rest.split_once("=>").unwrap();
+        let statement = statement.trim();
         let connection = connections.entry(user).or_insert_with(|| {
             let user = user.trim_end_matches('+');
             let (user, database) = user.split_once('@').unwrap_or((user, "ledgerline"));
@@ -121,7 +122,10 @@ fn a_dropped_role_does_not_inherit_from_its_namesake() {
     let mut world = World::new();
     let (mut root, mut clerk) = (world.set_up(SETUP), world.connect_as("clerk"));
     let initial = Verifier::new("cluster", vec![0; 16]);
+    let startup = [("user".into(), "clerk".into()), ("database".into(), "ledgerline".into())];
+    clerk.session = Session::new(clerk.engine.clone(), 99, &startup).unwrap();
     world.cluster.block_on(clerk.session.log_in(&initial, async |_| Ok(true))).unwrap();
+    world.cluster.block_on(clerk.session.enter_database(&startup, None)).unwrap();
     world.ask(&mut root, "DROP ROLE clerk; CREATE USER clerk SUPERUSER");
     assert_eq!(world.ask(&mut clerk, "SELECT * FROM wallets"), "ERROR 42501");
 }
@@ -375,4 +379,52 @@ fn only_a_superuser_changes_a_limit() {
         clerk++: SELECT g FROM generate_series(1, 100000) g ORDER BY -g => ERROR 53200
     ",
     );
+}
+
+/// Here a session's process id is its place in the order of connecting, after the one that set things up.
+#[test]
+fn a_role_sees_and_stops_only_its_own_sessions() {
+    check("
+        root:    BEGIN; UPDATE wallets SET balance = 0; SELECT pg_advisory_lock(1, -2), pg_advisory_xact_lock(4294967298) IS NULL => BEGIN; UPDATE 1; pg_advisory_lock:void | ?column?:bool;  | f
+        clerk:   SELECT pg_backend_pid()                                => 3
+        manager: BEGIN; SELECT 1 / 0                                    => ERROR 22012
+        clerk+:  SELECT usename, state, left(query, 14) FROM pg_stat_activity ORDER BY pid => root | NULL | <insufficient ; clerk | idle | SELECT pg_back; manager | NULL | <insufficient ; clerk | active | SELECT usename
+        clerk:   SELECT pid, locktype, relation::regclass, classid, objid, objsubid, granted FROM pg_locks ORDER BY 2, 6 => 2 | advisory | NULL | 1 | 2 | 1 | t; 2 | advisory | NULL | 1 | 4294967294 | 2 | t; 2 | tuple | wallets | NULL | NULL | NULL | t
+        clerk:   SELECT pg_cancel_backend(5), pg_cancel_backend(99)     => t | f
+        clerk:   SELECT pg_cancel_backend(pg_backend_pid())             => ERROR 57014
+        clerk:   SELECT pg_terminate_backend(4)                         => denied
+        ledgerline: GRANT pg_monitor, pg_signal_backend TO clerk        => GRANT ROLE
+        clerk:   SELECT state, xact_start <= query_start FROM pg_stat_activity WHERE pid IN (2, 4) ORDER BY pid => idle in transaction | t; idle in transaction (aborted) | NULL
+        clerk:   SELECT pg_cancel_backend(4)                            => t
+        clerk:   SELECT pg_cancel_backend(2)                            => denied
+    ");
+}
+
+#[test]
+fn connection_limits_count_the_sessions_of_all_gateways() {
+    check(
+        "
+        root:      ALTER ROLE clerk CONNECTION LIMIT 1                  => ALTER ROLE
+        clerk:     ALTER ROLE clerk CONNECTION LIMIT -1                 => denied
+        clerk+:    SELECT 1                                             => FATAL 53300
+        root:      ALTER DATABASE ledgerline CONNECTION LIMIT 3         => ALTER DATABASE
+        manager:   ALTER DATABASE ledgerline CONNECTION LIMIT -1        => denied
+        manager+:  SELECT 1                                             => FATAL 53300
+        root+:     SELECT datconnlimit FROM pg_database                 => 3
+    ",
+    );
+}
+
+#[test]
+fn a_wait_for_a_row_names_its_holder() {
+    let mut world = World::new();
+    let (mut operator, mut holder, mut waiter) = (world.set_up(SETUP), world.connect(), world.connect());
+    world.ask(&mut holder, "BEGIN; SELECT FROM wallets FOR UPDATE");
+    let look_and_cancel = async {
+        operator.wait(200).await;
+        let text = "SELECT pid, wait_event, pg_blocking_pids(pid), pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        operator.ask(text).await
+    };
+    let both = futures_util::future::join(waiter.ask("UPDATE wallets SET balance = 0"), look_and_cancel);
+    assert_eq!(world.cluster.block_on(both), ("ERROR 57014".into(), "3 | tuple | {2} | t".into()));
 }

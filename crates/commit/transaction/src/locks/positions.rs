@@ -123,6 +123,11 @@ impl Places {
 }
 
 impl Transaction {
+    /// For operators: each row lock that it holds, with its mode, and each that it is queued for, without.
+    pub fn row_locks(&self) -> Vec<(Key, Option<ClaimMode>)> {
+        self.state().places.places.iter().map(|(key, place)| (key.clone(), place.held)).collect()
+    }
+
     pub(crate) fn enter_queues(&self, checker: NodeId, keys: &[&Key], mode: ClaimMode) -> Claim {
         let mut state = self.state();
         keys.iter().for_each(|key| state.places.queue(key, checker));

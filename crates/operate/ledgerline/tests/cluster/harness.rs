@@ -118,7 +118,12 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn up(directory: &Path, options: &str) -> Cluster {
+        Cluster::up_logging_to(directory, options, Stdio::inherit())
+    }
+
+    pub fn up_logging_to(directory: &Path, options: &str, log: Stdio) -> Cluster {
         let mut up = ledgerline(&format!("up --port 0 {options}"));
+        up.stderr(log);
         let mut supervisor = Process(up.arg("--dir").arg(directory).stdout(Stdio::piped()).spawn().unwrap());
         let mut output = BufReader::new(supervisor.0.stdout.take().unwrap()).lines();
         let first_line = std::thread::spawn(move || output.next());

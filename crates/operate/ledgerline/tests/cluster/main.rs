@@ -11,4 +11,5 @@ mod peer;
 mod promises;
 mod sale;
 mod security;
+mod sessions;
 mod wire;

@@ -23,9 +23,9 @@ pub const FOUNDER_NAME: &str = "ledgerline";
 /// `pg_monitor`, which monitoring tools ask for.
 const MONITOR: Oid = 3373;
 /// `pg_read_all_stats`. Its members see what every session is doing.
-pub(crate) const READ_ALL_STATS: Oid = 3375;
+pub const READ_ALL_STATS: Oid = 3375;
 /// `pg_signal_backend`. Its members may stop any session but a superuser's.
-pub(crate) const SIGNAL_BACKEND: Oid = 4200;
+pub const SIGNAL_BACKEND: Oid = 4200;
 /// In place of a database or a schema, for what holds in all of them.
 pub const EVERYWHERE: Oid = 0;
 

@@ -7,8 +7,10 @@ use protocol::Epoch;
 use types::{Error, Result, Value, code};
 
 use super::Execution;
+use crate::activity;
 use crate::failure::Outcome;
 use crate::services::advisory;
+use crate::survey::Stop;
 
 /// The ids that PostgreSQL reserves for the rows that a cluster starts with, and for frozen rows.
 const ALWAYS_COMMITTED: [u64; 2] = [1, 2];
@@ -68,6 +70,22 @@ impl Execution<'_> {
                     context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
                 }
                 answer
+            }
+            Effect::CancelBackend | Effect::TerminateBackend => {
+                let how = if effect == Effect::CancelBackend { Stop::Statement } else { Stop::Session };
+                let negative =
+                    |_| Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, "\"timeout\" must not be negative");
+                let timeout = u64::try_from(arguments.get(1).map_or(0, Value::int)).map_err(negative)?;
+                let stop =
+                    activity::stop(context, arguments[0].int() as i32, how, Duration::from_millis(timeout));
+                Box::pin(stop).await?.into()
+            }
+            Effect::BlockingPids => {
+                if self.all_locks.get().is_none() {
+                    _ = self.all_locks.set(Box::pin(context.all_locks()).await);
+                }
+                let locks = self.all_locks.get().map_or(&[][..], Vec::as_slice);
+                activity::blockers(arguments[0].int() as i32, locks).into_iter().collect()
             }
             Effect::RowId => services.row_id(),
         })

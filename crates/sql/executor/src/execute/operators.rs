@@ -30,7 +30,10 @@ impl Execution<'_> {
 
     pub(super) async fn system(&self, table: &SystemTable, first: Slot) -> Outcome<()> {
         let known = self.system_rows.borrow().get(table.name).cloned();
-        let rows = known.map_or_else(|| system::rows(table, self.context).map(std::rc::Rc::new), Ok)?;
+        let rows = match known {
+            Some(rows) => rows,
+            None => std::rc::Rc::new(Box::pin(system::rows(table, self.context)).await?),
+        };
         self.system_rows.borrow_mut().insert(table.name, rows.clone());
         for row in rows.iter() {
             pace(1);

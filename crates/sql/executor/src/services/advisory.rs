@@ -45,6 +45,8 @@ pub struct Locks {
     pub in_use: Cell<bool>,
     /// The last transaction changed a count, which no rollback undoes, so it cannot be run again.
     pub have_changed: Cell<bool>,
+    /// The lock that the running statement is trying to get.
+    awaited: RefCell<Option<Key>>,
     /// Keeps taking a row and giving it up apart.
     turn: futures_util::lock::Mutex<()>,
 }
@@ -61,6 +63,22 @@ fn lock_key(database: Oid, arguments: &[Value]) -> Key {
     let mut name = [&database.to_be_bytes()[..], &[arguments.len() as u8]].concat();
     arguments.iter().for_each(|argument| types::key::encode(argument, &mut name));
     Key::new(Key::bucket_for(&name), ADVISORY_LOCKS, &name)
+}
+
+/// The numbers that [`lock_key`] made this key of, if it is a lock's.
+pub fn arguments(key: &Key) -> Option<Vec<i64>> {
+    let name = key.table().filter(|&table| table == ADVISORY_LOCKS).map(|_| key.columns())?;
+    let (&count, mut rest) = name.get(size_of::<Oid>()..)?.split_first()?;
+    (0..count).map(|_| Some(types::key::decode(types::Type::INT8, &mut rest).ok()?.int())).collect()
+}
+
+/// Shows a session as waiting until it is dropped.
+struct Awaiting<'a>(&'a Locks);
+
+impl Drop for Awaiting<'_> {
+    fn drop(&mut self) {
+        self.0.awaited.take();
+    }
 }
 
 /// Apart from the lock's row, so that renewing it disturbs no commit.
@@ -139,6 +157,8 @@ async fn acquire(
     let (services, locks) = (caller.services, caller.locks);
     let limit = if waits { caller.lock_timeout } else { Some(Duration::ZERO) };
     let deadline = limit.map_or(Time::NEVER, |limit| services.database.now() + limit);
+    locks.awaited.replace(Some(key.clone()));
+    let _awaiting = Awaiting(locks);
     loop {
         let holder = match for_session {
             true => locks.take(services, key).await?,
@@ -178,6 +198,13 @@ impl Locks {
     #[inline]
     pub fn are_none(&self) -> bool {
         self.counts.borrow().is_empty()
+    }
+
+    /// The session's locks for `pg_locks`, each with whether it is held or else waited for.
+    pub(crate) fn report(&self) -> Vec<(Key, bool)> {
+        let held = self.keys(true);
+        let awaited = self.awaited.borrow().clone().filter(|key| !held.contains(key));
+        held.into_iter().map(|key| (key, true)).chain(awaited.map(|key| (key, false))).collect()
     }
 
     pub(crate) fn settle(&self, tally: &Tally) {

@@ -24,6 +24,9 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("txid_current", Effect::TransactionId, &[], 0, Type::INT8),
     ("pg_xact_status", Effect::TransactionStatus, &[Type::XID8], 1, Type::TEXT),
     ("txid_status", Effect::TransactionStatus, &[Type::INT8], 1, Type::TEXT),
+    ("pg_cancel_backend", Effect::CancelBackend, &[Type::INT4], 1, Type::BOOL),
+    ("pg_terminate_backend", Effect::TerminateBackend, &[Type::INT4, Type::INT8], 1, Type::BOOL),
+    ("pg_blocking_pids", Effect::BlockingPids, &[Type::INT4], 1, Type::INT4),
     ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
 ];
 
@@ -99,6 +102,8 @@ impl Binder<'_> {
         {
             let coerce = |(argument, &ty)| self.coerce_argument(argument, ty, name);
             let arguments = arguments.into_iter().zip(parameters).map(coerce).collect::<Result<_>>()?;
+            // No constant names an array type, so the table gives that of the elements.
+            let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
             return Ok(Expr::new(Op::Effect(effect), arguments, result));
         }
         if let Some(&(_, request, result)) = ADVISORY_LOCKS.iter().find(|function| function.0 == name)

@@ -88,6 +88,9 @@ pub enum Effect {
     TransactionId,
     TransactionStatus,
     Sleep,
+    CancelBackend,
+    TerminateBackend,
+    BlockingPids,
     Advisory(AdvisoryRequest),
     /// The hidden key of a table that has no primary key.
     RowId,

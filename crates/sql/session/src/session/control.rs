@@ -86,6 +86,7 @@ impl Session {
 
     /// Ends the transaction, whether or not it commits.
     pub(super) async fn commit(&mut self) -> Outcome<()> {
+        let _committing = self.context.defer_termination();
         if self.portals.iter().any(|portal| portal.held && !portal.committed) {
             Box::pin(self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
         }

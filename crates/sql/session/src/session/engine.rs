@@ -3,9 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use executor::activity::Sessions;
 use executor::client::Host;
 use executor::failure::stoppable;
 use executor::services::Services;
+use executor::survey::{Answer, Question};
 use parser::parse;
 use protocol::{HashMap, HashSet};
 use transaction::Database;
@@ -23,6 +25,7 @@ const PLANNED_BYTES: usize = 16 << 20;
 /// There is one for each thread that runs sessions.
 pub struct Engine {
     pub(super) services: Rc<Services>,
+    pub(super) sessions: Rc<Sessions>,
     statements: RefCell<HashMap<Box<str>, Script>>,
     /// Templates that have been tried, and cannot stand in for their statements.
     unfit: RefCell<HashSet<String>>,
@@ -34,6 +37,7 @@ impl Engine {
     pub fn new(database: Database, host: Rc<dyn Host>) -> Rc<Engine> {
         Rc::new(Engine {
             services: Services::new(database, host),
+            sessions: Rc::default(),
             statements: RefCell::default(),
             unfit: RefCell::default(),
             cached_text_bytes: Cell::new(0),
@@ -43,6 +47,11 @@ impl Engine {
     /// The row that has `key`, in words for an operator.
     pub fn name_row(&self, key: &protocol::Key) -> Option<String> {
         self.services.name_row(key)
+    }
+
+    /// What this engine has to say in a survey. See [`Host::survey`].
+    pub fn answer(&self, question: &Question) -> Answer {
+        self.sessions.answer(question)
     }
 
     /// The work that belongs to no statement. It never returns: run it beside the sessions.

@@ -1,14 +1,22 @@
 //! From a user's name to a session that has a role, a database and its settings.
 
+use std::net::SocketAddr;
 use std::rc::Rc;
 
 use catalog::{Catalog, EVERYONE, FOUNDER, Privileges, denied};
 use executor::context::Context;
 use executor::settings::Settings;
+use executor::survey::CancelKey;
 use types::{Error, Result, code};
 
 use super::Session;
 use crate::Verifier;
+
+/// What the gateway needs to know of a session that has logged in.
+pub struct Login {
+    pub key: CancelKey,
+    pub is_superuser: bool,
+}
 
 impl Session {
     /// Has the client prove who it is, by `challenge`. The founder's password is `initial` until it is changed.
@@ -33,7 +41,12 @@ impl Session {
 
     /// Goes into the database that the client named, if its role may. Until then, the session is in the
     /// first. `startup` is what [`Session::new`] was given, and its settings take effect now.
-    pub async fn enter_database(&mut self, startup: &[(String, String)]) -> Result<()> {
+    /// From here on, other sessions can see this one.
+    pub async fn enter_database(
+        &mut self,
+        startup: &[(String, String)],
+        client: Option<SocketAddr>,
+    ) -> Result<Login> {
         let catalog = self.fresh_catalog().await?;
         let context = self.context_mut();
         if !context.gave_password {
@@ -51,7 +64,10 @@ impl Session {
         context.initial_settings = settings_at_login(context, &catalog, startup)?;
         context.isolation.set(context.initial_settings.isolation);
         self.reset_settings_and_identity();
-        Ok(())
+        let listing = self.engine.sessions.list(self.context.clone(), self.canceller.clone(), client);
+        self.context.check_connection_limits(&catalog).await?;
+        let key = self.listing.insert(listing).key;
+        Ok(Login { key, is_superuser: catalog.is_superuser(self.context.login) })
     }
 
     fn context_mut(&mut self) -> &mut Context {

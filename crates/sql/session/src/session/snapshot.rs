@@ -45,6 +45,7 @@ impl Session {
                 transaction.stop_tracking();
             }
             self.read_catalog().await?;
+            self.context.activity.transaction.replace(Rc::downgrade(&transaction));
             self.context.rights.start_at(transaction.schema_version().await?);
             self.context.has_snapshot.set(true);
             self.preparation = None;

@@ -26,6 +26,8 @@ pub(crate) struct Statement {
     pub prepared: Cell<Weak<Prepared>>,
     /// For the caller's use. See [`crate::Session::note`].
     pub note: OnceCell<Rc<dyn Any>>,
+    /// As `pg_stat_activity` shows it. Set when it is first prepared.
+    pub shown: OnceCell<Rc<str>>,
     plans: RefCell<Vec<CachedPlan>>,
 }
 
@@ -40,8 +42,8 @@ struct CachedPlan {
 
 impl Statement {
     pub fn new(syntax: Syntax) -> Rc<Statement> {
-        let (habits, prepared, note, plans) = Default::default();
-        Rc::new(Statement { syntax, habits, prepared, note, plans })
+        let (habits, prepared, note, shown, plans) = Default::default();
+        Rc::new(Statement { syntax, habits, prepared, note, shown, plans })
     }
 
     /// The query or write that this statement is, or is about.

@@ -144,6 +144,8 @@ impl Session {
             self.edit_catalog(change).await?
         };
         if let Some(task) = unfinished {
+            // What the first commit leaves half built must be finished or removed.
+            let _building = self.context.defer_termination();
             self.commit().await?;
             let done = self.interruptible(task.run_online(&self.context)).await;
             task.conclude(&self.context, done).await?;

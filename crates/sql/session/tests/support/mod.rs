@@ -4,19 +4,22 @@
 
 pub mod story;
 
-use std::cell::Cell;
-use std::rc::Rc;
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
-use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Session};
+use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Question, Session, Survey};
 use simulator::{Clock, Cluster};
 use types::{Environment, Error, Result, Value};
+
+type Engines = Rc<RefCell<Vec<Weak<Engine>>>>;
 
 struct SimulatedHost {
     clock: Clock,
     draws: Cell<u64>,
+    engines: Engines,
 }
 
 impl Host for SimulatedHost {
@@ -27,6 +30,12 @@ impl Host for SimulatedHost {
     fn random(&self) -> u64 {
         self.draws.set(self.draws.get().wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1));
         self.draws.get().rotate_left(32)
+    }
+
+    fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
+        let answers =
+            self.engines.borrow().iter().filter_map(Weak::upgrade).map(|it| it.answer(question)).collect();
+        Box::pin(async { Survey { answers, silent: Vec::new() } })
     }
 }
 
@@ -127,7 +136,7 @@ impl Client for Transcript {
 
 pub struct World {
     pub cluster: Cluster,
-    engines: u64,
+    engines: Engines,
 }
 
 pub struct Connection {
@@ -138,7 +147,7 @@ pub struct Connection {
 
 impl World {
     pub fn new() -> World {
-        World { cluster: Cluster::start(), engines: 0 }
+        World { cluster: Cluster::start(), engines: Engines::default() }
     }
 
     /// A connection to a gateway of its own.
@@ -151,12 +160,17 @@ impl World {
     }
 
     pub fn connect_to(&mut self, database: &str, user: &str) -> Result<Connection> {
-        self.engines += 1;
-        let host = SimulatedHost { clock: self.cluster.clock(), draws: Cell::new(self.engines) };
+        let number = self.engines.borrow().len() + 1;
+        let host = SimulatedHost {
+            clock: self.cluster.clock(),
+            draws: Cell::new(number as u64),
+            engines: self.engines.clone(),
+        };
         let engine = Engine::new(self.cluster.add_gateway(), Rc::new(host));
+        self.engines.borrow_mut().push(Rc::downgrade(&engine));
         let startup = [("user".into(), user.into()), ("database".into(), database.into())];
-        let mut session = Session::new(engine.clone(), 1, &startup)?;
-        self.cluster.block_on(session.enter_database(&startup))?;
+        let mut session = Session::new(engine.clone(), number as i32, &startup)?;
+        self.cluster.block_on(session.enter_database(&startup, None))?;
         Ok(Connection { session, engine, clock: self.cluster.clock() })
     }
 

@@ -1,0 +1,125 @@
+//! The locks that sessions hold and wait for, as their own gateways know them. No checker is asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catalog::{Index, Oid};
+use protocol::message::check::ClaimMode;
+use protocol::{Key, TableId};
+use types::code;
+
+use super::Listed;
+use crate::context::Context;
+use crate::services::advisory;
+use crate::survey::{Answer, LockReport, LockTarget, Question};
+
+/// The most granted locks that one engine reports. Those of the sessions that have most are left out.
+const MOST_GRANTED: usize = 16_384;
+
+/// Finds what keys stand for, with one search of a catalog for each table.
+#[derive(Default)]
+struct Targets(BTreeMap<Option<TableId>, Option<Oid>>);
+
+impl Targets {
+    fn of(&mut self, key: &Key, context: &Context) -> LockTarget {
+        let is_kept_there = |index: &Index| key.table() == Some(TableId(index.storage));
+        let search = || {
+            // The session may have been preempted in the middle of changing its state.
+            let state = context.state.try_borrow().ok()?;
+            state
+                .catalog
+                .tables()
+                .find(|table| table.indexes.iter().any(is_kept_there))
+                .map(|table| table.oid)
+        };
+        match *self.0.entry(key.table()).or_insert_with(search) {
+            Some(table) => LockTarget::Row { table },
+            None => match advisory::arguments(key).as_deref() {
+                Some(&[number]) => {
+                    LockTarget::Advisory { high: (number >> 32) as u32, low: number as u32, arguments: 1 }
+                }
+                Some(&[high, low]) => {
+                    LockTarget::Advisory { high: high as u32, low: low as u32, arguments: 2 }
+                }
+                _ => LockTarget::Other,
+            },
+        }
+    }
+}
+
+impl Listed {
+    /// Each key, with its mode if it is granted.
+    fn locks(&self) -> Vec<(Key, Option<ClaimMode>)> {
+        let transaction = self.context.activity.transaction.borrow().upgrade();
+        let mut locks = transaction.map_or(Vec::new(), |transaction| transaction.row_locks());
+        // This one only tells others that the transaction is in progress.
+        locks.retain(|(key, _)| key.table() != Some(TableId::OUTCOMES));
+        for (key, is_held) in self.context.locks.report() {
+            locks.retain(|known| known.0 != key);
+            locks.push((key, is_held.then_some(ClaimMode::Exclusive)));
+        }
+        let is_running = self.context.activity.idle.get().is_none();
+        locks.retain(|(_, granted)| granted.is_some() || is_running);
+        locks
+    }
+
+    pub(super) fn awaited_lock(&self) -> Option<LockTarget> {
+        if self.context.activity.idle.get().is_some() {
+            return None;
+        }
+        let (key, _) = self.locks().into_iter().find(|(_, granted)| granted.is_none())?;
+        Some(Targets::default().of(&key, &self.context))
+    }
+}
+
+pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
+    let mut sessions: Vec<_> = sessions.map(|session| (&session.context, session.locks())).collect();
+    sessions.sort_by_key(|(_, locks)| locks.len());
+    let (mut reports, mut are_all, mut targets) = (Vec::new(), true, Targets::default());
+    for (context, locks) in sessions {
+        let mut has_shown_wait = false;
+        for (key, granted) in locks {
+            // However many there are, a session that waits is seen to.
+            let is_first_wait = granted.is_none() && !std::mem::replace(&mut has_shown_wait, true);
+            if reports.len() >= MOST_GRANTED && !is_first_wait {
+                are_all = false;
+                continue;
+            }
+            let target = targets.of(&key, context);
+            reports.push(LockReport {
+                process_id: context.process_id,
+                database: context.database,
+                key,
+                target,
+                granted,
+            });
+        }
+    }
+    Answer::Locks { locks: reports, are_all }
+}
+
+impl Context {
+    /// Those of all gateways.
+    pub async fn all_locks(&self) -> Vec<LockReport> {
+        let (mut all, mut is_whole) = (Vec::new(), true);
+        for answer in self.survey(Question::Locks).await {
+            if let Answer::Locks { locks, are_all } = answer {
+                all.extend(locks);
+                is_whole &= are_all;
+            }
+        }
+        if !is_whole {
+            self.warn(code::WARNING, "some locks of the largest transactions are left out");
+        }
+        all
+    }
+}
+
+/// The sessions that hold a lock for which this one waits.
+pub fn blockers(process_id: i32, locks: &[LockReport]) -> BTreeSet<i32> {
+    governor::work(locks.len());
+    let (own, others): (Vec<_>, Vec<_>) = locks.iter().partition(|lock| lock.process_id == process_id);
+    let awaited: BTreeSet<_> =
+        own.iter().filter(|lock| lock.granted.is_none()).map(|lock| &lock.key).collect();
+    let holders = others.iter().filter(|lock| lock.granted.is_some() && awaited.contains(&lock.key));
+    holders.map(|lock| lock.process_id).collect()
+}

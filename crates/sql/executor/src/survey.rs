@@ -1,0 +1,120 @@
+//! The questions by which one thread asks all the others about their sessions, and their answers.
+//!
+//! A session tells nobody what it does. Only when someone reads `pg_stat_activity` or the like does a
+//! [`Question`] go to every engine of every gateway, each of which gives one [`Answer`]. Another such view
+//! needs a variant of each, and nothing from the gateway.
+
+use std::net::SocketAddr;
+
+use catalog::Oid;
+use protocol::Key;
+use protocol::message::check::ClaimMode;
+use serde::{Deserialize, Serialize};
+
+/// What one engine asks of all. Whoever asks has checked the user's rights.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// Every session, or the one with this process id.
+    Sessions(Option<i32>),
+    Locks,
+    /// How many sessions this role has, and how many this database.
+    Count {
+        role: Oid,
+        database: Oid,
+    },
+    Stop(CancelKey, Stop),
+}
+
+/// What one engine says about its own sessions.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Sessions(Vec<SessionReport>),
+    Locks { locks: Vec<LockReport>, are_all: bool },
+    Count { of_role: u32, of_database: u32 },
+    Done,
+}
+
+/// The outcome of asking every engine.
+#[derive(Debug, Default)]
+pub struct Survey {
+    pub answers: Vec<Answer>,
+    /// The gateways of which some thread did not answer in time.
+    pub silent: Vec<protocol::NodeId>,
+}
+
+/// Names one session, and no later one that has its process id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CancelKey {
+    pub process_id: i32,
+    pub secret: i32,
+}
+
+/// A row of `pg_stat_activity`. Times are in microseconds since 1970, by the clock of the session's gateway.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SessionReport {
+    pub key: CancelKey,
+    pub database: Oid,
+    pub database_name: String,
+    pub role: Oid,
+    pub user: String,
+    pub application: String,
+    /// None for a Unix socket.
+    pub client: Option<SocketAddr>,
+    pub started: i64,
+    pub transaction_started: Option<i64>,
+    pub query_started: Option<i64>,
+    pub state_changed: i64,
+    /// None while it runs a statement.
+    pub waits_for_client: Option<Status>,
+    pub waits_for_lock: Option<LockTarget>,
+    pub query: String,
+}
+
+/// A row of `pg_locks`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LockReport {
+    pub process_id: i32,
+    pub database: Oid,
+    pub key: Key,
+    pub target: LockTarget,
+    /// None while the session waits for it.
+    pub granted: Option<ClaimMode>,
+}
+
+/// What a key stands for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum LockTarget {
+    /// A row of a table, or a key in one of its unique indexes.
+    Row { table: Oid },
+    /// The two halves of its number, and whether the client gave them as one argument or as two.
+    Advisory { high: u32, low: u32, arguments: u8 },
+    /// Something in the catalog, which changes of schema lock.
+    Other,
+}
+
+/// How much of a session is to be stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stop {
+    Statement,
+    Session,
+}
+
+/// Where a session stands between two exchanges with its client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    /// In no transaction, or in an implicit one.
+    Idle,
+    InTransaction,
+    Failed,
+}
+
+impl Question {
+    /// The one session that it is about, if so. Only that session's gateway need be asked.
+    pub fn process_id(&self) -> Option<i32> {
+        match self {
+            Question::Sessions(process_id) => *process_id,
+            Question::Stop(key, _) => Some(key.process_id),
+            Question::Locks | Question::Count { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! `pg_stat_activity` and `pg_locks`, which are about the sessions of all gateways.
+
+use catalog::{Catalog, READ_ALL_STATS};
+use protocol::message::check::ClaimMode;
+use types::{Fixed, Result, Type, calendar};
+
+use super::{Rows, Sight, row};
+use crate::survey::{LockReport, LockTarget, SessionReport, Status};
+
+fn timestamp(micros: impl Into<Option<i64>>) -> Option<i64> {
+    micros.into().map(|micros| micros + calendar::UNIX_EPOCH)
+}
+
+fn lock_type(target: LockTarget) -> &'static str {
+    match target {
+        LockTarget::Row { .. } => "tuple",
+        LockTarget::Advisory { .. } => "advisory",
+        LockTarget::Other => "object",
+    }
+}
+
+impl Sight<'_> {
+    /// Anyone sees who is connected. What they do is shown only to their own role and to `pg_read_all_stats`.
+    pub(super) fn pg_stat_activity(&self, session: SessionReport, rows: &mut Rows) -> Result<()> {
+        row!(rows; datid: session.database, datname: session.database_name, pid: session.key.process_id,
+            usesysid: session.role, usename: session.user, application_name: session.application);
+        let viewer = self.context.role();
+        let may_see =
+            |roles: &Catalog| roles.acts_as(viewer, session.role) || roles.acts_as(viewer, READ_ALL_STATS);
+        if !self.context.is_true(&self.catalog, may_see) {
+            row!(rows + query: "<insufficient privilege>");
+            return Ok(());
+        }
+        let state = match session.waits_for_client {
+            None => "active",
+            Some(Status::Idle) => "idle",
+            Some(Status::InTransaction) => "idle in transaction",
+            Some(Status::Failed) => "idle in transaction (aborted)",
+        };
+        let address = |client: std::net::SocketAddr| {
+            types::parse_text(Type::INET, &client.ip().to_canonical().to_string(), &Fixed::default())
+        };
+        row!(rows + client_addr: session.client.map(address).transpose()?,
+            client_port: session.client.map_or(-1, |client| i32::from(client.port())),
+            backend_start: timestamp(session.started), xact_start: timestamp(session.transaction_started),
+            query_start: timestamp(session.query_started), state_change: timestamp(session.state_changed),
+            state: state, query: session.query, backend_type: "client backend");
+        match (session.waits_for_client, session.waits_for_lock) {
+            (Some(_), _) => row!(rows + wait_event_type: "Client", wait_event: "ClientRead"),
+            (None, Some(target)) => row!(rows + wait_event_type: "Lock", wait_event: lock_type(target)),
+            (None, None) => {}
+        }
+        Ok(())
+    }
+}
+
+/// Anyone may read it, so it does not say which row is locked.
+pub(super) fn pg_locks(lock: &LockReport, rows: &mut Rows) {
+    let mode = match lock.granted {
+        Some(ClaimMode::Share) => "ShareLock",
+        // Like that mode, it goes with itself and not with the other two.
+        Some(ClaimMode::Add) => "RowExclusiveLock",
+        Some(ClaimMode::Exclusive) | None => "ExclusiveLock",
+    };
+    row!(rows; locktype: lock_type(lock.target), database: lock.database, pid: lock.process_id, mode: mode,
+        granted: lock.granted.is_some(), fastpath: false);
+    match lock.target {
+        LockTarget::Row { table } => row!(rows + relation: table),
+        LockTarget::Advisory { high, low, arguments } => {
+            row!(rows + classid: high, objid: low, objsubid: i16::from(arguments))
+        }
+        LockTarget::Other => {}
+    }
+}
