@@ -57,7 +57,10 @@ pub async fn run(
 ) -> Outcome<(&'static str, Option<Task>)> {
     let mut editor = Editor::new(context, transaction);
     let tag = match statement {
-        Syntax::VacuumStmt(vacuum) => return Ok((editor.vacuum(vacuum)?, None)),
+        Syntax::VacuumStmt(vacuum) => {
+            require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
+            return Ok((editor.vacuum(vacuum)?, None));
+        }
         Syntax::LockStmt(lock) => return Ok((editor.lock(lock)?, None)),
         Syntax::CreateStmt(create) => editor.create_table(create)?,
         Syntax::IndexStmt(index) => {

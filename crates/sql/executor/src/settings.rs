@@ -296,8 +296,8 @@ impl Settings {
             "work_mem" | "maintenance_work_mem" => _ = quantity(&name, &mut value, KILOBYTES)?,
             "timezone" => {
                 self.time_zone = calendar::time_zone(&value)?;
-                value = match value.parse() {
-                    Ok(hours) => calendar::fixed_zone_name(hours),
+                value = match value.parse::<f64>() {
+                    Ok(hours) => calendar::fixed_zone_name((hours * 3600.0) as i64),
                     Err(_) => self.time_zone.iana_name().map_or(value, Into::into),
                 };
             }
@@ -400,7 +400,7 @@ pub fn written_value(set: &ast::VariableSetStmt) -> Result<String> {
         let text = literal_text(required(&cast.arg)?)?;
         let has_fields = !required(&cast.type_name)?.typmods.is_empty();
         refuse([(has_fields && !text.contains(':'), "restricting the fields of an interval")])?;
-        return Ok((text.parse::<types::Interval>()?.span() as f64 / calendar::HOUR as f64).to_string());
+        return text.parse::<datum::Interval>()?.zone_name();
     }
     let quoted =
         |value: String| if set.name == "search_path" { types::quote_identifier(&value) } else { value };

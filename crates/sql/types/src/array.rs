@@ -46,6 +46,17 @@ impl Value {
         Ok(if hollow { Vec::new() } else { elements }.into())
     }
 
+    /// The rows of `array_agg` or `ARRAY(SELECT …)`, when they are arrays themselves.
+    pub fn from_accumulated_arrays(arrays: Vec<Value>) -> Result<Value> {
+        if arrays.contains(&Value::Null) {
+            return Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays"));
+        }
+        if arrays.first().is_some_and(|first| first.array().is_empty()) {
+            return Err(Error::new(code::ARRAY_SUBSCRIPT_ERROR, "cannot accumulate empty arrays"));
+        }
+        Value::new_array(arrays)
+    }
+
     /// Every element of an array, whatever its dimensions, as `= ANY` sees them.
     pub fn elements(&self) -> Vec<Value> {
         flatten(self)

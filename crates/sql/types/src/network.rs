@@ -31,6 +31,12 @@ impl Inet {
 
     pub fn parse(text: &str) -> Option<Inet> {
         match text.split_once('/') {
+            Some((_, prefix)) if prefix.starts_with('+') => None,
+            Some((address, prefix))
+                if address.contains(':') && prefix.len() > 1 && prefix.starts_with('0') =>
+            {
+                None
+            }
             Some((address, prefix)) => Inet::new(address.parse().ok()?, Some(prefix.parse().ok()?)),
             None => Inet::new(text.parse().ok()?, None),
         }

@@ -113,6 +113,9 @@ fn parse_float(ty: Type, input: &str) -> Result<f64> {
 }
 
 pub(crate) fn parse_hex(digits: &str) -> Result<Vec<u8>> {
+    if digits.split_ascii_whitespace().any(|run| run.len() % 2 == 1) {
+        return Err(Error::invalid_parameter("invalid hexadecimal data: odd number of digits"));
+    }
     let digits: String = digits.split_ascii_whitespace().collect();
     hex::decode(digits)
         .map_err(|error| Error::invalid_parameter(format!("invalid hexadecimal data: {error}")))

@@ -1,7 +1,9 @@
 //! COPY's three formats: text, CSV and binary.
 
+use std::collections::BTreeSet;
+
 use catalog::Column;
-use parser::{ast, boolean_option, text_option, unpack};
+use parser::{ast, boolean_option, refuse, syntax_error, text_option, unpack};
 use types::{Cast, Coercion, Environment, Error, Result, Type, Value, code};
 
 const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
@@ -30,8 +32,12 @@ impl Format {
     pub fn new(options: &[ast::Node]) -> Result<Format> {
         let (mut style, mut header) = (Style::Text, false);
         let (mut delimiter, mut null, mut quote, mut escape) = (None, None, None, None);
+        let mut given = BTreeSet::new();
         for option in options {
             let option = unpack!(option, DefElem)?;
+            if !given.insert(&option.defname) {
+                return Err(syntax_error("conflicting or redundant options"));
+            }
             let text = || text_option(option);
             let byte = || match text()?.as_bytes() {
                 &[byte] if !matches!(byte, b'\n' | b'\r') => Ok(Some(byte)),
@@ -52,9 +58,31 @@ impl Format {
                 other => return Err(Error::unsupported(format_args!("this use of COPY's option {other}"))),
             }
         }
+        if style == Style::Binary && (delimiter.is_some() || null.is_some()) {
+            return Err(syntax_error("cannot specify DELIMITER or NULL in BINARY mode"));
+        }
+        refuse([
+            (style == Style::Binary && header, "HEADER in BINARY mode"),
+            (style != Style::Csv && quote.or(escape).is_some(), "QUOTE or ESCAPE outside CSV mode"),
+        ])?;
         let (usual_delimiter, usual_null) = if style == Style::Csv { (b',', "") } else { (b'\t', "\\N") };
         let (delimiter, null, quote) =
             (delimiter.unwrap_or(usual_delimiter), null.unwrap_or(usual_null.into()), quote.unwrap_or(b'"'));
+        // With any of these, what is written could not be read back.
+        let is_ambiguous = match style {
+            Style::Csv => delimiter == quote,
+            _ => matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9'),
+        };
+        if is_ambiguous || null.contains(&b'\n') || null.contains(&b'\r') {
+            return Err(Error::new(
+                code::INVALID_PARAMETER_VALUE,
+                "COPY cannot use this delimiter or null string",
+            ));
+        }
+        refuse([(
+            null.contains(&delimiter) || style == Style::Csv && null.contains(&quote),
+            "a COPY null string that contains the delimiter or the quote",
+        )])?;
         Ok(Format { style, delimiter, null, header, quote, escape: escape.unwrap_or(quote) })
     }
 

@@ -203,6 +203,10 @@ pub fn check_schema_name(name: &str) -> Result<()> {
 }
 
 fn check_label_is_new(enumeration: &Enum, label: &str) -> Result<()> {
+    const LONGEST_LABEL_BYTES: usize = 63;
+    if label.len() > LONGEST_LABEL_BYTES {
+        return Err(Error::new(code::INVALID_NAME, format!("invalid enum label \"{label}\"")));
+    }
     let exists = enumeration.labels.iter().any(|known| known.1 == label);
     if exists {
         Err(Error::new(code::DUPLICATE_OBJECT, format!("enum label \"{label}\" already exists")))

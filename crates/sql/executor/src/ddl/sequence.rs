@@ -129,6 +129,9 @@ impl Editor<'_> {
         if sequence.increment == 0 || minimum >= maximum || minimum < least || maximum > most {
             return Err(invalid("a sequence's increment or limits are out of range"));
         }
+        if sequence.cache < 1 {
+            return Err(invalid("a sequence's CACHE must be greater than zero"));
+        }
         if !restart.iter().chain([&start]).all(|value| (minimum..=maximum).contains(value)) {
             return Err(invalid("a sequence must start between its MINVALUE and MAXVALUE"));
         }

@@ -145,6 +145,14 @@ impl Editor<'_> {
                 (other, _) => return Err(unsupported(&other)),
             }
         }
+        let says_null =
+            |node: &ast::Node| unpack!(node, Constraint).is_ok_and(|it| it.contype() == ConstrNull);
+        if table.columns[place].not_null && definition.constraints.iter().any(says_null) {
+            let name = &definition.colname;
+            return Err(syntax_error(format!(
+                "conflicting NULL/NOT NULL declarations for column \"{name}\""
+            )));
+        }
         Ok(constraints)
     }
 }

@@ -95,6 +95,9 @@ impl Execution<'_> {
         let answer = match subquery.kind {
             SubqueryKind::Scalar => values.pop().unwrap_or_default(),
             SubqueryKind::Exists => Value::Bool(!values.is_empty()),
+            SubqueryKind::Array if subquery.output.ty.element().is_some() => {
+                Value::from_accumulated_arrays(values)?
+            }
             SubqueryKind::Array => Value::new_array(values)?,
             SubqueryKind::Set => {
                 values.sort_unstable();

@@ -90,7 +90,10 @@ impl Sight<'_> {
                 self.has_privilege(function, arguments)?.into()
             }
             _ => match function.strip_prefix("to_").and_then(Type::from_name) {
-                Some(kind) => self.object_oid(kind, arguments[0].text()).ok().into(),
+                Some(kind) => match self.object_oid(kind, arguments[0].text()) {
+                    Err(error) if error.code == code::INVALID_NAME => return Err(error),
+                    found => found.ok().into(),
+                },
                 None => return Err(Error::unsupported(format_args!("{function}()"))),
             },
         })

@@ -64,7 +64,11 @@ impl Sight<'_> {
     }
 
     pub fn object_oid(&self, kind: Type, text: &str) -> Result<Oid> {
-        let name = split_identifiers(text, '.').pop().unwrap_or_default();
+        let mut parts = split_identifiers(text, '.');
+        let name = parts.pop().unwrap_or_default();
+        if !parts.is_empty() && matches!(kind, Type::REGNAMESPACE | Type::REGROLE) {
+            return Err(Error::new(code::INVALID_NAME, "invalid name syntax"));
+        }
         let (found, code, what) = match kind {
             Type::REGCLASS => return relation_oid(&self.catalog, &self.path, text),
             Type::REGTYPE => return self.parse_type(text).map(Type::oid),

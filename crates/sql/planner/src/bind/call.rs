@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use parser::{Name, ast, refuse, unpack};
-use types::{Error, Function, Kind, NO_MODIFIER, Result, Type, code};
+use parser::{Name, ast, refuse, syntax_error, unpack};
+use types::{Coercion, Error, Function, Kind, NO_MODIFIER, Result, Type, code};
 
 use super::Binder;
 use super::operator::types_of;
@@ -43,6 +43,10 @@ const ADVISORY_LOCKS: &[(&str, Request, Type)] = &[
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
         let name = function_name(call)?;
+        if name == "count" && call.args.is_empty() && !call.agg_star {
+            let message = "count(*) must be used to call a parameterless aggregate function";
+            return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
+        }
         if call.over.is_some() {
             return self.window_call(name, call);
         }
@@ -85,12 +89,17 @@ impl Binder<'_> {
         };
         let mut arguments = self.expressions(&written[..first_named])?;
         arguments.resize(FIELDS.len().max(first_named), Expr::constant(0, Type::INT4));
+        let mut given = [false; FIELDS.len()];
         for argument in &written[first_named..] {
             let unknown = || Error::new(code::UNDEFINED_FUNCTION, "make_interval has no such argument");
             let argument = unpack!(argument, NamedArgExpr).map_err(|_| unknown())?;
             let place =
                 FIELDS.iter().position(|field| *field == argument.name).filter(|&place| place >= first_named);
-            arguments[place.ok_or_else(unknown)?] = self.operand(&argument.arg)?;
+            let place = place.ok_or_else(unknown)?;
+            if std::mem::replace(&mut given[place], true) {
+                return Err(syntax_error(format!("argument name \"{}\" used more than once", argument.name)));
+            }
+            arguments[place] = self.operand(&argument.arg)?;
         }
         Ok(arguments)
     }
@@ -100,7 +109,7 @@ impl Binder<'_> {
             EFFECTS.iter().find(|effect| effect.0 == name)
             && (required..=parameters.len()).contains(&arguments.len())
         {
-            let coerce = |(argument, &ty)| self.coerce_argument(argument, ty, name);
+            let coerce = |(argument, &ty)| self.pass(argument, ty, name);
             let arguments = arguments.into_iter().zip(parameters).map(coerce).collect::<Result<_>>()?;
             // No constant names an array type, so the table gives that of the elements.
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
@@ -111,7 +120,7 @@ impl Binder<'_> {
             && arguments.is_empty() == (request == Request::UnlockAll)
         {
             let ty = if arguments.len() == 1 { Type::INT8 } else { Type::INT4 };
-            let coerce = |argument| self.coerce_argument(argument, ty, name);
+            let coerce = |argument| self.pass(argument, ty, name);
             let arguments = arguments.into_iter().map(coerce).collect::<Result<_>>()?;
             self.writes |= matches!(request, Request::Lock { .. });
             return Ok(Expr::new(Op::Effect(Effect::Advisory(request)), arguments, result));
@@ -127,6 +136,14 @@ impl Binder<'_> {
             (Err(_), Some(ty)) if arguments.len() == 1 => self.cast(arguments.remove(0), ty, NO_MODIFIER),
             (Err(error), _) => Err(error),
         }
+    }
+
+    /// An argument of a function that has only one signature. It is never rounded to fit.
+    fn pass(&mut self, argument: Expr, to: Type, function: &str) -> Result<Expr> {
+        let from = argument.ty;
+        self.try_coerce(argument, to, NO_MODIFIER, Coercion::Implicit)?.ok_or_else(|| {
+            Error::new(code::UNDEFINED_FUNCTION, format!("function {function} takes {to}, and not {from}"))
+        })
     }
 
     pub(super) fn apply(&mut self, function: Function, arguments: Vec<Expr>) -> Result<Expr> {

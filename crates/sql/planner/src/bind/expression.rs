@@ -41,7 +41,13 @@ impl Binder<'_> {
             Syntax::SqlvalueFunction(function) => self.keyword_function(function)?,
             Syntax::CollateClause(collate) => {
                 check_collation(&collate.collname)?;
-                self.operand(&collate.arg)?
+                let value = self.operand(&collate.arg)?;
+                let is_text = value.ty.element_or_self().category() == datum::Category::String;
+                if !is_text && value.ty != Type::UNKNOWN {
+                    let message = format!("collations are not supported by type {}", value.ty);
+                    return Err(Error::new(code::DATATYPE_MISMATCH, message));
+                }
+                value
             }
             Syntax::SetToDefault(_) => return Err(syntax_error("DEFAULT is not allowed in this context")),
             other => return Err(unsupported(other)),

@@ -16,8 +16,9 @@ use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{JoinKind, Layout, Node, Plan, SetCall};
 
 impl Binder<'_> {
-    /// Joins `items` onto `plan`, and brings their names into this level.
-    pub(super) fn from(&mut self, mut plan: Option<Plan>, items: &[ast::Node]) -> Result<Plan> {
+    /// Joins `items`, and brings their names into this level.
+    pub(super) fn from(&mut self, items: &[ast::Node]) -> Result<Plan> {
+        let mut plan: Option<Plan> = None;
         for item in items {
             let right = self.source(item)?;
             plan = Some(match plan {
@@ -28,7 +29,7 @@ impl Binder<'_> {
         Ok(plan.unwrap_or_default())
     }
 
-    fn source(&mut self, item: &ast::Node) -> Result<Plan> {
+    pub(super) fn source(&mut self, item: &ast::Node) -> Result<Plan> {
         self.check_size()?;
         refuse([(self.level().relations.len() > 500, "joining more than 500 relations")])?;
         let ((plan, relation), alias) = match required(&item.node)? {

@@ -53,12 +53,11 @@ impl Binder<'_> {
     }
 
     fn simple_select(&mut self, select: &ast::SelectStmt) -> Result<Query> {
-        let mut from = self.from(None, &select.from_clause)?;
+        let mut from = self.from(&select.from_clause)?;
         let inputs = from.written();
         let mut plan = from.filter(self.condition("WHERE", &select.where_clause)?);
         for definition in &select.window_clause {
-            let definition = self.extend_window(unpack!(definition, WindowDef)?)?;
-            self.level().named_windows.push(definition);
+            self.define_window(unpack!(definition, WindowDef)?)?;
         }
         let mut selection = self.within_clause("SELECT", Allows::Everything, |binder| {
             let outputs = binder.targets(&select.target_list)?;

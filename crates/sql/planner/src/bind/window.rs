@@ -1,7 +1,7 @@
 //! Window functions and their frames.
 
 use parser::{ast, refuse, required, unpack};
-use types::{Error, Function, Kind, Result, Type, code};
+use types::{Coercion, Error, Function, Kind, NO_MODIFIER, Result, Type, code};
 
 use super::Binder;
 use super::query::sort_key;
@@ -86,7 +86,18 @@ impl Binder<'_> {
         self.extend_window(written)
     }
 
-    pub(super) fn extend_window(&mut self, written: &ast::WindowDef) -> Result<ast::WindowDef> {
+    /// Adds a window of the WINDOW clause.
+    pub(super) fn define_window(&mut self, written: &ast::WindowDef) -> Result<()> {
+        if self.level().named_windows.iter().any(|known| known.name == written.name) {
+            let message = format!("window \"{}\" is already defined", written.name);
+            return Err(Error::new(code::WINDOWING_ERROR, message));
+        }
+        let definition = self.extend_window(written)?;
+        self.level().named_windows.push(definition);
+        Ok(())
+    }
+
+    fn extend_window(&mut self, written: &ast::WindowDef) -> Result<ast::WindowDef> {
         let mut definition = written.clone();
         if !written.refname.is_empty() {
             let base = self
@@ -155,6 +166,9 @@ impl Binder<'_> {
             () if options & option::GROUPS != 0 => FrameUnit::Groups,
             () => FrameUnit::Range,
         };
+        if matches!(unit, FrameUnit::Groups) && order.is_empty() {
+            return Err(Error::new(code::WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause"));
+        }
         let mut edge = |options: i32, offset: &Option<Box<ast::Node>>| {
             let Some(offset) = offset else {
                 return Ok(if options & option::START_CURRENT_ROW != 0 {
@@ -193,11 +207,27 @@ impl Binder<'_> {
 
     /// A record of the row's key and the key at the edge, as one type.
     fn range_edge(&mut self, key: Expr, offset: Expr, subtract: bool) -> Result<Expr> {
-        let offset = match (key.ty.category(), offset.ty) {
-            (types::Category::DateTime, Type::UNKNOWN) => self.coerce(offset, Type::INTERVAL)?,
-            _ => offset,
+        let (key_type, offset_type) = match key.ty {
+            ty if ty.is_integer() => (Type::INT8, Type::INT8),
+            ty if ty.is_float() => (Type::FLOAT8, Type::FLOAT8),
+            Type::NUMERIC => (Type::NUMERIC, Type::NUMERIC),
+            // As an interval, a time does not wrap around at midnight.
+            Type::TIME | Type::INTERVAL => (Type::INTERVAL, Type::INTERVAL),
+            ty @ (Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ) => (ty, Type::INTERVAL),
+            ty => return Err(Error::unsupported(format_args!("RANGE with an offset for type {ty}"))),
         };
-        let key = if key.ty.is_integer() { self.coerce(key, Type::INT8)? } else { key };
+        let given = offset.ty;
+        let mut offset =
+            self.try_coerce(offset, offset_type, NO_MODIFIER, Coercion::Implicit)?.ok_or_else(|| {
+                Error::unsupported(format_args!("RANGE with an offset of type {given} for type {}", key.ty))
+            })?;
+        if key.ty == Type::TIME {
+            // The days and months of the offset do not count.
+            let days =
+                self.function("date_trunc", vec![Expr::constant("day", Type::TEXT), offset.clone()])?;
+            offset = self.operator("-", vec![offset, days])?;
+        }
+        let key = self.coerce(key, key_type)?;
         let mut pair = vec![key.clone(), self.operator(if subtract { "-" } else { "+" }, vec![key, offset])?];
         self.unify("RANGE", pair.iter_mut().collect())?;
         Ok(super::expression::record(pair))

@@ -267,7 +267,17 @@ impl Binder<'_> {
 
     /// The target joined to `others`, whose subqueries cannot see it.
     fn rows_to_change(&mut self, layout: &Rc<Layout>, first: Slot, others: &[ast::Node]) -> Result<Plan> {
-        self.from(Some(Plan::scan(layout.clone(), first)), others)
+        let mut rows = Plan::scan(layout.clone(), first);
+        for item in others {
+            let mut other = self.source(item)?;
+            if other.free(&[]).iter().any(|slot| layout.slots(first).contains(slot)) {
+                let message =
+                    format!("invalid reference to FROM-clause entry for table \"{}\"", layout.table.name);
+                return Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
+            }
+            rows = rows.join(crate::plan::JoinKind::Inner, other, Vec::new());
+        }
+        Ok(rows)
     }
 
     pub(super) fn update(&mut self, statement: &ast::UpdateStmt) -> Result<Query> {

@@ -88,3 +88,32 @@ SELECT '1:00:60'::interval, '-1-11 +2 -100:59'::interval, '3 4 hours'::interval,
 SELECT 'P1.5Y-2M3W1DT1.25H2M3.5S'::interval, '1d2h3m'::interval, '2:03.5'::interval;
 --> interval:interval | interval:interval | interval:interval
 --> 1 year 4 mons 22 days 01:17:03.5 | 1 day 02:03:00 | 00:02:03.5
+-- An offset is exact to the second, though 8.2 hours is no exact float.
+SELECT timestamptz '2020-07-01 00:00Z' AT TIME ZONE interval '8:12', timestamptz '2020-07-01 00:00Z' AT TIME ZONE interval '-0:00:30';
+--> timezone:timestamp | timezone:timestamp
+--> 2020-07-01 08:12:00 | 2020-06-30 23:59:30
+SET TIME ZONE INTERVAL '8:12';
+--> SET
+SELECT current_setting('timezone'), timestamptz '2020-07-01 00:00Z';
+--> current_setting:text | timestamptz:timestamptz
+--> <+08:12>-08:12 | 2020-07-01 08:12:00+08:12
+SET TIME ZONE 'America/New_York';
+--> SET
+SELECT age(timestamptz '2020-11-01 01:10-05', timestamptz '2020-11-01 01:30-04'), age(timestamptz '2020-03-09', timestamptz '2020-03-07 12:00');
+--> age:interval | age:interval
+--> -1 mons +29 days 23:40:00 | 1 day 12:00:00
+-- FM leaves the leading zeros of a fraction alone.
+SELECT to_char(timestamptz '2020-01-01 10:00:00.005', 'FMSS.FMMS FMUS FMFF2 FMOF FMTZM');
+--> to_char:text
+--> 0.005 005000 00 -5 00
+SELECT to_timestamp('2024  -11', 'YYYY  TZH'), to_timestamp('2024 -11', 'YYYY  TZH');
+--> to_timestamp:timestamptz | to_timestamp:timestamptz
+--> 2024-01-01 06:00:00-05 | 2023-12-31 08:00:00-05
+SELECT make_interval(days => 1, days => 2);
+--> ERROR 42601
+-- A frame of times ends at midnight.
+SELECT t, count(*) OVER (ORDER BY t RANGE '25 hours' PRECEDING), count(*) OVER (ORDER BY t RANGE '1 day 1 hour' PRECEDING) FROM (VALUES (time '0:10'), ('2:30'), ('3:00')) v (t) ORDER BY t;
+--> t:time | count:int8 | count:int8
+--> 00:10:00 | 1 | 1
+--> 02:30:00 | 2 | 1
+--> 03:00:00 | 3 | 2

@@ -4,8 +4,8 @@ mod parse;
 
 use std::fmt::{self, Write};
 
-use crate::Result;
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
+use crate::{Error, Result};
 
 /// Where months have to be turned into days, each has this many.
 pub(crate) const MONTH_DAYS: i64 = 30;
@@ -94,6 +94,14 @@ impl Interval {
             return Err(calendar::overflow("interval"));
         }
         Interval::new(months as i128, whole_days as i128, micros as i128)
+    }
+
+    /// The name of the time zone that is so far east of UTC.
+    pub fn zone_name(self) -> Result<String> {
+        if self.months != 0 || self.days != 0 {
+            return Err(Error::invalid_parameter("interval time zone must not include months or days"));
+        }
+        Ok(calendar::fixed_zone_name(self.micros / SECOND))
     }
 
     /// As ISO 8601 writes it: `P1Y2DT3.5S`.

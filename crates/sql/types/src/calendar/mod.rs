@@ -173,9 +173,9 @@ pub fn time_zone(name: &str) -> Result<TimeZone> {
     })
 }
 
-/// The POSIX rule for so many hours east: `<+05:30>-05:30`.
-pub fn fixed_zone_name(hours: f64) -> String {
-    let (offset, mut name) = ((hours * 3600.0) as i64 * SECOND, String::from("<"));
+/// The POSIX rule for so many seconds east: `<+05:30>-05:30`.
+pub fn fixed_zone_name(seconds: i64) -> String {
+    let (offset, mut name) = (seconds * SECOND, String::from("<"));
     push_offset(&mut name, offset, false);
     name.push('>');
     push_offset(&mut name, -offset, false);

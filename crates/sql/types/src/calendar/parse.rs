@@ -269,10 +269,14 @@ impl Fields {
             "y" | "m" | "d" | "h" | "mm" | "s" => Err(refused("a field that is labelled by a letter")),
             "dst" => Err(refused("the word DST")),
             _ if is_keyword(word) => Err(Fault::Syntax),
-            _ => {
-                let zone = abbreviated_zone(word).or_else(|| time_zone(word).ok());
-                set(&mut self.zone, zone.ok_or(Fault::Syntax)?)
-            }
+            _ => match abbreviated_zone(word).map_or_else(|| time_zone(word), Ok) {
+                Ok(zone) => set(&mut self.zone, zone),
+                // After a time, a short word is probably one of the abbreviations that we refuse.
+                Err(error) if error.code == code::FEATURE_NOT_SUPPORTED && self.clock.is_some() => {
+                    Err(Fault::Other(error))
+                }
+                Err(_) => Err(Fault::Syntax),
+            },
         }
     }
 

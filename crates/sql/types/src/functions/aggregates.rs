@@ -4,7 +4,7 @@ use super::first;
 use super::function::{Call, Table};
 use super::numbers::add_floats;
 use crate::value::integer;
-use crate::{Error, Numeric, Result, Type, Value, code};
+use crate::{Error, Numeric, Result, Type, Value};
 
 pub(super) fn define(table: &mut Table) {
     let tally = |state: &mut Vec<Value>, _: &[Value], _: &Call| fold(state, &[Value::Int(1)], add);
@@ -70,13 +70,7 @@ pub(super) fn define(table: &mut Table) {
     });
     table.aggregate("array_agg(anyarray) anyarray lax", collect, |state, _| match state {
         [] => Ok(Value::Null),
-        _ if state.contains(&Value::Null) => {
-            Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays"))
-        }
-        _ if state[0].array().is_empty() => {
-            Err(Error::new(code::ARRAY_SUBSCRIPT_ERROR, "cannot accumulate empty arrays"))
-        }
-        _ => Value::new_array(state.to_vec()),
+        _ => Value::from_accumulated_arrays(state.to_vec()),
     });
 }
 
@@ -139,7 +133,8 @@ fn sums(table: &mut Table) {
     };
     let mean = |state: &[Value], _: &Call| match state {
         [Value::Numeric(sum), count] => sum.divide(&count.int().into()).map(Value::Numeric),
-        [Value::Float(sum), count] => Ok((sum / count.int() as f64).into()),
+        // PostgreSQL's sum starts from 0 here, so it is never -0.
+        [Value::Float(sum), count] => Ok(((0.0 + sum) / count.int() as f64).into()),
         [Value::Interval(sum), count] => sum.scale(|part| part / count.int() as f64).map(Value::Interval),
         _ => Ok(Value::Null),
     };
@@ -172,7 +167,13 @@ fn spreads(table: &mut Table) {
 
 fn exact_moments(state: &mut Vec<Value>, row: &[Value], _: &Call) -> Result<()> {
     let x = to_numeric(&row[0]);
-    fold(state, &[Value::Int(1), x.clone().into(), x.multiply(&x)?.into()], add)
+    let square = x.multiply(&x)?;
+    if square.scale() < 2 * x.scale() {
+        return Err(Error::unsupported(
+            "the variance of numbers with so many decimals that their squares are rounded",
+        ));
+    }
+    fold(state, &[Value::Int(1), x.into(), square.into()], add)
 }
 
 fn exact_spread(state: &[Value], sample: bool, root: bool) -> Result<Value> {

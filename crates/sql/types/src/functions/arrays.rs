@@ -153,6 +153,9 @@ fn searching(table: &mut Table) {
         Ok(has(&sides[0], &sides[1]).any(|had| had).into())
     });
     table.scalar("array_position(anycompatiblearray, anycompatible, int4?) int4 lax", |all, _| {
+        if !all[0].is_null() && all.get(2).is_some_and(Value::is_null) {
+            return Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, "initial position must not be null"));
+        }
         let start = all.get(2).and_then(Value::non_null).map_or(1, Value::int);
         Ok(positions(all)?.find(|&position| position >= start).into())
     });

@@ -131,7 +131,9 @@ fn follow<'a>(json: &'a Value, path: &[Value]) -> Result<Option<Node<'a>>> {
     path.iter().try_fold(Some(Node::of(json)), |node, step| {
         match node.zip(step.non_null().map(Value::text)) {
             Some((node, key)) if node.kind() == "object" => node.member(key),
-            Some((node, index)) => index.parse().map_or(Ok(None), |index| node.element(index)),
+            Some((node, index)) => {
+                index.trim_ascii_start().parse().map_or(Ok(None), |index| node.element(index))
+            }
             None => Ok(None),
         }
     })
@@ -219,10 +221,11 @@ fn build_array(values: &[Value], call: &Call) -> Result<Value> {
 }
 
 fn members(values: &[Value], call: &Call) -> Result<String> {
+    if call.function.arguments.iter().step_by(2).any(|&key| key == Type::JSON || key == Type::JSONB) {
+        return Err(Error::invalid_parameter("key value must be scalar, not array, composite, or json"));
+    }
     let member = |pair: &[String]| match pair {
-        [key, _] if key == "null" => {
-            Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key"))
-        }
+        [key, _] if key == "null" => Err(Error::invalid_parameter("key must not be null")),
         [key, _] if key.starts_with(['[', '{']) => Err(Error::invalid_parameter("key value must be scalar")),
         [key, value] if key.starts_with('"') => Ok(format!("{key} : {value}")),
         [key, value] => Ok(format!("\"{key}\" : {value}")),
@@ -403,7 +406,8 @@ impl Edit {
                 (None, _) => {}
             },
             Json::Array(elements) => {
-                let index: i32 = step.parse().map_err(|_| Error::invalid_input(Type::INT4, step))?;
+                let index: i32 =
+                    step.trim_ascii_start().parse().map_err(|_| Error::invalid_input(Type::INT4, step))?;
                 let index = from_either_end(index.into(), elements.len());
                 let place = index.clamp(0, elements.len() as i64) as usize;
                 match (elements.get_mut(index as usize), self) {

@@ -103,6 +103,9 @@ fn format(arguments: &[Value], call: &Call) -> Result<String> {
         out += literal;
         let end = specifier.find(|c: char| !c.is_ascii_digit() && !"$-".contains(c));
         let (options, tail) = specifier.split_at(end.unwrap_or(specifier.len()));
+        if tail.starts_with('*') {
+            return Err(Error::unsupported("a width of format() that is given as an argument"));
+        }
         let Some((kind @ ("%" | "s" | "I" | "L"), tail)) = tail.split_at_checked(1) else {
             return Err(Error::invalid_parameter("unrecognized format() type specifier"));
         };

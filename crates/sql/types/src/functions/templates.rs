@@ -133,12 +133,14 @@ fn format_moment(arguments: &[Value], call: &Call) -> Result<Value> {
             Piece::Field(Field { pattern, padded, ordinal, .. })
                 if let Some((number, width)) = moment.number(pattern) =>
             {
-                let width = if padded { width + usize::from(number < 0 && pattern != "DD") } else { 0 };
+                let is_fraction = matches!(pattern, "MS" | "US") || pattern.starts_with("FF");
+                let has_room_for_sign = number < 0 && pattern != "DD" && !is_fraction;
+                let width = if padded || is_fraction { width + usize::from(has_room_for_sign) } else { 0 };
                 out += &format!("{number:0width$}");
                 out.extend(ordinal.map(|written| cased(ordinal_suffix(number), written)));
             }
             Piece::Field(Field { pattern, written, padded, .. }) => {
-                let (word, width) = moment.word(pattern).ok_or_else(|| refused(written))?;
+                let (word, width) = moment.word(pattern, padded).ok_or_else(|| refused(written))?;
                 out += &format!("{:width$}", cased(&word, written), width = if padded { width } else { 0 });
             }
         }
@@ -205,12 +207,11 @@ impl Moment {
             "Q" => (field("quarter")?, 1),
             "CC" => (field("century")?, 2),
             "J" => (field("julian")?, 0),
-            "TZM" => (self.offset.abs() % HOUR / MINUTE, 2),
             _ => return None,
         })
     }
 
-    fn word(&self, pattern: &str) -> Option<(String, usize)> {
+    fn word(&self, pattern: &str, padded: bool) -> Option<(String, usize)> {
         let dotted = |word: &str| if pattern.contains('.') { word.into() } else { word.replace('.', "") };
         let month = || self.date.map(|_| MONTHS[self.civil.month as usize - 1]);
         let day = || self.date.map(|date| WEEKDAYS[calendar::weekday(date) as usize]);
@@ -220,6 +221,8 @@ impl Moment {
             "AM" | "PM" | "A.M." | "P.M." => {
                 (dotted(if self.time % DAY < 12 * HOUR { "A.M." } else { "P.M." }), 0)
             }
+            // An interval has none of the rest.
+            _ if self.date.is_none() => return None,
             "AD" | "BC" | "A.D." | "B.C." => (dotted(if self.civil.year > 0 { "A.D." } else { "B.C." }), 0),
             "MONTH" => (month()?.into(), 9),
             "MON" => (month()?[..3].into(), 0),
@@ -227,6 +230,10 @@ impl Moment {
             "DY" => (day()?[..3].into(), 0),
             "TZ" => (self.zone_name.clone(), 0),
             "TZH" => (offset[..3].into(), 0),
+            "TZM" => (format!("{:02}", self.offset.abs() % HOUR / MINUTE), 0),
+            "OF" if !padded && offset[1..].starts_with('0') => {
+                (format!("{}{}", &offset[..1], &offset[2..]), 0)
+            }
             "OF" => (offset, 0),
             _ => return None,
         })

@@ -107,20 +107,19 @@ fn timestamps(table: &mut Table) {
         Ok(Interval { months: 0, days: (micros / DAY) as i32, micros: micros % DAY }.into())
     });
     table.scalar("age(timestamp, timestamp) interval", |sides, _| {
-        age(sides[0].int(), sides[1].int()).map(Value::from)
+        age(sides[0].int(), sides[1].int(), &TimeZone::UTC).map(Value::from)
     });
     // PostgreSQL calls this one immutable too, but its answer does depend on the time zone.
     table.scalar("age(timestamptz, timestamptz) interval stable", |sides, call| {
-        let zone = call.zone();
-        age(calendar::to_local(sides[0].int(), &zone)?, calendar::to_local(sides[1].int(), &zone)?)
-            .map(Value::from)
+        age(sides[0].int(), sides[1].int(), &call.zone()).map(Value::from)
     });
     table.scalar("age(T) interval stable | timestamp timestamptz", |moment, call| {
         let now = calendar::to_local(
             call.environment.transaction_time() + UNIX_EPOCH,
             &call.environment.time_zone(),
         )?;
-        age(split(now).0 * DAY, calendar::to_local(moment[0].int(), &call.zone())?).map(Value::from)
+        age(calendar::from_local(split(now).0 * DAY, &call.zone())?, moment[0].int(), &call.zone())
+            .map(Value::from)
     });
     table.scalar("timezone(T, timestamptz) timestamp | text interval", |all, _| {
         calendar::to_local(all[1].int(), &zone_argument(&all[0])?).map(Value::Int)
@@ -146,25 +145,22 @@ fn timestamps(table: &mut Table) {
 /// Here a bare number is a POSIX offset, which counts westwards.
 fn zone_argument(zone: &Value) -> Result<TimeZone> {
     match zone {
-        Value::Interval(Interval { months: 0, days: 0, micros }) => {
-            calendar::time_zone(&(*micros as f64 / HOUR as f64).to_string())
-        }
-        Value::Interval(_) => {
-            Err(Error::invalid_parameter("interval time zone must not include months or days"))
-        }
+        Value::Interval(offset) => calendar::time_zone(&offset.zone_name()?),
         _ if zone.text().parse::<f64>().is_ok() => calendar::time_zone(&format!("UTC{}", zone.text())),
         _ => calendar::abbreviated_zone(zone.text()).map_or_else(|| calendar::time_zone(zone.text()), Ok),
     }
 }
 
-/// Subtracts field by field, borrowing days by the length of the earlier month.
-fn age(later: i64, earlier: i64) -> Result<Interval> {
+/// Subtracts field by field, borrowing days by the length of the earlier month. The earlier instant
+/// may have the later local time, when the clocks have been put back in between.
+fn age(later: i64, earlier: i64, zone: &TimeZone) -> Result<Interval> {
     if !is_finite(later) || !is_finite(earlier) {
         return Err(calendar::overflow("timestamp"));
     }
     if later < earlier {
-        return age(earlier, later)?.negate();
+        return age(earlier, later, zone)?.negate();
     }
+    let (later, earlier) = (calendar::to_local(later, zone)?, calendar::to_local(earlier, zone)?);
     let [to, from] = [later, earlier].map(|moment| Civil::from_date(split(moment).0));
     let (borrowed, micros) = split(split(later).1 - split(earlier).1);
     let (months, days) = ((to.year - from.year) * 12 + to.month - from.month, to.day - from.day + borrowed);
@@ -335,6 +331,7 @@ fn field(name: &str, value: &Value, ty: Type, zone: &TimeZone) -> Result<Value> 
         {
             Some(Numeric::from_outline(value.int() as f64 * f64::INFINITY))
         }
+        Type::DATE if date_field(name, 0).is_none() => None,
         _ if timestamp_field(name, 0, Some(0)).is_some() => return Ok(Value::Null),
         _ => None,
     };

@@ -5,6 +5,7 @@ use governor::paced;
 use super::{parse_text, to_text};
 use crate::array::{MAX_DIMENSIONS, unsupported_bounds};
 use crate::large::write_quoted;
+use crate::value::dimensions;
 use crate::{Environment, Error, Result, Type, Value, code};
 
 pub(super) fn write(
@@ -40,18 +41,12 @@ pub(super) fn needs_quotes(text: &str, brackets: &str) -> bool {
 }
 
 pub(super) fn parse(input: &str, element_type: Type, environment: &dyn Environment) -> Result<Value> {
-    let rest = match input.trim_ascii_start().split_once('=') {
-        Some((bounds, rest)) if bounds.starts_with('[') => {
-            if bounds.split('[').skip(1).any(|bound| bound.contains(':') && !bound.starts_with("1:")) {
-                return Err(unsupported_bounds());
-            }
-            rest
-        }
-        _ => input,
-    };
-    let mut parser = Parser { input, rest, element_type, environment };
+    let declared = input.trim_ascii_start().split_once('=').filter(|(bounds, _)| bounds.starts_with('['));
+    let mut parser = Parser { input, rest: declared.map_or(input, |(_, rest)| rest), element_type, environment };
+    let lengths = declared.map(|(bounds, _)| parser.declared_lengths(bounds)).transpose()?;
     let array = parser.array(1)?;
-    if parser.rest.trim_ascii().is_empty() { Ok(array) } else { Err(parser.malformed()) }
+    let is_as_declared = lengths.is_none_or(|lengths| lengths == dimensions(&array));
+    if is_as_declared && parser.rest.trim_ascii().is_empty() { Ok(array) } else { Err(parser.malformed()) }
 }
 
 struct Parser<'a> {
@@ -64,6 +59,20 @@ struct Parser<'a> {
 impl Parser<'_> {
     fn malformed(&self) -> Error {
         Error::new(code::INVALID_TEXT_REPRESENTATION, format!("malformed array literal: \"{}\"", self.input))
+    }
+
+    /// Reads `[1:2][3]`.
+    fn declared_lengths(&self, bounds: &str) -> Result<Vec<usize>> {
+        let length = |bound: &str| {
+            let bound = bound.trim_ascii_start().strip_prefix('[').and_then(|bound| bound.strip_suffix(']'))?;
+            let (lower, upper) = bound.split_once(':').unwrap_or(("1", bound));
+            Some((lower.parse::<i32>().ok()?, upper.parse::<i32>().ok()?))
+        };
+        let checked = |bound| match length(bound).ok_or_else(|| self.malformed())? {
+            (1, upper) => usize::try_from(upper).map_err(|_| self.malformed()),
+            _ => Err(unsupported_bounds()),
+        };
+        bounds.trim_ascii_end().split_inclusive(']').take(MAX_DIMENSIONS + 1).map(checked).collect()
     }
 
     fn eat(&mut self, token: char) -> bool {
@@ -83,6 +92,9 @@ impl Parser<'_> {
             }
             let nested = self.rest.trim_ascii_start().starts_with('{');
             elements.push(if nested { self.array(depth + 1)? } else { self.element()? });
+        }
+        if depth > 1 && elements.is_empty() {
+            return Err(self.malformed());
         }
         Value::new_array(elements).map_err(|_| self.malformed())
     }

@@ -235,6 +235,13 @@ impl<'a, 'e> Evaluator<'a, 'e> {
 /// Builds an array or a record, or takes one apart.
 fn structure(expr: &Expr, values: &[Value]) -> Result<Value> {
     Ok(match &expr.op {
+        // Among arrays, NULL counts as an empty one.
+        Op::Array
+            if values.iter().all(Value::is_null)
+                && expr.arguments.iter().any(|it| it.ty.element().is_some()) =>
+        {
+            Vec::<Value>::new().into()
+        }
         Op::Array => Value::new_array(values.to_vec())?,
         Op::Record(names) => {
             let fields = names.iter().zip(&expr.arguments).zip(values);

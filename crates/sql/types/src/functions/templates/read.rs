@@ -31,10 +31,10 @@ pub(super) struct Reading {
 /// The text that is still to be read.
 struct Input<'a> {
     rest: &'a str,
-    /// Blanks that were skipped, and that no piece of the template has accounted for yet.
-    spare_blanks: usize,
-    /// The template's last separator took a minus, which may have been the sign of an offset.
-    took_spare_minus: bool,
+    /// Blanks that were skipped, less the template's separators that found nothing to stand for.
+    spare_blanks: isize,
+    /// All the text, read or not.
+    whole: &'a str,
 }
 
 fn invalid(message: String) -> Error {
@@ -52,8 +52,7 @@ fn is_separator(character: char) -> bool {
 impl Input<'_> {
     fn skip_blanks(&mut self) {
         let rest = self.rest.trim_ascii_start();
-        self.spare_blanks += self.rest.len() - rest.len();
-        self.took_spare_minus &= rest.len() == self.rest.len();
+        self.spare_blanks += (self.rest.len() - rest.len()) as isize;
         self.rest = rest;
     }
 
@@ -63,14 +62,18 @@ impl Input<'_> {
 
     /// A separator stands for any one separator or for none, and other text for any character.
     fn skip_literal(&mut self, is_template_separator: bool) {
-        self.took_spare_minus = is_template_separator && self.spare_blanks > 0 && self.rest.starts_with('-');
         let takes_character =
-            if is_template_separator { self.rest.starts_with(is_separator) } else { self.spare_blanks == 0 };
+            if is_template_separator { self.rest.starts_with(is_separator) } else { self.spare_blanks <= 0 };
         if takes_character {
             self.skip_character();
         } else {
-            self.spare_blanks = self.spare_blanks.saturating_sub(1);
+            self.spare_blanks -= 1;
         }
+    }
+
+    /// Whether a separator of the template has taken a minus, though a blank would have done for it.
+    fn took_spare_minus(&self) -> bool {
+        self.spare_blanks > 0 && self.whole[..self.whole.len() - self.rest.len()].ends_with('-')
     }
 
     fn bad_value(&self, field: &Field) -> Error {
@@ -130,7 +133,7 @@ fn widen_year(year: i64) -> i64 {
 impl Reading {
     pub fn of(text: &str, template: &str) -> Result<Reading> {
         let (mut reading, mut pieces) = (Reading::default(), pieces(template).peekable());
-        let mut input = Input { rest: text, spare_blanks: 0, took_spare_minus: false };
+        let mut input = Input { rest: text, spare_blanks: 0, whole: text };
         let mut is_first = true;
         while let Some(piece) = pieces.next().filter(|_| !input.rest.is_empty()) {
             if std::mem::take(&mut is_first) || matches!(piece, Piece::Field(_)) {
@@ -142,7 +145,7 @@ impl Reading {
                 }
                 Piece::Field(field) => {
                     reading.read(&field, is_followed_by_digits(&field, pieces.peek()), &mut input)?;
-                    (input.spare_blanks, input.took_spare_minus) = (0, false);
+                    input.spare_blanks = 0;
                     input.skip_blanks();
                 }
             }
@@ -185,7 +188,7 @@ impl Reading {
             "TZH" => {
                 let unsigned = input.rest.strip_prefix(['+', '-']);
                 let is_west =
-                    if unsigned.is_some() { input.rest.starts_with('-') } else { input.took_spare_minus };
+                    if unsigned.is_some() { input.rest.starts_with('-') } else { input.took_spare_minus() };
                 self.offset_sign = if is_west { -1 } else { 1 };
                 input.rest = unsigned.unwrap_or(input.rest);
                 (&mut self.offset_hours, number(input, 2)?.0)
@@ -196,6 +199,11 @@ impl Reading {
             }
             _ => return Err(refused(field.written)),
         };
+        // PostgreSQL compares these as written with what it made of the earlier one, so they hardly ever agree.
+        let is_converted = matches!(pattern, "YYY" | "YY" | "Y" | "DAY" | "DY" | "MS" | "US");
+        if *known != 0 && is_converted {
+            return Err(refused(field.written));
+        }
         if ![0, value].contains(known) {
             return Err(invalid(format!(
                 "conflicting values for \"{}\" field in formatting string",

@@ -1,0 +1,88 @@
+-- What PostgreSQL rejects, though some meaning could be found for it.
+SELECT '[1:2]={1,2,3}'::int[];
+--> ERROR 22P02
+SELECT '[x]={1}'::int[];
+--> ERROR 22P02
+SELECT '{1,{}}'::int[];
+--> ERROR 22P02
+SELECT '{{},{}}'::int[];
+--> ERROR 22P02
+SELECT '[1:2][1]={{1},{2}}'::int[], ARRAY[NULL::int[], NULL], ARRAY(SELECT ARRAY[1] WHERE false);
+--> int4:int4[] | array:int4[] | array:int4[]
+--> {{1},{2}} | {} | {}
+SELECT ARRAY(SELECT NULL::int[]);
+--> ERROR 22004
+SELECT ARRAY(SELECT '{}'::int[]);
+--> ERROR 2202E
+SELECT array_position(ARRAY[1], 1, NULL);
+--> ERROR 22004
+SELECT json_build_object('1'::json, 1);
+--> ERROR 22023
+SELECT jsonb_build_object(NULL, 1);
+--> ERROR 22023
+SELECT '[1, 2]'::jsonb #> '{" 1"}', avg('-0'::float8);
+--> ?column?:jsonb | avg:float8
+--> 2 | 0
+SELECT decode('6 1', 'hex');
+--> ERROR 22023
+SELECT '10.0.0.1/+8'::inet;
+--> ERROR 22P02
+SELECT '::1/064'::inet;
+--> ERROR 22P02
+SELECT 1 COLLATE "C";
+--> ERROR 42804
+SELECT count();
+--> ERROR 42809
+SELECT to_regrole('no.ledgerline');
+--> ERROR 42602
+SELECT pg_try_advisory_xact_lock(1.5);
+--> ERROR 42883
+SELECT extract(hour FROM date 'infinity');
+--> ERROR 0A000
+CREATE TABLE t (a int, d date);
+--> CREATE TABLE
+SELECT sum(a) OVER (GROUPS 1 PRECEDING) FROM t;
+--> ERROR 42P20
+SELECT sum(a) OVER (ORDER BY a RANGE 1.5 PRECEDING) FROM t;
+--> ERROR 0A000
+SELECT sum(a) OVER (ORDER BY d RANGE 1 PRECEDING) FROM t;
+--> ERROR 0A000
+SELECT sum(a) OVER w FROM t WINDOW w AS (), w AS (ORDER BY a);
+--> ERROR 42P20
+UPDATE t SET a = n FROM generate_series(1, a) n;
+--> ERROR 42P10
+DELETE FROM t USING LATERAL (SELECT t.a) s;
+--> ERROR 42P10
+COPY t TO STDOUT (FORMAT csv, FORMAT text);
+--> ERROR 42601
+COPY t TO STDOUT (FORMAT binary, DELIMITER ',');
+--> ERROR 42601
+COPY t TO STDOUT (QUOTE '#');
+--> ERROR 0A000
+COPY t TO STDOUT (DELIMITER 'n');
+--> ERROR 22023
+COPY t TO STDOUT (FORMAT csv, NULL 'a,b');
+--> ERROR 0A000
+CREATE TABLE u (a int NULL NOT NULL);
+--> ERROR 42601
+CREATE TABLE u (a serial NULL);
+--> ERROR 42601
+CREATE SEQUENCE s CACHE 0;
+--> ERROR 22023
+CREATE TYPE e AS ENUM ('a label of sixty-four bytes, which is one more than a name holds');
+--> ERROR 42602
+CREATE SEQUENCE s;
+--> CREATE SEQUENCE
+SELECT nextval('s');
+--> nextval:int8
+--> 1
+DROP SEQUENCE s;
+--> DROP SEQUENCE
+SELECT lastval();
+--> ERROR 55000
+BEGIN;
+--> BEGIN
+VACUUM t;
+--> ERROR 25001
+ROLLBACK;
+--> ROLLBACK
