@@ -400,7 +400,7 @@ pub fn written_value(set: &ast::VariableSetStmt) -> Result<String> {
         let text = literal_text(required(&cast.arg)?)?;
         let has_fields = !required(&cast.type_name)?.typmods.is_empty();
         refuse([(has_fields && !text.contains(':'), "restricting the fields of an interval")])?;
-        return text.parse::<datum::Interval>()?.zone_name();
+        return text.parse::<types::Interval>()?.zone_name();
     }
     let quoted =
         |value: String| if set.name == "search_path" { types::quote_identifier(&value) } else { value };

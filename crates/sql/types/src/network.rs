@@ -3,7 +3,7 @@
 //! It is held as bytes that sort as PostgreSQL sorts it: the family, the network, its length, the address.
 
 use std::fmt;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use crate::Value;
 
@@ -83,14 +83,21 @@ impl From<Inet> for Value {
     }
 }
 
+/// PostgreSQL still writes an IPv4-compatible address with dots, which the standard library no longer does.
+pub(crate) fn address_text(address: IpAddr) -> String {
+    match address {
+        IpAddr::V6(address) if matches!(address.segments(), [0, 0, 0, 0, 0, 0, 1..=u16::MAX, _]) => {
+            format!("::{}", Ipv4Addr::from_bits(address.to_bits() as u32))
+        }
+        _ => address.to_string(),
+    }
+}
+
 /// One host shows no prefix, except in the alternate form.
 impl fmt::Display for Inet {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let is_host = usize::from(self.prefix) == 8 * self.octets().1.len() && !formatter.alternate();
-        if is_host {
-            write!(formatter, "{}", self.address)
-        } else {
-            write!(formatter, "{}/{}", self.address, self.prefix)
-        }
+        let address = address_text(self.address);
+        if is_host { formatter.write_str(&address) } else { write!(formatter, "{address}/{}", self.prefix) }
     }
 }

@@ -142,7 +142,11 @@ impl Editor<'_> {
     }
 
     fn owner(&self, parts: &[&str]) -> Result<Option<(Oid, usize)>> {
-        let Some((column, table @ [_, ..])) = parts.split_last() else { return Ok(None) };
+        let (column, table) = match parts {
+            ["none"] => return Ok(None),
+            [table @ .., column] if !table.is_empty() => (column, table),
+            _ => return Err(parser::syntax_error("invalid OWNED BY option")),
+        };
         let (kind, name) = (ast::ObjectType::ObjectTable, Name::from_parts(table)?);
         let Some(Object::Table(table)) = self.object(kind, name)? else { return Err(missing(kind, name)) };
         Ok(Some((table.oid, table.place_of(column)?)))

@@ -90,8 +90,12 @@ impl Sight<'_> {
                 self.has_privilege(function, arguments)?.into()
             }
             _ => match function.strip_prefix("to_").and_then(Type::from_name) {
+                // Unlike in a cast, digits are a name here.
+                Some(_) if arguments[0].text().parse::<Oid>().is_ok() => Value::Null,
                 Some(kind) => match self.object_oid(kind, arguments[0].text()) {
-                    Err(error) if error.code == code::INVALID_NAME => return Err(error),
+                    Err(error) if [code::INVALID_NAME, code::SYNTAX_ERROR].contains(&error.code) => {
+                        return Err(error);
+                    }
                     found => found.ok().into(),
                 },
                 None => return Err(Error::unsupported(format_args!("{function}()"))),

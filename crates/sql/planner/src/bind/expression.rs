@@ -42,7 +42,7 @@ impl Binder<'_> {
             Syntax::CollateClause(collate) => {
                 check_collation(&collate.collname)?;
                 let value = self.operand(&collate.arg)?;
-                let is_text = value.ty.element_or_self().category() == datum::Category::String;
+                let is_text = value.ty.element_or_self().category() == types::Category::String;
                 if !is_text && value.ty != Type::UNKNOWN {
                     let message = format!("collations are not supported by type {}", value.ty);
                     return Err(Error::new(code::DATATYPE_MISMATCH, message));

@@ -51,3 +51,8 @@ SELECT has_table_privilege('public', 'pg_class', 'select'), has_schema_privilege
 SELECT txid_status(0), txid_status(1), txid_status(2);
 --> txid_status:text | txid_status:text | txid_status:text
 --> NULL | committed | committed
+SELECT to_regclass('1259'), pg_char_to_encoding('UTF-8');
+--> to_regclass:regclass | pg_char_to_encoding:int4
+--> NULL | 6
+SELECT to_regtype('int[');
+--> ERROR 42601

@@ -1,4 +1,4 @@
--- What PostgreSQL rejects, though some meaning could be found for it.
+-- What PostgreSQL rejects, though some meaning could be found for it, and the odd neighbours that it accepts.
 SELECT '[1:2]={1,2,3}'::int[];
 --> ERROR 22P02
 SELECT '[x]={1}'::int[];
@@ -29,6 +29,9 @@ SELECT '10.0.0.1/+8'::inet;
 --> ERROR 22P02
 SELECT '::1/064'::inet;
 --> ERROR 22P02
+SELECT '::1.2.3.4'::inet, host('::2:3/100'), '::3'::inet, '::ffff:1.2.3.4'::inet;
+--> inet:inet | host:text | inet:inet | inet:inet
+--> ::1.2.3.4 | ::0.2.0.3 | ::3 | ::ffff:1.2.3.4
 SELECT 1 COLLATE "C";
 --> ERROR 42804
 SELECT count();
@@ -66,6 +69,8 @@ COPY t TO STDOUT (FORMAT csv, NULL 'a,b');
 CREATE TABLE u (a int NULL NOT NULL);
 --> ERROR 42601
 CREATE TABLE u (a serial NULL);
+--> ERROR 42601
+CREATE SEQUENCE s OWNED BY t;
 --> ERROR 42601
 CREATE SEQUENCE s CACHE 0;
 --> ERROR 22023

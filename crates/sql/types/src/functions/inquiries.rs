@@ -21,7 +21,9 @@ pub(super) fn define(table: &mut Table) {
     table.scalar("pg_my_temp_schema() oid stable", |_, _| Ok(0.into()));
     table.scalar("pg_is_other_temp_schema(oid) bool stable", |_, _| Ok(false.into()));
     table.scalar("pg_char_to_encoding(name) int4 stable", |name, _| {
-        Ok(name[0].text().eq_ignore_ascii_case("utf8").then_some(UTF8_NUMBER).into())
+        let is_utf8 =
+            ["utf8", "utf-8", "unicode"].iter().any(|known| known.eq_ignore_ascii_case(name[0].text()));
+        is_utf8.then_some(UTF8_NUMBER.into()).ok_or_else(other_encoding)
     });
     table.set("pg_get_keywords() record stable word:text", |_, call| {
         rows(Vec::from_iter(KEYWORDS.split(' ').map(|word| call.record([word.into()]))))
@@ -30,7 +32,7 @@ pub(super) fn define(table: &mut Table) {
     table.scalar("pg_is_in_recovery() bool stable", |_, _| Ok(false.into()));
     table.scalar("pg_client_encoding,getdatabaseencoding() name stable", |_, _| Ok("UTF8".into()));
     table.scalar("pg_encoding_to_char(int4) name stable", |number, _| {
-        Ok((number[0].int() == UTF8_NUMBER).then_some("UTF8").into())
+        (number[0].int() == UTF8_NUMBER).then(|| "UTF8".into()).ok_or_else(other_encoding)
     });
     table.scalar("pg_size_pretty(int8) text", |bytes, _| Ok(pretty_size(bytes[0].int()).into()));
     table.set("pg_partition_ancestors(regclass) regclass stable relid:regclass", |_, _| rows([]));
@@ -54,6 +56,10 @@ const ALWAYS_VISIBLE: &str = "pg_function_is_visible,pg_collation_is_visible,pg_
     pg_opfamily_is_visible,pg_operator_is_visible,pg_statistics_obj_is_visible,pg_ts_config_is_visible,\
     pg_ts_dict_is_visible,pg_ts_parser_is_visible,pg_ts_template_is_visible(oid) bool stable";
 const UTF8_NUMBER: i64 = 6;
+
+fn other_encoding() -> Error {
+    Error::unsupported("an encoding other than UTF8")
+}
 
 fn pretty_size(bytes: i64) -> String {
     let units = ["bytes", "kB", "MB", "GB", "TB", "PB"];

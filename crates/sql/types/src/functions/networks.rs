@@ -2,10 +2,10 @@
 
 use super::function::Table;
 use crate::Value;
-use crate::network::Inet;
+use crate::network::{Inet, address_text};
 
 pub(super) fn define(table: &mut Table) {
-    table.scalar("host(inet) text", |inet, _| Ok(Inet::of(&inet[0]).address.to_string().into()));
+    table.scalar("host(inet) text", |inet, _| Ok(address_text(Inet::of(&inet[0]).address).into()));
     table.scalar("masklen(inet) int4", |inet, _| Ok(Value::Int(Inet::of(&inet[0]).prefix.into())));
     table.scalar("family(inet) int4", |inet, _| {
         Ok(if Inet::of(&inet[0]).address.is_ipv4() { 4 } else { 6 }.into())

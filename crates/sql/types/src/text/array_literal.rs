@@ -42,7 +42,8 @@ pub(super) fn needs_quotes(text: &str, brackets: &str) -> bool {
 
 pub(super) fn parse(input: &str, element_type: Type, environment: &dyn Environment) -> Result<Value> {
     let declared = input.trim_ascii_start().split_once('=').filter(|(bounds, _)| bounds.starts_with('['));
-    let mut parser = Parser { input, rest: declared.map_or(input, |(_, rest)| rest), element_type, environment };
+    let mut parser =
+        Parser { input, rest: declared.map_or(input, |(_, rest)| rest), element_type, environment };
     let lengths = declared.map(|(bounds, _)| parser.declared_lengths(bounds)).transpose()?;
     let array = parser.array(1)?;
     let is_as_declared = lengths.is_none_or(|lengths| lengths == dimensions(&array));
@@ -64,7 +65,8 @@ impl Parser<'_> {
     /// Reads `[1:2][3]`.
     fn declared_lengths(&self, bounds: &str) -> Result<Vec<usize>> {
         let length = |bound: &str| {
-            let bound = bound.trim_ascii_start().strip_prefix('[').and_then(|bound| bound.strip_suffix(']'))?;
+            let bound =
+                bound.trim_ascii_start().strip_prefix('[').and_then(|bound| bound.strip_suffix(']'))?;
             let (lower, upper) = bound.split_once(':').unwrap_or(("1", bound));
             Some((lower.parse::<i32>().ok()?, upper.parse::<i32>().ok()?))
         };
