@@ -40,7 +40,7 @@ pub fn allow_helper_threads(most: usize) {
 }
 
 /// Returns what `code` returns, while this thread serves other sessions. That costs some tens of microseconds.
-/// `unseen_bytes` is what the code will take without the allocator's knowledge, as a C library does.
+/// `unseen_bytes` is what the code may take with no checkpoint to see it. That counts as taken while it runs.
 pub fn offload<T: Send + 'static>(unseen_bytes: usize, code: impl FnOnce() -> T + Send + 'static) -> T {
     if !IS_ALLOWED.load(Ordering::Relaxed) || fiber::with_running(|_| ()).is_none() {
         checkpoint::reserve(unseen_bytes);
@@ -136,6 +136,7 @@ impl Vacancy {
 
 impl Drop for Vacancy {
     fn drop(&mut self) {
+        memory::release_after_helper(self.unseen_bytes);
         memory::count_for_process(-(self.unseen_bytes as isize));
         VACANCIES.fetch_add(1, Ordering::Relaxed);
     }

@@ -8,7 +8,7 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering};
 
 use mimalloc::MiMalloc;
 
@@ -30,6 +30,8 @@ const RELEASE_BYTES: usize = 64 << 20;
 
 static PROCESS_BYTES: AtomicIsize = AtomicIsize::new(0);
 static PROCESS_LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
+/// With the allocators' waste, the process has more than three quarters of its limit.
+static IS_BLOATED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// This thread's part of [`PROCESS_BYTES`].
@@ -103,16 +105,29 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
-/// Call this now and then on each thread that runs sessions. The allocator would otherwise keep what a large
-/// statement has freed, on every thread that has run one.
-pub fn release_free_memory() {
+/// Call this now and then on each thread that runs sessions, with the size of the process as the system
+/// counts it. The allocator would otherwise keep what a large statement has freed, on every thread that ran one.
+pub fn release_free_memory(resident_bytes: usize) {
+    let is_bloated = resident_bytes > PROCESS_LIMIT.load(Ordering::Relaxed) / 4 * 3;
+    IS_BLOATED.store(is_bloated, Ordering::Relaxed);
     let (now, highest) = (process_bytes(), HIGHEST_SEEN.get());
-    if highest > now + RELEASE_BYTES {
+    if is_bloated || highest > now + RELEASE_BYTES {
         HIGHEST_SEEN.set(now);
         // SAFETY: it has no preconditions.
         unsafe { libmimalloc_sys::mi_collect(true) };
     } else {
         HIGHEST_SEEN.set(highest.max(now));
+    }
+}
+
+/// A C library has an allocator of its own, which also keeps what was freed.
+pub(crate) fn release_after_helper(unseen_bytes: usize) {
+    if unseen_bytes > RELEASE_BYTES {
+        // SAFETY: it has no preconditions.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::malloc_trim(0)
+        };
     }
 }
 
@@ -211,7 +226,9 @@ impl Usage {
         let is_large_statement = wanted > LARGE_STATEMENT_BYTES;
         let is_large_session = self.session_bytes.saturating_add(more) > LARGE_SESSION_BYTES;
         let is_half_full = process_bytes().saturating_add(more) > PROCESS_LIMIT.load(Ordering::Relaxed) / 2;
-        if is_large_statement && is_half_full || is_large_session && is_scarce() {
+        if is_large_statement && (is_half_full || IS_BLOATED.load(Ordering::Relaxed))
+            || is_large_session && is_scarce()
+        {
             return Err(Stop::ProcessMemory);
         }
         Ok(())

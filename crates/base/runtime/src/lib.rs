@@ -25,7 +25,7 @@ pub use access::{Access, Loopback, Route};
 pub use call::Call;
 pub use driver::{Endpoint, drive};
 pub use listener::register;
-pub use metrics::{is_counter, prometheus};
+pub use metrics::{is_counter, prometheus, resident_bytes};
 pub use security::{Security, tls_for_clients};
 pub use switch::{Switch, SwitchAddress};
 pub use transport::Transport;

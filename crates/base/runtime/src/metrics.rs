@@ -50,7 +50,6 @@ pub(crate) fn count_turn(messages_sent: usize) {
 pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let cpu_micros = time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000;
-    let second_field = |path| std::fs::read_to_string(path).ok()?.split(' ').nth(1)?.parse::<u64>().ok();
     let metrics = [
         ("turns_total", TURNS.load(Relaxed)),
         ("messages_sent_total", MESSAGES_SENT.load(Relaxed)),
@@ -61,12 +60,18 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
             second_field("/proc/thread-self/schedstat").unwrap_or(0) / 1000,
         ),
         (Report::LATENESS, crate::lateness::micros()),
-        (
-            "process_resident_bytes",
-            second_field("/proc/self/statm").unwrap_or(0) * rustix::param::page_size() as u64,
-        ),
+        ("process_resident_bytes", resident_bytes() as u64),
     ];
     metrics.into_iter().map(|(name, value)| (name.to_owned(), value))
+}
+
+fn second_field(path: &str) -> Option<u64> {
+    std::fs::read_to_string(path).ok()?.split(' ').nth(1)?.parse().ok()
+}
+
+/// The memory that this process has, as the system counts it.
+pub fn resident_bytes() -> usize {
+    second_field("/proc/self/statm").unwrap_or(0) as usize * rustix::param::page_size()
 }
 
 /// An HTTP request whose `GET ` has been read.

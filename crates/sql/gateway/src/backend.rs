@@ -137,7 +137,8 @@ impl Socket {
 
     async fn copy_data(&mut self) -> Result<Option<Bytes>> {
         loop {
-            match self.receive(MAX_MESSAGE_BYTES).await? {
+            let (tag, body) = self.receive_or_refuse(MAX_MESSAGE_BYTES).await?;
+            match (tag, body?) {
                 (frontend::COPY_DATA, data) => return Ok(Some(data)),
                 (frontend::COPY_DONE, _) => return Ok(None),
                 (frontend::COPY_FAIL, body) => {

@@ -85,15 +85,17 @@ impl Conversation<'_> {
                 self.session.pause();
             }
             let (tag, body) = match self.session.idle_timeout() {
-                None => self.socket.receive(MAX_MESSAGE_BYTES).await?,
-                Some(limit) => Box::pin(tokio::time::timeout(limit, self.socket.receive(MAX_MESSAGE_BYTES)))
-                    .await
-                    .map_err(|_| {
-                        Error::new(
-                            code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
-                            "terminating connection due to idle-in-transaction timeout",
-                        )
-                    })??,
+                None => self.socket.receive_or_refuse(MAX_MESSAGE_BYTES).await?,
+                Some(limit) => {
+                    Box::pin(tokio::time::timeout(limit, self.socket.receive_or_refuse(MAX_MESSAGE_BYTES)))
+                        .await
+                        .map_err(|_| {
+                            Error::new(
+                                code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                                "terminating connection due to idle-in-transaction timeout",
+                            )
+                        })??
+                }
             };
             if !self.is_busy && self.worker.crew.is_stopping() {
                 return Err(Error::new(
@@ -108,7 +110,8 @@ impl Conversation<'_> {
                 _ if skipping => continue,
                 _ => {}
             }
-            let outcome = match Request::read(tag, &body) {
+            let outcome = match body.as_ref().map_err(Error::clone).and_then(|body| Request::read(tag, body))
+            {
                 Ok(Some(request)) => self.answer(request).await,
                 Ok(None) => return Err(frontend::violation(format!("invalid frontend message type {tag}"))),
                 Err(error) => Err(error),

@@ -23,7 +23,7 @@ use crate::TlsAcceptor;
 const RESTING_BYTES: usize = 4 << 10;
 /// Once this much output is waiting, the session stops until the client has taken it.
 const FULL_BYTES: usize = 64 << 10;
-/// While the gateway is short of memory, a longer message ends its connection.
+/// While the gateway is short of memory, a longer message is refused.
 const LARGE_MESSAGE_BYTES: usize = 1 << 20;
 /// A client whose machine has vanished is noticed after about four of these.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
@@ -59,11 +59,19 @@ pub struct Socket {
     /// Nobody can listen in: it is encrypted, or never leaves the machine.
     pub is_private: bool,
     input: BytesMut,
+    refused: Option<Refused>,
     pub output: Vec<u8>,
     /// How much of `output` is sent already.
     sent: usize,
     /// How much was written before `output`.
     retired: u64,
+}
+
+/// A message that there is no memory for, and which is being read only to be thrown away.
+#[derive(Clone, Copy)]
+struct Refused {
+    tag: u8,
+    unread_bytes: usize,
 }
 
 fn lost(error: io::Error) -> Error {
@@ -85,7 +93,15 @@ impl Socket {
 
     fn over(transport: Box<dyn Transport>, is_private: bool) -> Socket {
         let stream = Stream(Rc::new(RefCell::new(transport)));
-        Socket { stream, is_private, input: BytesMut::new(), output: Vec::new(), sent: 0, retired: 0 }
+        Socket {
+            stream,
+            is_private,
+            input: BytesMut::new(),
+            refused: None,
+            output: Vec::new(),
+            sent: 0,
+            retired: 0,
+        }
     }
 
     /// Whatever came before the handshake is dropped, so that nobody can slip plain text in.
@@ -100,6 +116,34 @@ impl Socket {
         let tag = frame[0];
         frame.advance(5);
         Ok((tag, frame))
+    }
+
+    /// As [`Self::receive`], once a session has started. A message that there is no memory for has an error
+    /// in place of its body, and the connection goes on.
+    pub async fn receive_or_refuse(&mut self, max_bytes: usize) -> Result<(u8, Result<Bytes>)> {
+        if self.refused.is_none() {
+            match self.receive(max_bytes).await {
+                Err(_) if self.refused.is_some() => {}
+                received => return received.map(|(tag, body)| (tag, Ok(body))),
+            }
+        }
+        Box::pin(self.skip_refused())
+            .await
+            .map(|tag| (tag, Err(types::stopped(governor::Stop::ProcessMemory))))
+    }
+
+    async fn skip_refused(&mut self) -> Result<u8> {
+        loop {
+            let refused = self.refused.as_mut().expect("a message has been refused");
+            let skipped = refused.unread_bytes.min(self.input.len());
+            self.input.advance(skipped);
+            refused.unread_bytes -= skipped;
+            if let Refused { tag, unread_bytes: 0 } = *refused {
+                self.refused = None;
+                return Ok(tag);
+            }
+            self.fill().await?;
+        }
     }
 
     /// The body of a connection's first messages, which have no type.
@@ -125,6 +169,11 @@ impl Socket {
                 }
                 // The buffer doubles as it grows.
                 if length > LARGE_MESSAGE_BYTES && !governor::process_has_room(2 * self.input.len()) {
+                    self.refused = Some(Refused {
+                        tag: self.input[0],
+                        unread_bytes: tag_bytes + length - self.input.len(),
+                    });
+                    self.input = BytesMut::new();
                     return Err(types::stopped(governor::Stop::ProcessMemory));
                 }
             }

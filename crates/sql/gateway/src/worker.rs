@@ -260,7 +260,7 @@ impl Worker {
             topology: self.database.topology(),
         };
         self.rank();
-        governor::release_free_memory();
+        governor::release_free_memory(runtime::resident_bytes());
     }
 
     fn rank(&self) {

@@ -21,11 +21,19 @@ const BYTES_TO_SCAN_A_TOKEN: usize = 80;
 const BYTES_TO_PARSE_A_TOKEN: usize = 400;
 /// The library measures each subtree once for every level above it. This much of that takes some seconds.
 const MAX_TOKENS_TIMES_DEPTH: usize = 200_000_000;
+/// This much takes the lexer about a second.
+const MAX_RESCANNED_BYTES: usize = 500_000_000;
 
 pub fn parse(text: &str) -> Result<Vec<Syntax>> {
     governor::work(text.len());
     if text.len() <= OFFLOADED_BYTES {
         return parse_here(text);
+    }
+    if rescanned_bytes(text) > MAX_RESCANNED_BYTES {
+        return Err(Error::new(
+            code::STATEMENT_TOO_COMPLEX,
+            "statement has too many operator characters in a row",
+        ));
     }
     let text: Arc<str> = text.into();
     let (scanned, scanned_bytes) =
@@ -35,6 +43,27 @@ pub fn parse(text: &str) -> Result<Vec<Syntax>> {
         return Err(Error::new(code::STATEMENT_TOO_COMPLEX, "statement is nested too deeply"));
     }
     governor::offload(3 * text.len() + BYTES_TO_PARSE_A_TOKEN * tokens, move || parse_here(&text))
+}
+
+/// At each `+` or `/*` in a run of operator characters, the lexer may read the whole run again.
+fn rescanned_bytes(text: &str) -> usize {
+    let (mut total, mut restarts, mut previous) = (0usize, 0, 0);
+    for piece in text.as_bytes().chunks(OFFLOADED_BYTES) {
+        governor::work(piece.len() / 8);
+        for &byte in piece {
+            restarts = match (std::mem::replace(&mut previous, byte), byte) {
+                (_, b'+') | (b'/', b'*') => restarts + 1,
+                (
+                    _,
+                    b'~' | b'!' | b'@' | b'#' | b'^' | b'&' | b'|' | b'`' | b'?' | b'-' | b'*' | b'/' | b'%'
+                    | b'<' | b'>' | b'=',
+                ) => restarts,
+                _ => 0,
+            };
+            total = total.saturating_add(restarts);
+        }
+    }
+    total
 }
 
 /// An upper bound that needs no lexer: of two tokens in a row, one has something other than letters and digits.

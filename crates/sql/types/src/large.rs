@@ -33,7 +33,8 @@ pub fn stopped(stop: Stop) -> Error {
 /// To be called before building a value of `count` parts.
 pub(crate) fn check_size(count: usize, bytes_each: usize) -> Result<()> {
     let bytes = count.saturating_mul(bytes_each);
-    check_length(bytes).map(|()| governor::reserve(bytes))
+    // It is built, and then copied to where values share it.
+    check_length(bytes).map(|()| governor::reserve(2 * bytes))
 }
 
 /// For a value that grows bit by bit.
@@ -80,8 +81,6 @@ pub(crate) fn offload(
     environment: &dyn Environment,
     compute: impl Fn(&dyn Environment) -> Result<Value> + Clone + Send + 'static,
 ) -> Result<Value> {
-    // A result is usually no larger than the arguments, and is copied once.
-    governor::reserve(2 * bytes);
     let again = compute.clone();
     let copy = Detached {
         transaction_time: environment.transaction_time(),
@@ -91,7 +90,8 @@ pub(crate) fn offload(
         has_guessed: Cell::new(false),
     };
     let detached = move || Some(compute(&copy)).filter(|_| !copy.has_guessed.get());
-    governor::offload(0, detached).unwrap_or_else(|| again(environment))
+    // A result is usually no larger than the arguments, and is copied once.
+    governor::offload(2 * bytes, detached).unwrap_or_else(|| again(environment))
 }
 
 /// As much of an environment as can go to another thread.

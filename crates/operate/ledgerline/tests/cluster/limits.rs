@@ -43,6 +43,7 @@ fn hostile_statements_and_bugs_cost_only_their_own_session() {
             "WITH RECURSIVE r(v) AS (SELECT row(1) UNION ALL SELECT row(v) FROM r) SELECT count(*) FROM r",
             "54001",
         ),
+        (memory, &format!("SELECT 1 {}", "/*".repeat(1_000_000)), "54001"),
         (memory, "SELECT 'a' ~ repeat('a.', 1000000)", "2201B"),
     ];
     runtime::block_on(async {
@@ -77,7 +78,10 @@ fn a_gateway_that_is_short_of_memory_refuses_those_who_hold_it() {
         }
         assert_eq!(outcome, "53200");
         assert_eq!(failure(&mut bystander, "SELECT count(*) FROM generate_series(1, 100000)").await, "none");
+        let long_message = format!("SELECT 1{}", " ".repeat(20 << 20));
+        assert_eq!(failure(&mut bystander, &long_message).await, "53200");
+        assert_eq!(failure(&mut bystander, "SELECT 1").await, "none");
         hoarder.run("CLOSE ALL").await.unwrap();
-        assert_eq!(failure(&mut hoarder, "SELECT length(repeat('x', 20000000))").await, "none");
+        assert_eq!(failure(&mut hoarder, "SELECT length(repeat('x', 3000000))").await, "none");
     });
 }
