@@ -151,7 +151,8 @@ pub fn expression_text(expression: &ast::Node) -> Result<String> {
 }
 
 pub fn statement_text(statement: &Syntax) -> Result<String> {
-    statement.deparse(Default::default()).map_err(from_parser)
+    let statement = statement.clone();
+    governor::offload(0, move || statement.deparse(Default::default()).map_err(from_parser))
 }
 
 /// An expression's text with every mention of one column renamed. A word that is spelled the same
@@ -213,7 +214,10 @@ pub fn refuse<const N: usize>(features: [(bool, &str); N]) -> Result<()> {
 /// Refuses a kind of syntax by its name in the grammar: `CreateTrigStmt` is "CREATE TRIG".
 pub fn unsupported(syntax: &impl std::fmt::Debug) -> Error {
     let mut words = String::new();
-    let debug = format!("{syntax:?}");
+    // The name comes first. Writing fails once the buffer is full, which spares us the rest of a huge tree.
+    let mut start = [b' '; 64];
+    let _ = std::io::Write::write_fmt(&mut &mut start[..], format_args!("{syntax:?}"));
+    let debug = String::from_utf8_lossy(&start);
     let name = debug.split(['(', ' ']).next().unwrap_or_default();
     let name = name.replace("Trig", "Trigger").replace("Triggerger", "Trigger").replace("Stmt", "");
     let is_word = |rest: &&str| rest.starts_with(char::is_uppercase);
