@@ -136,6 +136,8 @@ impl Socket {
     }
 
     async fn copy_data(&mut self) -> Result<Option<Bytes>> {
+        // Once the request for data is sent, a failure cannot take it back, even if the data came unasked.
+        self.flush().await?;
         loop {
             let (tag, body) = self.receive_or_refuse(MAX_MESSAGE_BYTES).await?;
             match (tag, body?) {

@@ -9,6 +9,7 @@ mod engine;
 mod foresight;
 mod limits;
 mod login;
+mod portal;
 mod rest;
 mod run;
 mod sink;
@@ -19,7 +20,6 @@ mod utility;
 
 use std::any::Any;
 use std::cell::OnceCell;
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -39,11 +39,11 @@ use self::alarm::Alarm;
 use self::control::Open;
 pub use self::engine::Engine;
 pub use self::login::Login;
-use self::rest::Rest;
+use self::portal::{Portal, Progress};
 use self::run::Step;
 use self::sink::Sink;
 use self::statement::Statement;
-use crate::{Canceller, Client, Completion, Formats, OutputColumn};
+use crate::{Canceller, Client, Formats, OutputColumn};
 
 /// The most prepared statements, or portals, that a session may have. One more is an error.
 const MOST_NAMES: usize = 65_536;
@@ -58,6 +58,8 @@ pub struct Session {
     history: Option<Vec<Step>>,
     prepared: HashMap<Text, Rc<Prepared>>,
     portals: Vec<Portal>,
+    /// A Query message with several statements is being run. They count as a transaction block.
+    is_in_script: bool,
     canceller: Canceller,
     /// Present once it has logged in.
     listing: Option<Listing>,
@@ -127,21 +129,6 @@ impl Prepared {
     }
 }
 
-struct Portal {
-    name: Text,
-    prepared: Rc<Prepared>,
-    parameters: Vec<Value>,
-    formats: Formats,
-    /// Once it has run: the rows that have not been fetched, and how it ended.
-    rest: Option<(Rest, Completion)>,
-    /// It is a cursor WITH HOLD, which outlives its transaction.
-    held: bool,
-    /// The transaction that made it has committed.
-    committed: bool,
-    /// How many savepoints are older. Going back to one of those closes it.
-    savepoints: usize,
-}
-
 /// A statement with what it needs in order to run.
 #[derive(Clone, Copy)]
 struct Call<'a> {
@@ -167,6 +154,7 @@ impl Session {
             history,
             prepared,
             portals,
+            is_in_script: false,
             canceller,
             listing: None,
             alarm,
@@ -215,7 +203,9 @@ impl Session {
         self.begin_request();
         self.history = None;
         self.context.activity.begin_statement(Some(shown_query(text)));
+        self.close_statement("");
         let done = self.run_script(text, client).await;
+        self.is_in_script = false;
         let done = self.conclude(done).map_err(|error| in_characters(error, text));
         self.await_client();
         done
@@ -227,11 +217,16 @@ impl Session {
             None => (self.engine.parse(text)?, None, Vec::new()),
         };
         if statements.is_empty() {
+            self.end_implicit_transaction(client).await?;
             client.empty();
         }
+        self.is_in_script = statements.len() > 1;
         // The statement that began the transaction, if it is in this script, and where its output starts.
         let (mut restart, mut attempt, mut next) = (None, 0, 0);
         while let Some(statement) = statements.get(next) {
+            // In PostgreSQL, each of these statements runs in the unnamed portal.
+            self.check_not_failed(statement)?;
+            self.close_portal("");
             if self.is_between_transactions() {
                 restart = Some((next, client.position()));
             }
@@ -268,6 +263,9 @@ impl Session {
 
     pub async fn prepare(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
         self.begin_request();
+        if name.is_empty() {
+            self.close_statement(name);
+        }
         let done = async {
             let statements = self.engine.parse(text)?;
             if statements.len() > 1 {
@@ -297,23 +295,23 @@ impl Session {
         parameters: Vec<Type>,
         may_defer: bool,
     ) -> Outcome<()> {
-        if !name.is_empty() && self.prepared.contains_key(name) {
-            let message = format!("prepared statement \"{name}\" already exists");
-            return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
-        }
+        statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
         check_room(self.prepared.len(), "prepared statements")?;
         let settings = self.context.settings().clone();
         let mut prepared = Prepared { statement, parameters, columns: None, settings, is_deferred: false };
         // A statement that others on this thread have just planned is known to be sound. It then needs no
         // snapshot until it is used, which saves the round trip to get one.
         prepared.is_deferred = may_defer
-            && self.status != Status::Failed
             && !self.context.has_snapshot.get()
             && prepared
                 .statement
                 .as_ref()
                 .is_some_and(|it| it.has_current_plan(&prepared.parameters, &self.context));
         let prepared = if prepared.is_deferred { Rc::new(prepared) } else { self.analyze(&prepared).await? };
+        if self.prepared.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
+        }
         self.prepared.insert(name.into(), prepared);
         Ok(())
     }
@@ -322,7 +320,6 @@ impl Session {
     async fn analyze(&mut self, prepared: &Prepared) -> Outcome<Rc<Prepared>> {
         let (mut parameters, mut columns) = (prepared.parameters.clone(), None);
         if let Some(statement) = &prepared.statement {
-            self.check_not_failed(statement)?;
             if statement.query().is_some() {
                 self.preview_catalog().await?;
                 let program = prepared.plan(statement, &self.context)?;
@@ -352,7 +349,11 @@ impl Session {
     /// Fails if a change of schema or of rights has made the statement's description untrue.
     async fn revalidate(&mut self, name: &str) -> Outcome<()> {
         let prepared = self.planned(name).await?;
-        if prepared.columns.is_some() && prepared.statement.as_ref().is_some_and(|it| it.query().is_some()) {
+        if prepared.columns.is_none() {
+            return Ok(());
+        }
+        self.require_not_failed()?;
+        if prepared.statement.as_ref().is_some_and(|statement| statement.query().is_some()) {
             prepared.check_columns(self.analyze(&prepared).await?.columns.as_ref())?;
         }
         Ok(())
@@ -361,8 +362,9 @@ impl Session {
     /// The statement that a Bind names, with a catalog that is new enough to read its parameters.
     async fn bindable(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
         let prepared = self.planned(name).await?;
-        let Some(statement) = &prepared.statement else { return Ok(prepared) };
-        self.check_not_failed(statement)?;
+        let Some(statement) = prepared.statement.as_ref().filter(|_| self.status != Status::Failed) else {
+            return Ok(prepared);
+        };
         let is_in_catalog = |ty: Type| ty.enumeration_id().is_some() || ty.is_object_name();
         if prepared.parameters.iter().any(|ty| is_in_catalog(ty.element_or_self())) {
             Box::pin(self.preview_catalog()).await?;
@@ -377,11 +379,6 @@ impl Session {
     fn find_prepared(&self, name: &str) -> Result<&Rc<Prepared>> {
         let missing = || format!("prepared statement \"{name}\" does not exist");
         self.prepared.get(name).ok_or_else(|| Error::new(code::INVALID_SQL_STATEMENT_NAME, missing()))
-    }
-
-    fn find_portal(&self, name: &str) -> Result<usize> {
-        let missing = || Error::new(code::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"));
-        self.portals.iter().position(|portal| portal.name == name).ok_or_else(missing)
     }
 
     pub async fn describe_statement(&mut self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
@@ -399,6 +396,9 @@ impl Session {
 
     pub fn describe_portal(&self, name: &str) -> Result<Option<(&[OutputColumn], &Formats)>> {
         let portal = &self.portals[self.find_portal(name)?];
+        if portal.prepared.columns.is_some() {
+            self.require_not_failed()?;
+        }
         Ok(portal.prepared.columns.as_deref().map(|columns| (columns, &portal.formats)))
     }
 
@@ -421,11 +421,16 @@ impl Session {
             );
             return Err(Error::new(code::PROTOCOL_VIOLATION, message));
         }
-        if !fits(parameter_formats, given)
-            || prepared.columns.as_ref().is_some_and(|columns| !fits(&result_formats, columns.len()))
-        {
-            return Err(Error::new(code::PROTOCOL_VIOLATION, "bind message has the wrong number of formats"));
+        let wrong_formats =
+            || Error::new(code::PROTOCOL_VIOLATION, "bind message has the wrong number of formats");
+        if !fits(parameter_formats, given) {
+            return Err(wrong_formats());
         }
+        match &prepared.statement {
+            Some(statement) => self.check_not_failed(statement)?,
+            None => self.require_not_failed()?,
+        }
+        self.make_room_for_portal(portal)?;
         // A parameter may say 'now'.
         self.begin();
         let mut values = Vec::with_capacity(given);
@@ -438,30 +443,10 @@ impl Session {
                 Some(bytes) => stoppable(|| types::parse_text(ty, types::utf8(bytes)?, &*self.context))?,
             });
         }
-        self.add_portal(Portal {
-            name: portal.into(),
-            prepared,
-            parameters: values,
-            formats: result_formats,
-            rest: None,
-            held: false,
-            committed: false,
-            savepoints: self.savepoints(),
-        })
-    }
-
-    fn add_portal(&mut self, portal: Portal) -> Result<()> {
-        check_room(self.portals.len(), "portals")?;
-        match self.portals.iter_mut().find(|known| known.name == portal.name) {
-            None => self.portals.push(portal),
-            Some(unnamed) if portal.name.is_empty() => *unnamed = portal,
-            Some(_) => {
-                return Err(Error::new(
-                    code::DUPLICATE_CURSOR,
-                    format!("cursor \"{}\" already exists", portal.name),
-                ));
-            }
+        if prepared.columns.as_ref().is_some_and(|columns| !fits(&result_formats, columns.len())) {
+            return Err(wrong_formats());
         }
+        self.add_portal(portal, prepared, result_formats, Progress::Bound(values), false);
         Ok(())
     }
 
@@ -474,88 +459,29 @@ impl Session {
         client: &mut dyn Client,
     ) -> Result<()> {
         self.begin_request();
-        let mut portal = self.portals.swap_remove(self.find_portal(portal)?);
-        let done = self.run_portal(&mut portal, max_rows.into(), sync_follows, client).await;
-        if self.open.is_some() || portal.held {
-            self.portals.push(portal);
-        }
+        let done = self.run_portal(portal, max_rows, sync_follows, client).await;
         self.conclude(done)
-    }
-
-    async fn run_portal(
-        &mut self,
-        portal: &mut Portal,
-        max_rows: u64,
-        is_last: bool,
-        client: &mut dyn Client,
-    ) -> Outcome<()> {
-        let Some(statement) = &portal.prepared.statement else {
-            client.empty();
-            return Ok(());
-        };
-        self.context.activity.begin_statement(statement.shown.get().cloned());
-        self.check_not_failed(statement)?;
-        let mut sink = Sink::new(client, &portal.formats, false);
-        let most = if max_rows == 0 { u64::MAX } else { max_rows };
-        let (rest, completion) = match &mut portal.rest {
-            Some(rest) => {
-                self.context.statement_time.set(self.context.services.host.now_micros());
-                rest
-            }
-            unstarted => {
-                if max_rows > 0 {
-                    sink.kept = Some(VecDeque::new());
-                    sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(max_rows);
-                }
-                let call = Call {
-                    statement,
-                    prepared: Some(&portal.prepared),
-                    parameters: &portal.parameters,
-                    is_last,
-                };
-                let completion = self.run_in_pipeline(call, &portal.prepared, &mut sink).await?;
-                let Some(rows) = sink.kept.take().filter(|_| portal.prepared.columns.is_some()) else {
-                    let rest = sink.rest.take().unwrap_or_default();
-                    if rest.is_running() {
-                        client.suspended()
-                    } else {
-                        client.complete(completion)
-                    }
-                    *unstarted = Some((rest, completion));
-                    return Ok(());
-                };
-                unstarted.insert((rows.into(), completion))
-            }
-        };
-        let count =
-            Box::pin(self.fetch_rest(rest, most, portal.prepared.columns.as_deref(), &mut sink)).await?;
-        match completion.tag {
-            _ if count == most => client.suspended(),
-            "SELECT" => client.complete(Completion { rows: Some(count), ..*completion }),
-            _ => client.complete(*completion),
-        }
-        Ok(())
     }
 
     /// Commits the implicit transaction.
     pub async fn sync(&mut self, client: &mut dyn Client) -> Result<()> {
-        let mut done = Ok(());
-        if self.status == Status::Idle && self.open.is_some() {
-            self.begin_limits();
-            done = Box::pin(self.commit_pipeline(client)).await;
-        }
+        let done = self.end_implicit_transaction(client).await;
         self.history = None;
         let done = self.conclude(done);
         self.await_client();
         done
     }
 
-    pub fn close_statement(&mut self, name: &str) {
-        self.prepared.remove(name);
+    async fn end_implicit_transaction(&mut self, client: &mut dyn Client) -> Outcome<()> {
+        if self.status == Status::Idle && self.open.is_some() {
+            self.begin_limits();
+            Box::pin(self.commit_pipeline(client)).await?;
+        }
+        Ok(())
     }
 
-    pub fn close_portal(&mut self, name: &str) {
-        self.portals.retain(|portal| portal.name != name);
+    pub fn close_statement(&mut self, name: &str) {
+        self.prepared.remove(name);
     }
 
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {

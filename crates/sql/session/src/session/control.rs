@@ -10,6 +10,7 @@ use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
 
 use super::foresight::Foresight;
+use super::portal::{Portal, Progress};
 use super::statement::Statement;
 use super::{Session, Status};
 
@@ -119,8 +120,8 @@ impl Session {
         if let Some(open) = self.open.take() {
             *self.context.state.borrow_mut() = open.before;
             self.context.isolation.set(open.first_isolation);
-            self.portals.retain(|portal| portal.committed);
         }
+        self.portals.retain(|portal| portal.committed);
         self.end();
     }
 
@@ -139,8 +140,15 @@ impl Session {
     /// To be called after any error. It frees the transaction's claims, if no savepoint can save it.
     pub fn fail(&mut self) {
         let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
-        if self.open.as_ref().is_none_or(|open| open.savepoints.is_empty()) {
+        if let Some((.., saved)) = self.open.as_ref().and_then(|open| open.savepoints.last()) {
+            *self.context.state.borrow_mut() = saved.clone();
+        } else if self.status != Status::Failed {
+            // A failed block keeps its portals' names until it ends, but not their queries.
+            let is_kept = |portal: &mut Portal| status == Status::Failed && !portal.committed;
+            let failed: Vec<_> = self.portals.extract_if(.., is_kept).collect();
             self.rollback();
+            self.portals
+                .extend(failed.into_iter().map(|portal| Portal { progress: Progress::Spent, ..portal }));
         }
         self.context.notices.borrow_mut().clear();
         (self.status, self.history) = (status, None);
@@ -149,16 +157,20 @@ impl Session {
     pub(super) fn check_not_failed(&self, statement: &Statement) -> Result<()> {
         use ast::TransactionStmtKind::*;
         match &statement.syntax {
-            _ if self.status != Status::Failed => Ok(()),
             Syntax::TransactionStmt(control)
                 if matches!(control.kind(), TransStmtCommit | TransStmtRollback | TransStmtRollbackTo) =>
             {
                 Ok(())
             }
-            _ => Err(Error::new(
-                code::IN_FAILED_SQL_TRANSACTION,
-                "current transaction is aborted, commands ignored until end of transaction block",
-            )),
+            _ => self.require_not_failed(),
+        }
+    }
+
+    pub(super) fn require_not_failed(&self) -> Result<()> {
+        let message = "current transaction is aborted, commands ignored until end of transaction block";
+        match self.status {
+            Status::Failed => Err(Error::new(code::IN_FAILED_SQL_TRANSACTION, message)),
+            _ => Ok(()),
         }
     }
 
@@ -172,8 +184,8 @@ impl Session {
                     self.context
                         .warn(code::ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
                 }
-                self.status = Status::InTransaction;
                 self.set_characteristics("", &control.options)?;
+                self.status = Status::InTransaction;
                 Ok(if kind == TransStmtBegin { "BEGIN" } else { "START TRANSACTION" })
             }
             TransStmtCommit | TransStmtRollback => {
@@ -224,6 +236,18 @@ impl Session {
             Err(Error::new(code::NO_ACTIVE_SQL_TRANSACTION, message()))
         } else {
             Ok(())
+        }
+    }
+
+    /// As [`Self::require_block`], for a statement that is also of use among the others of one Query message.
+    pub(super) fn require_block_or_script(&self, what: &str) -> Result<()> {
+        if self.is_in_script { Ok(()) } else { self.require_block(what) }
+    }
+
+    /// For a statement whose effect ends with its transaction.
+    pub(super) fn warn_outside_block(&self, what: &str) {
+        if let Err(error) = self.require_block_or_script(what) {
+            self.context.warn(error.code, &error.message);
         }
     }
 

@@ -19,8 +19,9 @@ use planner::plan::Program;
 use transaction::Transaction;
 use types::{Error, Value, code};
 
+use super::Session;
+use super::portal::{Portal, Progress};
 use super::sink::Sink;
-use super::{Portal, Session};
 use crate::OutputColumn;
 
 /// A snapshot lasts five minutes, so a query that is fetched for this long is run ahead.
@@ -217,10 +218,6 @@ impl Session {
         });
         let taken = taken.await;
         self.open.iter().for_each(|open| open.transaction.end_statement());
-        if taken.is_err() {
-            rest.rows.clear();
-            rest.fail(broken());
-        }
         taken.map(|()| count)
     }
 
@@ -246,9 +243,10 @@ impl Session {
     ) -> Outcome<()> {
         let mut portals = std::mem::take(&mut self.portals);
         let done = self.interruptible(async {
-            let chosen = portals.iter_mut().filter(|portal| is_chosen(portal));
-            for (rest, _) in chosen.filter_map(|portal| portal.rest.as_mut()) {
-                work(rest, &self.context).await?;
+            for portal in portals.iter_mut().filter(|portal| is_chosen(portal)) {
+                if let Progress::Fetching(rest, _) = &mut portal.progress {
+                    work(rest, &self.context).await?;
+                }
             }
             Ok(())
         });

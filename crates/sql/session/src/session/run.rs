@@ -11,6 +11,7 @@ use planner::plan::Program;
 use transaction::Transaction;
 use types::{Error, Value, code};
 
+use super::portal::Portal;
 use super::rest::Rest;
 use super::sink::Sink;
 use super::statement::Statement;
@@ -109,7 +110,7 @@ impl Session {
         if let Some(open) = self.open.as_mut().filter(|_| !is_alone) {
             open.foresight.before(call.statement, call.parameters, &transaction);
         }
-        if program.writes && !self.portals.is_empty() {
+        if program.writes && self.portals.iter().any(Portal::is_paused) {
             Box::pin(self.run_portals_ahead()).await?;
         }
         let rows = Some(match sink.wanted {
@@ -245,6 +246,7 @@ impl Session {
             self.portals = portals;
             return Ok(());
         }
+        self.portals.extend(portals.into_iter().filter(|portal| portal.committed));
         Err(conflict)
     }
 }

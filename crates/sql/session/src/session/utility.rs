@@ -1,6 +1,5 @@
 //! The statements that are neither queries nor transaction control.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
 use executor::context::Context;
@@ -12,10 +11,10 @@ use planner::bind::Binder;
 use transaction::Transaction;
 use types::{Error, NO_MODIFIER, Result, Type, code};
 
-use super::rest::Rest;
+use super::portal::{Portal, Progress};
 use super::sink::Sink;
 use super::statement::Statement;
-use super::{Call, Portal, Prepared, Session, Status};
+use super::{Call, Prepared, Session};
 use crate::{Completion, Formats, OutputColumn};
 
 /// Bits of `DeclareCursorStmt::options`.
@@ -89,7 +88,7 @@ impl Session {
             Syntax::PrepareStmt(prepare) => self.prepare_statement(prepare).await?,
             Syntax::ExecuteStmt(execute) => return self.execute_statement(execute, is_alone, sink).await,
             Syntax::DeallocateStmt(deallocate) if deallocate.isall => {
-                self.prepared.clear();
+                self.deallocate_all();
                 "DEALLOCATE ALL"
             }
             Syntax::DeallocateStmt(deallocate) => {
@@ -99,15 +98,19 @@ impl Session {
             }
             // Pools say this when they reset a connection, and nobody can be listening.
             Syntax::UnlistenStmt(_) => "UNLISTEN",
-            Syntax::DiscardStmt(discard) => self.discard(discard.target())?,
+            Syntax::DiscardStmt(discard) => self.discard(discard.target(), is_alone)?,
             Syntax::DeclareCursorStmt(declare) => self.declare(call, declare, sink).await?,
-            Syntax::FetchStmt(fetch) => return self.fetch(fetch, &columns, sink).await,
+            Syntax::FetchStmt(fetch) => return self.fetch(fetch, sink).await,
             Syntax::ClosePortalStmt(close) if close.portalname.is_empty() => {
-                self.portals.clear();
+                self.portals.retain(Portal::is_running);
                 "CLOSE CURSOR ALL"
             }
             Syntax::ClosePortalStmt(close) => {
-                self.portals.swap_remove(self.find_portal(&close.portalname)?);
+                if self.portals[self.find_portal(&close.portalname)?].is_running() {
+                    let message = format!("cannot drop active portal \"{}\"", close.portalname);
+                    return Err(Error::new(code::INVALID_CURSOR_STATE, message).into());
+                }
+                self.close_portal(&close.portalname);
                 "CLOSE CURSOR"
             }
             Syntax::ConstraintsSetStmt(set) => self.set_constraints(set).await?,
@@ -126,6 +129,9 @@ impl Session {
                     ddl::create_table_as(context, transaction, create, &program, call.parameters).await
                 });
                 return created.await;
+            }
+            Syntax::LockStmt(_) if let Err(error) = self.require_block_or_script("LOCK TABLE") => {
+                return Err(error.into());
             }
             other => self.change_schema(other, is_alone).await?,
         };
@@ -169,6 +175,11 @@ impl Session {
 
     async fn set(&mut self, set: &ast::VariableSetStmt) -> Outcome<&'static str> {
         use ast::VariableSetKind::*;
+        if set.is_local {
+            self.warn_outside_block("SET LOCAL");
+        } else if set.name == "TRANSACTION" {
+            self.warn_outside_block("SET TRANSACTION");
+        }
         match (set.kind(), set.name.as_str()) {
             (VarSetValue | VarSetDefault | VarReset, name) if Context::is_identity(name) => {
                 let value = (set.kind() == VarSetValue).then(|| settings::written_value(set)).transpose()?;
@@ -221,9 +232,14 @@ impl Session {
         (state.settings, state.lasting_settings) = (initial.clone(), initial.clone());
     }
 
-    fn discard(&mut self, target: ast::DiscardMode) -> Result<&'static str> {
+    /// The unnamed statement belongs to the protocol, and SQL cannot reach it.
+    fn deallocate_all(&mut self) {
+        self.prepared.retain(|name, _| name.is_empty());
+    }
+
+    fn discard(&mut self, target: ast::DiscardMode, is_alone: bool) -> Result<&'static str> {
         Ok(match target {
-            ast::DiscardMode::DiscardAll if self.status != Status::Idle => {
+            ast::DiscardMode::DiscardAll if !is_alone || self.is_in_script => {
                 return Err(Error::new(
                     code::ACTIVE_SQL_TRANSACTION,
                     "DISCARD ALL cannot run inside a transaction block",
@@ -231,7 +247,7 @@ impl Session {
             }
             ast::DiscardMode::DiscardAll => {
                 self.reset_settings_and_identity();
-                self.prepared.clear();
+                self.deallocate_all();
                 self.portals.clear();
                 self.context.sequence_values.take();
                 self.context.locks.unlock_all();
@@ -297,17 +313,12 @@ impl Session {
     ) -> Outcome<&'static str> {
         refuse([(declare.options & (BINARY | SCROLL) != 0, "a BINARY or SCROLL cursor")])?;
         let held = declare.options & HOLD != 0;
-        if !held && call.is_last {
-            self.require_block("DECLARE CURSOR")?;
+        if !held {
+            self.require_block_or_script("DECLARE CURSOR")?;
         }
-        let (formats, program) = (Formats::default(), self.plan(call).await?.1);
-        refuse([
-            (program.ctes.iter().any(|cte| cte.writes), "a cursor that writes"),
-            (held && program.writes, "a cursor WITH HOLD that locks rows"),
-        ])?;
-        let (mut rows, columns) = (Sink::new(sink.client, &formats, false), program.columns.clone());
-        (rows.kept, rows.wanted) = (Some(VecDeque::new()), Some(0));
-        let completion = self.query(call, false, &mut rows).await?;
+        let columns = self.plan(call).await?.1.columns.clone();
+        self.make_room_for_portal(&declare.portalname)?;
+        let (rest, completion) = self.open_cursor(call, held, sink.client).await?;
         let prepared = Rc::new(Prepared {
             is_deferred: false,
             statement: Some(Statement::new(call.statement.syntax.clone())),
@@ -315,41 +326,22 @@ impl Session {
             columns,
             settings: self.context.settings().clone(),
         });
-        let rest = rows.rest.or(rows.kept.map(Rest::from)).map(|rest| (rest, completion));
-        self.add_portal(Portal {
-            name: declare.portalname.as_str().into(),
-            prepared,
-            parameters: Vec::new(),
-            formats,
-            rest,
-            held,
-            committed: false,
-            savepoints: self.savepoints(),
-        })?;
+        let progress = Progress::Fetching(rest, completion);
+        self.add_portal(&declare.portalname, prepared, Formats::default(), progress, held);
         Ok("DECLARE CURSOR")
     }
 
-    async fn fetch(
-        &mut self,
-        fetch: &ast::FetchStmt,
-        columns: &[OutputColumn],
-        sink: &mut Sink<'_>,
-    ) -> Outcome<Completion> {
+    async fn fetch(&mut self, fetch: &ast::FetchStmt, sink: &mut Sink<'_>) -> Outcome<Completion> {
         refuse([(
             fetch.direction() != ast::FetchDirection::FetchForward || fetch.how_many <= 0,
             "fetching other than forward",
         )])?;
-        let place = self.find_portal(&fetch.portalname)?;
-        let taken = self.portals[place].rest.take();
-        let (mut rest, completion) =
-            taken.ok_or_else(|| Error::unsupported("FETCH from a portal that has not run"))?;
-        let count =
-            self.fetch_rest(&mut rest, fetch.how_many as u64, (!fetch.ismove).then_some(columns), sink).await;
-        self.portals[place].rest = Some((rest, completion));
-        Ok(Completion { tag: if fetch.ismove { "MOVE" } else { "FETCH" }, rows: Some(count?) })
+        let count = self.fetch_from(&fetch.portalname, fetch.how_many as u64, !fetch.ismove, sink).await?;
+        Ok(Completion { tag: if fetch.ismove { "MOVE" } else { "FETCH" }, rows: Some(count) })
     }
 
     async fn set_constraints(&mut self, set: &ast::ConstraintsSetStmt) -> Outcome<&'static str> {
+        self.warn_outside_block("SET CONSTRAINTS");
         let transaction = self.preview_catalog().await?;
         let (catalog, mut modes) = (self.context.catalog(), Vec::new());
         for name in &set.constraints {

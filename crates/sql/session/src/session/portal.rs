@@ -1,0 +1,238 @@
+//! Portals: statements that have been given their parameters. A cursor is one too.
+//!
+//! Invariant: a portal's statement is run once. Executing the portal again fetches more of its rows, or fails.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use datum::{Error, Result, Text, Value, code};
+
+use super::rest::Rest;
+use super::sink::Sink;
+use super::{Call, Prepared, Session, check_room};
+use crate::failure::Outcome;
+use crate::parse::{Syntax, ast, refuse};
+use crate::{Client, Completion, Formats};
+
+pub struct Portal {
+    pub name: Text,
+    pub prepared: Rc<Prepared>,
+    pub formats: Formats,
+    pub progress: Progress,
+    /// It is a cursor WITH HOLD, which outlives its transaction.
+    pub held: bool,
+    /// The transaction that made it has committed.
+    pub committed: bool,
+    /// How many savepoints are older. Going back to one of those closes it.
+    pub savepoints: usize,
+}
+
+pub enum Progress {
+    /// It has yet to run, with these parameters.
+    Bound(Vec<Value>),
+    /// The present message is running it.
+    Running,
+    /// It has the rows that have not been fetched, and how its statement ended.
+    Fetching(Rest, Completion),
+    /// It has failed, or it has run and is not one that returns rows.
+    Spent,
+}
+
+impl Portal {
+    /// Whether its query stands between two rows, and so could still see a write.
+    pub fn is_paused(&self) -> bool {
+        matches!(&self.progress, Progress::Fetching(rest, _) if rest.is_running())
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.progress, Progress::Running)
+    }
+}
+
+fn cannot_be_run(name: &str) -> Error {
+    Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("portal \"{name}\" cannot be run"))
+}
+
+impl Session {
+    pub(super) fn find_portal(&self, name: &str) -> Result<usize> {
+        let missing = || Error::new(code::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"));
+        self.portals.iter().position(|portal| portal.name == name).ok_or_else(missing)
+    }
+
+    /// Fails if a named portal is in the way of a new one. The unnamed portal makes way.
+    pub(super) fn make_room_for_portal(&mut self, name: &str) -> Result<()> {
+        if name.is_empty() {
+            self.close_portal(name);
+        } else if self.portals.iter().any(|portal| portal.name == name) {
+            return Err(Error::new(code::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        check_room(self.portals.len(), "portals")
+    }
+
+    pub(super) fn add_portal(
+        &mut self,
+        name: &str,
+        prepared: Rc<Prepared>,
+        formats: Formats,
+        progress: Progress,
+        held: bool,
+    ) {
+        let (name, savepoints) = (name.into(), self.savepoints());
+        self.portals.push(Portal { name, prepared, formats, progress, held, committed: false, savepoints });
+    }
+
+    pub fn close_portal(&mut self, name: &str) {
+        self.portals.retain(|portal| portal.name != name);
+    }
+
+    /// Answers an Execute message.
+    pub(super) async fn run_portal(
+        &mut self,
+        name: &str,
+        max_rows: u32,
+        sync_follows: bool,
+        client: &mut dyn Client,
+    ) -> Outcome<()> {
+        let place = self.find_portal(name)?;
+        let (prepared, formats) = (self.portals[place].prepared.clone(), self.portals[place].formats.clone());
+        let Some(statement) = &prepared.statement else {
+            client.empty();
+            return Ok(());
+        };
+        self.context.activity.begin_statement(statement.shown.get().cloned());
+        self.check_not_failed(statement)?;
+        let progress = std::mem::replace(&mut self.portals[place].progress, Progress::Running);
+        let mut sink = Sink::new(client, &formats, false);
+        let done = async {
+            let most = if max_rows == 0 { u64::MAX } else { max_rows.into() };
+            let (mut rest, completion) = match progress {
+                Progress::Bound(parameters) => {
+                    if max_rows > 0 {
+                        sink.kept = Some(VecDeque::new());
+                        sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(most);
+                    }
+                    let is_last = match &statement.syntax {
+                        // A Sync that comes before the data is ignored.
+                        Syntax::CopyStmt(copy) if copy.is_from => false,
+                        other => sync_follows || must_be_alone(other) && self.is_between_transactions(),
+                    };
+                    let call =
+                        Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last };
+                    let completion = self.run_in_pipeline(call, &prepared, &mut sink).await?;
+                    let Some(rows) = sink.kept.take().filter(|_| prepared.columns.is_some()) else {
+                        let rest = sink.rest.take().unwrap_or_default();
+                        if rest.is_running() {
+                            sink.client.suspended()
+                        } else {
+                            sink.client.complete(completion)
+                        }
+                        return Ok(match prepared.columns {
+                            Some(_) => Progress::Fetching(rest, completion),
+                            None => Progress::Spent,
+                        });
+                    };
+                    (rows.into(), completion)
+                }
+                Progress::Fetching(rest, completion) => {
+                    self.context.statement_time.set(self.context.engine.host.now_micros());
+                    (rest, completion)
+                }
+                Progress::Running | Progress::Spent => return Err(cannot_be_run(name).into()),
+            };
+            let count =
+                Box::pin(self.fetch_rest(&mut rest, most, prepared.columns.as_deref(), &mut sink)).await?;
+            if count == most {
+                sink.client.suspended();
+            } else {
+                sink.client.complete(Completion { rows: completion.rows.map(|_| count), ..completion });
+            }
+            Ok(Progress::Fetching(rest, completion))
+        };
+        let done = done.await;
+        self.put_back(name, done)
+    }
+
+    /// Answers FETCH, or MOVE if no rows are to be sent.
+    pub(super) async fn fetch_from(
+        &mut self,
+        name: &str,
+        most: u64,
+        sends_rows: bool,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<u64> {
+        let place = self.find_portal(name)?;
+        let portal = &mut self.portals[place];
+        if portal.is_running() {
+            return Err(cannot_be_run(name).into());
+        }
+        let prepared = portal.prepared.clone();
+        let (progress, mut count) = (std::mem::replace(&mut portal.progress, Progress::Running), 0);
+        let done = async {
+            let (mut rest, completion) = match progress {
+                Progress::Bound(parameters) => {
+                    let query =
+                        prepared.statement.as_deref().filter(|it| matches!(it.syntax, Syntax::SelectStmt(_)));
+                    let statement =
+                        query.ok_or_else(|| Error::unsupported("FETCH from a portal that is not a query"))?;
+                    let call = Call {
+                        statement,
+                        prepared: Some(&prepared),
+                        parameters: &parameters,
+                        is_last: false,
+                    };
+                    self.open_cursor(call, false, sink.client).await?
+                }
+                Progress::Fetching(rest, completion) => (rest, completion),
+                Progress::Running | Progress::Spent => return Err(cannot_be_run(name).into()),
+            };
+            count = self
+                .fetch_rest(&mut rest, most, prepared.columns.as_deref().filter(|_| sends_rows), sink)
+                .await?;
+            Ok(Progress::Fetching(rest, completion))
+        };
+        let done = done.await;
+        self.put_back(name, done).map(|()| count)
+    }
+
+    /// Starts a query, and stops before its first row.
+    pub(super) async fn open_cursor(
+        &mut self,
+        call: Call<'_>,
+        held: bool,
+        client: &mut dyn Client,
+    ) -> Outcome<(Rest, Completion)> {
+        let (formats, program) = (Formats::default(), self.plan(call).await?.1);
+        refuse([
+            (program.ctes.iter().any(|cte| cte.writes), "a cursor that writes"),
+            (held && program.writes, "a cursor WITH HOLD that locks rows"),
+        ])?;
+        let mut rows = Sink::new(client, &formats, false);
+        (rows.kept, rows.wanted) = (Some(VecDeque::new()), Some(0));
+        let completion = self.query(call, false, &mut rows).await?;
+        Ok((rows.rest.or(rows.kept.map(Rest::from)).unwrap_or_default(), completion))
+    }
+
+    /// Records how far a running portal got, unless its statement has closed it by ending the transaction.
+    fn put_back(&mut self, name: &str, done: Outcome<Progress>) -> Outcome<()> {
+        let (progress, done) = match done {
+            Ok(progress) => (progress, Ok(())),
+            Err(failure) => (Progress::Spent, Err(failure)),
+        };
+        if let Some(portal) = self.portals.iter_mut().find(|portal| portal.name == name) {
+            portal.progress = progress;
+        }
+        done
+    }
+}
+
+/// Whether the statement can be no part of a larger transaction. It then commits without waiting for its Sync.
+fn must_be_alone(statement: &Syntax) -> bool {
+    match statement {
+        Syntax::CreatedbStmt(_) | Syntax::DropdbStmt(_) => true,
+        Syntax::DiscardStmt(discard) => discard.target() == ast::DiscardMode::DiscardAll,
+        Syntax::VacuumStmt(vacuum) => vacuum.is_vacuumcmd,
+        Syntax::IndexStmt(index) => index.concurrent,
+        Syntax::DropStmt(drop) => drop.concurrent,
+        _ => false,
+    }
+}
