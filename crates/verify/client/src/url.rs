@@ -77,6 +77,27 @@ impl Url {
         Url { keepalives: true, ..self }
     }
 
+    /// The same as libpq's environment variables, for a program that uses another driver.
+    pub fn environment(&self) -> Vec<(&'static str, String)> {
+        let mode = match self.tls {
+            Tls::IfDemanded => "allow",
+            Tls::Never => "disable",
+            Tls::Required => "require",
+            Tls::Verified => "verify-full",
+        };
+        let mut variables = vec![
+            ("PGHOST", self.host.clone()),
+            ("PGPORT", self.port.to_string()),
+            ("PGUSER", self.user.clone()),
+            ("PGDATABASE", self.database.clone()),
+            ("PGSSLMODE", mode.into()),
+        ];
+        variables.extend(self.password.clone().map(|password| ("PGPASSWORD", password)));
+        variables
+            .extend(self.root_certificate.iter().map(|path| ("PGSSLROOTCERT", path.display().to_string())));
+        variables
+    }
+
     /// Where the server's Unix socket is, if the host is a directory.
     pub(crate) fn socket_path(&self) -> Option<String> {
         self.host.starts_with('/').then(|| format!("{}/.s.PGSQL.{}", self.host, self.port))

@@ -102,11 +102,12 @@ impl<C> fmt::Display for Case<'_, C> {
 
 impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Operation { id, gateway, span, call, outcome, .. } = self;
+        let Operation { id, gateway, span, call, outcome, driver, .. } = self;
+        let through = driver.as_ref().map_or(String::new(), |driver| format!(" through {driver}"));
         let [start, end] = [span.start, span.end].map(|time| time as f64 / 1e6);
         write!(
             formatter,
-            "operation {id} (gateway {gateway}, {start:.4} to {end:.4} s, {outcome:?}, {call:?})"
+            "operation {id} (gateway {gateway}{through}, {start:.4} to {end:.4} s, {outcome:?}, {call:?})"
         )
     }
 }

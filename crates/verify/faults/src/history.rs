@@ -61,6 +61,9 @@ pub struct Operation {
     pub slowest_read: Option<Span>,
     /// It belongs to a client that never contends, so a wait means that the cluster was not serving.
     pub probe: bool,
+    /// The stock driver that it went through, if it was not our own client.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub driver: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! Invariant: every operation that was begun is in the history, whatever became of it. A client stays with one
 //! gateway, so that what one gateway acknowledges is soon read at another.
 
+mod drivers;
 mod errands;
 
 use std::cell::{Cell, RefCell};
@@ -15,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
+use self::drivers::Driver;
 use crate::check::{Promise, Violation};
 use crate::history::{Event, Operation, Outcome, Status, Tables, Writer};
 use crate::transaction::Transaction;
@@ -40,6 +42,9 @@ pub struct Clients {
     /// The longest pause between two transactions of one client
     #[arg(long, default_value_t = 10)]
     pause_ms: u64,
+    /// Also record this program at each gateway. `tests/clients/with-drivers` adds one for each stock driver
+    #[arg(long = "driver", value_name = "COMMAND")]
+    drivers: Vec<String>,
 }
 
 struct Recorder<'a> {
@@ -84,16 +89,17 @@ pub fn record(
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(recorder.create_tables())?;
+    let drivers = runtime.block_on(recorder.start_drivers(&clients.drivers))?;
     eprintln!("Recording {} clients at {} gateways.", clients.clients, urls.len());
     std::thread::scope(|scope| {
         let meanwhile = scope.spawn(meanwhile);
-        runtime.block_on(recorder.run(clients, || meanwhile.is_finished()))?;
+        runtime.block_on(recorder.run(clients, drivers, || meanwhile.is_finished()))?;
         meanwhile.join().expect("it does not panic")
     })
 }
 
 impl Recorder<'_> {
-    async fn run(&self, clients: &Clients, is_over: impl Fn() -> bool) -> Result<()> {
+    async fn run(&self, clients: &Clients, drivers: Vec<Driver>, is_over: impl Fn() -> bool) -> Result<()> {
         let count = self.urls.len();
         let reader = |gateway| tallies::Call::probe_read((gateway + 1) % count);
         tokio::try_join!(
@@ -105,6 +111,7 @@ impl Recorder<'_> {
             try_join_all(
                 (0..count * tallies::ROWS).map(|number| self.glance(number % count, number / count))
             ),
+            try_join_all(drivers.into_iter().map(|driver| self.drive(driver))),
             self.do_chores(),
             self.run_errands(),
             async {
@@ -262,6 +269,7 @@ impl Recorder<'_> {
             status,
             slowest_read,
             probe,
+            driver: None,
         };
         self.writer.write(&Event::Operation(operation.clone()))?;
         Ok(Some(operation))

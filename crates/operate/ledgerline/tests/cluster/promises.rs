@@ -4,25 +4,30 @@ use crate::harness::{Outcome, ledgerline, query};
 use crate::peer::Postgres;
 use std::process::Command;
 
-fn no_promise_is_broken_by(faults: &str) {
+fn no_promise_is_broken_by(mut test: Command, faults: &str) {
     let namespaces = ["--map-root-user", "--net", "--mount", "--pid", "--mount-proc", "--fork", "true"];
     if let Err(refusal) = Command::new("unshare").args(namespaces).outcome() {
         return eprintln!("SKIPPED, because this machine allows no namespaces: {refusal}");
     }
     let directory = tempfile::tempdir().unwrap();
-    let mut test = ledgerline(&format!("faults run --machines 3 --clients 6 {faults}"));
+    test.args(format!("faults run --machines 3 --clients 6 {faults}").split(' '));
     test.args(["--plan", "--gateways 2 --journals 2 --subscribers 3 --checkers 2"]);
     test.arg("--dir").arg(directory.path().join("run")).succeeds();
 }
 
 #[test]
 fn no_promise_is_broken_while_machines_fail() {
-    no_promise_is_broken_by("--seconds 30 --only kill,freeze,isolate,deafen,old-disk --at leader-machine");
+    let mut test = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/clients/with-drivers"));
+    test.arg(ledgerline("").get_program());
+    no_promise_is_broken_by(
+        test,
+        "--seconds 30 --only kill,freeze,isolate,deafen,old-disk --at leader-machine",
+    );
 }
 
 #[test]
 fn no_promise_is_broken_when_every_process_is_killed_in_mid_sale() {
-    no_promise_is_broken_by("--seconds 8 --only restart --at everything --rate 20");
+    no_promise_is_broken_by(ledgerline(""), "--seconds 8 --only restart --at everything --rate 20");
 }
 
 #[test]

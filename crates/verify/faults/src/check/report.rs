@@ -41,7 +41,8 @@ impl Report<'_> {
     fn write_operations(&self, formatter: &mut Formatter) -> fmt::Result {
         let (mut workloads, mut errors) = (BTreeMap::<_, [u64; 5]>::new(), BTreeMap::<_, u64>::new());
         for operation in &self.history.operations {
-            let counts = workloads.entry(operation.call.workload()).or_default();
+            let workload = operation.driver.as_deref().unwrap_or(operation.call.workload());
+            let counts = workloads.entry(workload).or_default();
             let (column, code) = match &operation.outcome {
                 Outcome::Committed => (0, None),
                 Outcome::RolledBack => (1, None),

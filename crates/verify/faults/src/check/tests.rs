@@ -31,6 +31,7 @@ impl Story {
             status: None,
             slowest_read: None,
             probe: false,
+            driver: None,
         });
         self
     }

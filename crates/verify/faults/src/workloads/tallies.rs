@@ -28,6 +28,11 @@ pub fn schema(sizes: Sizes) -> Vec<String> {
     ]
 }
 
+/// The ids of a tally's rows.
+pub fn rows(tally: usize) -> [i64; ROWS] {
+    std::array::from_fn(|row| (tally * ROWS + row) as i64)
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     Bump {
@@ -63,7 +68,6 @@ impl Call {
     }
 
     pub async fn run(&mut self, transaction: &mut Transaction<'_>) -> client::Result<()> {
-        let rows = |tally: usize| std::array::from_fn::<_, ROWS, _>(|row| (tally * ROWS + row) as i64);
         match self {
             Call::Bump { tally } => transaction.write_alone(BUMP, &rows(*tally)).await,
             Call::Read { tally, totals } => {
