@@ -63,6 +63,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 - [The simulator](the-simulator.md): and what it found
 - [The fault test](the-fault-test.md): holding real processes to the promises
+- [When a snapshot is taken](when-a-snapshot-is-taken.md): a stale read that only stock drivers could see, and the protocol fuzzer
 - [The load generator](the-load-generator.md): figures that do not flatter the database
 - [The standard suites](standard-suites.md): workloads that we did not design
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found

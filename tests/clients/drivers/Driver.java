@@ -2,7 +2,7 @@ import java.io.*;
 import java.sql.*;
 import java.util.*;
 
-/** A driver for the fault test, through JDBC. crates/faults/src/recorder/drivers.rs says what it is asked. */
+/** A driver for the fault test, through JDBC. crates/verify/faults/src/recorder/drivers.rs says what it is asked. */
 public class Driver {
     static Connection db;
     static PreparedStatement read;

@@ -1,6 +1,6 @@
 """usage: drivers.py asyncpg|psycopg
 
-A driver for the fault test. crates/faults/src/recorder/drivers.rs says what it is asked. Each way of reading is a
+A driver for the fault test. crates/verify/faults/src/recorder/drivers.rs says what it is asked. Each way of reading is a
 generator, which prepares, yields to be sent the rows' ids, and yields their totals.
 """
 

@@ -17,7 +17,7 @@ fn no_promise_is_broken_by(mut test: Command, faults: &str) {
 
 #[test]
 fn no_promise_is_broken_while_machines_fail() {
-    let mut test = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/clients/with-drivers"));
+    let mut test = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/clients/with-drivers"));
     test.arg(ledgerline("").get_program());
     no_promise_is_broken_by(
         test,

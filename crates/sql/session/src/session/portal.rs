@@ -5,13 +5,13 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use datum::{Error, Result, Text, Value, code};
+use executor::failure::Outcome;
+use parser::{Syntax, ast, refuse};
+use types::{Error, Result, Text, Value, code};
 
 use super::rest::Rest;
 use super::sink::Sink;
 use super::{Call, Prepared, Session, check_room};
-use crate::failure::Outcome;
-use crate::parse::{Syntax, ast, refuse};
 use crate::{Client, Completion, Formats};
 
 pub struct Portal {
@@ -134,7 +134,7 @@ impl Session {
                     (rows.into(), completion)
                 }
                 Progress::Fetching(rest, completion) => {
-                    self.context.statement_time.set(self.context.engine.host.now_micros());
+                    self.context.statement_time.set(self.context.services.host.now_micros());
                     (rest, completion)
                 }
                 Progress::Running | Progress::Spent => return Err(cannot_be_run(name).into()),
