@@ -46,6 +46,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Three failures explained](three-failures-explained.md): a row of 30 MB, deadlocks between transfers in order, and inserts under overload
 - [Seeing every session](seeing-every-session.md): asking all gateways on demand, and rights that end when they are revoked
 - [Silent differences](silent-differences.md): hunts for wrong answers, the groups of a pattern, cursors, and databases
+- [Where a field ends](where-a-field-ends.md): dates, intervals and templates cut as PostgreSQL cuts them, and its scripts as a test
 - [The client's side of a gateway](the-clients-side-of-a-gateway.md): one read and one write for each statement
 
 ## Processes
