@@ -41,6 +41,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The executor](operators-as-coroutines.md): coroutines over one frame
 - [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
 - [Changes of schema](changes-of-schema.md): guards in place of locks
+- [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give
 - [Three failures explained](three-failures-explained.md): a row of 30 MB, deadlocks between transfers in order, and inserts under overload

@@ -21,7 +21,7 @@ any gateway empties it later.
 **One change at a time.** Every change writes the catalog's counter, so any two that overlap conflict. That makes names and dependencies
 safe with no further thought, and a lone statement is retried unseen. It hurts when transactions with DDL in them run side by side: it stopped
 three parallel runs of the differential tester, and failed several commits when PostgreSQL's regression scripts ran three at a time. The cure
-is a key for each name and each dependency, and oids from a sequence. It is not built, but they now [take turns](needless-failures.md).
+is a key for each name and each dependency, and oids from a sequence. They first [took turns](needless-failures.md), and the cure was [built later](independent-changes-of-schema.md).
 
 **Sequences** first kept a block for 250 ms, so that `setval` could simply outwait all blocks. Arithmetic ended that, not a measurement:
 300 busy threads would come to one row at least 1,200 times a second, and a row takes perhaps a hundred commits a second. Blocks are now

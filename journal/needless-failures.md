@@ -63,4 +63,4 @@ without traces and 2.37 / 2.39 / 2.74 with. Ranges cannot be judged from hashes,
 Any two conflict, on the catalog's counter. The full cure is a key for each name and each dependency, where one that is forgotten
 leaves a broken catalog. We took the small one: they queue for the counter, and one that has seen nothing yet takes a new snapshot at its turn.
 With four clients running transactions of five such statements, 74, 73 and 74 of 100 failed before, and none in three runs after. They still
-run one at a time, and one that began with a query still fails if it has to wait.
+run one at a time, and one that began with a query still fails if it has to wait. ([Later](independent-changes-of-schema.md) we built the full cure.)

@@ -42,6 +42,8 @@ pub enum Scenario {
     Storm,
     /// The same faults, under an on-sale in SQL
     OnSale,
+    /// That on-sale, among changes of schema that race with each other
+    Migrations,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
     /// The same limit when two live machines cannot reach each other
@@ -68,7 +70,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
             // After a panic its parts are in no state to be dropped.
             let mut run = ManuallyDrop::new(Run::new(scenario, seed, trace.clone()));
             match scenario {
-                Scenario::Storm | Scenario::OnSale => run.play(),
+                Scenario::Storm | Scenario::OnSale | Scenario::Migrations => run.play(),
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
                 Scenario::Nonsense => run.talk_nonsense(),
@@ -118,7 +120,7 @@ impl Run {
                 (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady())
             }
             // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
-            Scenario::OnSale => plan.settings.journal.piece_bytes *= 40,
+            Scenario::OnSale | Scenario::Migrations => plan.settings.journal.piece_bytes *= 40,
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
             _ => {}
         }
@@ -134,7 +136,11 @@ impl Run {
             damage: Damage::default(),
             excused: BTreeSet::new(),
             watch_disks_until: Time::ZERO,
-            sale: (scenario == Scenario::OnSale).then(Rc::default),
+            sale: match scenario {
+                Scenario::OnSale => Some(Rc::default()),
+                Scenario::Migrations => Some(Rc::new(Sale::among_migrations())),
+                _ => None,
+            },
             gateways_started: 0,
         }
     }

@@ -57,6 +57,11 @@ fn the_on_sale_keeps_its_books_through_every_fault() {
 }
 
 #[test]
+fn racing_changes_of_schema_leave_the_catalog_whole() {
+    check(Scenario::Migrations, 0..15);
+}
+
+#[test]
 fn garbled_sql_gets_rows_or_an_sqlstate() {
     check(Scenario::Gibberish, (0..40).chain([65]));
 }

@@ -4,6 +4,7 @@
 //! rows. What only SQL knows is checked here, by queries that must find nothing at any snapshot.
 
 mod builds;
+mod migrations;
 
 use super::{Connection, Rows, engine};
 use crate::workload::Client;
@@ -63,6 +64,7 @@ enum Errand {
     BuildOnline,
     GoOffDuty,
     Till,
+    Migrate,
 }
 
 const ERRANDS: &[Errand] = {
@@ -85,9 +87,12 @@ const ERRANDS: &[Errand] = {
     ]
 };
 
-/// What the buyers have been told about their orders: that it is placed, that it is not, or nothing.
+/// What the buyers share.
 #[derive(Default)]
 pub struct Sale {
+    /// Half of all errands are changes of schema that race with each other.
+    has_migrations: bool,
+    /// What the buyers have been told about their orders: that it is placed, that it is not, or nothing.
     orders: RefCell<BTreeMap<i64, Option<bool>>>,
 }
 
@@ -99,6 +104,10 @@ struct Buyer {
 }
 
 impl Sale {
+    pub fn among_migrations() -> Sale {
+        Sale { has_migrations: true, ..Sale::default() }
+    }
+
     /// The clients must be those of one gateway.
     pub fn attend(self: &Rc<Sale>, clients: Vec<Client>) -> Vec<LocalBoxFuture<'static, ()>> {
         let engine = engine(&clients[0].database, clients[0].stage.trace.clock.clone(), clients[0].dice());
@@ -117,7 +126,8 @@ impl Buyer {
         let leisure = self.client.dice().millis(100..=800);
         self.insist(Buyer::create_tables).await;
         while !self.client.stage.closing.get() {
-            let errand = self.client.dice().pick(ERRANDS);
+            let migrates = self.sale.has_migrations && self.client.percent(50);
+            let errand = if migrates { Errand::Migrate } else { self.client.dice().pick(ERRANDS) };
             let client = self.client.clone();
             let Some(result) = client.unless_bored(self.errand(errand)).await else {
                 self.connection = Connection::open(self.engine.clone());
@@ -172,6 +182,7 @@ impl Buyer {
             Errand::BuildOnline => self.build_online().await,
             Errand::GoOffDuty => self.go_off_duty().await,
             Errand::Till => self.till().await,
+            Errand::Migrate => self.migrate().await,
         }
     }
 

@@ -158,10 +158,21 @@ impl<'a> Audited<'a> {
         self.conduct.borrow_mut().writes = savepoint.1;
     }
 
-    /// `definition` is the key that every change of the table's schema rewrites.
-    pub fn guard_schema(&self, table: TableId, definition: Key) {
+    /// `definition` is the key that every change of the table's schema rewrites, and the client read it `at`.
+    pub fn guard_schema(&self, table: TableId, definition: Key, at: Epoch) {
         self.inner.guard_schema(table);
-        self.note_read(KeyRange::only(definition), Reading::Required(Columns::ALL));
+        let range = KeyRange::only(definition);
+        self.conduct.borrow_mut().reads.push(Read { range, columns: Columns::ALL, at, required: true });
+    }
+
+    /// For a definition that was read at the present snapshot, of a table that is only read.
+    pub fn use_schema(&self, table: TableId, definition: Key) {
+        self.inner.use_schema(table);
+        self.note_read(KeyRange::only(definition), Columns::ALL.into());
+    }
+
+    pub fn advance_schema(&self) -> bool {
+        self.inner.advance_schema()
     }
 
     pub fn change_schema(&self, table: TableId) {

@@ -30,7 +30,7 @@ pub enum Story {
     Phantom,
     /// `FOR UPDATE SKIP LOCKED`.
     BestAvailable,
-    /// Writes a table under its schema's guard, and now and then changes that schema.
+    /// Reads or writes a table under its schema's guard, perhaps after a refresh, and now and then changes that schema.
     Schema,
     /// Asks what became of somebody's transaction.
     Enquiry,
@@ -203,22 +203,38 @@ impl Client {
 
     async fn schema(&self, transaction: &Audited<'_>) -> Result<()> {
         let definition = key(CATALOG, 0);
-        let version = transaction.schema_version().await?;
-        let found = transaction.get(&definition, Reading::Untracked).await?;
-        let known = self
-            .stage
-            .definitions
-            .borrow_mut()
-            .entry((self.gateway, version))
-            .or_insert(found.clone())
-            .clone();
-        assert!(found == known, "stale schema: two definitions under version {version}");
+        let mut loaded_at = self.load_definition(transaction, &definition).await?;
         if self.percent(15) {
             transaction.change_schema(SCRATCH);
             return transaction.set(&definition, self.row(0, 0));
         }
-        transaction.guard_schema(SCRATCH, definition);
+        if self.percent(50) {
+            let only_reads = self.percent(50);
+            if only_reads {
+                transaction.use_schema(SCRATCH, definition.clone());
+            }
+            // A wait for this row may move the snapshot past a change of schema.
+            self.dawdle().await;
+            self.update(transaction, &self.any_row(ACCOUNTS), |balance| balance).await?;
+            if only_reads {
+                return Ok(());
+            }
+            if self.percent(50) && transaction.advance_schema() {
+                loaded_at = self.load_definition(transaction, &definition).await?;
+            }
+        }
+        transaction.guard_schema(SCRATCH, definition, loaded_at);
         self.update(transaction, &self.any_row(SCRATCH), |_| Some(2)).await
+    }
+
+    /// Reads the definition as a gateway reads its catalog, and returns the snapshot at which it did.
+    async fn load_definition(&self, transaction: &Audited<'_>, definition: &Key) -> Result<protocol::Epoch> {
+        let version = transaction.schema_version().await?;
+        let found = transaction.get(definition, Reading::Schema).await?;
+        let mut definitions = self.stage.definitions.borrow_mut();
+        let known = definitions.entry((self.gateway, version)).or_insert(found.clone());
+        assert!(found == *known, "stale schema: two definitions under version {version}");
+        Ok(transaction.snapshot())
     }
 
     async fn enquiry(&self, transaction: &Audited<'_>) -> Result<()> {
