@@ -47,7 +47,7 @@ pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> 
     Ok(Catalog::from_stored(database, objects, rights)?)
 }
 
-fn being_restored() -> Error {
+pub(crate) fn being_restored() -> Error {
     Error::new(code::CANNOT_CONNECT_NOW, "the cluster is being restored from a backup")
         .with_hint("If the restore was interrupted, run it again.")
 }

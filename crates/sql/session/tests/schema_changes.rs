@@ -292,3 +292,14 @@ fn a_statement_may_need_more_oids_than_a_block_has() {
         "SELECT count(DISTINCT oid), max(oid::bigint) < 20000 FROM pg_class WHERE relname LIKE 'wide%'";
     assert_eq!(world.ask(&mut session, oids), "201 | t");
 }
+
+/// The marker comes unannounced here, as it does for a statement that had its catalog a moment before.
+#[test]
+fn no_oid_is_reserved_while_a_backup_is_being_restored() {
+    let mut world = support::World::new();
+    let mut session = world.set_up("SELECT 1");
+    let restore = world.cluster.add_gateway().begin(transaction::Isolation::Snapshot);
+    restore.put(protocol::Key::unfinished_restore(), "marker".into()).unwrap();
+    world.cluster.block_on(restore.commit()).unwrap();
+    assert_eq!(world.ask(&mut session, "CREATE TABLE early (n int)"), "ERROR 57P03");
+}

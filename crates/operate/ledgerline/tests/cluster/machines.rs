@@ -155,7 +155,7 @@ fn gateways_that_served_before_a_restore_serve_all_of_it_or_nothing() {
     runtime::block_on(async {
         let mut migration = client::Connection::open(&url).await.unwrap();
         let count_orders = async || client::Connection::open(&url).await?.run("SELECT FROM orders").await;
-        migration.run("BEGIN; CREATE TABLE early (n int)").await.unwrap();
+        migration.run("BEGIN; COMMENT ON SCHEMA public IS 'early'").await.unwrap();
         (1..=3).for_each(|number| drop(query(&fleet.url(number), "SELECT 1")));
 
         let mut restore = fleet.command(&restore, 1);

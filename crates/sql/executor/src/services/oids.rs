@@ -6,7 +6,7 @@
 use catalog::{END_OF_OIDS, FIRST_OID, OID_COUNTER, Oid, Oids, corrupt};
 use protocol::Key;
 use protocol::row::{self, Cell, Columns};
-use transaction::{LockMode, Wait};
+use transaction::{LockMode, Reading, Wait};
 use types::{Error, code};
 
 use super::Services;
@@ -29,6 +29,11 @@ impl Services {
     pub(crate) async fn reserve_oids(&self, needed: Oid) -> Outcome<()> {
         let key = [Key::new(0, OID_COUNTER, &[])];
         let reserved = self.patiently(async |transaction| {
+            // A restore will replace the counter, so a block taken meanwhile would be the restored tables' oids.
+            let marker = [Key::unfinished_restore()];
+            if transaction.get(&marker, Reading::Required(Columns::ALL)).await?[0].is_some() {
+                return Err(crate::catalog_store::being_restored().into());
+            }
             let stored = transaction.get(&key, Columns::ALL).await?.remove(0);
             transaction.lock(&key, LockMode::Write, Wait::Forever).await?;
             let first = match stored.as_deref().map(|mut row| Cell::take(&mut row).map(counter_value)) {
