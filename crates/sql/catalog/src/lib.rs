@@ -42,7 +42,7 @@ pub const NAMES: TableId = TableId(CATALOG.0 + 5);
 pub(crate) const DATABASES: Oid = 2;
 /// It cannot be dropped, and has a second name because tools expect `postgres` to be there.
 pub const FIRST_DATABASE: Oid = 5;
-pub(crate) const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
+pub const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
 pub const PUBLIC_SCHEMA: Oid = 2200;
 
 #[derive(Debug)]
