@@ -49,6 +49,10 @@ in what nobody relies on, such as executing a finished portal. These mattered:
 - `CREATE DATABASE` and `CREATE INDEX CONCURRENTLY` were refused unless their Sync came in the same packet.
 - A prepared `FETCH` or `EXECUTE` kept its first description after its cursor or statement had been made anew.
 
+A run of 1,009,269 messages in 6,076 conversations then judged 53,618 rows for freshness, and found none stale. 806 conversations ended at a
+difference that the fuzzer explains, half of them about what is left of a failed portal. Two were unexplained. In one, a portal outlived the failure
+of its savepoint, which is fixed. In the other, a read was fresher than the fuzzer allowed, because it took the Execute of a held cursor to fix a snapshot.
+
 Random sequences that are drawn blindly mostly fail at their first message. So PostgreSQL gets each message first, and its answers steer the
 next. It also crashed, in several ways that the fuzzer now avoids and names. One wrong guess: four conversations seemed to show rows that
 a rollback had left behind. They were the tail of the conversation before, which the fuzzer had not waited for.

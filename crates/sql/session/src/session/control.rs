@@ -142,6 +142,13 @@ impl Session {
         let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
         if let Some((.., saved)) = self.open.as_ref().and_then(|open| open.savepoints.last()) {
             *self.context.state.borrow_mut() = saved.clone();
+            // The portals that were made since the last savepoint fail with it. Those bound afterwards can still run.
+            let (depth, is_first_failure) = (self.savepoints(), self.status != Status::Failed);
+            for portal in self.portals.iter_mut().filter(|portal| is_first_failure && !portal.committed) {
+                if portal.savepoints == depth {
+                    portal.progress = Progress::Spent;
+                }
+            }
         } else if self.status != Status::Failed {
             // A failed block keeps its portals' names until it ends, but not their queries.
             let is_kept = |portal: &mut Portal| status == Status::Failed && !portal.committed;
