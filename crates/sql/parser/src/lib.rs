@@ -16,13 +16,15 @@ pub use pg_query::protobuf as ast;
 const MAX_DEPTH: usize = 4000;
 /// The parser is a C library, which has no checkpoints. It reads a longer text than this on a helper thread.
 const OFFLOADED_BYTES: usize = 2048;
-/// What the library takes for each token, to list it and to parse it. The allocator does not see that.
+/// What the library takes for each token, to list it and to build its tree, with no checkpoint on the way.
 const BYTES_TO_SCAN_A_TOKEN: usize = 80;
-const BYTES_TO_PARSE_A_TOKEN: usize = 400;
+const BYTES_TO_PARSE_A_TOKEN: usize = 1000;
 /// The library measures each subtree once for every level above it. This much of that takes some seconds.
 const MAX_TOKENS_TIMES_DEPTH: usize = 200_000_000;
 /// This much takes the lexer about a second.
 const MAX_RESCANNED_BYTES: usize = 500_000_000;
+/// Of a view or a stored expression, whose tree is copied without checkpoints. It is some 300 KB of text.
+const MAX_STORED_TREE_BYTES: usize = 1 << 20;
 
 pub fn parse(text: &str) -> Result<Vec<Syntax>> {
     governor::work(text.len());
@@ -151,6 +153,9 @@ pub fn expression_text(expression: &ast::Node) -> Result<String> {
 }
 
 pub fn statement_text(statement: &Syntax) -> Result<String> {
+    if statement.encoded_len() > MAX_STORED_TREE_BYTES {
+        return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "the definition is too long to be stored"));
+    }
     let statement = statement.clone();
     governor::offload(0, move || statement.deparse(Default::default()).map_err(from_parser))
 }

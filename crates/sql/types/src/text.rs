@@ -4,12 +4,14 @@ mod array_literal;
 
 use std::io::Write;
 use std::num::IntErrorKind;
+use std::sync::Arc;
 
-use crate::large::write_quoted;
+use crate::large::{OFFLOADED_BYTES, offload, write_quoted};
 use crate::network::Inet;
 use crate::value::integer;
 use crate::{
-    Environment, Error, Field, Json, Numeric, PIECE_BYTES, Result, Type, Value, array, calendar, code,
+    Category, Environment, Error, Field, Json, Numeric, PIECE_BYTES, Result, Type, Value, array, calendar,
+    code,
 };
 
 const MAX_NAME_BYTES: usize = 63;
@@ -30,7 +32,18 @@ pub(crate) fn truncate_name(name: &str) -> &str {
 }
 
 pub fn parse_text(ty: Type, input: &str, environment: &dyn Environment) -> Result<Value> {
+    if input.len() >= OFFLOADED_BYTES && ty.category() != Category::String {
+        governor::reserve(input.len());
+        let input: Arc<str> = input.into();
+        return offload(input.len(), environment, move |environment| {
+            parse_text_here(ty, &input, environment)
+        });
+    }
     governor::work_on_bytes(input.len());
+    parse_text_here(ty, input, environment)
+}
+
+fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Result<Value> {
     Ok(match ty {
         Type::INT2 | Type::INT4 | Type::INT8 | Type::XID | Type::XID8 => parse_integer(ty, input)?,
         Type::TEXT | Type::VARCHAR | Type::UNKNOWN | Type::VOID => input.into(),
