@@ -1,0 +1,1 @@
+DELETE FROM pgbench_accounts WHERE aid = 1;

@@ -1,0 +1,1 @@
+DELETE FROM sbtest3 WHERE id = 1;

@@ -1,0 +1,1 @@
+INSERT INTO pgbench_history (aid, delta) VALUES (1, 1);
