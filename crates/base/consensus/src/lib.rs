@@ -30,9 +30,9 @@ pub struct Config {
     pub timing: Timing,
     /// Leadership goes back to the first wanted replica once that has kept up for this long.
     pub return_leadership_after: Option<Duration>,
-    /// Followers see for themselves what is committed, for an owner that serves from all replicas.
-    /// It costs four more messages for each sync.
-    pub followers_count: bool,
+    /// A leader always tells its followers what it has synced, so that they can see what is committed. With this
+    /// they also tell each other, and need not wait for their leader's disk. It costs two more messages for each sync.
+    pub followers_announce: bool,
     /// The log takes and frees disk space in files of at most about this size.
     pub segment_bytes: u64,
     /// How much of the newest log stays in memory once it is synced.
@@ -50,7 +50,7 @@ impl Config {
             me,
             timing,
             return_leadership_after: None,
-            followers_count: false,
+            followers_announce: false,
             segment_bytes: 8 << 20,
             cache_bytes: 4 << 20,
             message_bytes: 512 << 10,

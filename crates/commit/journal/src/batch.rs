@@ -48,6 +48,11 @@ pub fn split(entry: &Entry, piece_bytes: usize) -> Vec<Entry> {
         .collect()
 }
 
+/// Whether this batch is a piece of a large entry, and not the last.
+pub fn is_continued((position, batch): &(Position, Bytes)) -> bool {
+    take_varint(&mut &batch[..]).is_ok_and(|last| position.index < last)
+}
+
 #[derive(Default)]
 pub struct Unpacked {
     /// They share their memory with the batches.

@@ -129,9 +129,11 @@ impl Intake {
         });
     }
 
-    /// How far the log is committed, leaving out a large entry of which only a part is.
-    pub fn finished(&self, group: &Group) -> u64 {
-        if self.large.contains(&(group.committed() + 1)) { self.large.start - 1 } else { group.committed() }
+    /// How much of the log may be sent to routers: all of it, unless a large entry is not yet wholly committed.
+    /// Such an entry would fill a router's memory for all the time that it takes to replicate.
+    pub fn servable(&self, group: &Group) -> u64 {
+        let awaits_large = group.committed() + 1 < self.large.end;
+        if awaits_large { self.large.start - 1 } else { group.last().index }
     }
 
     /// Returns when to call again, if appends are waiting only for `spacing` to pass.

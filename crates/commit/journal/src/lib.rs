@@ -1,13 +1,14 @@
 //! A journal makes entries durable, and serves slices of them.
 //!
-//! Invariant: an append enters the log at most once, and a router sees it only when it is durable
-//! on a quorum. A journal never learns whether an entry committed: that is up to the cut that
-//! covers it. It talks only to gateways, routers and its own replicas, and waits for none of the
-//! first two.
+//! Invariant: an append enters the log at most once, and the sequencer hears of it only when it is
+//! durable on a quorum. Routers are sent it sooner, beside the followers, and may not use it until a
+//! cut covers it. A journal never learns whether an entry committed: that is up to the cut. It waits
+//! for nobody but its own replicas.
 
 mod batch;
 mod intake;
 mod outlet;
+mod report;
 
 pub use batch::unpack_all;
 
@@ -16,8 +17,10 @@ use consensus::{Disk, Group, Timing};
 use intake::Intake;
 use outlet::Outlet;
 use protocol::message::admin::Admin;
+use protocol::message::cut::FromSequencer;
 use protocol::message::tail::{FromJournal, ToJournal, Trim};
 use protocol::{Context, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology};
+use report::Reporter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +85,7 @@ pub struct Journal {
     leading: Option<u64>,
     intake: Intake,
     outlet: Outlet,
+    reporter: Reporter,
     detours: Detours,
     trim: Trim,
 }
@@ -106,6 +110,7 @@ impl Journal {
             leading: None,
             intake: Intake::new(&config),
             outlet: Outlet::new(&config),
+            reporter: Reporter::default(),
             detours: Detours::default(),
             trim: Trim::default(),
             config,
@@ -196,6 +201,9 @@ impl Node for Journal {
             Message::Admin(Admin::Stop) => self.group.hand_over(),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Replication(message) => self.group.receive(from, message, context),
+            Message::FromSequencer(FromSequencer::Leader { leader, term }) => {
+                self.reporter.follow(leader, term)
+            }
             Message::ToJournal(message) => self.receive_from_router(from, message, context),
             _ => {}
         }
@@ -211,9 +219,10 @@ impl Node for Journal {
         self.follow_leadership(context);
         self.trim();
         let next_batch = self.intake.propose(self.batch_spacing(), &mut self.group, context);
-        let next = self.group.flush(context).min(next_batch);
+        let mut next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {
-            self.outlet.serve(id, self.intake.finished(&self.group), &self.group, context)?;
+            self.outlet.serve(id, self.intake.servable(&self.group), &self.group, context)?;
+            next = next.min(self.reporter.tick(id, &self.group, &self.topology, context)?);
         }
         self.detours.reroute(context);
         Ok(next)

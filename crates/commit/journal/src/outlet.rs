@@ -44,11 +44,13 @@ struct Counters {
 struct Stretch {
     after: u64,
     through: Position,
+    /// The entries up to this index are known to be committed.
+    committed: u64,
     unpacked: batch::Unpacked,
 }
 
 impl Stretch {
-    /// `finished` is committed, and not in the middle of a large entry that may yet count.
+    /// Every large entry that begins no later than `finished` is committed whole, or will never count.
     fn read(group: &Group, after: u64, finished: u64, limit_bytes: u64) -> Result<Stretch, Fatal> {
         let batches = group.read_through(after + 1, finished, limit_bytes)?;
         let here =
@@ -56,7 +58,8 @@ impl Stretch {
         let through = batches.last().map_or_else(here, |(position, _)| *position);
         let is_committed =
             |last: Position| last.index <= finished && group.term_at(last.index) == Some(last.term);
-        Ok(Stretch { after, through, unpacked: batch::unpack(&batches, is_committed)? })
+        let committed = group.committed().min(through.index);
+        Ok(Stretch { after, through, committed, unpacked: batch::unpack(&batches, is_committed)? })
     }
 
     fn slice(&self, journal: JournalId, range: &KeyRange, passed: Option<Epoch>) -> Slice {
@@ -75,6 +78,7 @@ impl Stretch {
             journal,
             after: self.after,
             through: self.through,
+            committed: self.committed,
             entries,
             unfinished: self.unpacked.unfinished,
         }
@@ -151,7 +155,7 @@ impl Outlet {
             if is_trimmed {
                 context.send(*router, FromJournal::Trimmed { journal, session: tail.session });
             }
-            // A router that is ahead of a leader's commit index has heard from a newer leader.
+            // A router that is ahead of a leader's log has heard from a newer leader.
             !is_trimmed && tail.after <= finished && context.now < *expires
         });
         let mut shared: Option<Stretch> = None;
@@ -198,7 +202,7 @@ impl Outlet {
             let cost = Duration::from_secs_f64(bytes as f64 / self.config.replay_bytes_per_second as f64);
             self.replay_paid_at = self.replay_paid_at.max(now) + cost;
         }
-        Ok(Ok(stretch.slice(fetch.journal, &fetch.range, None)))
+        Ok(Ok(Slice { committed: stretch.through.index, ..stretch.slice(fetch.journal, &fetch.range, None) }))
     }
 
     pub fn metrics(&self) -> [(&'static str, u64); 4] {

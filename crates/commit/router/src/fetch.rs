@@ -86,7 +86,7 @@ impl Fetcher {
         config: &Config,
         context: &mut Context,
     ) -> Result<Time, Gone> {
-        self.pending.retain(|journal, _| merger.held(*journal).index < cut.position(*journal).index);
+        self.pending.retain(|journal, _| !merger.holds(*journal, cut));
         let now = context.now;
         for (&journal, pending) in self.pending.iter_mut().filter(|(_, pending)| now >= pending.retry_at) {
             let sources = sources(journal);
@@ -98,7 +98,7 @@ impl Fetcher {
                 id: pending.id,
                 journal,
                 range: merger.range.clone(),
-                after: merger.held(journal).index,
+                after: merger.committed(journal),
                 through: cut.position(journal),
                 limit_bytes: config.fetch_bytes(cut.positions.len()),
             };

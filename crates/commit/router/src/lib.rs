@@ -13,6 +13,7 @@
 
 mod config;
 mod fetch;
+mod held;
 mod live;
 mod merge;
 mod replay;
@@ -167,7 +168,7 @@ impl Router {
             (FromJournal::Slice { session, slice }, Some(live)) => {
                 let (journal, before) = (slice.journal, live.merger.held(slice.journal));
                 self.tails.receive(session, slice, &mut live.merger, context);
-                if live.merger.held(journal) > before {
+                if live.merger.held(journal) != before {
                     self.uplink.note_news();
                 }
             }
@@ -308,6 +309,7 @@ impl Node for Router {
             ("router_ring_bytes", of_live(|live| live.ring.size_bytes)),
             ("router_waiting_cuts", of_live(|live| live.merger.waiting().len() as u64)),
             ("router_void_entries_total", of_live(|live| live.merger.void_entries)),
+            ("router_replaced_entries_total", of_live(|live| live.merger.replaced_entries())),
             ("router_repairs_total", of_live(|live| live.fetcher.slices)),
             ("router_batches_total", self.sessions.batches),
             ("router_sent_bytes_total", self.sessions.sent_bytes),

@@ -3,55 +3,13 @@
 //! Invariant: an epoch leaves whole, and only once we hold every entry that its cut covers. What a
 //! cut does not cover belongs to a later epoch, so a silent journal holds nobody back.
 
+use crate::held::Held;
 use crate::run::Merged;
-use protocol::message::append::Entry;
 use protocol::message::cut::Cut;
 use protocol::message::tail::{Fetch, Slice};
 use protocol::{JournalId, KeyRange, Position};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-
-/// An unbroken stretch of one journal.
-#[derive(Default)]
-struct Held {
-    after: u64,
-    through: Position,
-    /// As far as a cut may go: short of `through` while a large entry is arriving.
-    finished: Position,
-    entries: VecDeque<(u64, Entry)>,
-    /// How many entries at the front are merged, and kept only in case a twin lacks them.
-    merged: usize,
-    merged_bytes: u64,
-    unmerged_bytes: u64,
-}
-
-impl Held {
-    fn starting_at(position: Position) -> Held {
-        Held { after: position.index, through: position, finished: position, ..Held::default() }
-    }
-
-    fn unmerged_through(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.entries.range(self.merged..).take_while(move |(at, _)| *at <= index).map(|(_, entry)| entry)
-    }
-
-    fn mark_merged(&mut self, index: u64) {
-        let (count, bytes) = self
-            .unmerged_through(index)
-            .fold((0, 0), |(count, bytes), entry| (count + 1, bytes + entry.changes.cost_bytes()));
-        self.merged += count;
-        self.merged_bytes += bytes;
-        self.unmerged_bytes -= bytes;
-    }
-
-    fn keep_at_most(&mut self, bytes: u64) {
-        while self.merged_bytes > bytes {
-            let (index, entry) = self.entries.pop_front().expect("merged bytes belong to entries");
-            self.after = index;
-            self.merged -= 1;
-            self.merged_bytes -= entry.changes.cost_bytes();
-        }
-    }
-}
 
 pub struct Merger {
     pub range: KeyRange,
@@ -92,32 +50,35 @@ impl Merger {
 
     /// Slices may overlap. Returns false for one that would leave a gap.
     pub fn add_slice(&mut self, slice: Slice) -> bool {
-        let held = self.journals.entry(slice.journal).or_default();
-        if slice.after > held.through.index {
-            return false;
-        }
-        for (index, entry) in slice.entries.into_iter().filter(|(index, _)| *index > held.through.index) {
-            held.unmerged_bytes += entry.changes.cost_bytes();
-            held.entries.push_back((index, entry));
-        }
-        if slice.through.index > held.through.index {
-            held.through = slice.through;
-            if !slice.unfinished {
-                held.finished = slice.through;
-            }
-        }
-        true
+        self.journals.entry(slice.journal).or_default().add(slice)
     }
 
+    /// The end of what we hold of a journal, committed or not.
     pub fn held(&self, journal: JournalId) -> Position {
         self.journals.get(&journal).map_or(Position::default(), |held| held.through)
     }
 
-    /// Leaves out a large entry that is still arriving, or it would never get the credit to finish.
+    /// The index up to which what we hold of a journal is known to be committed.
+    pub fn committed(&self, journal: JournalId) -> u64 {
+        self.journals.get(&journal).map_or(0, |held| held.committed)
+    }
+
+    /// Whether we hold all of a journal that `cut` covers.
+    pub fn holds(&self, journal: JournalId, cut: &Cut) -> bool {
+        self.reaches(journal, cut.position(journal))
+    }
+
+    fn reaches(&self, journal: JournalId, position: Position) -> bool {
+        self.journals.get(&journal).map_or(position.index == 0, |held| held.reaches(position))
+    }
+
     pub fn unmerged_bytes(&self, journal: JournalId) -> u64 {
-        let Some(held) = self.journals.get(&journal) else { return 0 };
-        let arriving = held.entries.iter().rev().take_while(|(index, _)| *index > held.finished.index);
-        held.unmerged_bytes.saturating_sub(arriving.map(|(_, entry)| entry.changes.cost_bytes()).sum())
+        self.journals.get(&journal).map_or(0, Held::unmerged_bytes)
+    }
+
+    /// How many entries have come to us and then been replaced by another leader's.
+    pub fn replaced_entries(&self) -> u64 {
+        self.journals.values().map(|held| held.replaced).sum()
     }
 
     /// What we hold and no cut has covered yet.
@@ -128,7 +89,7 @@ impl Merger {
 
     /// What `cut` covers and we do not hold.
     pub fn lacking(&self, cut: &Cut) -> impl Iterator<Item = (JournalId, Position)> {
-        cut.positions.iter().copied().filter(|(journal, position)| self.held(*journal).index < position.index)
+        cut.positions.iter().copied().filter(|(journal, position)| !self.reaches(*journal, *position))
     }
 
     pub fn can_merge(&self) -> bool {
@@ -155,8 +116,7 @@ impl Merger {
         }
         let merged = Merged::new(&cut, changes, bytes);
         for (journal, held) in &mut self.journals {
-            held.mark_merged(cut.position(*journal).index);
-            held.keep_at_most(spare_bytes);
+            held.mark_merged(cut.position(*journal), spare_bytes);
         }
         if let Some(topology) = &cut.topology {
             let removed = |journal: &JournalId| {
@@ -170,26 +130,6 @@ impl Merger {
     }
 
     pub fn slice_for_twin(&self, fetch: &Fetch) -> Option<Slice> {
-        let Fetch { journal, after, .. } = *fetch;
-        let held = self
-            .journals
-            .get(&journal)
-            .filter(|held| fetch.range == self.range && (held.after..held.through.index).contains(&after))?;
-        let unfinished = held.finished != held.through;
-        let mut slice = Slice { journal, after, through: held.through, unfinished, entries: Vec::new() };
-        let mut bytes = 0;
-        for (index, entry) in held.entries.range(held.entries.partition_point(|(index, _)| *index <= after)..)
-        {
-            if let Some((last, _)) =
-                slice.entries.last().filter(|(last, _)| bytes >= fetch.limit_bytes && last < index)
-            {
-                // We do not know its term, but no cut will be made from an unfinished slice.
-                (slice.through.index, slice.unfinished) = (*last, true);
-                break;
-            }
-            bytes += entry.changes.cost_bytes();
-            slice.entries.push((*index, entry.clone()));
-        }
-        Some(slice)
+        self.journals.get(&fetch.journal).filter(|_| fetch.range == self.range)?.slice_for_twin(fetch)
     }
 }

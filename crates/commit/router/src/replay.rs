@@ -195,7 +195,7 @@ impl Replay {
                 .fetcher
                 .tick(merger.newest(), merger, sources.replicas, config, context)
                 .map_err(|Gone(journal)| {
-                    let needs_it = |cut: &&Arc<Cut>| cut.position(journal).index > merger.held(journal).index;
+                    let needs_it = |cut: &&Arc<Cut>| !merger.holds(journal, cut);
                     merger.waiting().iter().find(needs_it).unwrap_or(next).epoch
                 })?;
             if merger.lacking(next).all(|(journal, _)| self.fetcher.is_fetching(journal)) {

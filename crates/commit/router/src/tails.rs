@@ -118,7 +118,8 @@ impl Tails {
                 let tail = Tail {
                     session: session.number,
                     range: merger.range.clone(),
-                    after: merger.held(journal).index,
+                    // What we hold beyond this may be from another leader.
+                    after: merger.committed(journal),
                     passed: merger.merged().epoch,
                     consumed_bytes,
                     // Or each fresh session would add a window to what is waiting.

@@ -1,6 +1,6 @@
-//! What the leader does: it listens to routers, and decides the next cut.
+//! What the leader does: it listens to routers and journals, and decides the next cut.
 //!
-//! Nothing here is replicated, and a new leader learns it all again from the routers' next reports.
+//! Nothing here is replicated, and a new leader learns it all again from their next reports.
 
 use crate::clock::Clock;
 use crate::history::{History, State};
@@ -12,7 +12,9 @@ use consensus::Group;
 use protocol::message::cut::{Cut, FromSequencer, Holdings};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
-use protocol::{CheckerSeat, Context, Epoch, Fatal, JournalId, NodeId, Position, Time, Topology, codec};
+use protocol::{
+    CheckerSeat, Context, Epoch, Fatal, JournalId, NodeId, Position, Role, Time, Topology, codec,
+};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +34,7 @@ pub struct Leader {
     proposed_at: Time,
     tick: Duration,
     covered_at: Option<Time>,
-    /// Routers have spoken since we last looked for something to cover.
+    /// Routers or journals have spoken since we last looked for something to cover.
     has_news: bool,
     watermark: Watermark,
     seating: Seating,
@@ -47,8 +49,9 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(term: u64, state: State, config: &Config, context: &mut Context) -> Leader {
-        for &router in state.topology.shards.values().flatten() {
-            context.send(router, FromSequencer::Leader { leader: context.me, term });
+        let journals = state.topology.journals.values().map(|journal| &journal.replicas);
+        for &reporter in state.topology.shards.values().chain(journals).flatten() {
+            context.send(reporter, FromSequencer::Leader { leader: context.me, term });
         }
         let Cut { epoch, throttled, unwanted, .. } = *state.cut;
         Leader {
@@ -102,6 +105,15 @@ impl Leader {
         }
         self.has_news |= !holdings.positions.is_empty();
         self.watermark.hear(router, holdings, topology, now);
+    }
+
+    pub fn hear_journal(&mut self, replica: NodeId, journal: JournalId, position: Position) {
+        let topology = &self.proposed.topology;
+        // A replica that is being replaced is no longer listed with its journal, but may still lead it.
+        let is_replica = topology.nodes.get(&replica).is_some_and(|spec| spec.role == Role::Journal);
+        if is_replica && topology.journals.contains_key(&journal) {
+            self.has_news |= self.watermark.hear_journal(journal, position);
+        }
     }
 
     pub fn consider(&mut self, topology: Arc<Topology>, oldest: &Cut) {

@@ -7,7 +7,7 @@
 //! Every replica pushes each cut to the routers, and a follower usually knows first that it is
 //! committed. So the leader's word alone says nothing about what clients may have seen.
 //!
-//! It talks only to routers, so its load does not grow with journals, gateways or storage.
+//! It hears from routers and journals, once for each batch, so its load does not grow with the rate of commits.
 
 mod audience;
 mod clock;
@@ -79,7 +79,7 @@ impl Sequencer {
     ) -> Result<Sequencer, Fatal> {
         let defaults = consensus::Config::new(seed.cluster, me, config.timing);
         let own =
-            consensus::Config { segment_bytes: config.segment_bytes, followers_count: true, ..defaults };
+            consensus::Config { segment_bytes: config.segment_bytes, followers_announce: true, ..defaults };
         let mut group = Group::open(own, disk)?;
         group.want(seed.version, &seed.sequencer);
         let questions = VecDeque::new();
@@ -142,7 +142,10 @@ impl Sequencer {
             ToSequencer::Join => leader.join(from, &history.newest, context),
             ToSequencer::Holdings(holdings) => leader.hear(from, holdings),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
-            ToSequencer::Listen | ToSequencer::GetSnapshot { .. } | ToSequencer::GetCuts { .. } => {}
+            ToSequencer::Listen
+            | ToSequencer::GetSnapshot { .. }
+            | ToSequencer::GetCuts { .. }
+            | ToSequencer::Committed { .. } => {}
         }
     }
 
@@ -190,6 +193,13 @@ impl Node for Sequencer {
             Message::Admin(Admin::HandOver(heir)) => self.group.hand_over_to(heir),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Replication(message) => self.group.receive(from, message, context),
+            Message::ToSequencer(ToSequencer::Committed { journal, position, sequencer_term }) => {
+                let Some(leader) = &mut self.leader else { return };
+                leader.hear_journal(from, journal, position);
+                if sequencer_term < leader.term {
+                    context.send(from, FromSequencer::Leader { leader: context.me, term: leader.term });
+                }
+            }
             Message::ToSequencer(message) => self.hear_router(from, message, context),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology.version => {
                 context.send(from, FromRouter::Topology(self.topology.clone()));

@@ -1,7 +1,10 @@
 //! How far the next cut may go.
 //!
-//! Invariant: a cut covers an entry only once some router of every live shard holds its slice. So
-//! nothing that a journal does afterwards, even freezing whole, can hold up the merge.
+//! A journal's leader sends each entry to its followers and to the routers at the same moment. The followers
+//! then report what is committed, and the routers what they hold.
+//!
+//! Invariant: a cut covers an entry only once it is committed, and some router of every live shard holds its
+//! slice. So nothing that a journal does afterwards, even freezing whole, can hold up the merge.
 
 use protocol::message::cut::{Cut, Holdings, position_in};
 use protocol::{Epoch, JournalId, NodeId, Position, Time, Topology};
@@ -18,6 +21,8 @@ struct Router {
 
 pub struct Watermark {
     routers: BTreeMap<NodeId, Router>,
+    /// The furthest that any replica of each journal has reported.
+    committed: BTreeMap<JournalId, Position>,
     patience: Duration,
 }
 
@@ -25,7 +30,7 @@ impl Watermark {
     /// Every router starts with the benefit of the doubt.
     pub fn new(topology: &Topology, patience: Duration) -> Watermark {
         let routers = topology.shards.values().flatten().map(|router| (*router, Router::default()));
-        Watermark { routers: routers.collect(), patience }
+        Watermark { routers: routers.collect(), committed: BTreeMap::new(), patience }
     }
 
     /// A router that has just joined holds nothing yet, but is alive.
@@ -43,6 +48,14 @@ impl Watermark {
                 Router { heard: now, merged: holdings.merged, positions: holdings.positions },
             );
         }
+    }
+
+    /// Returns whether this is news.
+    pub fn hear_journal(&mut self, journal: JournalId, position: Position) -> bool {
+        let committed = self.committed.entry(journal).or_default();
+        let is_news = position.index > committed.index;
+        *committed = position.max(*committed);
+        is_news
     }
 
     /// What they held may have been of other keys.
@@ -67,10 +80,15 @@ impl Watermark {
     pub fn positions(&self, last: &Cut, topology: &Topology, now: Time) -> Vec<(JournalId, Position)> {
         let shards: Vec<_> = self.shards(topology, now).filter(|routers| !routers.is_empty()).collect();
         let position = |journal: JournalId, open: bool| {
-            let best = |routers: &Vec<&Router>| {
-                routers.iter().map(|router| position_in(&router.positions, journal)).max()
+            let committed = self.committed.get(&journal).copied().unwrap_or_default();
+            // A term has one leader, so of two positions in one term the lower is a prefix of the higher.
+            // What a router holds from another term may be entries that have since been replaced.
+            let usable = |router: &&Router| {
+                let held = position_in(&router.positions, journal);
+                (held.term == committed.term).then_some(held.min(committed))
             };
-            let everywhere = shards.iter().filter_map(best).min().filter(|_| open);
+            let best = |routers: &Vec<&Router>| routers.iter().filter_map(usable).max().unwrap_or_default();
+            let everywhere = shards.iter().map(best).min().filter(|_| open);
             last.position(journal).max(everywhere.unwrap_or_default())
         };
         topology.journals.iter().map(|(&journal, spec)| (journal, position(journal, spec.open))).collect()

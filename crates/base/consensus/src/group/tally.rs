@@ -1,6 +1,6 @@
 //! Lets a follower see for itself that an entry is committed, one message before its leader can say so.
 //!
-//! Each voter tells the followers how far it has synced, and each follower counts as a leader does.
+//! The leader, or every voter, tells the followers how far it has synced, and each follower counts as a leader does.
 //!
 //! Invariant: a follower commits only what its leader would, given the same acknowledgements: an
 //! entry of the current term that a majority of the voters synced during that term, and in the lives
@@ -16,10 +16,13 @@ impl Group {
     /// however many disks it is, so nobody need hear of that.
     pub(super) fn announce_sync(&mut self, last: Position, context: &mut Context) {
         let is_news = last.term == self.term() && last != self.announced;
-        if !self.config.followers_count || self.recovery.is_some() || !is_news {
+        if self.recovery.is_some() || !is_news {
             return;
         }
         self.announced = last;
+        if self.raft.state != StateRole::Leader && !self.config.followers_announce {
+            return;
+        }
         for &voter in self.voters() {
             if voter != self.config.me && Some(voter) != self.leader() {
                 self.send(voter, Body::Synced(last), context);
@@ -27,10 +30,20 @@ impl Group {
         }
     }
 
+    /// For a leader: whether a follower that has all the committed entries can tell by itself that they are.
+    pub fn followers_see_commits(&self) -> bool {
+        let two_are_a_majority = self.voters().len() <= 3;
+        two_are_a_majority
+            && self.announced.index >= self.committed()
+            && self.log().pending_change().is_none()
+    }
+
     pub(super) fn count_syncs(&mut self) {
         let term = self.term();
-        let counts = self.config.followers_count && self.raft.state == StateRole::Follower;
-        if !counts || self.recovery.is_some() || self.log().pending_change().is_some() {
+        if self.raft.state != StateRole::Follower
+            || self.recovery.is_some()
+            || self.log().pending_change().is_some()
+        {
             return;
         }
         let synced = |voter: &NodeId| match self.peers.get(voter) {

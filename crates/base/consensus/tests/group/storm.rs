@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 
 #[derive(Clone, Copy)]
 struct Kind {
-    followers_count: bool,
+    followers_announce: bool,
     drags: bool,
 }
 
@@ -119,9 +119,9 @@ impl Storm {
     }
 }
 
-fn check(seed: u64, Kind { followers_count, drags }: Kind) {
+fn check(seed: u64, Kind { followers_announce, drags }: Kind) {
     let mut storm = Storm {
-        world: World::with(seed, followers_count),
+        world: World::with(seed, followers_announce),
         old_disks: Vec::new(),
         damaged: None,
         readers: Vec::new(),
@@ -157,18 +157,18 @@ fn check(seed: u64, Kind { followers_count, drags }: Kind) {
 
 #[test]
 fn no_storm_loses_a_commit_and_the_group_recovers_from_each() {
-    check_all(Kind { followers_count: false, drags: false });
+    check_all(Kind { followers_announce: false, drags: false });
 }
 
 #[test]
-fn nor_does_one_in_which_followers_count() {
-    check_all(Kind { followers_count: true, drags: false });
+fn nor_does_one_in_which_followers_announce() {
+    check_all(Kind { followers_announce: true, drags: false });
 }
 
 #[test]
 fn nor_does_one_in_which_links_and_disks_drag() {
-    for followers_count in [false, true] {
-        let kind = Kind { followers_count, drags: true };
+    for followers_announce in [false, true] {
+        let kind = Kind { followers_announce, drags: true };
         // It lost a commit that the old voters had made after a change of members.
         check(301_730, kind);
         check_all(kind);

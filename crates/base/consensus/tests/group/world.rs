@@ -46,7 +46,7 @@ pub struct World {
     pub wanted: (u64, Vec<NodeId>),
     pub committed: BTreeMap<u64, (Position, Bytes)>,
     leaders: BTreeMap<u64, usize>,
-    followers_count: bool,
+    followers_announce: bool,
 }
 
 pub fn ids(nodes: &[usize]) -> Vec<NodeId> {
@@ -69,7 +69,7 @@ impl World {
         World::with(seed, false)
     }
 
-    pub fn with(seed: u64, followers_count: bool) -> World {
+    pub fn with(seed: u64, followers_announce: bool) -> World {
         let mut world = World {
             random: SmallRng::seed_from_u64(seed),
             millis: 0,
@@ -84,7 +84,7 @@ impl World {
             wanted: (0, ids(&[0, 1, 2])),
             committed: BTreeMap::new(),
             leaders: BTreeMap::new(),
-            followers_count,
+            followers_announce,
         };
         for _ in 0..3 {
             let node = world.add_machine();
@@ -109,7 +109,7 @@ impl World {
 
     pub fn start(&mut self, node: usize) {
         self.disks[node].hold_syncs(true);
-        let config = Config { followers_count: self.followers_count, ..tiny(node) };
+        let config = Config { followers_announce: self.followers_announce, ..tiny(node) };
         let group = Group::open(config, Box::new(self.disks[node].clone())).unwrap();
         let context = Context::new(NodeId(node as u64), self.random.random(), Waker::noop().clone());
         self.processes[node] = Some(Process { group, context, paused: false });
@@ -222,7 +222,7 @@ impl World {
             assert!(!self.is_denied(node, newest), "the voters of {node} would deny {newest:?}");
             // Where followers count, they may know more than their leader.
             assert!(
-                self.followers_count
+                self.followers_announce
                     || !self.is_confirmed(node)
                     || self.group(node).applied().index >= newest.index,
                 "{node} would read stale"

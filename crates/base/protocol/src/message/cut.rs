@@ -1,4 +1,4 @@
-//! Between a router and the sequencer.
+//! Between the sequencer and those who talk to it: routers, and the replicas of journals.
 
 use super::stream::Progress;
 use super::tail::Trim;
@@ -45,7 +45,7 @@ pub struct Holdings {
     pub shard: KeyRange,
     /// The newest epoch that it has merged.
     pub merged: Epoch,
-    /// It has its shard's slice of these journals, from its last merged cut up to here.
+    /// It has its shard's slice of these journals, from its last merged cut up to here, committed or not.
     pub positions: Vec<(JournalId, Position)>,
     /// What its subscribers have said since the last time.
     pub progress: Vec<(NodeId, Progress)>,
@@ -66,6 +66,13 @@ pub enum ToSequencer {
     /// Asks where to start.
     Join,
     Holdings(Holdings),
+    /// From a replica of `journal`: its log is committed up to `position`.
+    Committed {
+        journal: JournalId,
+        position: Position,
+        /// That of the sequencer's leader as the sender knows it. A newer leader makes itself known.
+        sequencer_term: u64,
+    },
     /// Sent to every replica, and answered by each with its [`Testimony`].
     GetSnapshot {
         request: u64,

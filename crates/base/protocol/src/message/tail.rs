@@ -1,7 +1,8 @@
 //! Between a router and a journal.
 //!
 //! A router *tails* each journal's leader for new entries, and *fetches* old ones from any replica
-//! or from a twin. Either way it gets only committed entries, cut down to the keys that it names.
+//! or from a twin. Either way the entries are cut down to the keys that it names. A tail runs ahead of
+//! the journal's replication, so what it brings may yet be replaced by another leader's entries.
 
 use super::append::Entry;
 use crate::{Epoch, JournalId, KeyRange, NodeId, Position, Topology};
@@ -13,7 +14,10 @@ use std::sync::Arc;
 pub struct Slice {
     pub journal: JournalId,
     pub after: u64,
+    /// Its term is 0 if the sender does not know it.
     pub through: Position,
+    /// The sender knows that the entries up to this index are committed.
+    pub committed: u64,
     /// By rising index. Entries with no change in the range are left out.
     pub entries: Vec<(u64, Entry)>,
     /// A large entry comes as several with consecutive indexes, and `through` is not the last of
@@ -32,7 +36,7 @@ impl Slice {
 ///
 /// A leader keeps one cursor for each router. If `session` is not that cursor's, it starts a new one
 /// at `after`, with `consumed_bytes` counted as sent. It pushes a slice, even an empty one, whenever
-/// its log is committed past the cursor and `sent < consumed_bytes + window_bytes`. It also answers
+/// its log goes past the cursor and `sent < consumed_bytes + window_bytes`. It also answers
 /// each `Tail` with a slice, if only an empty one from the cursor, so that a loss shows as a gap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tail {

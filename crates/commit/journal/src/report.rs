@@ -1,0 +1,72 @@
+//! Tells the sequencer how far the journal is committed.
+//!
+//! A follower knows that one message sooner than its leader does, so as a rule the followers report.
+//!
+//! Invariant: a reported position is committed, and is not in the middle of a large entry.
+
+use crate::batch;
+use consensus::Group;
+use protocol::message::cut::ToSequencer;
+use protocol::{Context, Fatal, JournalId, NodeId, Position, Time, Topology};
+use std::time::Duration;
+
+/// Every replica repeats its report to every sequencer this often, which makes up for lost messages.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(150);
+
+#[derive(Default)]
+pub struct Reporter {
+    /// The sequencer's leader, and its term.
+    sequencer: Option<NodeId>,
+    sequencer_term: u64,
+    /// The newest committed position at which a cut may fall.
+    position: Position,
+    /// The newest committed index that has been considered for `position`.
+    examined: u64,
+    has_news: bool,
+    repeat_at: Time,
+}
+
+impl Reporter {
+    /// A new leader of the sequencer knows nothing of us yet.
+    pub fn follow(&mut self, sequencer: NodeId, term: u64) {
+        if term > self.sequencer_term {
+            (self.sequencer, self.sequencer_term) = (Some(sequencer), term);
+            self.has_news = true;
+        }
+    }
+
+    /// Returns when to call again.
+    pub fn tick(
+        &mut self,
+        journal: JournalId,
+        group: &Group,
+        topology: &Topology,
+        context: &mut Context,
+    ) -> Result<Time, Fatal> {
+        self.examine(group)?;
+        let (position, sequencer_term) = (self.position, self.sequencer_term);
+        let report = ToSequencer::Committed { journal, position, sequencer_term };
+        let has_news = std::mem::take(&mut self.has_news);
+        if context.now >= self.repeat_at {
+            self.repeat_at = context.now + REPEAT_INTERVAL;
+            topology.sequencer.iter().for_each(|replica| context.send(*replica, report.clone()));
+        } else if let Some(leader) = self.sequencer.filter(|_| has_news) {
+            context.send(leader, report);
+        }
+        Ok(self.repeat_at)
+    }
+
+    fn examine(&mut self, group: &Group) -> Result<(), Fatal> {
+        let committed = group.applied();
+        if committed.index <= self.examined {
+            return Ok(());
+        }
+        self.examined = committed.index;
+        // An entry that has been trimmed away was covered by a cut, which fell on no piece.
+        if !group.read(committed.index, 0)?.first().is_some_and(batch::is_continued) {
+            self.position = committed;
+            self.has_news |= group.leading().is_none() || !group.followers_see_commits();
+        }
+        Ok(())
+    }
+}

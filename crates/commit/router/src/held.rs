@@ -1,0 +1,146 @@
+//! What a router holds of one journal: an unbroken stretch, whose end may not be committed yet.
+//!
+//! A journal's leader sends entries here before its followers have them. If it then falls, its successor
+//! may put others at the same indexes. A term has one leader, whose log only grows, so a position (an
+//! index with its term) names one prefix for ever. Comparing terms therefore tells the two apart.
+//!
+//! Invariant: the entries up to `committed` are the journal's for good. Those after it are from the log
+//! of the leader of `through.term`, and count only for a cut that names that same term.
+
+use protocol::Position;
+use protocol::message::append::Entry;
+use protocol::message::tail::{Fetch, Slice};
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct Held {
+    after: u64,
+    pub committed: u64,
+    pub through: Position,
+    /// As far as a cut may go: short of `through` while a large entry is arriving.
+    pub finished: Position,
+    entries: VecDeque<(u64, Entry)>,
+    /// How many entries at the front are merged, and kept only in case a twin lacks them.
+    merged: usize,
+    merged_bytes: u64,
+    unmerged_bytes: u64,
+    /// How many entries have been dropped, because another leader's took their place.
+    pub replaced: u64,
+}
+
+/// A position whose term is not known. It matches no cut, since terms begin at 1.
+fn without_term(index: u64) -> Position {
+    Position { index, term: 0 }
+}
+
+impl Held {
+    /// `position` is one that a cut covers.
+    pub fn starting_at(position: Position) -> Held {
+        let index = position.index;
+        Held { after: index, committed: index, through: position, finished: position, ..Held::default() }
+    }
+
+    /// Whether the entries here, up to this committed position, are the ones that it names.
+    pub fn reaches(&self, position: Position) -> bool {
+        position.index <= self.committed
+            || position.term == self.through.term && position.index <= self.through.index
+    }
+
+    /// Slices may overlap. Returns false for one that would leave a gap.
+    pub fn add(&mut self, slice: Slice) -> bool {
+        if slice.through.index <= self.committed {
+            return true;
+        }
+        if slice.through.term != self.through.term {
+            self.drop_uncommitted();
+        }
+        if slice.after > self.through.index {
+            return false;
+        }
+        for (index, entry) in slice.entries.into_iter().filter(|(index, _)| *index > self.through.index) {
+            self.unmerged_bytes += entry.changes.cost_bytes();
+            self.entries.push_back((index, entry));
+        }
+        if slice.through.index > self.through.index {
+            self.through = slice.through;
+            if !slice.unfinished {
+                self.finished = slice.through;
+            }
+        }
+        self.committed = self.committed.max(slice.committed.min(slice.through.index));
+        true
+    }
+
+    fn drop_uncommitted(&mut self) {
+        while self.entries.len() > self.merged
+            && let Some((_, entry)) = self.entries.pop_back_if(|(index, _)| *index > self.committed)
+        {
+            self.unmerged_bytes -= entry.changes.cost_bytes();
+            self.replaced += 1;
+        }
+        self.through = without_term(self.committed);
+        if self.finished.index > self.committed {
+            self.finished = self.through;
+        }
+    }
+
+    pub fn unmerged_through(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.merged..).take_while(move |(at, _)| *at <= index).map(|(_, entry)| entry)
+    }
+
+    /// Leaves out a large entry that is still arriving, or it would never get the credit to finish.
+    pub fn unmerged_bytes(&self) -> u64 {
+        let arriving = self.entries.iter().rev().take_while(|(index, _)| *index > self.finished.index);
+        self.unmerged_bytes.saturating_sub(arriving.map(|(_, entry)| entry.changes.cost_bytes()).sum())
+    }
+
+    /// A cut at `position` has been merged. Of all that is merged, `spare_bytes` are kept for a twin.
+    pub fn mark_merged(&mut self, position: Position, spare_bytes: u64) {
+        assert!(
+            self.reaches(position),
+            "a cut at {position:?} was merged from a log that ends at {:?}",
+            self.through
+        );
+        self.committed = self.committed.max(position.index);
+        let (count, bytes) = self
+            .unmerged_through(position.index)
+            .fold((0, 0), |(count, bytes), entry| (count + 1, bytes + entry.changes.cost_bytes()));
+        self.merged += count;
+        self.merged_bytes += bytes;
+        self.unmerged_bytes -= bytes;
+        while self.merged_bytes > spare_bytes {
+            let (index, entry) = self.entries.pop_front().expect("merged bytes belong to entries");
+            self.after = index;
+            self.merged -= 1;
+            self.merged_bytes -= entry.changes.cost_bytes();
+        }
+    }
+
+    /// As much of what `fetch` asks for as is here, and known to be committed.
+    pub fn slice_for_twin(&self, fetch: &Fetch) -> Option<Slice> {
+        let Fetch { journal, after, .. } = *fetch;
+        let mut through =
+            if self.reaches(fetch.through) { fetch.through } else { without_term(self.committed) };
+        if !(self.after..through.index).contains(&after) {
+            return None;
+        }
+        let first = self.entries.partition_point(|(index, _)| *index <= after);
+        let (mut entries, mut bytes) = (Vec::<(u64, Entry)>::new(), 0);
+        for (index, entry) in self.entries.range(first..) {
+            if *index > through.index {
+                break;
+            }
+            if let Some((last, _)) =
+                entries.last().filter(|(last, _)| bytes >= fetch.limit_bytes && last < index)
+            {
+                through = without_term(*last);
+                break;
+            }
+            bytes += entry.changes.cost_bytes();
+            entries.push((*index, entry.clone()));
+        }
+        // A slice that stops short may end inside a large entry, where no cut may fall.
+        let unfinished = through != fetch.through;
+        Some(Slice { journal, after, through, committed: through.index, entries, unfinished })
+    }
+}
