@@ -186,6 +186,8 @@ impl ClusterFile {
 ///
 /// Machines that have formed a group form the next ones too, for as long as they can. They then mirror
 /// each other, so few sets of dead machines can lose a group, and a reader needs only one of each set.
+///
+/// A group's first member is its preferred leader. A journal's is on a machine with a gateway, if there is one.
 pub fn group(
     nodes: &BTreeMap<NodeId, NodeSpec>,
     role: Role,
@@ -196,6 +198,9 @@ pub fn group(
     for (&id, spec) in nodes.iter().rev().filter(|(_, spec)| spec.role == role) {
         unused.entry(&spec.machine).or_default().push(id);
     }
+    let gateways = nodes.values().filter(|spec| role == Role::Journal && spec.role == Role::Gateway);
+    let gateways: BTreeSet<&str> = gateways.map(|spec| &*spec.machine).collect();
+    let is_beside_gateway = |id: &NodeId| gateways.contains(&*nodes[id].machine);
     let mut groups = Vec::<Vec<NodeId>>::new();
     for groups_left in (1..=count).rev() {
         let mut group: Vec<NodeId> = Vec::new();
@@ -220,6 +225,7 @@ pub fn group(
                     ids.len() >= groups_left,
                     Reverse(in_same_zone),
                     unused_in_zone[zone] >= groups_left,
+                    is_beside_gateway(&next) != group.iter().any(is_beside_gateway),
                     mirrors.contains(machine),
                     unused_in_zone[zone],
                     ids.len(),
@@ -231,8 +237,9 @@ pub fn group(
             };
             group.push(member);
         }
-        // A group's first member is its preferred leader, and no machine should lead them all.
+        // No machine should lead all the groups.
         group.rotate_left(groups.len() % size);
+        group.sort_by_key(|id| !is_beside_gateway(id));
         groups.push(group);
     }
     Ok(groups)

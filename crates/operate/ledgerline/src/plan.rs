@@ -10,7 +10,8 @@ use std::str::FromStr;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// HOST[,cores=N][,zone=NAME][,roles=ROLE+ROLE…]. A role that some host names runs only on the
-    /// hosts that name it, and those run nothing else. Hosts are loaded in proportion to their cores
+    /// hosts that name it, and those run nothing else, except that each journal has its leader beside a
+    /// gateway. Hosts are loaded in proportion to their cores
     #[arg(required = true, value_name = "HOST")]
     hosts: Vec<Host>,
     #[command(flatten)]
@@ -135,18 +136,35 @@ fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Resul
     counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(40).min(BUCKETS));
     for (role, total) in counts.processes_for(cores) {
         let is_named = naming(&hosts, role) > 0;
-        for _ in 0..total {
+        for placed in 0..total {
+            // An append then reaches its journal without crossing the network.
+            let is_leader = role == Role::Journal && placed < total / REPLICAS;
+            let has_gateway = |host: &Host| host.machine.count(Role::Gateway) > 0;
+            let may_run = |host: &Host| match (is_leader, is_named) {
+                (true, _) => has_gateway(host),
+                (false, true) => host.roles.contains(&role),
+                (false, false) => host.roles.is_empty(),
+            };
             let mut in_zone = BTreeMap::new();
             for Host { machine, .. } in &hosts {
                 *in_zone.entry(machine.zone.clone()).or_insert(0) += machine.count(role);
             }
             let host = hosts
                 .iter_mut()
-                .filter(|host| if is_named { host.roles.contains(&role) } else { host.roles.is_empty() })
+                .filter(|host| may_run(host))
                 .filter(|host| host.machine.count(role) < most_per_machine(role, total))
                 .min_by_key(|host| {
                     let load: usize = host.machine.roles().chain([role]).map(weight).sum();
-                    (in_zone[&host.machine.zone], !host.machine.run.is_empty(), load * 1000 / host.cores)
+                    let is_misplaced_follower = role == Role::Journal && !is_leader && has_gateway(host);
+                    let leaders = if is_leader { host.machine.count(role) } else { 0 };
+                    let is_used = !host.machine.run.is_empty();
+                    (
+                        leaders,
+                        in_zone[&host.machine.zone],
+                        is_misplaced_follower,
+                        is_used,
+                        load * 1000 / host.cores,
+                    )
                 })
                 .with_context(|| format!("too few hosts can take {role} processes to keep {total} apart"))?;
             *host.machine.run.entry(role).or_default() += 1;
@@ -213,8 +231,26 @@ mod tests {
     fn a_role_can_have_hosts_of_its_own_and_larger_hosts_get_more() {
         let hosts = ["g,roles=gateway", "a,cores=8", "b,cores=2", "c,cores=2", "d,cores=2", "e,cores=2"];
         let file = plan_for(hosts.map(String::from), 4, 12).unwrap();
-        assert_eq!(file.machine("g").unwrap().run, [(Role::Gateway, 1)].into());
+        assert_eq!(file.machine("g").unwrap().run, [(Role::Gateway, 1), (Role::Journal, 4)].into());
         assert!(file.machine("a").unwrap().roles().count() > file.machine("b").unwrap().roles().count());
+    }
+
+    #[test]
+    fn every_gateway_has_its_share_of_the_journals_leaders_and_no_follower() {
+        for (gateways, others) in [(1, 3), (2, 3), (5, 4), (45, 30), (60, 30)] {
+            let beside = (0..gateways).map(|index| format!("g{index},roles=gateway"));
+            let hosts = beside.chain((0..others).map(|index| format!("h{index}")));
+            let topology = plan_for(hosts, 48, 30).unwrap().first_topology().unwrap();
+            let mut leaders = BTreeMap::new();
+            for journal in topology.journals.values() {
+                let machines: Vec<_> =
+                    journal.replicas.iter().map(|id| &topology.nodes[id].machine).collect();
+                assert_eq!(machines.iter().map(|name| &name[..1]).collect::<String>(), "ghh");
+                *leaders.entry(machines[0]).or_insert(0) += 1;
+            }
+            assert_eq!(leaders.len(), gateways.min(48));
+            assert_eq!(leaders.into_values().max(), Some(48usize.div_ceil(gateways)));
+        }
     }
 
     #[test]

@@ -198,7 +198,7 @@ impl Attempts {
             self.next_review = now + REVIEW_INTERVAL;
         }
         self.append_granted(journals, stream, context);
-        self.next_review.min(journals.survey(stream.topology(), context))
+        self.next_review.min(journals.survey(stream.topology(), config, context))
     }
 
     fn hold_back(&mut self, now: Time, config: &Config) {

@@ -3,10 +3,14 @@
 //! A gateway stays with one journal while it answers promptly, and keeps an eye on two others. When
 //! a journal pauses, only the appends already on their way are caught. Choosing afresh for each
 //! append would walk into every pause in the cluster, and would send more, smaller messages.
+//!
+//! It takes the journal that should make an append durable soonest. As a rule that is one whose leader is on
+//! the gateway's own machine, but only for as long as the measurements say so.
 
+use crate::Config;
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::{Append, AppendReply, Entry};
-use protocol::{Context, JournalId, NodeId, Time, Topology};
+use protocol::{Context, JournalId, JournalSpec, NodeId, Time, Topology};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -44,6 +48,7 @@ struct Journal {
     /// The number and time of each append since its last answer.
     unanswered: VecDeque<(u64, Time)>,
     probe: Option<(u64, Time)>,
+    /// How long an append takes to become durable.
     latency: Duration,
 }
 
@@ -93,7 +98,7 @@ impl Journals {
     }
 
     /// Called while attempts are under way. The first survey overlaps their checks.
-    pub fn survey(&mut self, topology: &Topology, context: &mut Context) -> Time {
+    pub fn survey(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Time {
         let now = context.now;
         let any_awake =
             self.current.and_then(|(id, _)| self.journals.get(&id)).is_some_and(|it| it.is_awake(now));
@@ -102,7 +107,14 @@ impl Journals {
             self.surveyed = now;
             self.journals.retain(|id, _| topology.journals.contains_key(id));
             let open = topology.journals.iter().filter(|(_, spec)| spec.open);
-            for (&id, spec) in open.choose_multiple(&mut context.random, JOURNALS_SURVEYED) {
+            let machine = |replica: &NodeId| topology.nodes.get(replica).map(|spec| &spec.machine);
+            let is_local = |(_, spec): &(_, &JournalSpec)| {
+                config.machine.is_some() && spec.replicas.first().and_then(machine) == config.machine.as_ref()
+            };
+            let local = open.clone().filter(is_local).choose(&mut context.random);
+            for (&id, spec) in
+                open.choose_multiple(&mut context.random, JOURNALS_SURVEYED).into_iter().chain(local)
+            {
                 let journal = self.journals.entry(id).or_default();
                 if !spec.replicas.contains(&journal.leader) || journal.silence(now) >= GIVE_UP_ON_LEADER {
                     journal.leader = successor(topology, id, journal.leader);
@@ -137,8 +149,13 @@ impl Journals {
                     .unanswered
                     .range(..answered)
                     .for_each(|(_, sent)| self.stopwatch.add(context.now - *sent));
-                if let Some((_, sent)) = journal.unanswered.drain(..answered).next().or(probe) {
-                    journal.latency = (3 * journal.latency + (context.now - sent)) / 4;
+                let of_append =
+                    journal.unanswered.drain(..answered).next().map(|(_, sent)| context.now - sent);
+                // An append makes a second round trip, to the followers, which a probe does not.
+                let of_probe = probe.map(|(_, sent)| 2 * (context.now - sent));
+                if let Some(sample) = of_append.or(of_probe) {
+                    let is_first = journal.latency.is_zero();
+                    journal.latency = if is_first { sample } else { (3 * journal.latency + sample) / 4 };
                 }
             }
             AppendReply::Refused { number, leader, term } => {
