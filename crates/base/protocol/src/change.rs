@@ -40,6 +40,14 @@ pub struct Change<'a> {
     pub operation: Operation<'a>,
 }
 
+impl Change<'_> {
+    /// Whether it tells of a change of schema. Every such change has one of these in each bucket.
+    pub fn alters_schema(&self) -> bool {
+        let table = self.key.get(1..crate::Key::PREFIX_LENGTH);
+        self.operation != Operation::Mark && table == Some(&crate::TableId::SCHEMA.0.to_be_bytes())
+    }
+}
+
 impl<'a> Change<'a> {
     fn write(&self, out: &mut Vec<u8>) {
         put_bytes(out, self.key);

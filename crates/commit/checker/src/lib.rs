@@ -155,7 +155,9 @@ impl Checker {
                     self.subscriber.request_snapshot();
                 }
                 // Every intent that could still commit is kept across the gap.
-                Event::Snapshot { epoch, .. } if self.subscription.is_none() => self.restart_history(epoch),
+                Event::Snapshot { snapshot, .. } if self.subscription.is_none() => {
+                    self.restart_history(snapshot.epoch)
+                }
                 Event::Snapshot { .. } => {}
             }
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use consensus::Group;
 use protocol::message::append::{Append, AppendReply, Entry};
 use protocol::{Context, Epoch, HashMap, NodeId, Time};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -39,6 +39,7 @@ struct Waiting {
     gateway: NodeId,
     number: u64,
     entry: Option<Entry>,
+    wants_position: bool,
 }
 
 impl Waiting {
@@ -85,7 +86,7 @@ impl Intake {
         group: &Group,
         context: &mut Context,
     ) {
-        let Append { number, term, entry, .. } = append;
+        let Append { number, term, entry, wants_position } = append;
         let is_void = entry.as_ref().is_some_and(|entry| entry.deadline <= self.passed);
         if term != group.term() || is_void {
             return self.refuse(from, number, group, context);
@@ -102,7 +103,7 @@ impl Intake {
         }
         self.counters.appends += u64::from(entry.is_some());
         self.waiting_bytes += cost_bytes(entry.as_ref());
-        self.waiting.push_back(Waiting { gateway: from, number, entry });
+        self.waiting.push_back(Waiting { gateway: from, number, entry, wants_position });
     }
 
     fn refuse(&mut self, gateway: NodeId, number: u64, group: &Group, context: &mut Context) {
@@ -152,9 +153,9 @@ impl Intake {
                     next_call = due;
                     break;
                 }
-                self.propose_small(group, context.now);
+                self.propose_small(group, context);
             } else if group.committed() + 1 >= self.large.end
-                && let Some(Waiting { gateway, number, entry: Some(entry) }) = self.waiting.pop_front()
+                && let Some(Waiting { gateway, number, entry: Some(entry), .. }) = self.waiting.pop_front()
             {
                 self.pieces = batch::split(&entry, self.config.piece_bytes as usize).into();
                 self.waiting_bytes -= APPEND_OVERHEAD_BYTES;
@@ -169,7 +170,8 @@ impl Intake {
         next_call
     }
 
-    fn propose_small(&mut self, group: &mut Group, now: Time) {
+    fn propose_small(&mut self, group: &mut Group, context: &mut Context) {
+        let mut placed = BTreeMap::<NodeId, Vec<u64>>::new();
         let mut batch = batch::begin(self.waiting_bytes.min(self.config.batch_bytes) as usize);
         let (empty_length, first) = (batch.len(), self.proposed.len());
         while ((batch.len() - empty_length) as u64) < self.config.batch_bytes
@@ -178,12 +180,18 @@ impl Intake {
             self.waiting_bytes -= cost_bytes(next.entry.as_ref());
             if let Some(entry) = &next.entry {
                 batch::push(entry, &mut batch);
+                if next.wants_position {
+                    placed.entry(next.gateway).or_default().push(next.number);
+                }
             }
             self.proposed.push_back((0, next.gateway, next.number));
         }
         if batch.len() > empty_length {
             self.propose_batch(batch.into(), group);
-            self.batched_at = now;
+            self.batched_at = context.now;
+        }
+        for (gateway, numbers) in placed {
+            context.send(gateway, AppendReply::Placed { numbers, position: group.last() });
         }
         self.proposed.range_mut(first..).for_each(|(index, ..)| *index = group.last().index);
     }

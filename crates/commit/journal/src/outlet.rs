@@ -44,8 +44,8 @@ struct Counters {
 struct Stretch {
     after: u64,
     through: Position,
-    /// The entries up to this index are known to be committed.
-    committed: u64,
+    /// The entries up to here are known to be committed.
+    committed: Position,
     unpacked: batch::Unpacked,
 }
 
@@ -58,7 +58,7 @@ impl Stretch {
         let through = batches.last().map_or_else(here, |(position, _)| *position);
         let is_committed =
             |last: Position| last.index <= finished && group.term_at(last.index) == Some(last.term);
-        let committed = group.committed().min(through.index);
+        let committed = group.applied().min(through);
         Ok(Stretch { after, through, committed, unpacked: batch::unpack(&batches, is_committed)? })
     }
 
@@ -202,7 +202,7 @@ impl Outlet {
             let cost = Duration::from_secs_f64(bytes as f64 / self.config.replay_bytes_per_second as f64);
             self.replay_paid_at = self.replay_paid_at.max(now) + cost;
         }
-        Ok(Ok(Slice { committed: stretch.through.index, ..stretch.slice(fetch.journal, &fetch.range, None) }))
+        Ok(Ok(Slice { committed: stretch.through, ..stretch.slice(fetch.journal, &fetch.range, None) }))
     }
 
     pub fn metrics(&self) -> [(&'static str, u64); 4] {

@@ -20,7 +20,7 @@ pub struct Config {
     pub report_spacing: Option<Duration>,
     pub heartbeat_interval: Duration,
     /// While one request for a snapshot is in flight, the next waits this long for company, for
-    /// each router that there is. That caps what the sequencer gets from all of them together.
+    /// each router or proxy that there is. That caps what the sequencer gets from all of them together.
     pub snapshot_spacing: Duration,
     pub renew_interval: Duration,
     pub session_lease: Duration,
@@ -73,8 +73,8 @@ impl Config {
         (self.replay_bytes() / 8 / journals.max(1) as u64).clamp(1, 512 << 10)
     }
 
-    pub(crate) fn snapshot_spacing(&self, topology: &Topology) -> Duration {
-        self.snapshot_spacing * topology.shards.values().map(Vec::len).sum::<usize>().max(4) as u32
+    pub(crate) fn snapshot_spacing(&self, askers: usize) -> Duration {
+        self.snapshot_spacing * askers.max(4) as u32
     }
 
     pub(crate) fn report_spacing(&self, topology: &Topology) -> Duration {

@@ -19,6 +19,10 @@ pub struct Held {
     pub through: Position,
     /// As far as a cut may go: short of `through` while a large entry is arriving.
     pub finished: Position,
+    /// As far as a cut may go without further word from the journal.
+    pub settled: Position,
+    /// No entry after this index changes the schema.
+    pub schema_changed: u64,
     entries: VecDeque<(u64, Entry)>,
     /// How many entries at the front are merged, and kept only in case a twin lacks them.
     merged: usize,
@@ -37,7 +41,14 @@ impl Held {
     /// `position` is one that a cut covers.
     pub fn starting_at(position: Position) -> Held {
         let index = position.index;
-        Held { after: index, committed: index, through: position, finished: position, ..Held::default() }
+        Held {
+            after: index,
+            committed: index,
+            through: position,
+            finished: position,
+            settled: position,
+            ..Held::default()
+        }
     }
 
     /// Whether the entries here, up to this committed position, are the ones that it names.
@@ -59,6 +70,9 @@ impl Held {
         }
         for (index, entry) in slice.entries.into_iter().filter(|(index, _)| *index > self.through.index) {
             self.unmerged_bytes += entry.changes.cost_bytes();
+            if entry.changes.iter().any(|change| change.alters_schema()) {
+                self.schema_changed = index;
+            }
             self.entries.push_back((index, entry));
         }
         if slice.through.index > self.through.index {
@@ -67,20 +81,25 @@ impl Held {
                 self.finished = slice.through;
             }
         }
-        self.committed = self.committed.max(slice.committed.min(slice.through.index));
+        let committed = slice.committed.min(slice.through);
+        self.committed = self.committed.max(committed.index);
+        if committed != slice.through || !slice.unfinished {
+            self.settled = self.settled.max(committed);
+        }
         true
     }
 
-    fn drop_uncommitted(&mut self) {
+    pub fn drop_uncommitted(&mut self) {
         while self.entries.len() > self.merged
             && let Some((_, entry)) = self.entries.pop_back_if(|(index, _)| *index > self.committed)
         {
             self.unmerged_bytes -= entry.changes.cost_bytes();
             self.replaced += 1;
         }
+        self.schema_changed = self.schema_changed.min(self.committed);
         self.through = without_term(self.committed);
         if self.finished.index > self.committed {
-            self.finished = self.through;
+            self.finished = self.settled;
         }
     }
 
@@ -102,6 +121,7 @@ impl Held {
             self.through
         );
         self.committed = self.committed.max(position.index);
+        self.settled = self.settled.max(position);
         let (count, bytes) = self
             .unmerged_through(position.index)
             .fold((0, 0), |(count, bytes), entry| (count + 1, bytes + entry.changes.cost_bytes()));
@@ -141,6 +161,6 @@ impl Held {
         }
         // A slice that stops short may end inside a large entry, where no cut may fall.
         let unfinished = through != fetch.through;
-        Some(Slice { journal, after, through, committed: through.index, entries, unfinished })
+        Some(Slice { journal, after, through, committed: through, entries, unfinished })
     }
 }

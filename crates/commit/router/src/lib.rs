@@ -16,6 +16,7 @@ mod fetch;
 mod held;
 mod live;
 mod merge;
+mod proxy;
 mod replay;
 mod run;
 mod sessions;
@@ -24,6 +25,7 @@ mod tails;
 mod uplink;
 
 pub use config::Config;
+pub use proxy::Proxy;
 
 use live::{Live, MISSED_CUTS, TooFarBehind};
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
@@ -120,7 +122,7 @@ impl Router {
                 }
                 self.add_cut(from, cut, context);
             }
-            FromSequencer::Testimony { request, testimony } => self.snapshots.hear(from, request, testimony),
+            FromSequencer::ReadIndex { request, reply } => self.snapshots.hear(from, request, reply),
             FromSequencer::Cuts { request: MISSED_CUTS, cuts } => {
                 cuts.into_iter().for_each(|cut| self.add_cut(from, cut, context));
                 self.live.iter_mut().for_each(|live| live.ask_for_missed_cuts(from, &self.config, context));
@@ -143,7 +145,7 @@ impl Router {
 
     fn add_cut(&mut self, from: NodeId, cut: Arc<Cut>, context: &mut Context) {
         cut.topology.iter().for_each(|topology| self.learn(topology));
-        self.snapshots.note_cut(cut.epoch);
+        self.snapshots.note_cut(cut.snapshot());
         let Some(live) = &mut self.live else { return };
         if let Err(TooFarBehind) = live.add_cut(from, cut, &self.config, context) {
             self.restart();
@@ -231,7 +233,7 @@ impl Router {
             *stirred = true;
             tails.review();
         }
-        let tailing = tails.tick(&live.merger, topology, config, context);
+        let tailing = tails.tick(&mut live.merger, topology, config, context);
 
         let replicas = |journal| {
             let replicas = topology.journals.get(&journal).map_or(&[][..], |spec| &spec.replicas);
@@ -281,7 +283,8 @@ impl Node for Router {
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         self.snapshots.answer(context);
-        let snapshots = self.snapshots.tick(&self.topology, &self.config, context);
+        let routers = self.topology.shards.values().map(Vec::len).sum();
+        let snapshots = self.snapshots.tick(routers, &self.topology, &self.config, context);
         let streaming = self.stream(context).unwrap_or_else(|TooFarBehind| {
             self.restart();
             Time::NEVER

@@ -53,6 +53,10 @@ impl Merger {
         self.journals.entry(slice.journal).or_default().add(slice)
     }
 
+    pub fn drop_uncommitted(&mut self, journal: JournalId) {
+        self.journals.get_mut(&journal).into_iter().for_each(Held::drop_uncommitted);
+    }
+
     /// The end of what we hold of a journal, committed or not.
     pub fn held(&self, journal: JournalId) -> Position {
         self.journals.get(&journal).map_or(Position::default(), |held| held.through)
@@ -82,9 +86,25 @@ impl Merger {
     }
 
     /// What we hold and no cut has covered yet.
-    pub fn uncovered(&self) -> impl Iterator<Item = (JournalId, Position)> {
-        let held = self.journals.iter().map(|(journal, held)| (*journal, held.finished));
-        held.filter(|(journal, through)| through.index > self.newest().position(*journal).index)
+    pub fn uncovered(&self) -> Vec<(JournalId, Position)> {
+        self.beyond_cuts(|held| held.finished)
+    }
+
+    /// The part of that which is known to be committed.
+    pub fn uncovered_and_committed(&self) -> Vec<(JournalId, Position)> {
+        self.beyond_cuts(|held| held.settled)
+    }
+
+    fn beyond_cuts(&self, position: impl Fn(&Held) -> Position) -> Vec<(JournalId, Position)> {
+        let held = self.journals.iter().map(|(journal, held)| (*journal, position(held)));
+        held.filter(|(journal, through)| through.index > self.newest().position(*journal).index).collect()
+    }
+
+    /// Whether anything that no cut has covered changes the schema.
+    pub fn holds_uncovered_schema_change(&self) -> bool {
+        self.journals
+            .iter()
+            .any(|(journal, held)| held.schema_changed > self.newest().position(*journal).index)
     }
 
     /// What `cut` covers and we do not hold.

@@ -8,7 +8,7 @@
 //! who leads, so reads go on while the leader is paused.
 
 use crate::Config;
-use protocol::message::cut::{Testimony, ToSequencer};
+use protocol::message::cut::{ReadIndex, Snapshot, ToSequencer};
 use protocol::message::stream::FromRouter;
 use protocol::{Context, Epoch, NodeId, Time, Topology};
 use rand::Rng;
@@ -25,18 +25,17 @@ struct Request {
     number: u64,
     sent: Time,
     askers: Vec<(NodeId, u64)>,
-    testimonies: BTreeMap<NodeId, Testimony>,
+    replies: BTreeMap<NodeId, ReadIndex>,
 }
 
 impl Request {
-    fn has_majority(&self, voters: &[NodeId], agrees: impl Fn(&Testimony) -> bool) -> bool {
-        2 * voters.iter().filter(|voter| self.testimonies.get(voter).is_some_and(&agrees)).count()
-            > voters.len()
+    fn has_majority(&self, voters: &[NodeId], agrees: impl Fn(&ReadIndex) -> bool) -> bool {
+        2 * voters.iter().filter(|voter| self.replies.get(voter).is_some_and(&agrees)).count() > voters.len()
     }
 
     /// A later cut, or a change of voters, would have to be on the disks of a majority.
     fn rules_out_cuts_after(&self, epoch: Epoch) -> bool {
-        self.testimonies.values().any(|Testimony { voters, .. }| {
+        self.replies.values().any(|ReadIndex { voters, .. }| {
             self.has_majority(voters, |said| said.synced <= epoch && said.voters == *voters)
         })
     }
@@ -47,7 +46,7 @@ pub struct Snapshots {
     waiting: Vec<(NodeId, u64)>,
     in_flight: VecDeque<Request>,
     /// The newest cut that we know to be committed.
-    committed: Epoch,
+    committed: Snapshot,
     /// How long an answer usually takes.
     usual: Duration,
     pub requests: u64,
@@ -60,28 +59,29 @@ impl Snapshots {
         }
     }
 
-    pub fn note_cut(&mut self, epoch: Epoch) {
-        self.committed = self.committed.max(epoch);
+    pub fn note_cut(&mut self, cut: Snapshot) {
+        self.committed = self.committed.max(cut);
     }
 
-    pub fn hear(&mut self, from: NodeId, number: u64, testimony: Testimony) {
-        self.note_cut(testimony.committed);
+    pub fn hear(&mut self, from: NodeId, number: u64, reply: ReadIndex) {
+        self.note_cut(reply.committed);
         if let Some(request) = self.in_flight.iter_mut().find(|request| request.number == number) {
-            request.testimonies.insert(from, testimony);
+            request.replies.insert(from, reply);
         }
     }
 
     /// An answer is also good for all who were sent earlier.
     pub fn answer(&mut self, context: &mut Context) {
-        let epoch = self.committed;
-        let Some(last) = self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(epoch))
+        let snapshot = self.committed;
+        let Some(last) =
+            self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(snapshot.epoch))
         else {
             return;
         };
         let took = (context.now - self.in_flight[last].sent).min(4 * self.usual + Duration::from_millis(1));
         self.usual = (7 * self.usual + took) / 8;
         for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
-            context.send(node, FromRouter::Snapshot { request, epoch });
+            context.send(node, FromRouter::Snapshot { request, snapshot });
         }
     }
 
@@ -90,13 +90,20 @@ impl Snapshots {
         self.waiting.extend(self.in_flight.drain(..).flat_map(|request| request.askers));
     }
 
-    pub fn tick(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Time {
+    /// `askers` is how many others ask the sequencer as we do.
+    pub fn tick(
+        &mut self,
+        askers: usize,
+        topology: &Topology,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
         if self.waiting.is_empty() {
             return Time::NEVER;
         }
         let spacing = if self.in_flight.len() < MOST_IN_FLIGHT {
             // More requests in a round trip would cost more in packets than they save in waiting.
-            config.snapshot_spacing(topology).max(self.usual / MOST_IN_FLIGHT as u32)
+            config.snapshot_spacing(askers).max(self.usual / MOST_IN_FLIGHT as u32)
         } else {
             config.retry_interval
         };
@@ -112,7 +119,7 @@ impl Snapshots {
             number,
             sent: context.now,
             askers: std::mem::take(&mut self.waiting),
-            testimonies: BTreeMap::new(),
+            replies: BTreeMap::new(),
         });
         self.requests += 1;
         for &replica in &topology.sequencer {

@@ -91,7 +91,7 @@ impl Tails {
 
     pub fn tick(
         &mut self,
-        merger: &Merger,
+        merger: &mut Merger,
         topology: &Topology,
         config: &Config,
         context: &mut Context,
@@ -110,6 +110,10 @@ impl Tails {
                 let next = spec.replicas.iter().skip_while(|replica| **replica != session.replica).nth(1);
                 *session = Session::open(next.copied().unwrap_or(first), context);
             }
+            if session.renew_at == Time::ZERO {
+                // A new session may be with a new leader. Entries of the old one must not use up its credit.
+                merger.drop_uncommitted(journal);
+            }
             let unmerged_bytes = merger.unmerged_bytes(journal);
             let consumed_bytes = session.received_bytes.saturating_sub(unmerged_bytes);
             if context.now >= session.renew_at
@@ -118,7 +122,7 @@ impl Tails {
                 let tail = Tail {
                     session: session.number,
                     range: merger.range.clone(),
-                    // What we hold beyond this may be from another leader.
+
                     after: merger.committed(journal),
                     passed: merger.merged().epoch,
                     consumed_bytes,

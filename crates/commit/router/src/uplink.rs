@@ -75,7 +75,9 @@ impl Uplink {
             ToSequencer::Holdings(Holdings {
                 shard: merger.range.clone(),
                 merged: merger.merged().epoch,
-                positions: merger.uncovered().collect(),
+                positions: merger.uncovered(),
+                committed: merger.uncovered_and_committed(),
+                changes_schema: merger.holds_uncovered_schema_change(),
                 progress: std::mem::take(&mut self.progress).into_iter().collect(),
             })
         });

@@ -1,4 +1,4 @@
-//! The routers to which a replica pushes each cut, as soon as it knows that the cut is committed.
+//! The routers and proxies to which a replica pushes each cut, as soon as it knows that the cut is committed.
 
 use protocol::message::cut::{Cut, FromSequencer};
 use protocol::{Context, NodeId, Time};

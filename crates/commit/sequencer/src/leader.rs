@@ -220,6 +220,9 @@ impl Leader {
     fn cut(&mut self, mut positions: Vec<(JournalId, Position)>, group: &mut Group) {
         let State { cut: last, topology: current } = &self.proposed;
         let epoch = self.first_epoch.after(self.clock.now - Time::ZERO).max(Epoch(last.epoch.0 + 1));
+        let may_change_schema =
+            positions != last.positions && self.watermark.may_change_schema(current, self.clock.now);
+        let schema_changed = if may_change_schema { epoch } else { last.schema_changed };
         let topology = self.next_topology.take().map(|mut next| {
             proposal::stamp(&mut next, current, epoch);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
@@ -230,7 +233,16 @@ impl Leader {
         });
         let generation = topology.as_ref().unwrap_or(current).generation;
         let Verdict { throttled, unwanted, .. } = self.verdict;
-        let cut = Cut { previous: last.epoch, epoch, generation, positions, topology, throttled, unwanted };
+        let cut = Cut {
+            previous: last.epoch,
+            epoch,
+            generation,
+            positions,
+            schema_changed,
+            topology,
+            throttled,
+            unwanted,
+        };
         if group.propose(codec::encode(&cut).into()).is_some() {
             self.proposed = self.proposed.after(Arc::new(cut));
         }

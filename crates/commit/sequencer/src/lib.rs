@@ -7,7 +7,8 @@
 //! Every replica pushes each cut to the routers, and a follower usually knows first that it is
 //! committed. So the leader's word alone says nothing about what clients may have seen.
 //!
-//! It hears from routers and journals, once for each batch, so its load does not grow with the rate of commits.
+//! It hears from routers, journals and gateways' proxies, each of which sums up many transactions in a
+//! message, so its load does not grow with the rate of commits.
 
 mod audience;
 mod clock;
@@ -26,10 +27,11 @@ use consensus::{Disk, Event, Group};
 use history::{History, State, decode};
 use leader::{Leader, MOST_CUTS_IN_FLIGHT};
 use protocol::message::admin::Admin;
-use protocol::message::cut::{Cut, FromSequencer, Testimony, ToSequencer};
+use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, Detours, Epoch, Fatal, Message, Node, NodeId, Position, Report, Time, Topology, codec,
+    Context, Detours, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role, Time, Topology,
+    codec,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -44,6 +46,7 @@ pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<()
         epoch: topology.since,
         generation: topology.generation,
         positions: topology.journals.keys().map(|journal| (*journal, Position::default())).collect(),
+        schema_changed: topology.since,
         topology: Some(Arc::new(topology.clone())),
         throttled: false,
         unwanted: Epoch(0),
@@ -100,7 +103,9 @@ impl Sequencer {
     }
 
     fn hear_router(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
-        if self.topology.nodes.contains_key(&from) {
+        // A gateway needs only the first word of a cut, and the leader's is never the first.
+        let is_served = |spec: &NodeSpec| spec.role != Role::Gateway || self.leader.is_none();
+        if self.topology.nodes.get(&from).is_some_and(is_served) {
             self.audience.hear(from, context.now);
         }
         match message {
@@ -113,19 +118,19 @@ impl Sequencer {
     }
 
     /// To be called once all that is committed has been applied.
-    fn testify(&mut self, context: &mut Context) -> Result<(), Fatal> {
+    fn answer_snapshot_requests(&mut self, context: &mut Context) -> Result<(), Fatal> {
         let askers = std::mem::take(&mut self.askers);
         let (true, Some(history), false) = (self.group.has_rejoined(), &self.history, askers.is_empty())
         else {
             return Ok(());
         };
-        let testimony = Testimony {
+        let reply = ReadIndex {
             voters: self.group.voters().to_vec(),
-            committed: history.newest.cut.epoch,
+            committed: history.newest.cut.snapshot(),
             synced: history.synced(&self.group)?,
         };
         for (router, request) in askers {
-            context.send(router, FromSequencer::Testimony { request, testimony: testimony.clone() });
+            context.send(router, FromSequencer::ReadIndex { request, reply: reply.clone() });
         }
         Ok(())
     }
@@ -214,7 +219,7 @@ impl Node for Sequencer {
         while let Some(event) = self.group.next_event()? {
             self.apply(event, context)?;
         }
-        self.testify(context)?;
+        self.answer_snapshot_requests(context)?;
         let Some(history) = &mut self.history else { return Ok(self.group.flush(context)) };
         let mut wake = Time::NEVER;
         if let Some(term) = self.group.leading() {

@@ -17,6 +17,9 @@ struct Router {
     merged: Epoch,
     /// By journal. Those that are left out are no further than the cut that it last had.
     positions: Vec<(JournalId, Position)>,
+    committed: Vec<(JournalId, Position)>,
+    /// Some entry up to those positions changes the schema.
+    changes_schema: bool,
 }
 
 pub struct Watermark {
@@ -43,10 +46,8 @@ impl Watermark {
     pub fn hear(&mut self, router: NodeId, holdings: Holdings, topology: &Topology, now: Time) {
         let (shard, routers) = topology.shards.get(&holdings.shard.start);
         if *shard == holdings.shard && routers.contains(&router) {
-            self.routers.insert(
-                router,
-                Router { heard: now, merged: holdings.merged, positions: holdings.positions },
-            );
+            let Holdings { merged, positions, committed, changes_schema, .. } = holdings;
+            self.routers.insert(router, Router { heard: now, merged, positions, committed, changes_schema });
         }
     }
 
@@ -60,7 +61,10 @@ impl Watermark {
 
     /// What they held may have been of other keys.
     pub fn shards_changed(&mut self) {
-        self.routers.values_mut().for_each(|router| router.positions.clear());
+        self.routers.values_mut().for_each(|router| {
+            router.positions.clear();
+            router.committed.clear();
+        });
     }
 
     pub fn live_routers(&self, now: Time) -> impl Iterator<Item = NodeId> {
@@ -85,13 +89,21 @@ impl Watermark {
             // What a router holds from another term may be entries that have since been replaced.
             let usable = |router: &&Router| {
                 let held = position_in(&router.positions, journal);
-                (held.term == committed.term).then_some(held.min(committed))
+                let confirmed =
+                    if held.term == committed.term { held.min(committed) } else { Position::default() };
+                confirmed.max(position_in(&router.committed, journal))
             };
-            let best = |routers: &Vec<&Router>| routers.iter().filter_map(usable).max().unwrap_or_default();
+            let best = |routers: &Vec<&Router>| routers.iter().map(usable).max().unwrap_or_default();
             let everywhere = shards.iter().map(best).min().filter(|_| open);
             last.position(journal).max(everywhere.unwrap_or_default())
         };
         topology.journals.iter().map(|(&journal, spec)| (journal, position(journal, spec.open))).collect()
+    }
+
+    /// Whether [`Self::positions`] may cover a change of schema. A shard with no live router could hide one.
+    pub fn may_change_schema(&self, topology: &Topology, now: Time) -> bool {
+        self.shards(topology, now)
+            .any(|routers| routers.is_empty() || routers.iter().any(|it| it.changes_schema))
     }
 
     /// The epoch that every shard can stream. `None` if some shard has no live router.

@@ -78,7 +78,13 @@ impl Subject {
                     (self.session, self.streamed) = (Some(it.session), it.after.epoch)
                 }
                 Message::ToRouter(ToRouter::GetSnapshot { request }) => {
-                    self.turn(Some(FromRouter::Snapshot { request, epoch: Epoch(1) }.into()));
+                    self.turn(Some(
+                        FromRouter::Snapshot {
+                            request,
+                            snapshot: protocol::message::cut::Snapshot::at(Epoch(1)),
+                        }
+                        .into(),
+                    ));
                 }
                 Message::ToRouter(_) => {}
                 other => self.sent.push(other),

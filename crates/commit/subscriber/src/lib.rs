@@ -15,6 +15,7 @@ mod session;
 mod snapshots;
 mod subscription;
 
+use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, ToRouter};
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Time, Topology};
 use rand::seq::IteratorRandom;
@@ -73,7 +74,7 @@ pub enum Event {
     /// The history is gone, and the subscription has ended. The owner has to start over from the present.
     Trimmed { subscription: SubscriptionId },
     /// Answers every ticket up to this one.
-    Snapshot { ticket: u64, epoch: Epoch },
+    Snapshot { ticket: u64, snapshot: Snapshot },
 }
 
 enum Reporting {
@@ -146,6 +147,11 @@ impl Subscriber {
         self.snapshots.issue_owners_ticket()
     }
 
+    /// From now on asks this node for snapshots, and routers only while it is silent.
+    pub fn use_proxy(&mut self, proxy: Option<NodeId>) {
+        self.snapshots.proxy = proxy;
+    }
+
     /// From now on offers this node for a checker's seat, and tells how far its streams have got.
     pub fn offer_checker(&mut self, incarnation: u64) {
         self.reporting = Reporting::Checker { incarnation, grace: Duration::ZERO };
@@ -176,13 +182,15 @@ impl Subscriber {
         ]
     }
 
-    pub fn receive(&mut self, _from: NodeId, message: FromRouter, context: &mut Context) {
+    pub fn receive(&mut self, from: NodeId, message: FromRouter, context: &mut Context) {
         match message {
             FromRouter::Batch(batch) => self.receive_batch(batch, context),
             FromRouter::Trimmed { session, after } => {
                 self.subscriptions.values_mut().for_each(|subscription| subscription.trimmed(session, after));
             }
-            FromRouter::Snapshot { request, epoch } => self.receive_snapshot(request, epoch, context.now),
+            FromRouter::Snapshot { request, snapshot } => {
+                self.receive_snapshot(from, request, snapshot, context.now)
+            }
             FromRouter::Topology(topology) => self.learn(topology),
         }
     }
@@ -220,8 +228,9 @@ impl Subscriber {
         feed.receive(batch, &mut self.routers, context);
     }
 
-    fn receive_snapshot(&mut self, request: u64, epoch: Epoch, now: Time) {
-        let Some(answered) = self.snapshots.answer(request, now) else { return };
+    fn receive_snapshot(&mut self, from: NodeId, request: u64, snapshot: Snapshot, now: Time) {
+        let Some(answered) = self.snapshots.answer(from, request, now) else { return };
+        let epoch = snapshot.epoch;
         for subscription in self.subscriptions.values_mut() {
             subscription
                 .feeds()
@@ -230,7 +239,7 @@ impl Subscriber {
             subscription.start_if_awaiting(answered.ticket, epoch, &self.routers.topology);
         }
         if answered.for_owner {
-            self.announce(Event::Snapshot { ticket: answered.ticket, epoch });
+            self.announce(Event::Snapshot { ticket: answered.ticket, snapshot });
         }
     }
 

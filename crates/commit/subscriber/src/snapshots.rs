@@ -3,7 +3,8 @@
 //! Invariant: a ticket is answered only by a request that left after the ticket was issued. That is
 //! what makes a read see every commit that was acknowledged before it began.
 //!
-//! Any router will do. We begin with the one that serves our stream, and send a copy of a request to
+//! A gateway asks its own proxy, which is a round trip nearer. Otherwise, or beside a proxy that has
+//! fallen silent, any router will do. We begin with the one that serves our stream, and send a copy of a request to
 //! another now and then. A router that overtakes a request with a head start is asked from then on,
 //! until there is a lull. With no requests to overtake we could not tell if it became slow itself.
 
@@ -17,7 +18,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Beyond this many, new tickets wait for an answer or for the next hedge.
-const MOST_IN_FLIGHT: usize = 8;
+const MOST_IN_FLIGHT: usize = 16;
 /// Beyond this many the oldest request is forgotten, and a later one answers its tickets.
 const MOST_REMEMBERED: usize = 64;
 /// One request in this many is copied.
@@ -44,6 +45,9 @@ pub struct Snapshots {
     issued_to_owner: u64,
     answered: u64,
     in_flight: VecDeque<Request>,
+    pub proxy: Option<NodeId>,
+    /// The proxy has not answered since a request was last hedged.
+    proxy_is_silent: bool,
     /// The last to have overtaken another.
     quickest: Option<NodeId>,
     /// When a request was last copied.
@@ -64,6 +68,8 @@ impl Snapshots {
             issued_to_owner: 0,
             answered: 0,
             in_flight: VecDeque::new(),
+            proxy: None,
+            proxy_is_silent: false,
             quickest: None,
             tried_at: Time::ZERO,
             hedge_at: Time::NEVER,
@@ -83,7 +89,8 @@ impl Snapshots {
         self.issued_to_owner
     }
 
-    pub fn answer(&mut self, number: u64, now: Time) -> Option<Answered> {
+    pub fn answer(&mut self, from: NodeId, number: u64, now: Time) -> Option<Answered> {
+        self.proxy_is_silent &= Some(from) != self.proxy;
         let &Request { ticket, sent, router, .. } =
             self.in_flight.iter().find(|request| request.number == number)?;
         if self.in_flight[0].sent + self.config.worthwhile_lead < sent {
@@ -112,6 +119,7 @@ impl Snapshots {
             let next =
                 routers.all().min_by_key(|router| (last_tried(*router), context.random.random::<u32>()));
             self.hedges += 1;
+            self.proxy_is_silent = true;
             self.misses += 1;
             self.hedge_at = self.next_hedge(now);
             self.send(next, context);
@@ -123,12 +131,19 @@ impl Snapshots {
             return self.hedge_at;
         }
         // More requests in a round trip would cost more in packets than they save in waiting.
-        let spacing = self.config.snapshot_spacing.max(self.patience.usual / 4);
+        // Those to a proxy cost no packets.
+        let proxy_alone = self.proxy.is_some() && !self.proxy_is_silent;
+        let each_round_trip = if proxy_alone { MOST_IN_FLIGHT as u32 } else { 4 };
+        let spacing = self.config.snapshot_spacing.max(self.patience.usual / each_round_trip);
         let due = last.map_or(now, |request| request.sent + spacing);
         if now < due {
             return due.min(self.hedge_at);
         }
         self.hedge_at = self.hedge_at.min(self.next_hedge(now));
+        self.send(self.proxy, context);
+        if proxy_alone {
+            return self.hedge_at;
+        }
         self.quickest.take_if(|_| now - self.tried_at > LULL);
         let quickest = routers.all().find(|router| Some(*router) == self.quickest);
         let router = quickest.or(serving).or_else(|| routers.all().choose(&mut context.random));

@@ -14,7 +14,9 @@ use crate::read::lookups::Reads;
 use crate::stream::{SchemaLog, Stream};
 use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::{Either, select};
+use protocol::message::append::AppendReply;
 use protocol::message::check::FromChecker;
+use protocol::message::cut::FromSequencer;
 use protocol::message::read::{Answer, Lookup};
 use protocol::{
     AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Scout, Time, Topology,
@@ -32,6 +34,8 @@ use std::time::Duration;
 pub struct Config {
     /// The machine that we are on, where messages to others cross a network.
     pub machine: Option<String>,
+    /// The node in this process that gets snapshots and cuts straight from the sequencer.
+    pub proxy: Option<NodeId>,
     pub subscriber: subscriber::Config,
     pub admission: admission::Config,
     /// A read fails after this long, the wait for its snapshot included.
@@ -62,6 +66,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             machine: None,
+            proxy: None,
             subscriber: subscriber::Config::default(),
             admission: admission::Config::default(),
             read_patience: Duration::from_millis(1950),
@@ -146,7 +151,7 @@ impl Database {
     pub fn new(me: NodeId, seed: Arc<Topology>, config: Config) -> Database {
         let parts = Parts {
             admission: Admission::default(),
-            stream: Stream::new(me, seed, config.subscriber.clone()),
+            stream: Stream::new(me, seed, &config),
             reads: Reads::default(),
             checkers: Checkers::default(),
             attempts: Attempts::default(),
@@ -337,6 +342,14 @@ impl Node for Database {
         match message {
             Message::FromRouter(message) => parts.stream.subscriber.receive(from, message, context),
             Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
+            Message::FromSequencer(FromSequencer::Cut(cut)) => {
+                parts.stream.hear_cut(cut, &mut parts.attempts, context.now)
+            }
+            Message::AppendReply(AppendReply::Placed { numbers, position }) => {
+                for (journal, attempt) in parts.journals.appends_numbered(from, &numbers) {
+                    parts.attempts.placed(attempt, journal, position);
+                }
+            }
             Message::AppendReply(reply) => {
                 parts.journals.receive(from, reply, parts.stream.topology(), context)
             }

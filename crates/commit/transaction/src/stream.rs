@@ -1,7 +1,8 @@
-//! The gateway's own subscription, to its receipts and to changes of schema.
+//! How a gateway follows the order of commits: its own subscription, to its receipts and to changes of
+//! schema, and the cuts that its proxy passes on half a round trip sooner.
 //!
-//! Invariant: no transaction is given a snapshot that this stream has not reached. So the schema
-//! version of every snapshot is known without reading the catalog.
+//! Invariant: no transaction is given a snapshot until the subscription has passed the last change of schema
+//! before it. So the schema version of every snapshot is known without reading the catalog.
 
 mod schema_log;
 
@@ -12,12 +13,15 @@ use crate::oneshot::Sender;
 use crate::state::schema::guarded_table;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
-use protocol::message::cut::Cut;
-use protocol::{Changes, Context, Epoch, Key, KeyRange, NodeId, Operation, TableId, Time, Topology};
+use protocol::message::cut::{Cut, Snapshot};
+use protocol::{Changes, Context, Epoch, Key, KeyRange, NodeId, Operation, Role, TableId, Time, Topology};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber};
+
+/// With more gateways than this, their proxies would cost the sequencer more packets than it can take.
+const MOST_PROXIES: usize = 64;
 
 pub struct Stream {
     pub subscriber: Subscriber,
@@ -25,6 +29,9 @@ pub struct Stream {
     /// `None` until the subscription has started.
     position: Option<Epoch>,
     advanced: Time,
+    /// The last cut from the proxy, and when it came.
+    last_cut: Option<(Arc<Cut>, Time)>,
+    proxy: Option<NodeId>,
     pub schema_log: SchemaLog,
     /// Oldest first. There is at most one for each transaction.
     waiters: VecDeque<Waiter>,
@@ -44,24 +51,27 @@ struct Waiter {
 #[derive(Clone, Copy)]
 enum Wants {
     Ticket(u64),
-    Exactly(Epoch),
+    Exactly(Snapshot),
     AtLeast(Epoch),
 }
 
 impl Stream {
-    pub fn new(me: NodeId, seed: Arc<Topology>, config: subscriber::Config) -> Stream {
+    pub fn new(me: NodeId, seed: Arc<Topology>, config: &Config) -> Stream {
         let name = me.0.to_be_bytes();
         let mut stream = Stream {
-            subscriber: Subscriber::new(seed, config),
+            subscriber: Subscriber::new(seed, config.subscriber.clone()),
             receipt_key: Key::new(Key::bucket_for(&name), TableId::RECEIPTS, &name),
             position: None,
             advanced: Time::ZERO,
+            last_cut: None,
+            proxy: config.proxy,
             schema_log: SchemaLog::default(),
             waiters: VecDeque::new(),
             next_limit: Time::NEVER,
             stopwatch: Stopwatch::default(),
         };
         stream.subscribe();
+        stream.review_proxy();
         stream
     }
 
@@ -69,6 +79,27 @@ impl Stream {
         let guards = KeyRange::with_prefix(Key::new(self.receipt_key.bucket(), TableId::SCHEMA, &[]));
         self.subscriber.subscribe(vec![KeyRange::only(self.receipt_key.clone()), guards], None);
         self.position = None;
+    }
+
+    fn review_proxy(&mut self) {
+        let is_narrow = self.topology().nodes_in(Role::Gateway).count() <= MOST_PROXIES;
+        self.subscriber.use_proxy(self.proxy.filter(|_| is_narrow));
+    }
+
+    /// Takes a committed cut from the proxy.
+    pub fn hear_cut(&mut self, cut: Arc<Cut>, attempts: &mut Attempts, now: Time) {
+        if let Some((last, _)) = &self.last_cut {
+            if cut.epoch <= last.epoch {
+                return;
+            }
+            attempts.judge_by_cut(last, &cut, now);
+        }
+        self.last_cut = Some((cut, now));
+    }
+
+    /// Whether the proxy has lately passed on a cut.
+    pub fn hears_cuts(&self, now: Time) -> bool {
+        self.last_cut.as_ref().is_some_and(|(_, heard)| now - *heard < 2 * Cut::IDLE_INTERVAL)
     }
 
     pub fn topology(&self) -> &Arc<Topology> {
@@ -86,7 +117,9 @@ impl Stream {
 
     /// A guess at the epoch that a cut made now would have.
     pub fn present(&self, now: Time) -> Option<Epoch> {
-        Some(self.position?.after((now - self.advanced).min(Cut::IDLE_INTERVAL)))
+        let by_now = |epoch: Epoch, heard: Time| epoch.after((now - heard).min(Cut::IDLE_INTERVAL));
+        let by_proxy = self.last_cut.as_ref().map(|(cut, heard)| by_now(cut.epoch, *heard));
+        by_proxy.max(Some(by_now(self.position?, self.advanced)))
     }
 
     pub fn is_flowing(&self, now: Time) -> bool {
@@ -125,10 +158,10 @@ impl Stream {
                         .for_each(|(epoch, changes)| self.apply(*epoch, changes, attempts, context.now));
                     (self.position, self.advanced) = (Some(through), context.now);
                 }
-                Event::Snapshot { ticket, epoch } => {
+                Event::Snapshot { ticket, snapshot } => {
                     for waiter in &mut self.waiters {
                         if matches!(waiter.wants, Wants::Ticket(own) if own <= ticket) {
-                            waiter.wants = Wants::Exactly(epoch);
+                            waiter.wants = Wants::Exactly(snapshot);
                         }
                     }
                 }
@@ -136,7 +169,7 @@ impl Stream {
                     attempts.give_up_all(context);
                     self.subscribe();
                 }
-                Event::Topology(_) => {}
+                Event::Topology(_) => self.review_proxy(),
             }
         }
         if let Some(position) = self.position.filter(|_| news) {
@@ -160,7 +193,7 @@ impl Stream {
             let waiter = self.waiters.pop_front().expect("counted above");
             let waited = waiter.waited + (now - waiter.since.unwrap_or(now));
             match waiter.wants {
-                Wants::Exactly(epoch) if epoch <= position => {
+                Wants::Exactly(Snapshot { epoch, schema_changed, .. }) if schema_changed <= position => {
                     self.stopwatch.add(waited);
                     waiter.sender.send(Ok((epoch, waited)));
                 }

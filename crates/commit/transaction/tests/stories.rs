@@ -45,7 +45,8 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
                     continue;
                 }
                 Message::ToRouter(ToRouter::GetSnapshot { request }) => {
-                    FromRouter::Snapshot { request, epoch }.into()
+                    FromRouter::Snapshot { request, snapshot: protocol::message::cut::Snapshot::at(epoch) }
+                        .into()
                 }
                 Message::ToChecker(ToChecker::Check(check)) => {
                     (attempts, turn_comes) = (attempts + 1, context.now + wait);

@@ -75,7 +75,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 // The switch has the first.
                 first_core: site.tuning.pin.then_some(1),
                 access,
-                transactions: transaction::Config { machine: switch.map(|it| it.host), ..Default::default() },
+                transactions: transaction::Config {
+                    machine: switch.map(|it| it.host),
+                    proxy: Some(me),
+                    ..Default::default()
+                },
             })
         }
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
+use router::Proxy;
 use runtime::{Access, Endpoint};
 pub use tokio_rustls::TlsAcceptor;
 
@@ -79,10 +80,14 @@ pub fn run(config: Config) -> Fatal {
             Ok(started) => started,
             Err(error) => return error.into(),
         };
-        let spokesman =
-            Spokesman { crew: crew.clone(), surveyor: Surveyor::new(crew.clone(), survey_events) };
+        let member = Member {
+            crew: crew.clone(),
+            surveyor: Surveyor::new(crew.clone(), survey_events),
+            proxy: Proxy::new(config.seed.clone(), router::Config::default()),
+            review_at: Time::ZERO,
+        };
         tokio::select! {
-            fatal = runtime::drive(spokesman, config.endpoint) => fatal,
+            fatal = runtime::drive(member, config.endpoint) => fatal,
             Err(error) = accept_remote(config.client_listener, &crew) => error.into(),
             Err(error) = accept_local(config.local_listener, &crew) => error.into(),
             Some(fatal) = failures.recv() => fatal,
@@ -120,24 +125,23 @@ async fn accept(next: impl AsyncFn() -> io::Result<Caller>, crew: &Arc<Crew>) ->
     std::future::pending().await
 }
 
-/// The gateway as a member of the topology. It tells operators how its workers are, and stops them.
-/// It also carries surveys between gateways.
-struct Spokesman {
+/// The gateway as a member of the topology. It tells operators how its workers are, stops them, carries surveys
+/// between gateways, and is the workers' proxy at the sequencer.
+struct Member {
     crew: Arc<Crew>,
     surveyor: Surveyor,
+    proxy: Proxy,
+    /// When to look for a newer topology among the workers.
+    review_at: Time,
 }
 
-impl Node for Spokesman {
+impl Node for Member {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
             Message::Admin(Admin::Stop) => self.crew.stop(),
             Message::Survey(message) => self.surveyor.receive(from, message, context),
-            _ => {}
+            message => self.proxy.receive(from, message, context),
         }
-    }
-
-    fn disconnected(&mut self, peer: NodeId, _: &mut Context) {
-        self.surveyor.disconnected(peer);
     }
 
     fn may_stop(&self) -> bool {
@@ -145,13 +149,22 @@ impl Node for Spokesman {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
-        let idle_turn = context.now + Duration::from_millis(if self.crew.is_stopping() { 10 } else { 1000 });
-        Ok(self.surveyor.tick(&self.topology(), context).min(idle_turn))
+        if context.now >= self.review_at {
+            self.review_at = context.now + worker::PUBLISH_EVERY;
+            self.crew.statuses().for_each(|status| self.proxy.learn(&status.topology));
+        }
+        let rest = Duration::from_millis(if self.crew.is_stopping() { 10 } else { 1000 });
+        let next_survey = self.surveyor.tick(&self.topology(), context);
+        Ok(self.proxy.tick(context)?.min(next_survey).min(context.now + rest))
+    }
+
+    fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        self.surveyor.disconnected(peer);
+        self.proxy.disconnected(peer, context);
     }
 
     fn topology(&self) -> Arc<Topology> {
-        let topologies = self.crew.statuses().map(|status| status.topology.clone());
-        topologies.max_by_key(|topology| topology.version).expect("there is a worker")
+        self.proxy.topology()
     }
 
     fn report(&self) -> Report {
@@ -159,6 +172,7 @@ impl Node for Spokesman {
         let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.crew.clients() as u64)]);
         metrics.insert("gateway_allocated_bytes".to_owned(), governor::process_bytes() as u64);
         metrics.extend(self.crew.rankings().metrics());
+        metrics.extend(self.proxy.report().metrics);
         for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
             *metrics.entry(name.clone()).or_default() += value;
         }

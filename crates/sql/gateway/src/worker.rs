@@ -23,7 +23,7 @@ use crate::{Config, Guard};
 
 /// When a worker's queue is full, whoever has a command for it waits.
 const QUEUED_COMMANDS: usize = 256;
-const PUBLISH_EVERY: Duration = Duration::from_millis(100);
+pub const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 /// How many of its most contended rows a worker names each time.
 const RANKED_ROWS: usize = 8;
 /// A statement whose client has hung up is cancelled after one to two of these.

@@ -67,7 +67,8 @@ impl Cluster {
     }
 
     pub fn add_gateway(&mut self) -> Database {
-        self.start_gateway(|_| Vec::new()).1
+        let machine = self.plan.machines[0].clone();
+        self.start_gateway(Some(&machine), |_| Vec::new()).1
     }
 
     /// Freezes every node in `role`.
@@ -194,16 +195,25 @@ impl Cluster {
                 let engine = disk.rows().expect("a node keeps its role").open();
                 Box::new(storage::Storage::new(id, seed, engine, settings.storage))
             }
-            Role::Gateway => unreachable!("gateways are simulated as visitors"),
+            Role::Gateway => Box::new(router::Proxy::new(seed, settings.router)),
         })
     }
 
+    /// It uses the proxy on `machine`, and prefers the journals there.
     pub(crate) fn start_gateway(
         &mut self,
+        machine: Option<&str>,
         tasks: impl FnOnce(&Database) -> Vec<LocalBoxFuture<'static, ()>>,
     ) -> (NodeId, Database) {
         let id = self.visitor_id();
-        let database = Database::new(id, self.seed(), self.plan.settings.gateway.clone());
+        let topology = self.topology();
+        let proxy = topology.nodes_in(Role::Gateway).find(|id| Some(&*topology.nodes[id].machine) == machine);
+        let config = transaction::Config {
+            proxy,
+            machine: machine.map(str::to_owned),
+            ..self.plan.settings.gateway.clone()
+        };
+        let database = Database::new(id, self.seed(), config);
         self.world.start(id, Box::new(Gateway::new(database.clone(), tasks(&database))), None);
         (id, database)
     }

@@ -123,6 +123,8 @@ impl Plan {
         let shards = (0..shape.shards).map(|_| group(Role::Router, 2)).collect();
         group(Role::Checker, shape.checkers);
         let mut storage = group(Role::Storage, shape.storage);
+        // Only their proxies. The threads that run transactions are visitors.
+        group(Role::Gateway, shape.machines);
         let range = |id| {
             dice.shuffle(&mut storage);
             RangeSpec {

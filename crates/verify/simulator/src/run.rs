@@ -320,7 +320,9 @@ impl Run {
         let (gateway, clients) =
             (self.gateways_started, self.dice.between(1..=self.stage.mix.most_clients_of_a_gateway));
         let times = Rc::new(GatewayTimes::default());
-        let (id, _) = self.cluster.start_gateway(|database| {
+        // The gateways of a very wide cluster have no proxy.
+        let has_proxy = self.dice.percent(80);
+        let (id, _) = self.cluster.start_gateway(has_proxy.then_some(&machine), |database| {
             let client = |number| Client {
                 gateway,
                 number,

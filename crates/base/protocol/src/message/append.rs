@@ -1,6 +1,6 @@
 //! Between a gateway and a journal.
 
-use crate::{Changes, Epoch, Generation, NodeId};
+use crate::{Changes, Epoch, Generation, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 /// A transaction's whole write set, with its receipt and a mark for each checker that needs one.
@@ -27,11 +27,15 @@ pub struct Append {
     pub term: u64,
     /// `None` only asks whether the journal is taking entries.
     pub entry: Option<Entry>,
+    /// The gateway hears the cuts, and so has a use for [`AppendReply::Placed`].
+    pub wants_position: bool,
 }
 
-/// Steers the gateway's next appends. It never tells the fate of an attempt: only the stream does.
+/// None of these tells the fate of an attempt: only a cut does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AppendReply {
+    /// These appends are at `position` in the leader's log, which is not durable yet.
+    Placed { numbers: Vec<u64>, position: Position },
     /// All of this gateway's appends up to `number` that were taken are durable. One reply
     /// answers many appends, and also a question without an entry.
     Durable { number: u64, term: u64 },

@@ -1,4 +1,4 @@
-//! Between the sequencer and those who talk to it: routers, and the replicas of journals.
+//! Between the sequencer and those who talk to it: routers, the replicas of journals, and gateways' proxies.
 
 use super::stream::Progress;
 use super::tail::Trim;
@@ -16,6 +16,8 @@ pub struct Cut {
     pub generation: Generation,
     /// By journal. None ever moves back.
     pub positions: Vec<(JournalId, Position)>,
+    /// No change of schema is ordered after this epoch, up to this cut. It may be later than the last that was.
+    pub schema_changed: Epoch,
     /// The topology that comes into force with this cut, if any.
     pub topology: Option<Arc<Topology>>,
     /// Storage is falling behind, so new commits should be refused.
@@ -24,9 +26,29 @@ pub struct Cut {
     pub unwanted: Epoch,
 }
 
+/// What a reader needs to know of a cut.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub epoch: Epoch,
+    pub generation: Generation,
+    /// See [`Cut::schema_changed`]. Whoever has streamed this far knows the snapshot's schema.
+    pub schema_changed: Epoch,
+}
+
+impl Snapshot {
+    /// One of which only the epoch is known.
+    pub fn at(epoch: Epoch) -> Snapshot {
+        Snapshot { epoch, generation: Generation::default(), schema_changed: epoch }
+    }
+}
+
 impl Cut {
     /// The time between cuts when there is nothing new.
     pub const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { epoch: self.epoch, generation: self.generation, schema_changed: self.schema_changed }
+    }
 
     pub fn position(&self, journal: JournalId) -> Position {
         position_in(&self.positions, journal)
@@ -47,16 +69,21 @@ pub struct Holdings {
     pub merged: Epoch,
     /// It has its shard's slice of these journals, from its last merged cut up to here, committed or not.
     pub positions: Vec<(JournalId, Position)>,
+    /// How much of that it knows to be committed. The journal's own report is usually further, but does not
+    /// help a router whose credit has run out on the entries of an earlier term.
+    pub committed: Vec<(JournalId, Position)>,
+    /// Some entry that it holds, and that no cut it knows of has covered, changes the schema.
+    pub changes_schema: bool,
     /// What its subscribers have said since the last time.
     pub progress: Vec<(NodeId, Progress)>,
 }
 
-/// What one replica knows. A router puts a snapshot together from a majority of these.
+/// What one replica knows. A router or a proxy puts a snapshot together from a majority of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct ReadIndex {
     pub voters: Vec<NodeId>,
-    /// The newest epoch that it knows to be committed.
-    pub committed: Epoch,
+    /// The newest cut that it knows to be committed.
+    pub committed: Snapshot,
     /// The newest epoch on its disk, committed or not. Never less than `committed`.
     pub synced: Epoch,
 }
@@ -73,7 +100,7 @@ pub enum ToSequencer {
         /// That of the sequencer's leader as the sender knows it. A newer leader makes itself known.
         sequencer_term: u64,
     },
-    /// Sent to every replica, and answered by each with its [`Testimony`].
+    /// Sent to every replica, and answered by each with its [`ReadIndex`].
     GetSnapshot {
         request: u64,
     },
@@ -101,9 +128,9 @@ pub enum FromSequencer {
     },
     /// Pushed by each replica, as soon as it knows that the cut is committed.
     Cut(Arc<Cut>),
-    Testimony {
+    ReadIndex {
         request: u64,
-        testimony: Testimony,
+        reply: ReadIndex,
     },
     /// The last cut at or before `after`, then some that follow. If that one is gone, they begin
     /// with the oldest that is kept.

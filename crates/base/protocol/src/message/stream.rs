@@ -1,5 +1,6 @@
 //! Between a subscriber and a router. The `subscriber` crate speaks this for every role.
 
+use super::cut::Snapshot;
 use crate::{Changes, Epoch, KeyRange, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -127,7 +128,7 @@ pub enum FromRouter {
     },
     Snapshot {
         request: u64,
-        epoch: Epoch,
+        snapshot: Snapshot,
     },
     Topology(Arc<Topology>),
 }

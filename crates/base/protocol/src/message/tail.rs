@@ -16,8 +16,8 @@ pub struct Slice {
     pub after: u64,
     /// Its term is 0 if the sender does not know it.
     pub through: Position,
-    /// The sender knows that the entries up to this index are committed.
-    pub committed: u64,
+    /// The sender knows that the entries up to here are committed. It is no further than `through`.
+    pub committed: Position,
     /// By rising index. Entries with no change in the range are left out.
     pub entries: Vec<(u64, Entry)>,
     /// A large entry comes as several with consecutive indexes, and `through` is not the last of

@@ -45,7 +45,7 @@ impl Listener {
                         self.keys.extend(changes.iter().map(|change| (epoch, Key::from(change.key))));
                     }
                 }
-                Event::Snapshot { ticket, epoch } => self.snapshot = Some((ticket, epoch)),
+                Event::Snapshot { ticket, snapshot } => self.snapshot = Some((ticket, snapshot.epoch)),
                 Event::Trimmed { .. } => self.trimmed = true,
                 Event::Topology(_) => {}
             }
@@ -181,7 +181,7 @@ impl Cluster {
         let leader = self.leader(&JOURNALS[journal]);
         self.appends += 1;
         let term = self.metric(leader, "raft_term");
-        let append = Append { number: self.appends, term, entry: Some(entry) };
+        let append = Append { number: self.appends, term, entry: Some(entry), wants_position: false };
         self.in_flight.push((GATEWAY, leader, append.into()));
     }
 

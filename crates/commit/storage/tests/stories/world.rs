@@ -233,7 +233,11 @@ impl World {
                 self.in_flight.push((
                     ROUTER,
                     from,
-                    FromRouter::Snapshot { request, epoch: self.epoch }.into(),
+                    FromRouter::Snapshot {
+                        request,
+                        snapshot: protocol::message::cut::Snapshot::at(self.epoch),
+                    }
+                    .into(),
                 ));
             }
             _ => {}

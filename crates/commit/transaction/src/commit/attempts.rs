@@ -11,7 +11,10 @@ use crate::stopwatch::Stopwatch;
 use crate::stream::Stream;
 use protocol::message::append::Entry;
 use protocol::message::check::{Check, Footprint, Refusal, ToChecker};
-use protocol::{AttemptId, Changes, Context, Epoch, Generation, NodeId, Time, TransactionId};
+use protocol::message::cut::Cut;
+use protocol::{
+    AttemptId, Changes, Context, Epoch, Generation, JournalId, NodeId, Position, Time, TransactionId,
+};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -46,6 +49,8 @@ pub struct Attempts {
     live: BTreeMap<AttemptId, Live>,
     /// Those with every grant, which wait for a journal.
     granted: VecDeque<AttemptId>,
+    /// Where entries are in their journals, until a cut goes that far.
+    placed: Vec<(AttemptId, JournalId, Position)>,
     latency: Latency,
     /// Only a commit shows the latency, so if it outgrows every deadline nothing would ever tell us.
     /// While nothing commits, new transactions therefore inherit the doubling of those before them.
@@ -54,6 +59,8 @@ pub struct Attempts {
     /// Counted in reviews, so that our own pauses make no outcome unknown.
     time_awake: Duration,
     commits: u64,
+    /// Those that were known from a cut, before their receipts came.
+    commits_by_cut: u64,
     refusals: u64,
     voids: u64,
     unknowns: u64,
@@ -134,6 +141,36 @@ impl Attempts {
         }
     }
 
+    /// The leader of `journal` has put the attempt's entry at `position` in its log.
+    pub fn placed(&mut self, id: AttemptId, journal: JournalId, position: Position) {
+        self.placed.push((id, journal, position));
+    }
+
+    /// Applies the verdict rule to the entries that `cut` orders, as every router is about to. Whatever it
+    /// cannot tell is left to the stream, and so is every void.
+    pub fn judge_by_cut(&mut self, last: &Cut, cut: &Cut, now: Time) {
+        let mut placed = std::mem::take(&mut self.placed);
+        placed.retain(|&(id, journal, position)| {
+            let covered = cut.position(journal);
+            if covered.index < position.index {
+                return true;
+            }
+            // In a later term, another leader may have put another entry at this index.
+            let is_ours = covered.term == position.term;
+            let is_first_to_cover =
+                cut.previous == last.epoch && last.position(journal).index < position.index;
+            let is_in_time = |live: &Live| cut.epoch <= live.deadline && cut.generation == live.generation;
+            // Whoever changes the schema expects this gateway to know of it from then on.
+            let needs_stream = cut.schema_changed == cut.epoch;
+            if is_ours && is_first_to_cover && !needs_stream && self.live.get(&id).is_some_and(is_in_time) {
+                self.commits_by_cut += 1;
+                self.committed(id, cut.epoch, now);
+            }
+            false
+        });
+        self.placed = placed;
+    }
+
     /// Every receipt up to `position` has been seen, and `generation` is the newest known.
     pub fn expire(&mut self, position: Epoch, generation: Generation, context: &mut Context) {
         let superseded = |live: &Live| live.generation < generation && generation.first_epoch() <= position;
@@ -189,12 +226,14 @@ impl Attempts {
         }
         if self.live.is_empty() && self.submitted.is_empty() {
             self.granted.clear();
+            self.placed.clear();
             return Time::NEVER;
         }
         if now >= self.next_review {
             self.time_awake += REVIEW_INTERVAL;
             let time_awake = self.time_awake;
             self.end_where(|live| live.give_up < time_awake, Live::without_verdict, context);
+            self.placed.retain(|(id, ..)| self.live.contains_key(id));
             self.next_review = now + REVIEW_INTERVAL;
         }
         self.append_granted(journals, stream, context);
@@ -258,15 +297,16 @@ impl Attempts {
                 let Some(journal) = journals.choose(stream.topology(), context.now) else { return };
                 let changes = live.changes.take().expect("an attempt is sent once");
                 let entry = Entry { deadline: live.deadline, generation: live.generation, changes };
-                journals.append(journal, entry, context);
+                journals.append(journal, *id, entry, stream.hears_cuts(context.now), context);
             }
             self.granted.pop_front();
         }
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 5] {
+    pub fn metrics(&self) -> [(&'static str, u64); 6] {
         [
             ("gateway_commits_total", self.commits),
+            ("gateway_commits_seen_in_cuts_total", self.commits_by_cut),
             ("gateway_attempts_refused_total", self.refusals),
             ("gateway_attempts_void_total", self.voids),
             ("gateway_outcomes_unknown_total", self.unknowns),

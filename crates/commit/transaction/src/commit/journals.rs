@@ -10,7 +10,7 @@
 use crate::Config;
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::{Append, AppendReply, Entry};
-use protocol::{Context, JournalId, JournalSpec, NodeId, Time, Topology};
+use protocol::{AttemptId, Context, JournalId, JournalSpec, NodeId, Time, Topology};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -45,11 +45,17 @@ struct Journal {
     leader: NodeId,
     term: u64,
     answered: Option<Time>,
-    /// The number and time of each append since its last answer.
-    unanswered: VecDeque<(u64, Time)>,
+    /// The appends since its last answer, by rising number.
+    unanswered: VecDeque<Unanswered>,
     probe: Option<(u64, Time)>,
     /// How long an append takes to become durable.
     latency: Duration,
+}
+
+struct Unanswered {
+    number: u64,
+    sent: Time,
+    attempt: AttemptId,
 }
 
 impl Journal {
@@ -59,8 +65,8 @@ impl Journal {
     }
 
     fn silence(&self, now: Time) -> Duration {
-        let oldest = self.unanswered.front().or(self.probe.as_ref());
-        oldest.map_or(Duration::ZERO, |(_, sent)| now - *sent)
+        let oldest = self.unanswered.front().map(|append| append.sent).or(self.probe.map(|(_, sent)| sent));
+        oldest.map_or(Duration::ZERO, |sent| now - sent)
     }
 
     fn lose_leader(&mut self) {
@@ -89,11 +95,19 @@ impl Journals {
         Some(best)
     }
 
-    pub fn append(&mut self, id: JournalId, entry: Entry, context: &mut Context) {
+    pub fn append(
+        &mut self,
+        id: JournalId,
+        attempt: AttemptId,
+        entry: Entry,
+        wants_position: bool,
+        context: &mut Context,
+    ) {
         let journal = self.journals.get_mut(&id).expect("a chosen journal is known");
         self.last_number += 1;
-        journal.unanswered.push_back((self.last_number, context.now));
-        let append = Append { number: self.last_number, term: journal.term, entry: Some(entry) };
+        journal.unanswered.push_back(Unanswered { number: self.last_number, sent: context.now, attempt });
+        let append =
+            Append { number: self.last_number, term: journal.term, entry: Some(entry), wants_position };
         context.send(journal.leader, append);
     }
 
@@ -132,7 +146,24 @@ impl Journals {
         let journal = self.journals.get_mut(&id).expect("a probed journal is known");
         self.last_number += 1;
         journal.probe = Some((self.last_number, context.now));
-        context.send(journal.leader, Append { number: self.last_number, term: journal.term, entry: None });
+        context.send(
+            journal.leader,
+            Append { number: self.last_number, term: journal.term, entry: None, wants_position: false },
+        );
+    }
+
+    /// The journal and the attempt of each of these appends to `leader`.
+    pub fn appends_numbered(
+        &self,
+        leader: NodeId,
+        numbers: &[u64],
+    ) -> impl Iterator<Item = (JournalId, AttemptId)> {
+        let found = self.journals.iter().find(|(_, journal)| journal.leader == leader);
+        numbers.iter().filter_map(move |number| {
+            let (&id, journal) = found?;
+            let place = journal.unanswered.binary_search_by_key(number, |append| append.number).ok()?;
+            Some((id, journal.unanswered[place].attempt))
+        })
     }
 
     pub fn receive(&mut self, from: NodeId, reply: AppendReply, topology: &Topology, context: &mut Context) {
@@ -141,16 +172,17 @@ impl Journals {
             return;
         };
         match reply {
+            AppendReply::Placed { .. } => {}
             AppendReply::Durable { number, term } => {
                 (journal.term, journal.answered) = (term, Some(context.now));
                 let probe = journal.probe.take_if(|(probe, _)| *probe <= number);
-                let answered = journal.unanswered.partition_point(|(append, _)| *append <= number);
+                let answered = journal.unanswered.partition_point(|append| append.number <= number);
                 journal
                     .unanswered
                     .range(..answered)
-                    .for_each(|(_, sent)| self.stopwatch.add(context.now - *sent));
+                    .for_each(|append| self.stopwatch.add(context.now - append.sent));
                 let of_append =
-                    journal.unanswered.drain(..answered).next().map(|(_, sent)| context.now - sent);
+                    journal.unanswered.drain(..answered).next().map(|append| context.now - append.sent);
                 // An append makes a second round trip, to the followers, which a probe does not.
                 let of_probe = probe.map(|(_, sent)| 2 * (context.now - sent));
                 if let Some(sample) = of_append.or(of_probe) {
@@ -159,8 +191,8 @@ impl Journals {
                 }
             }
             AppendReply::Refused { number, leader, term } => {
-                let mut sent = journal.unanswered.iter().chain(&journal.probe);
-                if !sent.any(|(own, _)| *own == number) {
+                let appends = journal.unanswered.iter().map(|append| append.number);
+                if !appends.chain(journal.probe.map(|(probe, _)| probe)).any(|own| own == number) {
                     return;
                 }
                 journal.lose_leader();

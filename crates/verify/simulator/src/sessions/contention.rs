@@ -103,7 +103,7 @@ impl Contention {
         for gateway in 0..GATEWAYS {
             let share: Vec<_> = requests.iter().skip(gateway).step_by(GATEWAYS).copied().collect();
             let share = Rc::new(RefCell::new(share));
-            cluster.start_gateway(|database| {
+            cluster.start_gateway(Some(&format!("machine{gateway}")), |database| {
                 let engine = engine(database, clock.clone(), dice.fork());
                 let fan = |_| Fan {
                     connection: Connection::open(engine.clone()),

@@ -1,0 +1,95 @@
+//! A gateway's own line to the sequencer, shared by all of its threads.
+//!
+//! It is the part of a router that needs no rows, run inside the gateway's process. It gets snapshots by the
+//! same rule, and passes on each cut, from which a thread can tell that its entry has committed. Both reach
+//! the gateway sooner than by way of a router: a snapshot by a round trip, and a commit by half of one.
+//!
+//! Nothing depends on it. While it is silent, the threads ask routers and wait for their receipts.
+
+use crate::Config;
+use crate::snapshots::Snapshots;
+use protocol::message::cut::FromSequencer;
+use protocol::message::stream::ToRouter;
+use protocol::{Context, Epoch, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A thread is sent the cuts for this long after it last asked for a snapshot.
+const LISTENING_TIME: Duration = Duration::from_secs(1);
+
+/// Gets snapshots and cuts from the sequencer for the threads of one gateway.
+pub struct Proxy {
+    config: Config,
+    topology: Arc<Topology>,
+    /// How many gateways the topology has.
+    gateways: usize,
+    snapshots: Snapshots,
+    /// When each thread last asked for a snapshot.
+    listeners: BTreeMap<NodeId, Time>,
+    /// The newest cut that has been passed on. Each replica of the sequencer sends its own copy.
+    forwarded: Epoch,
+}
+
+impl Proxy {
+    pub fn new(seed: Arc<Topology>, config: Config) -> Proxy {
+        Proxy {
+            config,
+            gateways: seed.nodes_in(Role::Gateway).count(),
+            topology: seed,
+            snapshots: Snapshots::default(),
+            listeners: BTreeMap::new(),
+            forwarded: Epoch(0),
+        }
+    }
+
+    /// An idle proxy hears no cuts, so its owner tells it of the topologies that it sees.
+    pub fn learn(&mut self, topology: &Arc<Topology>) {
+        if topology.version > self.topology.version {
+            self.gateways = topology.nodes_in(Role::Gateway).count();
+            self.topology = topology.clone();
+        }
+    }
+}
+
+impl Node for Proxy {
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        match message {
+            Message::ToRouter(ToRouter::GetSnapshot { request }) => {
+                self.listeners.insert(from, context.now);
+                self.snapshots.ask(from, request);
+            }
+            Message::FromSequencer(FromSequencer::ReadIndex { request, reply }) => {
+                self.snapshots.hear(from, request, reply);
+            }
+            Message::FromSequencer(FromSequencer::Cut(cut)) if cut.epoch > self.forwarded => {
+                self.forwarded = cut.epoch;
+                self.snapshots.note_cut(cut.snapshot());
+                cut.topology.iter().for_each(|topology| self.learn(topology));
+                self.listeners.retain(|_, asked| context.now - *asked <= LISTENING_TIME);
+                self.listeners
+                    .keys()
+                    .for_each(|thread| context.send(*thread, FromSequencer::Cut(cut.clone())));
+            }
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        self.snapshots.answer(context);
+        Ok(self.snapshots.tick(self.gateways, &self.topology, &self.config, context))
+    }
+
+    fn disconnected(&mut self, peer: NodeId, _: &mut Context) {
+        self.listeners.remove(&peer);
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.topology.clone()
+    }
+
+    fn report(&self) -> Report {
+        let metrics = vec![("gateway_proxy_snapshot_requests_total".to_owned(), self.snapshots.requests)];
+        Report { ready: true, metrics, ..Report::default() }
+    }
+}
