@@ -1,22 +1,22 @@
 //! Committing: attempts, one after another, until one is not void.
 //!
-//! Invariant: a new attempt is made only once the last is known never to commit, so at most one does.
+//! An *attempt* collects a grant from each checker that owns one of the transaction's keys, appends the whole
+//! write set to one journal, and learns its fate from the order of commits. [`machine`] decides what follows
+//! an attempt that did not commit.
 
 pub(crate) mod attempts;
+mod entry;
+pub(crate) mod footprint;
 pub(crate) mod journals;
+pub(crate) mod machine;
 pub(crate) mod outcome;
 
 use crate::commit::attempts::{Attempt, Fate};
+use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
-use crate::state::buffer::{Target, Write};
-use crate::state::schema::{Guard, guard_key};
-use crate::{Config, Error, Isolation, Result, Transaction, Wait};
-use protocol::message::check::{Access, ClaimMode, Footprint, Refusal};
-use protocol::row::{Columns, Delta};
-use protocol::{
-    AttemptId, Change, Changes, ChangesBuilder, Epoch, Key, Node, NodeId, Operation, TableId, Topology,
-};
-use std::collections::BTreeMap;
+use crate::{Error, Isolation, Result, Transaction, Wait};
+use protocol::message::check::{ClaimMode, Refusal};
+use protocol::{Epoch, Key, Node, NodeId, TableId};
 use std::hash::BuildHasher;
 
 /// How many large commits each checker's seat lets be under way at once.
@@ -39,75 +39,48 @@ impl Transaction {
         }
         self.snapshot().await?;
         let config = self.database.config();
-        let serializable = self.state().isolation == Isolation::Serializable;
-        let can_validate = self.state().reads.is_complete();
-        if serializable && !can_validate {
+        let knows_all_reads = self.state().reads.is_complete();
+        if self.state().isolation == Isolation::Serializable && !knows_all_reads {
             return Err(Error::TooLarge("reads too many separate rows to be serializable"));
         }
-        let mut validated = serializable || can_validate && self.state().writes.has_deltas();
-        let mut must_validate = serializable;
-        let (mut voids, mut pause, mut give_up) = (0, config.retry_after, None);
-        let lane = self.lane();
+        let mut machine = Machine::new(self.state().validation(), knows_all_reads, config);
+        let (lane, mut give_up) = (self.lane(), None);
         loop {
-            let mut obstacle = Error::Unavailable("a journal");
-            if let Some(lane) = &lane {
-                // The commit is right without it, and will find out for itself if a checker is gone.
-                _ = self.claim(lane, ClaimMode::Exclusive, Wait::Forever).await;
-            }
-            let fate = self.attempt(validated, voids).await?;
-            if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) =
-                &fate
-            {
-                self.database.note_contention(key);
-            }
-            if let (Some(lane), Fate::Refused(Refusal::Changed(_) | Refusal::Claimed(_))) = (&lane, &fate) {
-                // We may have to wait for the row, and whoever has it may be waiting for this lane.
-                self.leave_place(lane);
-            }
-            match fate {
-                Fate::Committed(epoch) => return Ok(Some(epoch)),
-                Fate::Unknown => return Err(Error::OutcomeUnknown),
-                Fate::Void => voids += 1,
-                Fate::Refused(Refusal::Changed(key)) if can_validate && self.only_adds_to(&key) => {
-                    // The row was replaced. Its place in the queue keeps that from happening again.
-                    let changed = self.claim(&key, ClaimMode::Add, Wait::Forever).await?;
-                    let epoch = changed.ok_or(Error::Conflict(key.clone()))?.epoch;
-                    self.refresh(key.clone(), epoch).await?;
-                    (validated, must_validate, obstacle) = (true, true, Error::Conflict(key));
-                }
-                Fate::Refused(Refusal::Changed(key))
-                    if must_validate || !validated || self.state().writes.get(&key).is_some() =>
-                {
-                    return Err(Error::changed(key));
-                }
-                Fate::Refused(Refusal::TooOld) if must_validate || !validated => {
-                    self.reread_at_new_snapshot().await?;
-                    obstacle = Error::SnapshotTooOld;
-                }
-                // Snapshot isolation allows a stale read, at the price of exclusive deltas.
-                Fate::Refused(Refusal::Changed(_) | Refusal::TooOld) => validated = false,
-                Fate::Refused(Refusal::Claimed(key)) => {
-                    self.queue_for(key.clone(), validated).await?;
-                    // A turn may be any time in coming.
+            let fate = self.attempt_in_lane(lane.as_ref(), &machine).await?;
+            let step = machine.step(fate, &self.state().writes);
+            match step {
+                Step::Finish(result) => return result.map(Some),
+                Step::Attempt => {}
+                Step::Pause(duration) => self.database.sleep(duration).await,
+                Step::Rebase(key) => self.rebase_on(key).await?,
+                Step::Reread => self.reread_at_new_snapshot().await?,
+                Step::Queue(key) => {
+                    self.queue_for(key, machine.validation.covers_reads()).await?;
+                    // A lock may be any time in coming.
                     give_up = None;
-                    obstacle = Error::Conflict(key);
-                }
-                Fate::Refused(refusal) => {
-                    voids += u32::from(refusal == Refusal::Late);
-                    self.database.sleep(pause).await;
-                    pause = (2 * pause).min(config.ask_again_after);
-                    obstacle = if let Refusal::Pending(key) = refusal {
-                        Error::changed(key)
-                    } else {
-                        Error::Overloaded
-                    };
                 }
             }
             let now = self.database.now();
             if now >= *give_up.get_or_insert(now + config.commit_patience) {
-                return Err(obstacle);
+                return Err(machine.obstacle);
             }
         }
+    }
+
+    async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine) -> Result<Fate> {
+        if let Some(lane) = lane {
+            // The commit is right without it, and will find out for itself if a checker is gone.
+            _ = self.claim(lane, ClaimMode::Exclusive, Wait::Forever).await;
+        }
+        let fate = self.attempt(machine.validation.covers_reads(), machine.voids).await?;
+        if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) = &fate {
+            self.database.note_contention(key);
+        }
+        if let (Some(lane), Fate::Refused(Refusal::Changed(_) | Refusal::Claimed(_))) = (lane, &fate) {
+            // We may have to wait for the row, and whoever has it may be waiting for this lane.
+            self.leave_place(lane);
+        }
+        Ok(fate)
     }
 
     /// The key that a large commit claims before it makes an attempt. Too many at once would all
@@ -154,8 +127,11 @@ impl Transaction {
         Ok(fate)
     }
 
-    fn only_adds_to(&self, key: &Key) -> bool {
-        matches!(self.state().writes.get(key), Some(Write::Add { locked: false, .. }))
+    /// Moves the snapshot past the replacement of a row. A position in its queue keeps it from being replaced again.
+    async fn rebase_on(&self, key: Key) -> Result<()> {
+        let changed = self.claim(&key, ClaimMode::Add, Wait::Forever).await?;
+        let epoch = changed.ok_or(Error::Conflict(key.clone()))?.epoch;
+        self.refresh(key, epoch).await
     }
 
     /// Waits behind those who claimed a key that this transaction writes without a claim.
@@ -176,110 +152,8 @@ impl Transaction {
 }
 
 impl State {
-    /// What each checker must confirm: writes and required reads, and if `validated` every read.
-    pub(crate) fn footprints(
-        &self,
-        topology: &Topology,
-        validated: bool,
-        config: &Config,
-    ) -> BTreeMap<NodeId, Footprint> {
-        let snapshot = self.snapshot.expect("a snapshot is taken before any check");
-        let blank = || Footprint { generation: topology.generation, snapshot, ..Footprint::default() };
-        let checker = |seat: &Option<protocol::CheckerSeat>| seat.expect("every seat is filled").node;
-        let mut footprints = BTreeMap::<NodeId, Footprint>::new();
-        let mut keys: Vec<(Key, Access)> = Vec::with_capacity(16);
-        for (key, write) in self.writes.iter() {
-            keys.push((key.clone(), write.access(validated)));
-            if let Write::Add { counters, .. } = write {
-                let footprint =
-                    footprints.entry(checker(&topology.checkers.get(key).1)).or_insert_with(blank);
-                footprint.counters.extend(counters.iter().map(|counter| (key.clone(), *counter)));
-            }
-        }
-        // The id outlives the statement that asked for it, so no refresh may pass over its outcome.
-        keys.extend(self.public_id.map(|id| (outcome::key_of(id), Access::reading(Columns::ALL))));
-        for &Guard { table, .. } in self.schema.guards.iter().filter(|guard| validated || guard.required) {
-            // Any bucket will do, so take one whose checker is asked anyway.
-            let written = keys.iter().find(|(key, _)| key.table() == Some(table)).or(keys.first());
-            if let Some(bucket) = written.map(|(key, _)| key.bucket()) {
-                keys.push((guard_key(bucket, table), Access::reading(Columns::NONE)));
-            }
-        }
-        let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX });
-        for read in reads.iter().filter(|read| validated || read.required) {
-            match &read.target {
-                Target::Key(key) => keys.push((key.clone(), Access::reading(read.columns))),
-                Target::Range(range) => {
-                    for (part, seat) in topology.checkers.divide(range) {
-                        footprints
-                            .entry(checker(seat))
-                            .or_insert_with(blank)
-                            .ranges
-                            .push((part, read.columns));
-                    }
-                }
-            }
-        }
-        keys.sort_by(|a, b| a.0.cmp(&b.0));
-        keys.dedup_by(|later, first| {
-            let same = later.0 == first.0;
-            if same {
-                first.1 = first.1.union(later.1);
-            }
-            same
-        });
-        for (key, access) in keys {
-            footprints
-                .entry(checker(&topology.checkers.get(&key).1))
-                .or_insert_with(blank)
-                .keys
-                .push((key, access));
-        }
-        footprints
-    }
-
-    /// The write set, the receipt, and a mark for each checker that would not otherwise see it.
-    fn changes(
-        &self,
-        attempt: AttemptId,
-        footprints: &BTreeMap<NodeId, Footprint>,
-        receipt: Key,
-        row_piece_bytes: usize,
-    ) -> Changes {
-        let only_read =
-            footprints.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
-        let mut marks: Vec<&Key> = only_read
-            .filter_map(|part| {
-                part.keys.first().map(|(key, _)| key).or(part.ranges.first().map(|(range, _)| &range.start))
-            })
-            .chain([&receipt])
-            .collect();
-        marks.sort_unstable();
-        let mut marks =
-            marks.into_iter().map(|key| Change { key, attempt, operation: Operation::Mark }).peekable();
-
-        let mut builder = ChangesBuilder::with_capacity(self.writes.bytes() + 64);
-        let mut delta = Vec::new();
-        for (key, write) in self.writes.iter() {
-            while let Some(mark) = marks.next_if(|mark| mark.key < &key[..]) {
-                builder.push(mark);
-            }
-            let operation = match write {
-                Write::Put(row) => {
-                    for operation in Operation::put_in_pieces(row, row_piece_bytes) {
-                        builder.push(Change { key, attempt, operation });
-                    }
-                    continue;
-                }
-                Write::Delete => Operation::Delete,
-                Write::Touch => Operation::Touch,
-                Write::Add { counters, .. } => {
-                    Operation::Add(Delta::encode(counters.iter().map(|c| (c.column, c.amount)), &mut delta))
-                }
-            };
-            builder.push(Change { key, attempt, operation });
-        }
-        marks.for_each(|mark| builder.push(mark));
-        builder.finish()
+    /// What a first attempt would ask for, were it made now.
+    pub(crate) fn validation(&self) -> Validation {
+        Validation::first(self.isolation, self.reads.is_complete() && self.writes.has_deltas())
     }
 }

@@ -1,0 +1,55 @@
+//! What a transaction appends to a journal.
+
+use crate::state::State;
+use crate::state::buffer::Write;
+use protocol::message::check::Footprint;
+use protocol::row::Delta;
+use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operation};
+use std::collections::BTreeMap;
+
+impl State {
+    /// The write set, the receipt, and a mark for each checker that would not otherwise see it.
+    pub(super) fn changes(
+        &self,
+        attempt: AttemptId,
+        footprints: &BTreeMap<NodeId, Footprint>,
+        receipt: Key,
+        row_piece_bytes: usize,
+    ) -> Changes {
+        let only_read =
+            footprints.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
+        let mut marks: Vec<&Key> = only_read
+            .filter_map(|part| {
+                part.keys.first().map(|(key, _)| key).or(part.ranges.first().map(|(range, _)| &range.start))
+            })
+            .chain([&receipt])
+            .collect();
+        marks.sort_unstable();
+        let mut marks =
+            marks.into_iter().map(|key| Change { key, attempt, operation: Operation::Mark }).peekable();
+
+        let mut builder = ChangesBuilder::with_capacity(self.writes.bytes() + 64);
+        let mut delta = Vec::new();
+        for (key, write) in self.writes.iter() {
+            while let Some(mark) = marks.next_if(|mark| mark.key < &key[..]) {
+                builder.push(mark);
+            }
+            let operation = match write {
+                Write::Put(row) => {
+                    for operation in Operation::put_in_pieces(row, row_piece_bytes) {
+                        builder.push(Change { key, attempt, operation });
+                    }
+                    continue;
+                }
+                Write::Delete => Operation::Delete,
+                Write::Touch => Operation::Touch,
+                Write::Add { counters, .. } => {
+                    Operation::Add(Delta::encode(counters.iter().map(|c| (c.column, c.amount)), &mut delta))
+                }
+            };
+            builder.push(Change { key, attempt, operation });
+        }
+        marks.for_each(|mark| builder.push(mark));
+        builder.finish()
+    }
+}
