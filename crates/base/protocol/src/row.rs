@@ -93,6 +93,10 @@ impl Columns {
         Columns(self.0 | other.0)
     }
 
+    pub fn includes(self, other: Columns) -> bool {
+        self.union(other) == self
+    }
+
     pub fn overlaps(self, other: Columns) -> bool {
         self.0 & other.0 != 0
     }

@@ -173,7 +173,7 @@ impl World {
                 Step::Claim => {
                     let (mode, keys) = (ClaimMode::Exclusive, script.claims.clone());
                     let (claim, wait) = (Claim { transaction, snapshot, mode, keys }, Patience::UntilChanged);
-                    ToChecker::Ask { id: number, question: Question::Claim { claim, wait } }
+                    ToChecker::Ask { id: number, question: Question::Claim { claim, wait, check: None } }
                 }
                 Step::Check => ToChecker::Check(script.check(self.position.after(Duration::from_millis(80)))),
                 Step::Release => {
@@ -236,7 +236,7 @@ impl World {
 
     fn hear(&mut self, message: FromChecker) {
         let (number, reply) = match message {
-            FromChecker::Checked { attempt, result: Ok(()) } => {
+            FromChecker::Checked { attempt, result: Ok(_), .. } => {
                 return self.plan(attempt.number, 15, Step::Commit);
             }
             FromChecker::Checked { result, .. } => panic!("{result:?}"),
@@ -276,7 +276,14 @@ impl Script {
         let counter =
             Counter { column: 1, amount: -2, low: 2, high: 1 << 31, base: 1 << 30, as_of: snapshot };
         let counters = self.counters.iter().map(|key| (key.clone(), counter)).collect();
-        let footprint = Footprint { generation: GENERATION, snapshot, keys, ranges: Vec::new(), counters };
-        Check { attempt: self.attempt(), transaction: self.id, deadline, footprint }
+        let footprint = Footprint {
+            generation: GENERATION,
+            snapshot,
+            keys,
+            ranges: Vec::new(),
+            allowances: Vec::new(),
+            counters,
+        };
+        Check { attempt: self.attempt(), revision: 0, transaction: self.id, deadline, footprint }
     }
 }

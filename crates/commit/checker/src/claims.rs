@@ -6,7 +6,9 @@
 use crate::history::History;
 use crate::intents::Intent;
 use crate::keys::{Keys, Slot};
-use protocol::message::check::{self, Access, ClaimMode, FromChecker, News, Patience, Pick, Reply};
+use protocol::message::check::{
+    self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Refusal, Reply,
+};
 use protocol::{Context, Epoch, HashMap, Key, Time, TransactionId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -29,6 +31,8 @@ pub struct Claims {
     claimants: HashMap<TransactionId, Claimant>,
     /// Queues in which someone's wait may be over.
     stirred: Vec<Rc<Slot>>,
+    /// Checks whose claims have just had their turn, for the owner to take at once.
+    pub due_checks: Vec<Check>,
     next_sweep: Time,
     pub waits: u64,
 }
@@ -45,6 +49,8 @@ pub struct Claim {
     snapshot: Epoch,
     mode: ClaimMode,
     slots: Slots,
+    /// To be judged when the turn comes.
+    pub check: Option<Box<Check>>,
 }
 
 #[derive(Default)]
@@ -95,7 +101,13 @@ impl Queue {
 impl Claim {
     pub fn look_up(claim: check::Claim, keys: &mut Keys) -> Claim {
         let check::Claim { transaction, snapshot, mode, .. } = claim;
-        Claim { transaction, snapshot, mode, slots: claim.keys.iter().map(|key| keys.slot(key)).collect() }
+        Claim {
+            transaction,
+            snapshot,
+            mode,
+            slots: claim.keys.iter().map(|key| keys.slot(key)).collect(),
+            check: None,
+        }
     }
 
     fn blocker(&self, slot: &Slot) -> Option<TransactionId> {
@@ -110,6 +122,24 @@ impl Claim {
 
     fn changed(&self, slot: &Slot) -> bool {
         slot.record.borrow().changed_after(self.snapshot)
+    }
+
+    /// The check that came with the claim, as it is to be judged now that the turn has come.
+    fn take_check(&mut self, history: &History) -> Option<Check> {
+        let mut check = *self.check.take()?;
+        check.deadline = check.deadline.after(history.position().since(self.snapshot));
+        if self.slots.iter().any(|slot| self.changed(slot)) {
+            check.footprint.snapshot = history.position();
+        }
+        Some(check)
+    }
+
+    /// Tells a gateway that the check which came with the claim has to wait.
+    fn put_off_check(&self, refusal: Refusal, context: &mut Context) {
+        if let Some(Check { attempt, revision, .. }) = self.check.as_deref() {
+            let (attempt, revision) = (*attempt, *revision);
+            context.send(attempt.gateway, FromChecker::Checked { attempt, revision, result: Err(refusal) });
+        }
     }
 
     /// `None` if there is nothing to tell it yet.
@@ -145,7 +175,15 @@ impl Claimant {
 impl Claims {
     pub fn new(lease: Duration, capacity: usize) -> Claims {
         let (claimants, stirred) = Default::default();
-        Claims { lease, capacity, claimants, stirred, next_sweep: Time::ZERO, waits: 0 }
+        Claims {
+            lease,
+            capacity,
+            claimants,
+            stirred,
+            due_checks: Vec::new(),
+            next_sweep: Time::ZERO,
+            waits: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -163,24 +201,38 @@ impl Claims {
         Some(claimant)
     }
 
-    pub fn claim(&mut self, id: u64, claim: Claim, wait: Patience, history: &History, context: &mut Context) {
-        let gateway = claim.transaction.gateway;
-        let Some(claimant) = self.admit(claim.transaction, context.now) else {
-            return context.send(gateway, FromChecker::Reply { id, reply: Reply::Turn });
+    pub fn claim(
+        &mut self,
+        id: u64,
+        mut claim: Claim,
+        wait: Patience,
+        history: &History,
+        context: &mut Context,
+    ) {
+        let transaction = claim.transaction;
+        let Some(claimant) = self.admit(transaction, context.now) else {
+            claim.put_off_check(Refusal::NotNow, context);
+            return context.send(transaction.gateway, FromChecker::Reply { id, reply: Reply::Turn });
         };
         claimant.waiting = None;
-        let obstacle = claimant.advance(&claim);
+        let obstacle = claimant.advance(&claim).cloned();
+        match &obstacle {
+            Some(slot) => claim.put_off_check(Refusal::Claimed(slot.key.clone()), context),
+            None => self.due_checks.extend(claim.take_check(history)),
+        }
         let reply = match (claim.reply(obstacle.is_none(), wait, history), obstacle) {
+            (Some(reply), _) => reply,
             (None, Some(slot)) if wait == Patience::None => {
-                Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, slot) }
+                Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, &slot) }
             }
             (None, _) => {
+                let claimant = self.claimants.get_mut(&transaction).expect("it was admitted above");
                 claimant.waiting = Some(Box::new((id, claim, wait)));
-                return self.waits += 1;
+                self.waits += 1;
+                return;
             }
-            (Some(reply), _) => reply,
         };
-        context.send(gateway, FromChecker::Reply { id, reply });
+        context.send(transaction.gateway, FromChecker::Reply { id, reply });
     }
 
     pub fn pick(&mut self, claim: Claim, eligible: u32, mut want: u32, now: Time) -> Vec<Pick> {
@@ -267,9 +319,13 @@ impl Claims {
 
     fn reconsider(&mut self, transaction: TransactionId, history: &History, context: &mut Context) {
         let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
-        let Some(waiting) = claimant.waiting.take() else { return };
-        let (id, claim, wait) = &*waiting;
-        match claim.reply(claimant.advance(claim).is_none(), *wait, history) {
+        let Some(mut waiting) = claimant.waiting.take() else { return };
+        let (id, claim, wait) = &mut *waiting;
+        let has_turn = claimant.advance(claim).is_none();
+        if has_turn {
+            self.due_checks.extend(claim.take_check(history));
+        }
+        match claim.reply(has_turn, *wait, history) {
             Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
             None => claimant.waiting = Some(waiting),
         }

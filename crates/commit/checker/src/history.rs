@@ -9,7 +9,7 @@ use crate::keys::{Footprint, Keys, Prefix, Slot};
 use crate::recent::Recent;
 use crate::traces::Traces;
 use bytes::Bytes;
-use protocol::message::check::{Access, Counter, Refusal};
+use protocol::message::check::{Access, Allowance, Counter, Refusal};
 use protocol::row::Columns;
 use protocol::{Epoch, Operation};
 use smallvec::SmallVec;
@@ -57,6 +57,8 @@ struct Tally {
     before_first: i128,
     /// The total after each epoch that changed it.
     totals: VecDeque<(Epoch, i128)>,
+    /// The column's value at some epoch, as worked out from what a gateway read.
+    known: Option<(i128, Epoch)>,
 }
 
 impl Tally {
@@ -95,7 +97,12 @@ impl Record {
     fn tally(&mut self, column: u16) -> &mut Tally {
         let place = self.tallies.iter().position(|tally| tally.column == column).unwrap_or_else(|| {
             self.tallies.reserve_exact(1);
-            self.tallies.push(Tally { column, before_first: 0, totals: VecDeque::with_capacity(1) });
+            self.tallies.push(Tally {
+                column,
+                before_first: 0,
+                totals: VecDeque::with_capacity(1),
+                known: None,
+            });
             self.tallies.len() - 1
         });
         &mut self.tallies[place]
@@ -207,6 +214,24 @@ impl History {
             }
         }
         footprint.counters.iter().map(|(slot, counter)| self.value_at(slot, counter, epoch)).collect()
+    }
+
+    /// Notes the values that [`Self::validate`] has just found at `position`, for the sake of later allowances.
+    pub fn learn_values(&self, footprint: &Footprint, values: &Values) {
+        for ((slot, counter), value) in footprint.counters.iter().zip(values) {
+            slot.record.borrow_mut().tally(counter.column).known = Some((*value, self.position));
+        }
+    }
+
+    /// The allowance as a delta, if the counter's value is known. As a rule only a contended one's is.
+    pub fn as_counter(&self, slot: &Slot, allowance: Allowance) -> Option<Counter> {
+        let Allowance { column, amount, low, high } = allowance;
+        let (base, as_of) = {
+            let record = slot.record.borrow();
+            let known = record.tallies.iter().find(|tally| tally.column == column)?.known;
+            known.filter(|(_, as_of)| record.overwritten <= *as_of)?
+        };
+        self.remembers_key(slot, as_of).is_ok().then_some(Counter { column, amount, low, high, base, as_of })
     }
 
     fn value_at(&self, slot: &Slot, counter: &Counter, epoch: Epoch) -> Result<i128, Refusal> {

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 
 pub struct Intent {
     pub attempt: AttemptId,
+    pub revision: u32,
     pub transaction: TransactionId,
     pub deadline: Epoch,
     pub footprint: Footprint,

@@ -93,7 +93,7 @@ impl Keys {
     }
 
     pub fn look_up(&mut self, footprint: check::Footprint) -> Footprint {
-        let check::Footprint { generation, snapshot, keys, mut ranges, counters } = footprint;
+        let check::Footprint { generation, snapshot, keys, mut ranges, counters, .. } = footprint;
         ranges.retain(|(range, _)| !range.is_empty());
         let keys = keys.iter().map(|(key, access)| (self.slot(key), *access)).collect();
         let counters = counters.iter().map(|(key, counter)| (self.slot(key), *counter)).collect();

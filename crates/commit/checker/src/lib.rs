@@ -2,7 +2,7 @@
 //!
 //! Invariant: of two attempts that conflict, at most one commits without having seen the other. A
 //! grant leaves an intent, and an intent is dropped only when the stream has turned it into history,
-//! when the verdict rule has made it void, or when its gateway says that it was never sent.
+//! when the verdict rule has made it void, or when its gateway gives it back or revises it.
 
 mod backlog;
 mod claims;
@@ -19,7 +19,7 @@ use history::{History, Values};
 use huge::Huge;
 use intents::{Intent, Intents};
 use keys::{Footprint, Keys};
-use protocol::message::check::{Check, FromChecker, Question, Refusal, Reply, ToChecker};
+use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, ToChecker};
 use protocol::{
     AttemptId, Changes, CheckerSeat, Context, Detours, Epoch, Fatal, Generation, KeyRange, Message, Node,
     NodeId, Operation, Report, Time, Topology,
@@ -215,6 +215,7 @@ impl Checker {
         self.keys.sort_for(footprint)?;
         let values =
             if caught_up { self.history.validate(footprint, position, &self.keys)? } else { Values::new() };
+        self.history.learn_values(footprint, &values);
         if let Some(key) = self.claims.obstacle(intent) {
             return Err(Refusal::Claimed(key.clone()));
         }
@@ -231,19 +232,37 @@ impl Checker {
     }
 
     fn consider(&mut self, check: Check, context: &mut Context) {
-        let Check { attempt, transaction, deadline, footprint } = check;
-        if self.intents.get(attempt).is_none() {
-            let footprint = self.keys.look_up(footprint);
-            self.decide(
-                Box::new(Intent { attempt, transaction, deadline, footprint, granted: false, behind: None }),
-                context,
-            );
+        let Check { attempt, revision, transaction, deadline, mut footprint } = check;
+        if self.intents.get(attempt).is_some_and(|held| held.revision >= revision) {
+            return;
+        }
+        self.drop_intent(attempt);
+        let allowances = std::mem::take(&mut footprint.allowances);
+        let mut footprint = self.keys.look_up(footprint);
+        for (key, allowance) in allowances {
+            let Some((slot, access)) = footprint.keys.iter_mut().find(|(slot, _)| slot.key == key) else {
+                continue;
+            };
+            match self.history.as_counter(slot, allowance) {
+                Some(counter) => footprint.counters.push((slot.clone(), counter)),
+                None => access.exclusive = true,
+            }
+        }
+        let intent =
+            Intent { attempt, revision, transaction, deadline, footprint, granted: false, behind: None };
+        self.decide(Box::new(intent), context);
+    }
+
+    fn take_due_checks(&mut self, context: &mut Context) {
+        while let Some(check) = self.claims.due_checks.pop() {
+            self.receive_check(check, context);
         }
     }
 
     /// An attempt that waits holds its intents meanwhile, or a stream of newcomers could starve it.
     fn decide(&mut self, mut intent: Box<Intent>, context: &mut Context) {
-        let attempt = intent.attempt;
+        let Intent { attempt, revision, deadline, .. } = *intent;
+        let grant = Grant { snapshot: intent.footprint.snapshot, deadline };
         let result = match self.judge(&mut intent) {
             Ok(granted) => {
                 intent.granted = granted;
@@ -252,20 +271,23 @@ impl Checker {
                     return self.undecided.push(attempt);
                 }
                 self.grants += 1;
-                Ok(())
+                Ok(grant)
             }
             Err(refusal) => {
                 self.refusals += 1;
                 Err(refusal)
             }
         };
-        context.send(attempt.gateway, FromChecker::Checked { attempt, result });
+        context.send(attempt.gateway, FromChecker::Checked { attempt, revision, result });
     }
 
     fn receive_check(&mut self, check: Check, context: &mut Context) {
-        let attempt = check.attempt;
+        let Check { attempt, revision, .. } = check;
         if self.intents.len() + self.huge.waiting() >= self.config.max_pending {
-            context.send(attempt.gateway, FromChecker::Checked { attempt, result: Err(Refusal::NotNow) });
+            context.send(
+                attempt.gateway,
+                FromChecker::Checked { attempt, revision, result: Err(Refusal::NotNow) },
+            );
         } else if check.footprint.size() > self.config.huge_keys {
             self.huge.hold_back(check);
         } else {
@@ -335,8 +357,11 @@ impl Node for Checker {
                 let footprint = self.keys.look_up(footprint);
                 self.refresh(from, id, footprint, to, context);
             }
-            ToChecker::Ask { id, question: Question::Claim { claim, wait } } => {
-                self.claims.claim(id, Claim::look_up(claim, &mut self.keys), wait, &self.history, context);
+            ToChecker::Ask { id, question: Question::Claim { claim, wait, check } } => {
+                let mut claim = Claim::look_up(claim, &mut self.keys);
+                claim.check = check;
+                self.claims.claim(id, claim, wait, &self.history, context);
+                self.take_due_checks(context);
             }
             ToChecker::Ask { id, question: Question::Pick { claim, eligible, want } } => {
                 let picks =
@@ -369,8 +394,11 @@ impl Node for Checker {
         }
         let next_huge = self.attend_to_huge(context);
         let next_lapse = self.claims.tick(&self.history, context);
+        self.take_due_checks(context);
         self.detours.reroute(context);
-        Ok(next_lapse.min(next_huge).min(self.subscriber.tick(context)))
+        // A revision has dropped an intent, for which others may be waiting.
+        let next_look = if self.progressed { context.now } else { Time::NEVER };
+        Ok(next_lapse.min(next_huge).min(next_look).min(self.subscriber.tick(context)))
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {

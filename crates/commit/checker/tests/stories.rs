@@ -283,7 +283,7 @@ impl World {
                 mode,
                 keys: words[2..].iter().map(|name| key(name)).collect(),
             };
-            ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait } }
+            ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check: None } }
         };
         let message = match words[0] {
             "claim" => claim(ClaimMode::Exclusive, Patience::UntilChanged),
@@ -294,7 +294,7 @@ impl World {
             _ => {
                 let footprint = footprint(snapshot, &words[2..]);
                 self.footprints.insert(attempt.number, footprint.clone());
-                ToChecker::Check(Check { attempt, transaction, deadline: Epoch(100), footprint })
+                ToChecker::Check(Check { attempt, revision: 0, transaction, deadline: Epoch(100), footprint })
             }
         };
         Some((GATEWAY, message.into()))
@@ -378,10 +378,10 @@ fn footprint(snapshot: Epoch, uses: &[&str]) -> Footprint {
 fn describe(message: FromChecker) -> String {
     let letter = |number: u64| char::from(number as u8);
     let (number, words) = match message {
-        FromChecker::Checked { attempt, result } => (
+        FromChecker::Checked { attempt, result, .. } => (
             attempt.number,
             match result {
-                Ok(()) => "granted".into(),
+                Ok(_) => "granted".into(),
                 Err(Refusal::Changed(key)) => format!("changed {}", key.columns().escape_ascii()),
                 Err(Refusal::Pending(key)) => format!("pending {}", key.columns().escape_ascii()),
                 Err(Refusal::Claimed(key)) => format!("claimed {}", key.columns().escape_ascii()),

@@ -5,8 +5,10 @@
 //! an attempt that did not commit.
 
 pub(crate) mod attempts;
+mod early;
 mod entry;
 pub(crate) mod footprint;
+pub(crate) mod grants;
 pub(crate) mod journals;
 pub(crate) mod machine;
 pub(crate) mod outcome;
@@ -102,7 +104,7 @@ impl Transaction {
         let (fate, asked, transaction) = {
             let mut state = self.state();
             state.places.note_activity();
-            let id = self.database.attempt_id();
+            let id = state.early_attempt.take().unwrap_or_else(|| self.database.attempt_id());
             let footprints = state.footprints(&topology, validated, self.database.config());
             let changes = state.changes(
                 id,

@@ -15,7 +15,7 @@ use crate::stream::{SchemaLog, Stream};
 use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::{Either, select};
 use protocol::message::append::AppendReply;
-use protocol::message::check::FromChecker;
+use protocol::message::check::{FromChecker, ToChecker};
 use protocol::message::cut::FromSequencer;
 use protocol::message::read::{Answer, Lookup};
 use protocol::{
@@ -116,6 +116,9 @@ struct Parts {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub refreshes: u64,
+    /// First statements that were answered from a tentative snapshot, and those that had to be run again.
+    pub tentative_hits: u64,
+    pub tentative_misses: u64,
     pub rereads: u64,
     window_waits: u64,
     /// Since they were last taken. Beyond [`MAX_CONTENDED_KEYS`], further keys go uncounted.
@@ -290,6 +293,28 @@ impl Database {
         self.parts().checkers.set_chain(transaction, chain);
     }
 
+    pub(crate) fn attempts<T>(&self, with: impl FnOnce(&mut Attempts) -> T) -> T {
+        with(&mut self.parts().attempts)
+    }
+
+    /// Completes when a checker next answers an early check of `attempt`.
+    pub(crate) fn await_early(&self, attempt: AttemptId) -> Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.parts().attempts.await_early(attempt, sender);
+        receiver
+    }
+
+    pub(crate) fn abandon_early(&self, attempt: AttemptId) {
+        let parts = &mut *self.parts_to_send();
+        for checker in parts.attempts.close_early(attempt).iter().flat_map(|grants| grants.checkers()) {
+            parts.checkers.send(checker, ToChecker::Abandon(attempt));
+        }
+    }
+
+    pub(crate) fn stream<T>(&self, look: impl FnOnce(&Stream) -> T) -> T {
+        look(&self.parts().stream)
+    }
+
     pub(crate) fn attempt(&self, attempt: Attempt) -> Receiver<Fate> {
         self.request(|parts, sender| parts.attempts.submit(attempt, sender))
     }
@@ -356,8 +381,8 @@ impl Node for Database {
             Message::FromChecker(FromChecker::Reply { id, reply }) => {
                 parts.checkers.receive(from, id, reply, context.now)
             }
-            Message::FromChecker(FromChecker::Checked { attempt, result }) => {
-                parts.attempts.checked(from, attempt, result, context);
+            Message::FromChecker(FromChecker::Checked { attempt, revision, result }) => {
+                parts.attempts.checked(from, attempt, revision, result, context);
             }
             _ => {}
         }
@@ -368,9 +393,11 @@ impl Node for Database {
         parts.now = context.now;
         parts.waker.get_or_insert_with(|| context.waker.clone());
         parts.stream.advance(&mut parts.attempts, context);
+        let present = parts.stream.present(context.now).unwrap_or_default();
+        let early_deadline = parts.attempts.early_deadline(present, config);
         let next = [
             parts.admission.tick(&config.admission, context.now),
-            parts.checkers.tick(parts.stream.topology().generation, config, context),
+            parts.checkers.tick(parts.stream.topology().generation, early_deadline, config, context),
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), config, context),
             parts.wake_sleepers(),
@@ -397,6 +424,8 @@ impl Node for Database {
         let parts = self.parts();
         let own = [
             ("gateway_refreshes_total", parts.counters.refreshes),
+            ("gateway_tentative_hits_total", parts.counters.tentative_hits),
+            ("gateway_tentative_misses_total", parts.counters.tentative_misses),
             ("gateway_rereads_total", parts.counters.rereads),
             ("gateway_checker_window_waits_total", parts.counters.window_waits),
             ("gateway_detours_total", parts.scout.detours_taken),

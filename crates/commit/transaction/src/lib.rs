@@ -15,6 +15,7 @@ mod state;
 mod stopwatch;
 mod stream;
 
+pub use commit::footprint::Expected;
 pub use commit::outcome::Outcome;
 pub use database::{Config, Database};
 pub use locks::Wait;

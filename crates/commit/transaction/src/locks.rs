@@ -47,14 +47,20 @@ impl Transaction {
         // Any other could be in a deadlock, and must hear at once whom it waits for.
         let wait = if is_newcomer { Patience::UntilChanged } else { Patience::None };
         let (claim, mut inquiry) = (self.enter_queues(seat.node, keys, mode), Inquiry::default());
-        inquiry.ask(&self.database, seat.node, Question::Claim { claim, wait });
+        let check = self.check_with_claim(seat.node, keys, mode);
+        inquiry.ask(&self.database, seat.node, Question::Claim { claim, wait, check });
         self.state().places.ahead = Some(Ahead::new(keys, mode, inquiry));
     }
 
     /// Waits its turn for rows that the statement has read. Fails with [`Error::Rerun`] if one has
     /// changed and the snapshot could follow, so call it before the client sees any result.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
-        self.snapshot().await?;
+        // To give up on a row is an answer, which a tentative snapshot may not give.
+        if wait == Wait::Forever {
+            self.working_snapshot().await?
+        } else {
+            self.snapshot().await?
+        };
         let topology = self.database.seated_topology().await?;
         while let Some(awaited) = self.lock_in_key_order(keys, mode.claim_mode(), wait, &topology).await? {
             // It waits for that row alone, so a cycle that remains is the client's own. To keep the row would

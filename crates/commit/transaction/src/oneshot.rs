@@ -40,6 +40,22 @@ impl<T> Sender<T> {
 }
 
 impl<T> Receiver<T> {
+    /// A copy of the value, which stays here.
+    pub fn poll_copy(&self, context: &Context<'_>) -> Poll<T>
+    where
+        T: Clone,
+    {
+        let value = self.0.value.take();
+        self.0.value.set(value.clone());
+        value.map_or_else(
+            || {
+                self.0.waker.set(Some(context.waker().clone()));
+                Poll::Pending
+            },
+            Poll::Ready,
+        )
+    }
+
     /// Whether a value has arrived that passes `test`.
     pub fn holds(&self, test: impl FnOnce(&T) -> bool) -> bool {
         let value = self.0.value.take();

@@ -10,6 +10,7 @@ mod reread;
 mod row_sizes;
 pub(crate) mod schema;
 mod summary;
+mod tentative;
 
 use crate::admission::Pass;
 use crate::locks::positions::Places;
@@ -17,12 +18,13 @@ use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
+use crate::state::tentative::Tentative;
 use crate::{Database, Error, Reading, Result};
 use bytes::Bytes;
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
 use protocol::row::Columns;
-use protocol::{Epoch, Key, KeyRange, Time, TransactionId};
+use protocol::{AttemptId, Epoch, Key, KeyRange, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
@@ -56,6 +58,9 @@ pub(crate) struct State {
     pub isolation: Isolation,
     pub pass: Option<Pass>,
     pub snapshot: Option<Epoch>,
+    pub tentative: Option<Tentative>,
+    /// The attempt about which checkers have been asked before COMMIT.
+    pub early_attempt: Option<AttemptId>,
     /// Set with the first snapshot, which gives the transaction its age.
     pub id: TransactionId,
     /// Others use this snapshot too, so it must not move.
@@ -93,6 +98,12 @@ impl State {
     pub fn move_snapshot(&mut self, to: Epoch) {
         self.snapshot = Some(to);
         self.nearby.clear();
+        self.tentative.iter_mut().for_each(|tentative| tentative.read.clear());
+    }
+
+    /// Whether earlier statements have read and written nothing.
+    pub fn is_first_statement(&self) -> bool {
+        self.statement_reads == 0 && self.statement_writes == 0
     }
 
     /// Nobody has seen what the statement read, so its reads go with its writes.
@@ -141,16 +152,11 @@ impl Transaction {
 
     /// Taken on first use, and no older than any commit acknowledged before then.
     pub async fn snapshot(&self) -> Result<Epoch> {
+        self.confirm_snapshot().await?;
         if let Some(snapshot) = self.state().snapshot {
             return Ok(snapshot);
         }
-        let own = self.state().pass.clone();
-        let (pass, waited) = match own {
-            Some(pass) => (pass, Duration::ZERO),
-            None => self.database.admit(self.count_wait(Duration::ZERO)).await?,
-        };
-        self.state().pass = Some(pass);
-        let waited = waited + self.state().waited;
+        let waited = self.gain_admission().await?;
         let (epoch, waited) = self.database.fresh_epoch(waited).await?;
         let mut state = self.state();
         if state.snapshot.is_none() {
@@ -159,9 +165,22 @@ impl Transaction {
         Ok(*state.snapshot.get_or_insert(epoch))
     }
 
+    /// Returns how long the statement has waited so far.
+    async fn gain_admission(&self) -> Result<Duration> {
+        let own = self.state().pass.clone();
+        let (pass, waited) = match own {
+            Some(pass) => (pass, Duration::ZERO),
+            None => self.database.admit(self.count_wait(Duration::ZERO)).await?,
+        };
+        let mut state = self.state();
+        state.pass = Some(pass);
+        Ok(waited + state.waited)
+    }
+
     pub async fn export_snapshot(&self) -> Result<Epoch> {
+        let snapshot = self.snapshot().await?;
         self.state().pinned = true;
-        self.snapshot().await
+        Ok(snapshot)
     }
 
     /// Only before the first read.
@@ -262,7 +281,9 @@ impl Transaction {
     /// Starts to fetch a row that a later statement may [`Self::get`]. It does not count as a read.
     pub fn read_ahead(&self, key: Key) {
         let mut state = self.state();
-        if let Some(snapshot) = state.snapshot.filter(|_| !state.nearby.contains(&key)) {
+        if let Some(snapshot) =
+            state.snapshot.filter(|_| state.tentative.is_none() && !state.nearby.contains(&key))
+        {
             let answer = self.database.read(snapshot, Lookup::Key(key.clone()), state.waited);
             state.nearby.expect(key, answer);
         }
@@ -317,7 +338,16 @@ impl Transaction {
         self.state().schema.check_current()?;
         let mut give_up = None;
         'lookups: loop {
-            let snapshot = self.snapshot().await?;
+            if self.is_tentative() {
+                let lookups: SmallVec<[_; 2]> = {
+                    let state = self.state();
+                    items.iter().filter_map(|item| lookup(&state.writes, item)).collect()
+                };
+                if !self.may_look_up(lookups.into_iter()) {
+                    self.confirm_snapshot().await?;
+                }
+            }
+            let snapshot = self.working_snapshot().await?;
             let (pending, mark): (SmallVec<[_; 2]>, _) = {
                 let State { places, nearby, writes, waited, .. } = &mut *self.state();
                 places.note_activity();
@@ -416,7 +446,9 @@ impl Transaction {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        self.leave_all_places(&mut self.state());
+        let state = &mut *self.state();
+        self.abandon_early_checks(state);
+        self.leave_all_places(state);
     }
 }
 

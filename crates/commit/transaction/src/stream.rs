@@ -14,7 +14,9 @@ use crate::state::schema::guarded_table;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use protocol::message::cut::{Cut, Snapshot};
-use protocol::{Changes, Context, Epoch, Key, KeyRange, NodeId, Operation, Role, TableId, Time, Topology};
+use protocol::{
+    Changes, Context, Epoch, Generation, Key, KeyRange, NodeId, Operation, Role, TableId, Time, Topology,
+};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +33,8 @@ pub struct Stream {
     advanced: Time,
     /// The last cut from the proxy, and when it came.
     last_cut: Option<(Arc<Cut>, Time)>,
+    /// The newest generation that any snapshot has named.
+    pub generation: Generation,
     proxy: Option<NodeId>,
     pub schema_log: SchemaLog,
     /// Oldest first. There is at most one for each transaction.
@@ -64,6 +68,7 @@ impl Stream {
             position: None,
             advanced: Time::ZERO,
             last_cut: None,
+            generation: Generation::default(),
             proxy: config.proxy,
             schema_log: SchemaLog::default(),
             waiters: VecDeque::new(),
@@ -115,6 +120,13 @@ impl Stream {
         self.position
     }
 
+    /// The newest committed epoch whose schema is known. It may be older than an acknowledged commit.
+    pub fn newest_epoch(&self) -> Option<Epoch> {
+        let position = self.position?;
+        let usable = self.last_cut.as_ref().filter(|(cut, _)| cut.schema_changed <= position);
+        Some(usable.map_or(position, |(cut, _)| cut.epoch.max(position)))
+    }
+
     /// A guess at the epoch that a cut made now would have.
     pub fn present(&self, now: Time) -> Option<Epoch> {
         let by_now = |epoch: Epoch, heard: Time| epoch.after((now - heard).min(Cut::IDLE_INTERVAL));
@@ -159,6 +171,7 @@ impl Stream {
                     (self.position, self.advanced) = (Some(through), context.now);
                 }
                 Event::Snapshot { ticket, snapshot } => {
+                    self.generation = self.generation.max(snapshot.generation);
                     for waiter in &mut self.waiters {
                         if matches!(waiter.wants, Wants::Ticket(own) if own <= ticket) {
                             waiter.wants = Wants::Exactly(snapshot);

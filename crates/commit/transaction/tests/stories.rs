@@ -50,7 +50,12 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
                 }
                 Message::ToChecker(ToChecker::Check(check)) => {
                     (attempts, turn_comes) = (attempts + 1, context.now + wait);
-                    FromChecker::Checked { attempt: check.attempt, result: Err(refuse(attempts)) }.into()
+                    FromChecker::Checked {
+                        attempt: check.attempt,
+                        revision: check.revision,
+                        result: Err(refuse(attempts)),
+                    }
+                    .into()
                 }
                 Message::ToChecker(ToChecker::Ask { id, .. }) => {
                     let blocked = Reply::Blocked { key: key(0), chain: Vec::new() };

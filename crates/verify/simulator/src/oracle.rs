@@ -18,7 +18,7 @@ use crate::trace::Trace;
 use conduct::Conduct;
 use history::{History, check_page, covered};
 use order::{Order, Ordered};
-use protocol::message::check::{Check, ToChecker};
+use protocol::message::check::{Check, FromChecker, Question, ToChecker};
 use protocol::message::detour::Detour;
 use protocol::message::read::{Answer, Lookup, Read};
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
@@ -28,6 +28,12 @@ use protocol::{
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+struct Attempt {
+    transaction: TransactionId,
+    /// The latest revision that each checker was asked, and the snapshot from which it was judged.
+    checks: BTreeMap<NodeId, (u32, Epoch)>,
+}
 
 pub struct Oracle {
     pub history: History,
@@ -40,8 +46,7 @@ pub struct Oracle {
     trace: Trace,
     /// The committed changes of each epoch that has any, as a stream of all keys would have them.
     epochs: BTreeMap<Epoch, Changes>,
-    /// The transaction and the snapshot of each attempt.
-    attempts: HashMap<AttemptId, (TransactionId, Epoch)>,
+    attempts: HashMap<AttemptId, Attempt>,
     commits: HashMap<TransactionId, (Epoch, JournalId, Position)>,
     conduct: HashMap<TransactionId, Conduct>,
     acknowledged: HashSet<TransactionId>,
@@ -92,8 +97,17 @@ impl Oracle {
                     self.apply(epoch, &entries);
                 }
             }
-            Message::ToChecker(ToChecker::Check(Check { attempt, transaction, footprint, .. })) => {
-                self.attempts.insert(*attempt, (*transaction, footprint.snapshot));
+            Message::ToChecker(ToChecker::Check(check)) => self.hear_check(to, check),
+            Message::ToChecker(ToChecker::Ask {
+                question: Question::Claim { check: Some(check), .. },
+                ..
+            }) => {
+                self.hear_check(to, check);
+            }
+            // A check that waited for its row's lock is judged from a later snapshot than it names.
+            Message::FromChecker(FromChecker::Checked { attempt, revision, result: Ok(grant) }) => {
+                let asked = self.attempts.get_mut(attempt).and_then(|attempt| attempt.checks.get_mut(&from));
+                asked.into_iter().for_each(|asked| *asked = (*revision, grant.snapshot).max(*asked));
             }
             Message::ToRouter(ToRouter::Subscribe(subscribe)) => {
                 self.sessions.entry((from, subscribe.session)).or_insert_with(|| subscribe.ranges.clone());
@@ -108,11 +122,19 @@ impl Oracle {
         }
     }
 
+    fn hear_check(&mut self, checker: NodeId, check: &Check) {
+        let first = || Attempt { transaction: check.transaction, checks: BTreeMap::new() };
+        let asked =
+            self.attempts.entry(check.attempt).or_insert_with(first).checks.entry(checker).or_default();
+        *asked = (check.revision, check.footprint.snapshot).max(*asked);
+    }
+
     fn apply(&mut self, epoch: Epoch, entries: &[Ordered]) {
         for Ordered { journal, position, changes } in entries {
             let attempt = changes.iter().next().expect("an entry has a receipt").attempt;
-            let &(id, snapshot) =
-                self.attempts.get(&attempt).expect("unchecked commit: no checker was asked");
+            let attempt = self.attempts.get(&attempt).expect("unchecked commit: no checker was asked");
+            let id = attempt.transaction;
+            let snapshot = attempt.checks.values().map(|(_, snapshot)| *snapshot).max().unwrap_or_default();
             self.trace.note(format_args!("{epoch} commits {id:?} from {journal} {position:?}"));
             assert!(!self.aborted.contains(&id), "reported aborted, yet committed: {id:?} at {epoch}");
             if let Some((first, ..)) = self.commits.insert(id, (epoch, *journal, *position)) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToChecker {
     Check(Check),
-    /// Gives back the intents of an attempt that was never sent to a journal.
+    /// Gives back the intents of an attempt that was never sent to a journal, or is known to be void.
     Abandon(AttemptId),
     /// Answered by [`FromChecker::Reply`] with the same id.
     Ask {
@@ -26,7 +26,7 @@ pub enum ToChecker {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromChecker {
-    Checked { attempt: AttemptId, result: Result<(), Refusal> },
+    Checked { attempt: AttemptId, revision: u32, result: Result<Grant, Refusal> },
     Reply { id: u64, reply: Reply },
 }
 
@@ -34,9 +34,19 @@ pub enum FromChecker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Check {
     pub attempt: AttemptId,
+    /// A gateway may ask before it knows the attempt's footprint for sure. A higher revision replaces a lower.
+    pub revision: u32,
     pub transaction: TransactionId,
     pub deadline: Epoch,
     pub footprint: Footprint,
+}
+
+/// A checker's promise about a footprint: no commit that conflicts with it is ordered after `snapshot` and by
+/// `deadline`, in the footprint's generation. It holds until the gateway revises or abandons the attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub snapshot: Epoch,
+    pub deadline: Epoch,
 }
 
 /// What a transaction has done to one checker's keys since its snapshot.
@@ -49,12 +59,41 @@ pub struct Footprint {
     /// Ranges read. They cover absent keys too.
     pub ranges: Vec<(KeyRange, Columns)>,
     pub counters: Vec<(Key, Counter)>,
+    /// For deltas that are yet to be made, to keys that `keys` adds to.
+    pub allowances: Vec<(Key, Allowance)>,
 }
 
 impl Footprint {
     /// What it costs a checker to judge, in keys. A range costs about as much as two.
     pub fn size(&self) -> usize {
-        self.keys.len() + self.counters.len() + 2 * self.ranges.len()
+        self.keys.len() + self.counters.len() + self.allowances.len() + 2 * self.ranges.len()
+    }
+
+    /// How it uses `key`. The keys must be in order.
+    pub fn access(&self, key: &Key) -> Option<Access> {
+        self.keys.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|place| self.keys[place].1)
+    }
+
+    /// Whether a grant of this would promise all that a grant of `needed` would, their snapshots aside.
+    pub fn covers(&self, needed: &Footprint) -> bool {
+        let has_key =
+            |(key, access): &(Key, Access)| self.access(key).is_some_and(|own| own.includes(*access));
+        let has_range = |(range, columns): &(KeyRange, Columns)| {
+            self.ranges.iter().any(|(own, read)| own.covers(range) && read.includes(*columns))
+        };
+        let has_room = |(key, delta): (&Key, Allowance)| {
+            self.access(key).is_some_and(|own| own.exclusive)
+                || self.deltas().any(|(own, allowance)| own == key && allowance.includes(delta))
+        };
+        self.generation == needed.generation
+            && needed.keys.iter().all(has_key)
+            && needed.ranges.iter().all(has_range)
+            && needed.deltas().all(has_room)
+    }
+
+    fn deltas(&self) -> impl Iterator<Item = (&Key, Allowance)> {
+        let made = self.counters.iter().map(|(key, counter)| (key, counter.allowance()));
+        made.chain(self.allowances.iter().map(|(key, allowance)| (key, *allowance)))
     }
 }
 
@@ -79,6 +118,12 @@ impl Access {
             adds: self.adds.union(other.adds),
             exclusive: self.exclusive || other.exclusive,
         }
+    }
+
+    /// Whether all that conflicts with `other` also conflicts with this.
+    pub fn includes(self, other: Access) -> bool {
+        self.exclusive
+            || !other.exclusive && self.reads.includes(other.reads) && self.adds.includes(other.adds)
     }
 
     pub fn changes(self) -> bool {
@@ -106,6 +151,33 @@ pub struct Counter {
     pub as_of: Epoch,
 }
 
+impl Counter {
+    /// The least room that it needs.
+    pub fn allowance(&self) -> Allowance {
+        Allowance { column: self.column, amount: self.amount, low: self.low, high: self.high }
+    }
+}
+
+/// Room for a delta whose row has not been read yet: any amount between zero and `amount`, added to a value
+/// between `low` and `high`. A checker that does not know the counter's value takes the key exclusively instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    pub column: u16,
+    pub amount: i128,
+    pub low: i128,
+    pub high: i128,
+}
+
+impl Allowance {
+    pub fn includes(self, other: Allowance) -> bool {
+        let amounts = self.amount.min(0)..=self.amount.max(0);
+        self.column == other.column
+            && amounts.contains(&other.amount)
+            && other.low <= self.low
+            && self.high <= other.high
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// The key changed after the snapshot, or a counter has left its bounds.
@@ -127,7 +199,10 @@ pub enum Question {
     /// May the transaction move its snapshot up to `to`?
     Refresh { footprint: Footprint, to: Epoch },
     /// Takes a place in each key's queue, or keeps the one that it has.
-    Claim { claim: Claim, wait: Patience },
+    ///
+    /// A `check` is judged as soon as the turn comes: from the epoch of the news if there is any, and with its
+    /// deadline put off for as long as it waited. It is refused for the time being if it has to wait.
+    Claim { claim: Claim, wait: Patience, check: Option<Box<Check>> },
     /// Claims up to `want` of the first `eligible` keys that are free and unchanged.
     Pick { claim: Claim, eligible: u32, want: u32 },
     /// Its reply shows that every earlier question has been read.

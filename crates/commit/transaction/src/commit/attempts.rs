@@ -2,20 +2,21 @@
 //!
 //! Invariant: an attempt is called void only if it was never sent, or once the stream has passed its
 //! deadline or its generation without its receipt. Its intents are given back early only if it was
-//! never sent.
+//! never sent, or is void.
 
 use crate::Config;
+use crate::commit::grants::{Grants, Progress};
 use crate::commit::journals::Journals;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use crate::stream::Stream;
 use protocol::message::append::Entry;
-use protocol::message::check::{Check, Footprint, Refusal, ToChecker};
+use protocol::message::check::{Footprint, Grant, Refusal, ToChecker};
 use protocol::message::cut::Cut;
 use protocol::{
-    AttemptId, Changes, Context, Epoch, Generation, JournalId, NodeId, Position, Time, TransactionId,
+    AttemptId, Changes, Context, Epoch, Generation, HashMap, JournalId, NodeId, Position, Time, TransactionId,
 };
-use smallvec::SmallVec;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ pub enum Fate {
 /// Bounded by the number of transactions, each of which makes one attempt at a time.
 #[derive(Default)]
 pub struct Attempts {
+    /// Those whose checkers have been asked before COMMIT, each with whoever waits for their next answer.
+    early: HashMap<AttemptId, (Grants, Option<Sender<()>>)>,
     /// Not yet begun. They wait here while commits are throttled.
     submitted: VecDeque<(Attempt, Sender<Fate>, Option<Time>)>,
     live: BTreeMap<AttemptId, Live>,
@@ -61,6 +64,9 @@ pub struct Attempts {
     commits: u64,
     /// Those that were known from a cut, before their receipts came.
     commits_by_cut: u64,
+    /// The checks that a commit needed, and how many of them had been sent before it.
+    checks: u64,
+    checks_sent_early: u64,
     refusals: u64,
     voids: u64,
     unknowns: u64,
@@ -78,8 +84,7 @@ struct Live {
     give_up: Duration,
     doublings: u32,
     commits_before: u64,
-    /// Each checker asked, and whether it has granted.
-    checkers: SmallVec<[(NodeId, bool); 6]>,
+    grants: Grants,
     /// `None` once it has been sent.
     changes: Option<Changes>,
     sender: Sender<Fate>,
@@ -108,27 +113,61 @@ impl Attempts {
         self.submitted.push_back((attempt, sender, None));
     }
 
+    /// The grants of an attempt that has not reached COMMIT.
+    pub fn open_early(&mut self, id: AttemptId, transaction: TransactionId) -> &mut Grants {
+        &mut self.early.entry(id).or_insert_with(|| (Grants::new(id, transaction), None)).0
+    }
+
+    pub fn early(&self, id: AttemptId) -> Option<&Grants> {
+        self.early.get(&id).map(|(grants, _)| grants)
+    }
+
+    pub fn close_early(&mut self, id: AttemptId) -> Option<Grants> {
+        self.early.remove(&id).map(|(grants, _)| grants)
+    }
+
+    /// Tells `sender` of the next answer to an early check.
+    pub fn await_early(&mut self, id: AttemptId, sender: Sender<()>) {
+        match self.early.get_mut(&id) {
+            Some((_, waiter)) => *waiter = Some(sender),
+            None => sender.send(()),
+        }
+    }
+
+    /// The deadline for an early check. Half of its time is for the transaction to get to COMMIT.
+    pub fn early_deadline(&self, present: Epoch, config: &Config) -> Epoch {
+        present.after(2 * self.usual_time(config))
+    }
+
+    /// How long an ordinary attempt is given.
+    pub fn usual_time(&self, config: &Config) -> Duration {
+        self.latency.allowance().clamp(config.least_deadline.min(LONGEST_DEADLINE), LONGEST_DEADLINE)
+    }
+
     pub fn checked(
         &mut self,
         from: NodeId,
         id: AttemptId,
-        result: Result<(), Refusal>,
+        revision: u32,
+        result: Result<Grant, Refusal>,
         context: &mut Context,
     ) {
-        // A repeated check may be refused after the first was granted and the entry sent.
-        let Some(live) = self.live.get_mut(&id).filter(|live| live.changes.is_some()) else { return };
-        let Some((_, granted)) = live.checkers.iter_mut().find(|checker| **checker == (from, false)) else {
-            return;
-        };
-        match result {
-            Ok(()) => {
-                *granted = true;
-                if live.checkers.iter().all(|(_, granted)| *granted) {
-                    self.checking.add(context.now - std::mem::replace(&mut live.stage_began, context.now));
-                    self.granted.push_back(id);
-                }
+        if let Some((grants, waiter)) = self.early.get_mut(&id) {
+            grants.hear_early(from, revision, result);
+            return waiter.take().into_iter().for_each(|waiter| waiter.send(()));
+        }
+        let Some(live) = self.live.get_mut(&id) else { return };
+        match live.grants.hear(from, revision, result, live.deadline) {
+            Progress::Nothing => {}
+            Progress::AskAgain(check) => {
+                self.checks_sent_early -= 1;
+                context.send(from, ToChecker::Check(check));
             }
-            Err(refusal) => self.end(id, Fate::Refused(refusal), context),
+            Progress::Refused(refusal) => self.end(id, Fate::Refused(refusal), context),
+            Progress::AllGranted => {
+                self.checking.add(context.now - std::mem::replace(&mut live.stage_began, context.now));
+                self.granted.push_back(id);
+            }
         }
     }
 
@@ -195,9 +234,15 @@ impl Attempts {
 
     fn end(&mut self, id: AttemptId, fate: Fate, context: &mut Context) {
         let live = self.live.remove(&id).expect("only a live attempt ends");
-        if live.changes.is_some() {
-            live.checkers.iter().for_each(|(checker, _)| context.send(*checker, ToChecker::Abandon(id)));
-        } else if live.commits_before == self.commits {
+        assert!(
+            live.changes.is_some() || !matches!(fate, Fate::Refused(_)),
+            "{id:?} was sent, and then refused"
+        );
+        // An early grant outlasts the entry's deadline, and would be in the way of the next attempt.
+        if !matches!(fate, Fate::Unknown) {
+            live.grants.checkers().for_each(|checker| context.send(checker, ToChecker::Abandon(id)));
+        }
+        if live.changes.is_none() && live.commits_before == self.commits {
             self.doublings = self.doublings.max(live.doublings + 1);
         }
         match fate {
@@ -227,6 +272,10 @@ impl Attempts {
         if self.live.is_empty() && self.submitted.is_empty() {
             self.granted.clear();
             self.placed.clear();
+            // An attempt that has its grants already must find a journal known to be awake.
+            if !self.early.is_empty() {
+                journals.survey(stream.topology(), config, context);
+            }
             return Time::NEVER;
         }
         if now >= self.next_review {
@@ -246,7 +295,9 @@ impl Attempts {
         }
         let too_long =
             |since: &Option<Time>| since.is_some_and(|since| now - since >= config.commit_patience / 2);
-        while let Some((_, sender, _)) = self.submitted.pop_front_if(|(_, _, since)| too_long(since)) {
+        while let Some((attempt, sender, _)) = self.submitted.pop_front_if(|(_, _, since)| too_long(since)) {
+            // Its early grants have long run out.
+            self.close_early(attempt.id);
             sender.send(Fate::Refused(Refusal::NotNow));
         }
     }
@@ -264,14 +315,25 @@ impl Attempts {
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
         let doublings = voids.max(self.doublings).min(8);
-        let usual = self.latency.allowance().max(config.least_deadline);
+        let usual = self.usual_time(config);
         // A large attempt queues behind other large ones, and costs much more to repeat than to wait for.
         let allowed =
             (usual * (1 << doublings) + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
         let (due, deadline) = (present.after(for_size), present.after(allowed));
-        let checkers = footprints.keys().map(|&checker| (checker, false)).collect();
+        let mut grants = self.close_early(id).unwrap_or_else(|| Grants::new(id, transaction));
+        for checker in grants.drop_others(|checker| footprints.contains_key(&checker)) {
+            context.send(checker, ToChecker::Abandon(id));
+        }
         for (checker, footprint) in footprints {
-            context.send(checker, ToChecker::Check(Check { attempt: id, transaction, deadline, footprint }));
+            self.checks += 1;
+            match grants.require(checker, footprint, deadline) {
+                Some(check) => context.send(checker, ToChecker::Check(check)),
+                None => self.checks_sent_early += 1,
+            }
+        }
+        if grants.are_complete() {
+            self.checking.add(Duration::ZERO);
+            self.granted.push_back(id);
         }
         let give_up = self.time_awake + allowed + config.commit_patience;
         self.live.insert(
@@ -284,7 +346,7 @@ impl Attempts {
                 give_up,
                 doublings,
                 commits_before: self.commits,
-                checkers,
+                grants,
                 changes: Some(changes),
                 sender,
             },
@@ -303,14 +365,16 @@ impl Attempts {
         }
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 6] {
+    pub fn metrics(&self) -> [(&'static str, u64); 8] {
         [
             ("gateway_commits_total", self.commits),
             ("gateway_commits_seen_in_cuts_total", self.commits_by_cut),
+            ("gateway_checks_total", self.checks),
+            ("gateway_checks_sent_early_total", self.checks_sent_early),
             ("gateway_attempts_refused_total", self.refusals),
             ("gateway_attempts_void_total", self.voids),
             ("gateway_outcomes_unknown_total", self.unknowns),
-            ("gateway_attempts_pending", (self.live.len() + self.submitted.len()) as u64),
+            ("gateway_attempts_pending", (self.live.len() + self.submitted.len() + self.early.len()) as u64),
         ]
     }
 }

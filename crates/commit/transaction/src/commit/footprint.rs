@@ -4,11 +4,84 @@ use crate::Config;
 use crate::commit::outcome;
 use crate::state::State;
 use crate::state::buffer::{Target, Write};
-use crate::state::schema::{Guard, guard_key};
-use protocol::message::check::{Access, Footprint};
+use crate::state::schema::guard_key;
+use protocol::message::check::{Access, Allowance, Footprint};
 use protocol::row::Columns;
-use protocol::{Key, NodeId, Topology};
+use protocol::{CheckerSeat, Epoch, Key, KeyRange, NodeId, TableId, Topology};
 use std::collections::BTreeMap;
+
+/// What a transaction has not done yet, and is expected to do before it commits.
+#[derive(Clone, Debug, Default)]
+pub struct Expected {
+    /// Every key that it will write, and every key whose reading will be validated.
+    pub keys: Vec<(Key, Access)>,
+    /// One for each column to which it will add.
+    pub allowances: Vec<(Key, Allowance)>,
+    /// The tables whose definitions it will depend on.
+    pub guarded: Vec<TableId>,
+}
+
+/// Gathers accesses, and then files each under its checker.
+struct Divider<'a> {
+    topology: &'a Topology,
+    snapshot: Epoch,
+    keys: Vec<(Key, Access)>,
+    footprints: BTreeMap<NodeId, Footprint>,
+}
+
+impl<'a> Divider<'a> {
+    fn new(state: &State, topology: &'a Topology, keys: Vec<(Key, Access)>) -> Divider<'a> {
+        let snapshot = state.snapshot.expect("a snapshot is taken before any check");
+        Divider { topology, snapshot, keys, footprints: BTreeMap::new() }
+    }
+
+    fn of_checker(&mut self, checker: &Option<CheckerSeat>) -> &mut Footprint {
+        let (generation, snapshot) = (self.topology.generation, self.snapshot);
+        let blank = || Footprint { generation, snapshot, ..Footprint::default() };
+        self.footprints.entry(checker.expect("every partition has a checker").node).or_insert_with(blank)
+    }
+
+    fn of_key(&mut self, key: &Key) -> &mut Footprint {
+        self.of_checker(&self.topology.checkers.get(key).1)
+    }
+
+    fn read_range(&mut self, range: &KeyRange, columns: Columns) {
+        for (part, checker) in self.topology.checkers.divide(range) {
+            self.of_checker(checker).ranges.push((part, columns));
+        }
+    }
+
+    /// A table has a guard in every bucket, so take one whose checker is asked anyway. The choice depends only
+    /// on the keys that are changed, so it comes out the same whether they are expected or done.
+    fn guard(&mut self, table: TableId) {
+        let rank =
+            |(key, access): &&(Key, Access)| (!access.changes(), key.table() != Some(table), key.bucket());
+        if let Some(bucket) = self.keys.iter().min_by_key(rank).map(|(key, _)| key.bucket()) {
+            self.keys.push((guard_key(bucket, table), Access::reading(Columns::NONE)));
+        }
+    }
+
+    /// Each footprint has its keys in order, and each once.
+    fn finish(mut self) -> BTreeMap<NodeId, Footprint> {
+        for (key, access) in merged(std::mem::take(&mut self.keys)) {
+            self.of_key(&key).keys.push((key, access));
+        }
+        self.footprints
+    }
+}
+
+/// In order, with the accesses of each key united.
+pub fn merged(mut keys: Vec<(Key, Access)>) -> Vec<(Key, Access)> {
+    keys.sort_by(|a, b| a.0.cmp(&b.0));
+    keys.dedup_by(|later, first| {
+        let same = later.0 == first.0;
+        if same {
+            first.1 = first.1.union(later.1);
+        }
+        same
+    });
+    keys
+}
 
 impl State {
     /// What each checker must confirm: writes and required reads, and if `validated` every read.
@@ -18,58 +91,55 @@ impl State {
         validated: bool,
         config: &Config,
     ) -> BTreeMap<NodeId, Footprint> {
-        let snapshot = self.snapshot.expect("a snapshot is taken before any check");
-        let blank = || Footprint { generation: topology.generation, snapshot, ..Footprint::default() };
-        let checker = |seat: &Option<protocol::CheckerSeat>| seat.expect("every seat is filled").node;
-        let mut footprints = BTreeMap::<NodeId, Footprint>::new();
-        let mut keys: Vec<(Key, Access)> = Vec::with_capacity(16);
+        self.footprints_with(&Expected::default(), topology, validated, config)
+    }
+
+    /// The same, once the transaction has also done what is `expected`.
+    pub(super) fn footprints_with(
+        &self,
+        expected: &Expected,
+        topology: &Topology,
+        validated: bool,
+        config: &Config,
+    ) -> BTreeMap<NodeId, Footprint> {
+        let mut divider = Divider::new(self, topology, Vec::with_capacity(16));
         for (key, write) in self.writes.iter() {
-            keys.push((key.clone(), write.access(validated)));
+            divider.keys.push((key.clone(), write.access(validated)));
             if let Write::Add { counters, .. } = write {
-                let footprint =
-                    footprints.entry(checker(&topology.checkers.get(key).1)).or_insert_with(blank);
-                footprint.counters.extend(counters.iter().map(|counter| (key.clone(), *counter)));
+                divider.of_key(key).counters.extend(counters.iter().map(|counter| (key.clone(), *counter)));
             }
+        }
+        divider.keys.extend_from_slice(&expected.keys);
+        for (key, allowance) in &expected.allowances {
+            divider.of_key(key).allowances.push((key.clone(), *allowance));
         }
         // The id outlives the statement that asked for it, so no refresh may pass over its outcome.
-        keys.extend(self.public_id.map(|id| (outcome::key_of(id), Access::reading(Columns::ALL))));
-        for &Guard { table, .. } in self.schema.guards.iter().filter(|guard| validated || guard.required) {
-            // Any bucket will do, so take one whose checker is asked anyway.
-            let written = keys.iter().find(|(key, _)| key.table() == Some(table)).or(keys.first());
-            if let Some(bucket) = written.map(|(key, _)| key.bucket()) {
-                keys.push((guard_key(bucket, table), Access::reading(Columns::NONE)));
-            }
-        }
+        divider.keys.extend(self.public_id.map(|id| (outcome::key_of(id), Access::reading(Columns::ALL))));
+        self.guarded_tables(validated)
+            .chain(expected.guarded.iter().copied())
+            .for_each(|table| divider.guard(table));
         let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX });
         for read in reads.iter().filter(|read| validated || read.required) {
             match &read.target {
-                Target::Key(key) => keys.push((key.clone(), Access::reading(read.columns))),
-                Target::Range(range) => {
-                    for (part, seat) in topology.checkers.divide(range) {
-                        footprints
-                            .entry(checker(seat))
-                            .or_insert_with(blank)
-                            .ranges
-                            .push((part, read.columns));
-                    }
-                }
+                Target::Key(key) => divider.keys.push((key.clone(), Access::reading(read.columns))),
+                Target::Range(range) => divider.read_range(range, read.columns),
             }
         }
-        keys.sort_by(|a, b| a.0.cmp(&b.0));
-        keys.dedup_by(|later, first| {
-            let same = later.0 == first.0;
-            if same {
-                first.1 = first.1.union(later.1);
-            }
-            same
-        });
-        for (key, access) in keys {
-            footprints
-                .entry(checker(&topology.checkers.get(&key).1))
-                .or_insert_with(blank)
-                .keys
-                .push((key, access));
-        }
-        footprints
+        divider.finish()
+    }
+
+    /// That of a transaction which uses these keys and the tables that this one has, and nothing else.
+    pub(super) fn footprint_of_only(
+        &self,
+        keys: Vec<(Key, Access)>,
+        topology: &Topology,
+    ) -> BTreeMap<NodeId, Footprint> {
+        let mut divider = Divider::new(self, topology, keys);
+        self.guarded_tables(true).for_each(|table| divider.guard(table));
+        divider.finish()
+    }
+
+    pub(crate) fn guarded_tables(&self, validated: bool) -> impl Iterator<Item = TableId> {
+        self.schema.guards.iter().filter(move |guard| validated || guard.required).map(|guard| guard.table)
     }
 }

@@ -5,7 +5,7 @@ use crate::admission::window::{self, Window};
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use protocol::message::check::{Question, Reply, ToChecker};
-use protocol::{Context, Generation, HashMap, Key, NodeId, Time, TransactionId};
+use protocol::{Context, Epoch, Generation, HashMap, Key, NodeId, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -48,6 +48,10 @@ impl Checkers {
         id
     }
 
+    pub fn send(&mut self, checker: NodeId, message: ToChecker) {
+        self.outbox.push((checker, message));
+    }
+
     pub fn receive(&mut self, from: NodeId, id: u64, reply: Reply, now: Time) {
         self.windows.get_mut(&from).into_iter().for_each(|window| window.note_reply(id, &reply));
         if let Some((sent, sender)) = self.asked.remove(&(from, id)) {
@@ -83,9 +87,25 @@ impl Checkers {
         }
     }
 
-    pub fn tick(&mut self, generation: Generation, config: &Config, context: &mut Context) -> Time {
+    /// `deadline` is for the early checks that are waiting to be sent.
+    pub fn tick(
+        &mut self,
+        generation: Generation,
+        deadline: Epoch,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
         let now = context.now;
-        self.outbox.drain(..).for_each(|(checker, message)| context.send(checker, message));
+        for (checker, mut message) in self.outbox.drain(..) {
+            match &mut message {
+                ToChecker::Check(check) => check.deadline = deadline,
+                ToChecker::Ask { question: Question::Claim { check: Some(check), .. }, .. } => {
+                    check.deadline = deadline
+                }
+                _ => {}
+            }
+            context.send(checker, message);
+        }
         self.asked.extend(self.unstamped.drain(..).map(|(question, sender)| (question, (now, sender))));
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.windows.values_mut().for_each(Window::turn_out);

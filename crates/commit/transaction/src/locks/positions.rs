@@ -177,6 +177,9 @@ impl Transaction {
     }
 
     fn leave(&self, state: &mut State, places: BTreeMap<NodeId, Vec<Key>>) {
+        if !places.is_empty() {
+            self.abandon_early_checks(state);
+        }
         // The lease goes with the last place, so that the transaction's end needs no second message.
         if !places.is_empty() && state.places.is_empty() {
             return self.leave_all_places(state);

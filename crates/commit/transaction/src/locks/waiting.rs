@@ -188,6 +188,8 @@ impl Transaction {
                 }
                 Some(Reply::Blocked { key, chain }) => {
                     (vigil.unanswered, vigil.is_known_to_queue) = (Duration::ZERO, true);
+                    // Whoever is ahead may be waiting for our intents, which no wait-for path would show.
+                    self.abandon_early_checks(&mut self.state());
                     let is_in_cycle = chain.contains(&self.id());
                     match is_in_cycle.then(|| self.disorder(&key, statement)).flatten() {
                         None => self.wait_behind(key, chain, &mut vigil)?,
@@ -234,7 +236,9 @@ impl Transaction {
         vigil: &mut Vigil<'_>,
     ) -> Result<()> {
         let checker = self.database.checker_of(keys[0]).await?;
-        let question = Question::Claim { claim: self.enter_queues(checker, keys, mode), wait };
+        let (claim, check) =
+            (self.enter_queues(checker, keys, mode), self.check_with_claim(checker, keys, mode));
+        let question = Question::Claim { claim, wait, check };
         vigil.inquiry.ask(&self.database, checker, question);
         Ok(())
     }

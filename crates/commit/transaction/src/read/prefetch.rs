@@ -37,6 +37,11 @@ impl Nearby {
         self.expect(key, oneshot::ready(Ok(Answer::Row(row))));
     }
 
+    /// To be called when the snapshot moves, and only the rows at these keys are known to be the same.
+    pub fn keep_only(&mut self, keys: &[Key]) {
+        self.0.retain(|(key, _)| keys.contains(key));
+    }
+
     /// To be called when the snapshot moves.
     pub fn clear(&mut self) {
         self.0.clear();

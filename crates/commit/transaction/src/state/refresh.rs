@@ -27,7 +27,7 @@ impl Transaction {
         if self.state().pinned || !self.state().reads.is_complete() {
             return Err(Error::Conflict(key));
         }
-        let from = self.snapshot().await?;
+        let from = self.working_snapshot().await?;
         self.database.reach(to).await?;
         self.check_guards(from, to)?;
         let (config, mut compared) = (self.database.config(), Compared::new());
@@ -84,7 +84,7 @@ impl Transaction {
     /// The row's counters as of `to`, or `None` if its change matters.
     async fn compare(&self, key: &Key, to: Epoch) -> Result<Option<Vec<Counter>>> {
         let Some((columns, counters)) = self.state().dependence_on(key) else { return Ok(None) };
-        let rows = [self.snapshot().await?, to];
+        let rows = [self.working_snapshot().await?, to];
         let [old, new] = rows.map(|at| self.database.read(at, Lookup::Key(key.clone()), Duration::ZERO));
         let (Answer::Row(Some(old)), Answer::Row(Some(new))) = (old.await?, new.await?) else {
             return Ok(None);
@@ -132,6 +132,7 @@ fn in_parts(mut rest: Footprint, most: usize) -> impl Iterator<Item = Footprint>
             keys: take_last(&mut rest.keys, most),
             ranges: take_last(&mut rest.ranges, most),
             counters: take_last(&mut rest.counters, most),
+            allowances: Vec::new(),
             ..rest
         })
     })

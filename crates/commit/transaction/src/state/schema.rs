@@ -43,7 +43,7 @@ impl Transaction {
     /// Snapshots of one [`crate::Database`] that have the same version have the same schema. It does not
     /// count this transaction's own changes, and a refresh alters it only by way of [`Self::advance_schema`].
     pub async fn schema_version(&self) -> Result<Epoch> {
-        let snapshot = self.snapshot().await?;
+        let snapshot = self.working_snapshot().await?;
         let catalog_epoch = self.state().schema.catalog_epoch;
         Ok(self.database.schema_log(|log| log.version(catalog_epoch.unwrap_or(snapshot))))
     }

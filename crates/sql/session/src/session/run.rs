@@ -100,6 +100,21 @@ impl Session {
         is_alone: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
+        let mut is_tentative = self.begin_tentatively(call).await?;
+        loop {
+            match self.plan_and_run(call, is_alone, sink).await {
+                Err(failure) if std::mem::take(&mut is_tentative) && self.start_afresh_after(&failure) => {}
+                done => return done,
+            }
+        }
+    }
+
+    async fn plan_and_run(
+        &mut self,
+        call: Call<'_>,
+        is_alone: bool,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
         let (transaction, program) = self.plan(call).await?;
         if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
             prepared.check_columns(program.columns.as_ref())?;
@@ -147,7 +162,12 @@ impl Session {
         transaction.begin_statement();
         let done = self.interruptible(async {
             loop {
-                match (run(program).await, &program.without_deltas) {
+                let mut done = run(program).await;
+                if !matches!(done, Err(Failure::Transaction(_))) {
+                    // An error may rest on stale rows as much as a result may.
+                    done = transaction.confirm_snapshot().await.map_err(Failure::from).and(done);
+                }
+                match (done, &program.without_deltas) {
                     (Err(Failure::CounterMatters), Some(plain)) => program = plain,
                     (Err(failure), _) if failure.is_rerun() => {}
                     (done, _) => return done,

@@ -8,14 +8,17 @@
 //! next, and it is dropped as soon as the session waits for its client. PostgreSQL at REPEATABLE READ
 //! keeps it, which makes a driver's prepare-then-fetch stale.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use executor::catalog_store;
-use executor::failure::Outcome;
+use executor::context::Context;
+use executor::failure::{Failure, Outcome};
+use protocol::Time;
 use transaction::{Isolation, Transaction};
 
-use super::Session;
+use super::{Call, Session};
 
 /// A statement that is run this soon after it was prepared is, to the driver's user, the same read.
 const AT_ONCE: Duration = Duration::from_millis(250);
@@ -31,6 +34,39 @@ impl Session {
         } else if !self.context.has_snapshot.get() && open.transaction.has_snapshot() {
             open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
         }
+    }
+
+    /// Lets a first statement that writes or locks begin before its snapshot has come, and returns whether it
+    /// does. Its rows are held back until it ends, so the client sees nothing that has not been confirmed.
+    pub(super) async fn begin_tentatively(&mut self, call: Call<'_>) -> Outcome<bool> {
+        let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
+        if open.transaction.has_snapshot() || !open.savepoints.is_empty() || !self.portals.is_empty() {
+            return Ok(false);
+        }
+        let parameters = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
+        if call.statement.current_plan(parameters, context).is_some_and(|program| program.writes) {
+            count_preparation(self.preparation.take(), &open.transaction, context);
+            open.transaction.begin_tentatively().await?;
+        }
+        Ok(open.transaction.is_tentative())
+    }
+
+    /// A statement that failed with its snapshot still tentative may have been planned under a stale catalog.
+    /// If so, this gives it a new transaction in which to be tried again.
+    pub(super) fn start_afresh_after(&mut self, failure: &Failure) -> bool {
+        let Some(open) = self.open.as_mut().filter(|open| open.transaction.is_tentative()) else {
+            return false;
+        };
+        let may_be_stale = match failure {
+            Failure::Sql(error) => error.code != types::code::QUERY_CANCELED,
+            Failure::Transaction(error) => **error == transaction::Error::SchemaChanged,
+            Failure::CounterMatters => false,
+        };
+        if may_be_stale {
+            open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
+            self.context.has_snapshot.set(false);
+        }
+        may_be_stale
     }
 
     /// Fixes the transaction's snapshot, if it has none, and loads the catalog that goes with it.
@@ -92,11 +128,8 @@ impl Session {
 
     async fn read_catalog(&mut self) -> Outcome<()> {
         let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
-        if !open.transaction.has_snapshot()
-            && let Some(wait) = self.preparation.take()
-            && context.services.database.now() - wait.end < AT_ONCE
-        {
-            open.transaction.count_wait(wait.end - wait.start);
+        if !open.transaction.has_snapshot() {
+            count_preparation(self.preparation.take(), &open.transaction, context);
         }
         let catalog = context.services.catalog(&open.transaction, context.database).await?;
         let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
@@ -104,5 +137,12 @@ impl Session {
             .chain([&mut open.before, &mut *context.state.borrow_mut()])
             .for_each(|state| state.catalog = catalog.clone());
         Ok(())
+    }
+}
+
+/// Counts the wait of a statement's preparation against the statement itself, if that follows at once.
+fn count_preparation(wait: Option<Range<Time>>, transaction: &Transaction, context: &Context) {
+    if let Some(wait) = wait.filter(|wait| context.services.database.now() - wait.end < AT_ONCE) {
+        transaction.count_wait(wait.end - wait.start);
     }
 }

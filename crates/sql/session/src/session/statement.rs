@@ -91,12 +91,17 @@ impl Statement {
 
     /// Whether it has been planned under the newest schema that this thread has heard of.
     pub fn has_current_plan(&self, parameters: &[Type], context: &Context) -> bool {
+        self.current_plan(parameters, context).is_some()
+    }
+
+    /// Its plan under that schema, if one has been made.
+    pub fn current_plan(&self, parameters: &[Type], context: &Context) -> Option<Rc<Program>> {
         let engine = &context.services;
         let catalog = engine
             .database
             .newest_schema_version()
             .and_then(|version| engine.cached_catalog(version, context.database));
-        catalog.is_some_and(|catalog| self.cached_plan(parameters, &catalog, context).is_some())
+        self.cached_plan(parameters, &catalog?, context)
     }
 
     /// The plan of [`Self::query`] under the session's catalog and settings.

@@ -302,7 +302,7 @@ impl Tally {
             }
             Message::FromChecker(message) => {
                 let kind = match message {
-                    FromChecker::Checked { result: Ok(()), .. } => "grants",
+                    FromChecker::Checked { result: Ok(_), .. } => "grants",
                     FromChecker::Checked { .. } => "refusals",
                     FromChecker::Reply { reply: Reply::Turn, .. } => "turns",
                     FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",

@@ -7,15 +7,17 @@ use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, KeyRange, TableId, Time};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use transaction::{Addition, Error, Isolation, LockMode, Reading, Result, Transaction, Wait};
+use transaction::{Addition, Error, Expected, Isolation, LockMode, Reading, Result, Transaction, Wait};
 
 pub struct Audited<'a> {
     client: &'a Client,
     inner: Transaction,
     conduct: RefCell<Conduct>,
+    /// While the snapshot is tentative: the newest epoch that any client had seen when the transaction began.
+    owed: Cell<Option<Epoch>>,
 }
 
 pub struct Savepoint(transaction::Savepoint, BTreeMap<Key, Write>);
@@ -33,7 +35,47 @@ impl<'a> Audited<'a> {
         client.note(format_args!("begins {:?} at {snapshot}, {isolation:?}", inner.id()));
         let conduct =
             Conduct { serializable: isolation == Isolation::Serializable, snapshot, ..Conduct::default() };
-        Ok(Audited { client, inner, conduct: RefCell::new(conduct) })
+        Ok(Audited { client, inner, conduct: RefCell::new(conduct), owed: Cell::new(None) })
+    }
+
+    /// Leaves the snapshot to the first [`Self::statement`], by whose end it must be fresh.
+    pub async fn begin_tentatively(client: &'a Client, isolation: Isolation) -> Result<Audited<'a>> {
+        let (floor, inner) = (client.oracle().seen_by_clients, client.database.begin(isolation));
+        inner.begin_tentatively().await?;
+        let snapshot = inner.working_snapshot().await?;
+        client.note(format_args!("begins {:?} tentatively at {snapshot}, {isolation:?}", inner.id()));
+        let conduct =
+            Conduct { serializable: isolation == Isolation::Serializable, snapshot, ..Conduct::default() };
+        Ok(Audited { client, inner, conduct: RefCell::new(conduct), owed: Cell::new(Some(floor)) })
+    }
+
+    /// A tentative snapshot moves without a rerun, if all that has been read is the same at the fresh one.
+    async fn follow_tentative_snapshot(&self) -> Result<()> {
+        if self.owed.get().is_some() {
+            let snapshot = self.inner.working_snapshot().await?;
+            self.conduct.borrow_mut().snapshot = snapshot;
+            self.client.oracle().check_refresh(&self.conduct.borrow());
+        }
+        Ok(())
+    }
+
+    async fn confirm_snapshot(&self) -> Result<()> {
+        self.inner.confirm_snapshot().await?;
+        self.follow_tentative_snapshot().await?;
+        if let Some(floor) = self.owed.take() {
+            let snapshot = self.snapshot();
+            assert!(
+                snapshot >= floor,
+                "stale snapshot: {snapshot} was confirmed after a client had seen {floor}"
+            );
+            self.client.oracle().show(snapshot);
+        }
+        Ok(())
+    }
+
+    pub fn check_ahead(&self, expected: &Expected) {
+        self.client.note(format_args!("expects {expected:?}"));
+        self.inner.check_ahead(expected);
     }
 
     /// Runs a statement as SQL would: again, for as long as the snapshot moves under it.
@@ -41,8 +83,12 @@ impl<'a> Audited<'a> {
         self.inner.begin_statement();
         let mut before = self.conduct.borrow().clone();
         loop {
-            match body().await {
-                Err(Error::Rerun) => before.snapshot = self.inner.snapshot().await?,
+            let result = match body().await {
+                Ok(value) => self.confirm_snapshot().await.map(|()| value),
+                failed => failed,
+            };
+            match result {
+                Err(Error::Rerun) => before.snapshot = self.inner.working_snapshot().await?,
                 result => {
                     self.inner.end_statement();
                     return result;
@@ -59,6 +105,7 @@ impl<'a> Audited<'a> {
         let row = self.inner.get(std::slice::from_ref(key), reading).await;
         self.client.check_patience(began);
         let (row, range) = (row?.remove(0), KeyRange::only(key.clone()));
+        self.follow_tentative_snapshot().await?;
         self.client.note(format_args!("reads {key:?} = {row:?}"));
         let expected = self.view(&range).pop().map(|(_, row)| row);
         assert!(row == expected, "wrong read: {key:?} at {} is {expected:?}, not {row:?}", self.snapshot());

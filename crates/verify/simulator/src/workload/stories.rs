@@ -5,11 +5,12 @@ use super::audited::Audited;
 use super::{ACCOUNTS, CATALOG, Client, ORDERS, SCRATCH, SEATS, STOCK, key, seat};
 use crate::oracle::conduct::number;
 use bytes::Bytes;
+use protocol::message::check::{Access, Allowance};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns, Filter, Test};
 use protocol::{Key, KeyRange, TableId, TransactionId};
 use std::time::Duration;
-use transaction::{Isolation, LockMode, Outcome, Reading, Result, Wait};
+use transaction::{Expected, Isolation, LockMode, Outcome, Reading, Result, Wait};
 
 /// Every row is a tag that no other write has, two numbers and some padding.
 const FIRST: u16 = 1;
@@ -74,9 +75,22 @@ impl Client {
     pub(super) async fn tell(&self, story: Story) -> Result<()> {
         let mix = &self.stage.mix;
         let serializable = self.percent(mix.serializable_percent);
-        let transaction =
-            &Audited::begin(self, if serializable { Isolation::Serializable } else { Isolation::Snapshot })
-                .await?;
+        let isolation = if serializable { Isolation::Serializable } else { Isolation::Snapshot };
+        let is_tentative = self.percent(mix.lock_percent / 2);
+        let transaction = &match is_tentative {
+            true => Audited::begin_tentatively(self, isolation).await?,
+            false => Audited::begin(self, isolation).await?,
+        };
+        if is_tentative {
+            self.open_with_lock(transaction).await?;
+            if self.percent(40) {
+                self.dawdle().await;
+                return transaction.commit().await;
+            }
+        }
+        if self.percent(mix.lock_percent / 2) && story != Story::Checkout {
+            transaction.check_ahead(&self.any_guess());
+        }
         if self.percent(mix.public_id_percent) {
             transaction.publish_id().await?;
         }
@@ -168,9 +182,27 @@ impl Client {
         let stock = i128::from(self.stage.mix.stock);
         let (amount, allowed) =
             if self.percent(35) { (count, 0..=stock - count) } else { (-count, count + kept_back..=stock) };
+        let id = self.tag().to_be_bytes();
+        let order = Key::new(Key::bucket_for(&id), ORDERS, &id);
+        if self.percent(50) {
+            // Each part of the guess is sometimes too much, and sometimes too little.
+            let near = |value: i128| value + self.dice().pick(&[-1, 0, 0, 0, 1]);
+            let allowance = Allowance {
+                column: FIRST,
+                amount: near(amount),
+                low: near(*allowed.start()),
+                high: near(*allowed.end()),
+            };
+            let adding = Access { adds: Columns::only(FIRST), ..Access::default() };
+            let keys = vec![(key(STOCK, 0), adding), (order.clone(), Access::EXCLUSIVE)];
+            transaction.check_ahead(&Expected {
+                keys,
+                allowances: vec![(key(STOCK, 0), allowance)],
+                guarded: Vec::new(),
+            });
+        }
         if transaction.add(&key(STOCK, 0), FIRST, amount, allowed).await? {
-            let id = self.tag().to_be_bytes();
-            transaction.set(&Key::new(Key::bucket_for(&id), ORDERS, &id), self.row(-amount as i64, 0))?;
+            transaction.set(&order, self.row(-amount as i64, 0))?;
         }
         Ok(())
     }
@@ -309,6 +341,45 @@ impl Client {
             self.dawdle().await;
         }
         Ok(())
+    }
+
+    /// A first statement, which claims a row, reads it and perhaps another, and as a rule writes it.
+    async fn open_with_lock(&self, transaction: &Audited<'_>) -> Result<()> {
+        let (row, other) = ([self.any_row(SCRATCH)], self.percent(15).then(|| self.any_row(SCRATCH)));
+        let (writes, wait) = (self.percent(70), self.any_wait());
+        let statement = transaction.statement(async || {
+            transaction.claim_ahead(&row, LockMode::Write);
+            transaction.get(&row[0], Columns::ALL).await?;
+            if let Some(other) = &other {
+                transaction.get(other, Columns::ALL).await?;
+            }
+            if writes {
+                transaction.lock(&row, LockMode::Write, wait).await?;
+                transaction.set(&row[0], self.row(2, 2))?;
+            }
+            Ok(())
+        });
+        statement.await
+    }
+
+    /// Much of what the stories do, and some of it in the wrong way.
+    fn any_guess(&self) -> Expected {
+        let mut expected =
+            Expected { guarded: Vec::from_iter(self.percent(50).then_some(SCRATCH)), ..Expected::default() };
+        let table = self.dice().pick(&[ACCOUNTS, SCRATCH]);
+        for id in (0..self.stage.mix.rows.min(5)).filter(|_| self.percent(80)) {
+            let column = self.dice().between(FIRST..=SECOND);
+            let adding = Access { adds: Columns::only(column), ..Access::default() };
+            let access =
+                self.dice().pick(&[Access::EXCLUSIVE, Access::reading(Columns::only(column)), adding]);
+            let (amount, low, high) =
+                self.dice().pick(&[(-1, 1, 5), (1, 0, 4), (-30, -1000, 1000), (30, -1000, 1000)]);
+            expected.allowances.extend(
+                (access == adding).then(|| (key(table, id), Allowance { column, amount, low, high })),
+            );
+            expected.keys.push((key(table, id), access));
+        }
+        expected
     }
 
     /// One statement, so that a refresh finds a write to undo.

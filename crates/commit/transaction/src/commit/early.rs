@@ -1,0 +1,79 @@
+//! Asking the checkers before COMMIT, so that their grants are in hand when it comes.
+//!
+//! There are two occasions. A first statement's row locks carry a check of those rows, which is all that many
+//! transactions need. And once every key that a transaction will use can be foreseen, all of them are checked
+//! beside whatever it is reading then.
+//!
+//! Invariant: a wrong guess costs time and changes no answer. The commit compares its real footprint with what
+//! was granted, and asks again wherever that falls short.
+
+use crate::Transaction;
+use crate::commit::footprint::Expected;
+use crate::commit::grants::Grants;
+use crate::commit::machine::Validation;
+use crate::state::State;
+use protocol::message::check::{Access, Check, ClaimMode, ToChecker};
+use protocol::{Key, Node, NodeId, Topology};
+
+/// A transaction that uses more keys than this waits for its checks at COMMIT. A round trip is then a small
+/// part of its time, and its intents would be in many others' way.
+const MOST_KEYS: usize = 64;
+
+impl Transaction {
+    /// Says that the transaction is expected to do this much more, and then to commit promptly.
+    pub fn check_ahead(&self, expected: &Expected) {
+        let (topology, state) = (self.database.topology(), &mut *self.state());
+        let size = state.writes.iter().len() + state.reads.mark() + expected.keys.len();
+        if size > MOST_KEYS || state.tentative.is_some() || !state.can_be_checked(&topology) {
+            return;
+        }
+        let adds = expected.keys.iter().any(|(_, access)| access.changes() && !access.exclusive);
+        let validation = Validation::first(state.isolation, adds || state.writes.has_deltas());
+        let footprints =
+            state.footprints_with(expected, &topology, validation.covers_reads(), self.database.config());
+        for (checker, footprint) in footprints {
+            let ask = |grants: &mut Grants| {
+                (!grants.expects(checker, &footprint)).then(|| grants.ask_early(checker, footprint))
+            };
+            if let Some(check) = self.early_grants(state, ask) {
+                self.database.checkers(|checkers| checkers.send(checker, ToChecker::Check(check)));
+            }
+        }
+    }
+
+    /// The check to send with a claim on `keys`, if they are all that the transaction has used.
+    pub(crate) fn check_with_claim(
+        &self,
+        checker: NodeId,
+        keys: &[&Key],
+        mode: ClaimMode,
+    ) -> Option<Box<Check>> {
+        let (topology, state) = (self.database.topology(), &mut *self.state());
+        let is_worthwhile =
+            mode == ClaimMode::Exclusive && keys.len() <= MOST_KEYS && state.is_first_statement();
+        if !is_worthwhile || !state.can_be_checked(&topology) {
+            return None;
+        }
+        let keys = keys.iter().map(|&key| (key.clone(), Access::EXCLUSIVE)).collect();
+        let footprint = state.footprint_of_only(keys, &topology).remove(&checker)?;
+        Some(Box::new(self.early_grants(state, |grants| grants.ask_early(checker, footprint))))
+    }
+
+    /// Gives back the early grants, which stand in others' way for as long as they last.
+    pub(crate) fn abandon_early_checks(&self, state: &mut State) {
+        if let Some(attempt) = state.early_attempt.take() {
+            self.database.abandon_early(attempt);
+        }
+    }
+
+    fn early_grants<T>(&self, state: &mut State, change: impl FnOnce(&mut Grants) -> T) -> T {
+        let attempt = *state.early_attempt.get_or_insert_with(|| self.database.attempt_id());
+        self.database.attempts(|attempts| change(attempts.open_early(attempt, state.id)))
+    }
+}
+
+impl State {
+    fn can_be_checked(&self, topology: &Topology) -> bool {
+        self.snapshot.is_some() && self.reads.is_complete() && topology.checkers.values().all(Option::is_some)
+    }
+}

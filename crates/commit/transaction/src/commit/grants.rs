@@ -1,0 +1,185 @@
+//! What each checker has been asked about one attempt, and what it has answered.
+//!
+//! A checker may be asked before COMMIT, about a footprint that is only expected. If the real one turns out to
+//! lie within it, the grant is used as it is. Otherwise the checker is asked again, under a higher revision.
+//!
+//! Invariant: only the latest revision that was sent to a checker is relied on, since it replaces the others.
+
+use protocol::message::check::{Check, Footprint, Grant, Refusal};
+use protocol::{AttemptId, Epoch, Generation, Key, NodeId, TransactionId};
+use smallvec::SmallVec;
+
+pub struct Grants {
+    attempt: AttemptId,
+    transaction: TransactionId,
+    last_revision: u32,
+    parts: SmallVec<[Part; 4]>,
+}
+
+/// One checker's part of the attempt.
+struct Part {
+    checker: NodeId,
+    revision: u32,
+    /// What was asked, if that was before COMMIT.
+    expected: Option<Footprint>,
+    /// The real footprint, for as long as it waits for the answer about the expected one.
+    needed: Option<Footprint>,
+    answer: Answer,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Answer {
+    Awaited,
+    Granted(Grant),
+    /// A check that waits in a row's queue is refused at first, and may be granted later.
+    Refused,
+}
+
+/// What a checker's answer means for an attempt that is collecting its grants.
+pub enum Progress {
+    Nothing,
+    /// An early check was of no use, so this one must be sent.
+    AskAgain(Check),
+    Refused(Refusal),
+    AllGranted,
+}
+
+/// Whether the grants show that some rows stay unchanged for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    Unchanged,
+    Awaited,
+    None,
+}
+
+impl Grants {
+    pub fn new(attempt: AttemptId, transaction: TransactionId) -> Grants {
+        Grants { attempt, transaction, last_revision: 0, parts: SmallVec::new() }
+    }
+
+    pub fn checkers(&self) -> impl Iterator<Item = NodeId> {
+        self.parts.iter().map(|part| part.checker)
+    }
+
+    /// Whether `checker` has been asked about all of `footprint`, and has not refused.
+    pub fn expects(&self, checker: NodeId, footprint: &Footprint) -> bool {
+        self.parts.iter().any(|part| part.checker == checker && part.may_serve(footprint))
+    }
+
+    /// Whether some checker has been asked for `key` exclusively.
+    pub fn reserves(&self, key: &Key) -> bool {
+        self.parts.iter().any(|part| part.reserves(key))
+    }
+
+    pub fn any_refused(&self) -> bool {
+        self.parts.iter().any(|part| part.answer == Answer::Refused)
+    }
+
+    /// The check to send before COMMIT. Its deadline is for the sender to set.
+    pub fn ask_early(&mut self, checker: NodeId, footprint: Footprint) -> Check {
+        self.revise(checker, Some(footprint.clone()), footprint, Epoch::default())
+    }
+
+    /// At COMMIT: the check to send for `needed`, unless an early one serves, or yet may.
+    pub fn require(&mut self, checker: NodeId, needed: Footprint, deadline: Epoch) -> Option<Check> {
+        let early = self.parts.iter_mut().find(|part| part.checker == checker && part.may_serve(&needed));
+        match early.map(|part| (part.answer, part)) {
+            Some((Answer::Granted(grant), _)) if serves(grant, &needed, deadline) => None,
+            Some((Answer::Awaited, part)) => {
+                part.needed = Some(needed);
+                None
+            }
+            _ => Some(self.revise(checker, None, needed, deadline)),
+        }
+    }
+
+    /// Forgets the checkers that are not `needed`, and returns them.
+    pub fn drop_others(&mut self, needed: impl Fn(NodeId) -> bool) -> SmallVec<[NodeId; 2]> {
+        let others = self.checkers().filter(|checker| !needed(*checker)).collect();
+        self.parts.retain(|part| needed(part.checker));
+        others
+    }
+
+    pub fn are_complete(&self) -> bool {
+        self.parts.iter().all(|part| matches!(part.answer, Answer::Granted(_)))
+    }
+
+    /// Takes an answer before COMMIT.
+    pub fn hear_early(&mut self, checker: NodeId, revision: u32, result: Result<Grant, Refusal>) {
+        if let Some(part) = self.open_part(checker, revision) {
+            part.answer = result.map_or(Answer::Refused, Answer::Granted);
+        }
+    }
+
+    /// Takes an answer after COMMIT, for an entry with this deadline.
+    pub fn hear(
+        &mut self,
+        checker: NodeId,
+        revision: u32,
+        result: Result<Grant, Refusal>,
+        deadline: Epoch,
+    ) -> Progress {
+        let Some(part) = self.open_part(checker, revision) else { return Progress::Nothing };
+        match (result, part.needed.take()) {
+            (Ok(grant), None) => part.answer = Answer::Granted(grant),
+            (Ok(grant), Some(needed)) if serves(grant, &needed, deadline) => {
+                part.answer = Answer::Granted(grant)
+            }
+            // The objection may be to something that was expected and never done.
+            (_, Some(needed)) => return Progress::AskAgain(self.revise(checker, None, needed, deadline)),
+            (Err(refusal), None) => return Progress::Refused(refusal),
+        }
+        if self.are_complete() { Progress::AllGranted } else { Progress::Nothing }
+    }
+
+    /// Whether `key` is the same at epoch `to` as at `from`. No generation after `generation` has begun by `to`.
+    pub fn evidence(&self, key: &Key, from: Epoch, to: Epoch, generation: Generation) -> Evidence {
+        let is_current = |part: &&Part| part.expected.as_ref().is_some_and(|it| it.generation >= generation);
+        match self.parts.iter().filter(is_current).find(|part| part.reserves(key)).map(|part| part.answer) {
+            Some(Answer::Granted(grant)) if grant.snapshot <= from && to <= grant.deadline => {
+                Evidence::Unchanged
+            }
+            Some(Answer::Awaited) => Evidence::Awaited,
+            _ => Evidence::None,
+        }
+    }
+
+    /// A repeated check may be refused after it has been granted, which takes nothing back.
+    fn open_part(&mut self, checker: NodeId, revision: u32) -> Option<&mut Part> {
+        let part = self.parts.iter_mut().find(|part| part.checker == checker && part.revision == revision)?;
+        (!matches!(part.answer, Answer::Granted(_))).then_some(part)
+    }
+
+    fn revise(
+        &mut self,
+        checker: NodeId,
+        expected: Option<Footprint>,
+        footprint: Footprint,
+        deadline: Epoch,
+    ) -> Check {
+        self.last_revision += 1;
+        let revision = self.last_revision;
+        self.parts.retain(|part| part.checker != checker);
+        self.parts.push(Part { checker, revision, expected, needed: None, answer: Answer::Awaited });
+        Check { attempt: self.attempt, revision, transaction: self.transaction, deadline, footprint }
+    }
+}
+
+impl Part {
+    fn may_serve(&self, needed: &Footprint) -> bool {
+        self.answer != Answer::Refused
+            && self.expected.as_ref().is_some_and(|expected| expected.covers(needed))
+    }
+
+    fn reserves(&self, key: &Key) -> bool {
+        self.expected
+            .as_ref()
+            .and_then(|expected| expected.access(key))
+            .is_some_and(|access| access.exclusive)
+    }
+}
+
+/// Whether the grant spans all the epochs from the transaction's snapshot to its entry's deadline.
+fn serves(grant: Grant, needed: &Footprint, deadline: Epoch) -> bool {
+    grant.snapshot <= needed.snapshot && deadline <= grant.deadline
+}

@@ -1,0 +1,150 @@
+//! Running a first statement while its snapshot is still on its way.
+//!
+//! A fresh snapshot takes a round trip. A statement that locks rows by their keys need not wait for it. It reads
+//! them at a *tentative* snapshot, the newest epoch that the gateway happens to know, and sends a check with its
+//! claim. The rows, the grant and the fresh snapshot then come back together.
+//!
+//! A grant promises that its keys do not change from its snapshot to its deadline, within its generation. If
+//! the fresh snapshot lies in that span, the statement would have read just the same there. So the transaction
+//! moves to it, and from then on cannot be told from one that began there. No clock is involved.
+//!
+//! Invariant: nothing that is read at a tentative snapshot reaches the client before that move. Whatever lacks
+//! a grant waits for the fresh snapshot, and the statement is run again if it has read anything unproven.
+
+use crate::commit::grants::{Evidence, Grants};
+use crate::oneshot::Receiver;
+use crate::state::State;
+use crate::{Error, Result, Transaction};
+use futures_util::future::{Either, select};
+use protocol::message::read::Lookup;
+use protocol::{Epoch, Key};
+use smallvec::SmallVec;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+/// Present for as long as the transaction's snapshot may be stale.
+pub struct Tentative {
+    /// The fresh snapshot, and how long it took.
+    fresh: Receiver<Result<(Epoch, Duration)>>,
+    /// Every key that has been looked up at the present snapshot.
+    pub read: SmallVec<[Key; 2]>,
+}
+
+impl Transaction {
+    /// Asks for the snapshot, and lets the first statement begin without it. The caller must show the client
+    /// nothing until [`Self::confirm_snapshot`] has succeeded.
+    pub async fn begin_tentatively(&self) -> Result<()> {
+        if self.has_snapshot() || !self.database.hears_the_cluster() {
+            return Ok(());
+        }
+        let waited = self.gain_admission().await?;
+        let (mut state, newest) = (self.state(), self.database.stream(|stream| stream.newest_epoch()));
+        state.waited = waited;
+        if let Some(epoch) = newest.filter(|_| state.snapshot.is_none()) {
+            (state.id, state.snapshot) = (self.database.transaction_id(epoch), Some(epoch));
+            state.tentative =
+                Some(Tentative { fresh: self.database.fresh_epoch(waited), read: SmallVec::new() });
+        }
+        Ok(())
+    }
+
+    /// Whether its snapshot may still be stale.
+    pub fn is_tentative(&self) -> bool {
+        self.state().tentative.is_some()
+    }
+
+    /// The snapshot as it stands, which may be tentative.
+    pub async fn working_snapshot(&self) -> Result<Epoch> {
+        let snapshot = self.state().snapshot;
+        match snapshot {
+            Some(snapshot) => Ok(snapshot),
+            None => self.snapshot().await,
+        }
+    }
+
+    /// Makes the snapshot fresh, if it is tentative. Fails with [`Error::Rerun`] if the statement may have read
+    /// stale rows, and with [`Error::SchemaChanged`] if it was planned under a stale catalog.
+    pub async fn confirm_snapshot(&self) -> Result<()> {
+        if self.is_tentative() { Box::pin(self.leave_tentative_snapshot()).await } else { Ok(()) }
+    }
+
+    /// Whether these lookups may be made at the snapshot as it stands. If so, they count as made.
+    pub(super) fn may_look_up(&self, lookups: impl Iterator<Item = Lookup>) -> bool {
+        let State { tentative: Some(tentative), early_attempt, .. } = &mut *self.state() else { return true };
+        let is_reserved = |key: &Key| {
+            let reserves =
+                |id| self.database.attempts(|it| it.early(id).is_some_and(|grants| grants.reserves(key)));
+            early_attempt.is_some_and(reserves)
+        };
+        let reserved = |lookup| match lookup {
+            Lookup::Key(key) if is_reserved(&key) => Some(key),
+            _ => None,
+        };
+        let keys: Option<SmallVec<[Key; 2]>> = lookups.map(reserved).collect();
+        keys.map(|keys| tentative.read.extend(keys)).is_some()
+    }
+
+    async fn leave_tentative_snapshot(&self) -> Result<()> {
+        let arrival = poll_fn(|task| match &self.state().tentative {
+            Some(tentative) => tentative.fresh.poll_copy(task).map(Some),
+            None => Poll::Ready(None),
+        });
+        let Some((fresh, waited)) = arrival.await.transpose()? else { return Ok(()) };
+        if self.database.schema_log(|log| log.version(fresh)) > self.schema_version().await? {
+            return Err(Error::SchemaChanged);
+        }
+        let is_proven = self.await_evidence(fresh).await == Evidence::Unchanged;
+        let mut state = self.state();
+        let Some(Tentative { read, .. }) = state.tentative.take() else { return Ok(()) };
+        state.snapshot = state.snapshot.max(Some(fresh));
+        state.waited = state.waited.max(waited);
+        if !is_proven {
+            state.nearby.clear();
+            state.undo_statement();
+            self.database.count(|counters| counters.tentative_misses += 1);
+            return Err(Error::Rerun);
+        }
+        state.nearby.keep_only(&read);
+        self.database.count(|counters| counters.tentative_hits += u64::from(!read.is_empty()));
+        Ok(())
+    }
+
+    /// A checker answers at once, even if only to say that the rows are locked. A silent one is not waited for
+    /// long, since storage can give the rows instead.
+    async fn await_evidence(&self, fresh: Epoch) -> Evidence {
+        let mut timeout = pin!(async { self.database.sleep(self.database.config().ask_again_after).await });
+        loop {
+            let (evidence, attempt) = (self.evidence(fresh), self.state().early_attempt);
+            let (Evidence::Awaited, Some(attempt)) = (evidence, attempt) else { return evidence };
+            if let Either::Right(_) = select(self.database.await_early(attempt), timeout.as_mut()).await {
+                return self.evidence(fresh);
+            }
+        }
+    }
+
+    /// Whether all that has been read is the same at `fresh`.
+    fn evidence(&self, fresh: Epoch) -> Evidence {
+        let state = self.state();
+        let (Some(tentative), Some(snapshot)) = (&state.tentative, state.snapshot) else {
+            return Evidence::None;
+        };
+        if snapshot >= fresh {
+            return Evidence::Unchanged;
+        }
+        let generation = self.database.stream(|stream| stream.generation);
+        self.database.attempts(|attempts| {
+            let grants = state.early_attempt.and_then(|attempt| attempts.early(attempt));
+            let of_key = |key| {
+                grants.map_or(Evidence::None, |it: &Grants| it.evidence(key, snapshot, fresh, generation))
+            };
+            tentative
+                .read
+                .iter()
+                .map(of_key)
+                .find(|it| *it != Evidence::Unchanged)
+                .unwrap_or(Evidence::Unchanged)
+        })
+    }
+}
