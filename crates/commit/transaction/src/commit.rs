@@ -45,6 +45,7 @@ impl Transaction {
         if self.state().isolation == Isolation::Serializable && !knows_all_reads {
             return Err(Error::TooLarge("reads too many separate rows to be serializable"));
         }
+        self.learn(&mut self.state(), true);
         let mut machine = Machine::new(self.state().validation(), knows_all_reads, config);
         let (lane, mut give_up) = (self.lane(), None);
         loop {

@@ -12,7 +12,7 @@ use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::lookups::Reads;
 use crate::stream::{SchemaLog, Stream};
-use crate::{Error, Isolation, Result, Transaction};
+use crate::{Error, Isolation, Result, Shapes, Transaction};
 use futures_util::future::{Either, select};
 use protocol::message::append::AppendReply;
 use protocol::message::check::{FromChecker, ToChecker};
@@ -36,6 +36,8 @@ pub struct Config {
     pub machine: Option<String>,
     /// The node in this process that gets snapshots and cuts straight from the sequencer.
     pub proxy: Option<NodeId>,
+    /// What has been learned of the application's transactions. Clones of a `Config` share it.
+    pub shapes: Shapes,
     pub subscriber: subscriber::Config,
     pub admission: admission::Config,
     /// A read fails after this long, the wait for its snapshot included.
@@ -67,6 +69,7 @@ impl Default for Config {
         Config {
             machine: None,
             proxy: None,
+            shapes: Shapes::default(),
             subscriber: subscriber::Config::default(),
             admission: admission::Config::default(),
             read_patience: Duration::from_millis(1950),

@@ -14,6 +14,7 @@ mod tentative;
 
 use crate::admission::Pass;
 use crate::locks::positions::Places;
+use crate::predict::Predictor;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::row_sizes::RowSizes;
@@ -75,6 +76,7 @@ pub(crate) struct State {
     pub reads: ReadSet,
     pub writes: Writes,
     pub nearby: Nearby,
+    pub predictor: Predictor,
     pub schema: SchemaUse,
     pub places: Places,
     pub public_id: Option<u64>,
@@ -279,24 +281,13 @@ impl Transaction {
     }
 
     /// Starts to fetch a row that a later statement may [`Self::get`]. It does not count as a read.
-    pub fn read_ahead(&self, key: Key) {
+    pub(crate) fn read_ahead(&self, key: Key) {
         let mut state = self.state();
-        if let Some(snapshot) =
-            state.snapshot.filter(|_| state.tentative.is_none() && !state.nearby.contains(&key))
-        {
+        let is_known = state.nearby.contains(&key) || state.writes.overwrites(&key);
+        if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
             let answer = self.database.read(snapshot, Lookup::Key(key.clone()), state.waited);
             state.nearby.expect(key, answer);
         }
-    }
-
-    /// The first keys that the latest statement got one by one.
-    pub fn keys_read_by_statement(&self, most: usize) -> Vec<Key> {
-        let state = self.state();
-        let keys = state.reads.iter().skip(state.statement_reads).filter_map(|read| match &read.target {
-            Target::Key(key) => Some(key.clone()),
-            Target::Range(_) => None,
-        });
-        keys.take(most).collect()
     }
 
     /// The first page of each scan, with this transaction's own writes, which may take a page over
@@ -447,6 +438,7 @@ impl Transaction {
 impl Drop for Transaction {
     fn drop(&mut self) {
         let state = &mut *self.state();
+        self.learn(state, false);
         self.abandon_early_checks(state);
         self.leave_all_places(state);
     }

@@ -6,10 +6,10 @@
 mod alarm;
 mod control;
 mod engine;
-mod foresight;
 mod limits;
 mod login;
 mod portal;
+mod predict;
 mod rest;
 mod run;
 mod sink;

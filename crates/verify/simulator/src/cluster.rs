@@ -210,6 +210,7 @@ impl Cluster {
         let proxy = topology.nodes_in(Role::Gateway).find(|id| Some(&*topology.nodes[id].machine) == machine);
         let config = transaction::Config {
             proxy,
+            shapes: Default::default(),
             machine: machine.map(str::to_owned),
             ..self.plan.settings.gateway.clone()
         };

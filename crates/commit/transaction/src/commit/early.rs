@@ -63,6 +63,7 @@ impl Transaction {
     pub(crate) fn abandon_early_checks(&self, state: &mut State) {
         if let Some(attempt) = state.early_attempt.take() {
             self.database.abandon_early(attempt);
+            state.predictor.forget_check();
         }
     }
 

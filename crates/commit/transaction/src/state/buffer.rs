@@ -163,6 +163,11 @@ impl Writes {
         self.undo.len()
     }
 
+    /// The keys that have been written since `mark`, as they stand now. One may come more than once.
+    pub fn since(&self, mark: usize) -> impl Iterator<Item = (&Key, &Write)> {
+        self.undo.iter().skip(mark).filter_map(|(key, _)| self.rows.get_key_value(key))
+    }
+
     /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
         let mut counted = Vec::new();

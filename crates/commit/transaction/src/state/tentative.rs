@@ -108,6 +108,8 @@ impl Transaction {
         }
         state.nearby.keep_only(&read);
         self.database.count(|counters| counters.tentative_hits += u64::from(!read.is_empty()));
+        drop(state);
+        self.act_on_predictions();
         Ok(())
     }
 

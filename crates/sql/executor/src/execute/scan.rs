@@ -69,15 +69,21 @@ impl Execution<'_> {
                 pace(1);
                 self.decode(scan, &stored)?;
                 if self.passes(&scan.filter).await? {
-                    if let Some(lookout) = self.lookout.filter(|_| !self.has_found_a_row.replace(true)) {
-                        lookout(&self.frame.borrow()[scan.layout.slots(scan.first)]);
-                    }
+                    self.show_first_row(&self.frame.borrow()[scan.layout.slots(scan.first)]);
                     return Ok(true);
                 }
             }
             if !reader.advance(self.transaction).await? {
                 return Ok(false);
             }
+        }
+    }
+
+    /// Shows the lookout the first row that the statement finds or makes.
+    #[inline]
+    pub(super) fn show_first_row(&self, row: &[Value]) {
+        if let Some(lookout) = self.lookout.filter(|_| !self.has_found_a_row.replace(true)) {
+            lookout(row);
         }
     }
 

@@ -55,6 +55,7 @@ impl Execution<'_> {
         while cursor.next().await? {
             let row = self.proposed_row(&write.layout, values).await?;
             memory.add_row(&row)?;
+            self.show_first_row(&row);
             self.record(write, Change::Row { old: None, new: Some(row) });
             self.emit().await;
         }

@@ -9,7 +9,6 @@ use parser::{Syntax, ast, literal_text, required, unpack};
 use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
 
-use super::foresight::Foresight;
 use super::portal::{Portal, Progress};
 use super::statement::Statement;
 use super::{Session, Status};
@@ -21,7 +20,7 @@ pub struct Open {
     pub is_fresh: bool,
     /// The session has waited for its client since the transaction was opened.
     pub has_paused: bool,
-    pub foresight: Foresight,
+
     pub before: Revocable,
     first_isolation: &'static str,
     pub savepoints: Vec<(String, Savepoint, Revocable)>,
@@ -44,7 +43,7 @@ impl Session {
                 transaction: Rc::new(context.services.database.begin(Isolation::Snapshot)),
                 is_fresh: true,
                 has_paused: false,
-                foresight: Foresight::default(),
+
                 before: state.clone(),
                 first_isolation: context.isolation.get(),
                 savepoints: Vec::new(),

@@ -1,6 +1,7 @@
 //! What the sessions of one thread share: the executor's services, and a cache of statements.
 
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use executor::activity::Sessions;
@@ -63,8 +64,10 @@ impl Engine {
         if let Some(statements) = self.statements.borrow().get(text) {
             return Ok(statements.clone());
         }
+        let of_text = foldhash::fast::FixedState::default().hash_one(text);
+        let numbered = |(syntax, place): (_, u64)| Statement::new(syntax, of_text.wrapping_add(place));
         let statements: Rc<[_]> =
-            stoppable(|| Ok(governor::paced(parse(text)?).map(Statement::new).collect()))?;
+            stoppable(|| Ok(governor::paced(parse(text)?).zip(0..).map(numbered).collect()))?;
         if self.make_room_for(text) {
             self.statements.borrow_mut().insert(text.into(), statements.clone());
         }

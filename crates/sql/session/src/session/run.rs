@@ -121,9 +121,8 @@ impl Session {
         }
         if is_alone && !program.writes {
             transaction.stop_tracking();
-        }
-        if let Some(open) = self.open.as_mut().filter(|_| !is_alone) {
-            open.foresight.before(call.statement, call.parameters, &transaction);
+        } else {
+            self.predict_from_statement(call, is_alone, &transaction);
         }
         if program.writes && self.portals.iter().any(Portal::is_paused) {
             Box::pin(self.run_portals_ahead()).await?;
@@ -133,10 +132,7 @@ impl Session {
                 Box::pin(self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
             }
             _ => {
-                let open = self.open.as_ref().filter(|_| !is_alone);
-                let lookout = |row: &[Value]| {
-                    open.inspect(|open| open.foresight.found(call.statement, row, &transaction));
-                };
+                let lookout = |row: &[Value]| super::predict::predict_from_row(row, &transaction);
                 self.as_statement(&transaction, &program, async |program| {
                     sink.retract();
                     stream(&self.context, &transaction, program, call.parameters, &lookout, sink).await
@@ -144,7 +140,7 @@ impl Session {
                 .await?
             }
         });
-        self.open.iter_mut().for_each(|open| open.foresight.after(call.statement, &transaction));
+
         Ok(Completion { tag: program.tag, rows })
     }
 

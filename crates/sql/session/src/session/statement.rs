@@ -13,7 +13,6 @@ use planner::plan::Program;
 use types::{Result, Type};
 
 use super::Prepared;
-use super::foresight::Habits;
 
 const PLANS_PER_STATEMENT: usize = 4;
 
@@ -21,7 +20,8 @@ pub(crate) type Script = Rc<[Rc<Statement>]>;
 
 pub(crate) struct Statement {
     pub syntax: Syntax,
-    pub habits: Rc<Habits>,
+    /// A hash of its text, the same in every thread.
+    pub fingerprint: u64,
     /// How a session last prepared it, which the next will share if it can.
     pub prepared: Cell<Weak<Prepared>>,
     /// For the caller's use. See [`crate::Session::note`].
@@ -41,9 +41,9 @@ struct CachedPlan {
 }
 
 impl Statement {
-    pub fn new(syntax: Syntax) -> Rc<Statement> {
-        let (habits, prepared, note, shown, plans) = Default::default();
-        Rc::new(Statement { syntax, habits, prepared, note, shown, plans })
+    pub fn new(syntax: Syntax, fingerprint: u64) -> Rc<Statement> {
+        let (prepared, note, shown, plans) = Default::default();
+        Rc::new(Statement { syntax, fingerprint, prepared, note, shown, plans })
     }
 
     /// The query or write that this statement is, or is about.

@@ -1,5 +1,6 @@
 //! The statements that are neither queries nor transaction control.
 
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use executor::context::Context;
@@ -269,7 +270,10 @@ impl Session {
             Ok(Binder::new(&*self.context, &catalog).type_name(unpack!(name, TypeName)?)?.0)
         };
         let types = prepare.argtypes.iter().map(type_of).collect::<Result<_>>()?;
-        let statement = Statement::new(required(&required(&prepare.query)?.node)?.clone());
+        let statement = Statement::new(
+            required(&required(&prepare.query)?.node)?.clone(),
+            foldhash::fast::FixedState::default().hash_one(&prepare.name),
+        );
         self.define(&prepare.name, Some(statement), types, false).await?;
         Ok("PREPARE")
     }
@@ -321,7 +325,7 @@ impl Session {
         let (rest, completion) = self.open_cursor(call, held, sink.client).await?;
         let prepared = Rc::new(Prepared {
             is_deferred: false,
-            statement: Some(Statement::new(call.statement.syntax.clone())),
+            statement: Some(Statement::new(call.statement.syntax.clone(), call.statement.fingerprint)),
             parameters: Vec::new(),
             columns,
             settings: self.context.settings().clone(),

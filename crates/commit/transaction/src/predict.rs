@@ -1,0 +1,246 @@
+//! Learns what an application's transactions go on to do, and starts that work early.
+//!
+//! An application runs the same few transactions again and again, and a later statement's key is often made of
+//! an earlier one's parameters, or of the row that it found. So at two moments in each statement, its start and
+//! its first row, a [`Forecast`] may say:
+//!
+//! - which rows will be read. They are *prefetched*, beside the statement's own reads.
+//! - all that is still to be done before COMMIT. The checkers are then asked at once.
+//!
+//! Each takes a round trip out of the transaction, and out of the time for which it holds its locks.
+//!
+//! Invariant: a wrong forecast costs messages and changes no answer. A prefetched row comes from the
+//! transaction's snapshot, and counts as read only once a statement asks for it. An early grant is used only
+//! if it covers what the transaction really did.
+
+mod forecast;
+mod recipe;
+
+pub use recipe::Values;
+
+use crate::Transaction;
+use crate::commit::footprint::{Expected, merged};
+use crate::state::State;
+use crate::state::buffer::{Target, Write};
+use forecast::{Forecast, Sequel};
+use protocol::message::check::Access;
+use protocol::{HashMap, Key, Time};
+use std::hash::BuildHasher;
+use std::sync::{Arc, RwLock};
+
+/// Every transaction is learned from until its first statement has been this often…
+const FIRST_LESSONS: u32 = 24;
+/// …and from then on one in this many.
+const LESSON_EVERY: u64 = 16;
+/// Only so many of a transaction's last moments are learned from.
+const MOST_MOMENTS: usize = 32;
+/// Beyond this many shapes, all are forgotten and learned again.
+const MOST_SHAPES: usize = 8192;
+
+/// What a gateway has learned. Clones share it, so what one thread learns all of them know.
+#[derive(Clone, Default)]
+pub struct Shapes(Arc<RwLock<HashMap<u64, Arc<Shape>>>>);
+
+/// What tends to follow one statement, when it comes after one other.
+#[derive(Clone, Default)]
+struct Shape {
+    lessons: u32,
+    at_start: Forecast,
+    at_first_row: Forecast,
+}
+
+/// Follows one transaction.
+#[derive(Default)]
+pub(crate) struct Predictor {
+    /// The parameters of its statements so far.
+    values: Values,
+    last_statement: Option<u64>,
+    /// The name of the running statement's shape, and the shape if it is known.
+    shape: Option<(u64, Option<Arc<Shape>>)>,
+    /// What has been foreseen and not yet acted on. Neither can be while the snapshot is tentative.
+    due_reads: Vec<Key>,
+    due_check: Option<Expected>,
+    has_checked_ahead: bool,
+    /// Kept only by a transaction that is learned from.
+    lesson: Option<Vec<Moment>>,
+}
+
+/// A point in a transaction, with what was known and what had been done by then.
+struct Moment {
+    shape: u64,
+    is_first_row: bool,
+    values: Values,
+    time: Time,
+    reads: usize,
+    writes: usize,
+}
+
+impl Shapes {
+    fn get(&self, name: u64) -> Option<Arc<Shape>> {
+        self.0.read().expect("nothing panics while it learns").get(&name).cloned()
+    }
+
+    fn change(&self, name: u64, change: impl FnOnce(&mut Shape)) {
+        let mut shapes = self.0.write().expect("nothing panics while it learns");
+        if shapes.len() >= MOST_SHAPES && !shapes.contains_key(&name) {
+            shapes.clear();
+        }
+        change(Arc::make_mut(shapes.entry(name).or_default()));
+    }
+}
+
+impl std::fmt::Debug for Shapes {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad("Shapes")
+    }
+}
+
+impl Transaction {
+    /// To be called as a statement starts, once the transaction has a snapshot. `statement` is the same for every
+    /// run of the same statement, and `parameters` adds the values that differ between runs.
+    pub fn predict_from_statement(&self, statement: u64, parameters: impl FnOnce(&mut Values)) {
+        let mut state = self.state();
+        let (id, predictor) = (state.id, &mut state.predictor);
+        let previous = predictor.last_statement.replace(statement);
+        let hasher = foldhash::fast::FixedState::default();
+        let name = hasher.hash_one((previous, statement));
+        let shape = self.database.config().shapes.get(name);
+        let is_new = shape.as_ref().is_none_or(|shape| shape.lessons < FIRST_LESSONS);
+        if previous.is_none() && (is_new || hasher.hash_one(id).is_multiple_of(LESSON_EVERY)) {
+            predictor.lesson = Some(Vec::new());
+        }
+        predictor.shape = Some((name, shape));
+        let mut values = std::mem::take(&mut predictor.values);
+        drop(state);
+        values.forget_old();
+        parameters(&mut values);
+        self.reach_moment(&values, false);
+        self.state().predictor.values = values;
+    }
+
+    /// To be called with the first row that the statement finds or makes, before that is locked.
+    pub fn predict_from_row(&self, row: impl FnOnce(&mut Values)) {
+        let mut values = {
+            let predictor = &self.state().predictor;
+            let Some((_, shape)) = &predictor.shape else { return };
+            let has_use = |shape: &Arc<Shape>| shape.at_first_row.has_advice(predictor.has_checked_ahead);
+            if predictor.lesson.is_none() && !shape.as_ref().is_some_and(has_use) {
+                return;
+            }
+            predictor.values.clone()
+        };
+        row(&mut values);
+        self.reach_moment(&values, true);
+    }
+
+    fn reach_moment(&self, values: &Values, is_first_row: bool) {
+        {
+            let State { predictor, reads, writes, .. } = &mut *self.state();
+            let Some((name, shape)) = &predictor.shape else { return };
+            if let Some(lesson) = &mut predictor.lesson {
+                // A statement that is run again finds its first row again.
+                lesson.pop_if(|last| is_first_row && last.is_first_row);
+                lesson.drain(..lesson.len().saturating_sub(MOST_MOMENTS - 1));
+                let (values, time) = (values.clone(), self.database.now());
+                lesson.push(Moment {
+                    shape: *name,
+                    is_first_row,
+                    values,
+                    time,
+                    reads: reads.mark(),
+                    writes: writes.mark(),
+                });
+            }
+            let Some(shape) = shape else { return };
+            let forecast = if is_first_row { &shape.at_first_row } else { &shape.at_start };
+            predictor.due_reads.extend(forecast.reads(values));
+            if !predictor.has_checked_ahead {
+                predictor.due_check = forecast.rest(values).or(predictor.due_check.take());
+            }
+        }
+        self.act_on_predictions();
+    }
+
+    /// Does nothing while the snapshot is tentative, and is called again once it is not.
+    pub(crate) fn act_on_predictions(&self) {
+        let (reads, expected) = {
+            let State { predictor, tentative: None, .. } = &mut *self.state() else { return };
+            predictor.has_checked_ahead |= predictor.due_check.is_some();
+            (std::mem::take(&mut predictor.due_reads), predictor.due_check.take())
+        };
+        reads.into_iter().for_each(|key| self.read_ahead(key));
+        expected.iter().for_each(|expected| self.check_ahead(expected));
+    }
+
+    /// To be called as the transaction ends, or begins to commit.
+    pub(crate) fn learn(&self, state: &mut State, commits: bool) {
+        let Some(lesson) = state.predictor.lesson.take() else { return };
+        let (config, now) = (self.database.config(), self.database.now());
+        let (usual_time, was_refused) = self.database.attempts(|attempts| {
+            let grants = state.early_attempt.and_then(|attempt| attempts.early(attempt));
+            (attempts.usual_time(config), grants.is_some_and(|grants| grants.any_refused()))
+        });
+        for moment in &lesson {
+            // An early grant would have run out, or has been in vain.
+            let is_worthwhile = commits && !was_refused && now - moment.time <= usual_time;
+            let sequel = Sequel {
+                reads: state.reads_since(moment),
+                rest: is_worthwhile.then(|| state.rest_since(moment)).flatten(),
+            };
+            config.shapes.change(moment.shape, |shape| match moment.is_first_row {
+                true => shape.at_first_row.learn(&moment.values, sequel, true),
+                false => {
+                    shape.lessons = shape.lessons.saturating_add(1);
+                    shape.at_start.learn(&moment.values, sequel, false);
+                }
+            });
+        }
+    }
+}
+
+impl Predictor {
+    /// The early grants have been given back, so a later forecast may ask for others.
+    pub fn forget_check(&mut self) {
+        self.has_checked_ahead = false;
+    }
+}
+
+impl State {
+    /// The first few keys that were looked up after `moment`, and not before it.
+    fn reads_since(&self, moment: &Moment) -> Vec<Key> {
+        let (before, since) = self.reads.as_slice().split_at(moment.reads.min(self.reads.mark()));
+        let is_of = |read: &crate::state::buffer::Read, key: &Key| matches!(&read.target, Target::Key(own) if own == key);
+        let mut keys = Vec::new();
+        for read in since.iter().take(forecast::MOST_KEYS).filter(|read| !read.is_existence) {
+            if let Target::Key(key) = &read.target
+                && !keys.contains(key)
+                && !before.iter().rev().take(forecast::MOST_KEYS).any(|earlier| is_of(earlier, key))
+            {
+                keys.push(key.clone());
+            }
+        }
+        keys
+    }
+
+    /// All that the checkers need to hear of what was done after `moment`, unless that is much or has ranges.
+    fn rest_since(&self, moment: &Moment) -> Option<Expected> {
+        let validated = self.validation().covers_reads();
+        let reads = self.reads.as_slice().get(moment.reads..)?;
+        if reads.len() + self.writes.mark().saturating_sub(moment.writes) > 2 * forecast::MOST_KEYS {
+            return None;
+        }
+        let mut rest = Expected { guarded: self.guarded_tables(validated).collect(), ..Expected::default() };
+        for (key, write) in self.writes.since(moment.writes) {
+            rest.keys.push((key.clone(), write.access(validated)));
+            if let Write::Add { counters, .. } = write {
+                rest.allowances.extend(counters.iter().map(|counter| (key.clone(), counter.allowance())));
+            }
+        }
+        for read in reads.iter().filter(|read| validated || read.required) {
+            let Target::Key(key) = &read.target else { return None };
+            rest.keys.push((key.clone(), Access::reading(read.columns)));
+        }
+        rest.keys = merged(rest.keys);
+        Some(rest)
+    }
+}
