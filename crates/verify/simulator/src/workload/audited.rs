@@ -1,6 +1,6 @@
 //! A transaction whose every answer is checked against the oracle as it is given.
 
-use super::Client;
+use super::{CATALOG, Client, key};
 use crate::oracle::conduct::{Conduct, Read, Step, Write, number};
 use crate::oracle::history::{check_page, covered};
 use bytes::Bytes;
@@ -63,7 +63,19 @@ impl<'a> Audited<'a> {
         self.inner.confirm_snapshot().await?;
         self.follow_tentative_snapshot().await?;
         if let Some(floor) = self.owed.take() {
-            let snapshot = self.snapshot();
+            let (snapshot, began) = (self.snapshot(), self.inner.id().began);
+            let next_change = self
+                .client
+                .oracle()
+                .history
+                .versions_after(&key(CATALOG, 0), began)
+                .first()
+                .map(|it| it.epoch);
+            let missed = next_change.filter(|epoch| *epoch <= floor);
+            assert!(
+                missed.is_none(),
+                "stale schema: a statement planned at {began} missed the change at {missed:?}"
+            );
             assert!(
                 snapshot >= floor,
                 "stale snapshot: {snapshot} was confirmed after a client had seen {floor}"

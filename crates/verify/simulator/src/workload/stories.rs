@@ -83,6 +83,7 @@ impl Client {
         };
         if is_tentative {
             self.open_with_lock(transaction).await?;
+            transaction.advance_schema();
             if self.percent(40) {
                 self.dawdle().await;
                 return transaction.commit().await;
