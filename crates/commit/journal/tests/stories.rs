@@ -146,7 +146,7 @@ fn appends_of_one_turn_share_a_batch_and_a_router_sees_only_its_keys() {
     rig.append(0, 1, "abc");
     rig.append(0, 2, "x");
     rig.append(0, 3, "cd");
-    assert_eq!(rig.heard(), ["durable 3", "bc c"]);
+    assert_eq!(rig.heard(), ["bc c", "durable 3"]);
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn a_lone_append_leaves_at_once_and_those_behind_it_wait_for_company() {
         rig.append(0, number, key);
         rig.run(3);
     }
-    assert_eq!(rig.heard(), ["durable 1", "a", "durable 3", "b c"]);
+    assert_eq!(rig.heard(), ["a", "durable 1", "b c", "durable 3"]);
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_repeated_append_never_enters_the_log_twice() {
     let mut rig = Rig::new(Config::default());
     rig.tail(0, KeyRange::all(), 0, 10_000);
     rig.append(0, 1, "a");
-    assert_eq!(rig.heard(), ["durable 1", "a"]);
+    assert_eq!(rig.heard(), ["a", "durable 1"]);
 
     rig.notice(99, Trim::default());
     rig.append(0, 1, "a");
@@ -182,9 +182,9 @@ fn an_append_that_was_overtaken_is_taken_once() {
     let mut rig = Rig::new(Config::default());
     rig.tail(0, KeyRange::all(), 0, 10_000);
     rig.append(0, 2, "b");
-    assert_eq!(rig.heard(), ["durable 2", "b"]);
+    assert_eq!(rig.heard(), ["b", "durable 2"]);
     rig.append(0, 1, "a");
-    assert_eq!(rig.heard(), ["durable 1", "a"]);
+    assert_eq!(rig.heard(), ["a", "durable 1"]);
     rig.append(0, 1, "a");
     rig.append(0, 2, "b");
     assert_eq!(rig.heard(), [""; 0]);

@@ -103,9 +103,9 @@ impl State {
         self.tentative.iter_mut().for_each(|tentative| tentative.read.clear());
     }
 
-    /// Whether earlier statements have read and written nothing.
+    /// Whether it has written nothing, and earlier statements have read nothing.
     pub fn is_first_statement(&self) -> bool {
-        self.statement_reads == 0 && self.statement_writes == 0
+        self.statement_reads == 0 && self.writes.mark() == 0
     }
 
     /// Nobody has seen what the statement read, so its reads go with its writes.

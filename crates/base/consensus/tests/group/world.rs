@@ -220,12 +220,12 @@ impl World {
             self.committed.last_key_value().map_or(Position::default(), |(_, (position, _))| *position);
         for node in 0..self.processes.len() {
             assert!(!self.is_denied(node, newest), "the voters of {node} would deny {newest:?}");
-            // Where followers count, they may know more than their leader.
+            // Followers may know that an entry is committed before their leader does, but never lack it in its log.
             assert!(
-                self.followers_announce
-                    || !self.is_confirmed(node)
-                    || self.group(node).applied().index >= newest.index,
-                "{node} would read stale"
+                !self.is_confirmed(node)
+                    || self.group(node).term_at(newest.index).is_none_or(|term| term == newest.term)
+                        && self.group(node).last().index >= newest.index,
+                "{node} leads without {newest:?}"
             );
         }
     }

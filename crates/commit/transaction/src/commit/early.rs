@@ -51,7 +51,10 @@ impl Transaction {
         let (topology, state) = (self.database.topology(), &mut *self.state());
         let is_worthwhile =
             mode == ClaimMode::Exclusive && keys.len() <= MOST_KEYS && state.is_first_statement();
-        if !is_worthwhile || !state.can_be_checked(&topology) {
+        // At a checker that is behind, the grant would run out before it could be used.
+        let is_behind =
+            || self.database.window(checker, |window| window.has_waiters() || window.is_crowded());
+        if !is_worthwhile || is_behind() || !state.can_be_checked(&topology) {
             return None;
         }
         let keys = keys.iter().map(|&key| (key.clone(), Access::EXCLUSIVE)).collect();

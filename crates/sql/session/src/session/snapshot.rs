@@ -40,7 +40,7 @@ impl Session {
     /// does. Its rows are held back until it ends, so the client sees nothing that has not been confirmed.
     pub(super) async fn begin_tentatively(&mut self, call: Call<'_>) -> Outcome<bool> {
         let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
-        if open.transaction.has_snapshot() || !open.savepoints.is_empty() || !self.portals.is_empty() {
+        if open.transaction.has_snapshot() || !open.savepoints.is_empty() {
             return Ok(false);
         }
         let parameters = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
