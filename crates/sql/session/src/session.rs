@@ -204,7 +204,11 @@ impl Session {
         self.history = None;
         self.context.activity.begin_statement(Some(shown_query(text)));
         self.close_statement("");
-        let done = self.run_script(text, client).await;
+        let mut done = self.run_script(text, client).await;
+        if done.as_ref().is_err_and(|failure| self.start_afresh_after(failure)) {
+            // Its literals were read under the stale catalog too.
+            done = self.run_script(text, client).await;
+        }
         self.is_in_script = false;
         let done = self.conclude(done).map_err(|error| in_characters(error, text));
         self.await_client();

@@ -154,6 +154,7 @@ fn an_operator_can_give_up_on_a_dead_peer() {
 fn a_dead_replica_is_replaced_and_then_another_may_die() {
     let mut world = running();
     let trimmed = world.commit("trimmed");
+    world.run_until(|world| world.group(0).applied() >= trimmed);
     world.trim(0, trimmed.index);
     world.kill(2);
     let new = world.add_machine();

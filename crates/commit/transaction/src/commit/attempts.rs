@@ -245,6 +245,13 @@ impl Attempts {
         if live.changes.is_none() && live.commits_before == self.commits {
             self.doublings = self.doublings.max(live.doublings + 1);
         }
+        if live.changes.is_some()
+            && live.doublings == 0
+            && matches!(fate, Fate::Void | Fate::Refused(Refusal::Late))
+        {
+            // Its checks alone took all the time allowed. The attempts that do commit would never show that.
+            self.latency.observe(live.deadline.since(live.due));
+        }
         match fate {
             Fate::Unknown => self.unknowns += 1,
             Fate::Void => self.voids += 1,

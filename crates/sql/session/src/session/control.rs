@@ -20,6 +20,8 @@ pub struct Open {
     pub is_fresh: bool,
     /// The session has waited for its client since the transaction was opened.
     pub has_paused: bool,
+    /// Its first statement has failed at a tentative snapshot, and is being tried again.
+    pub has_started_afresh: bool,
 
     pub before: Revocable,
     first_isolation: &'static str,
@@ -43,6 +45,7 @@ impl Session {
                 transaction: Rc::new(context.services.database.begin(Isolation::Snapshot)),
                 is_fresh: true,
                 has_paused: false,
+                has_started_afresh: false,
 
                 before: state.clone(),
                 first_isolation: context.isolation.get(),

@@ -100,7 +100,8 @@ impl Session {
         is_alone: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
-        let mut is_tentative = self.begin_tentatively(call).await?;
+        let types = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
+        let mut is_tentative = self.begin_tentatively(call.statement, types).await?;
         loop {
             match self.plan_and_run(call, is_alone, sink).await {
                 Err(failure) if std::mem::take(&mut is_tentative) && self.start_afresh_after(&failure) => {}

@@ -17,8 +17,10 @@ use executor::context::Context;
 use executor::failure::{Failure, Outcome};
 use protocol::Time;
 use transaction::{Isolation, Transaction};
+use types::Type;
 
-use super::{Call, Session};
+use super::Session;
+use super::statement::Statement;
 
 /// A statement that is run this soon after it was prepared is, to the driver's user, the same read.
 const AT_ONCE: Duration = Duration::from_millis(250);
@@ -38,13 +40,12 @@ impl Session {
 
     /// Lets a first statement that writes or locks begin before its snapshot has come, and returns whether it
     /// does. Its rows are held back until it ends, so the client sees nothing that has not been confirmed.
-    pub(super) async fn begin_tentatively(&mut self, call: Call<'_>) -> Outcome<bool> {
+    pub(super) async fn begin_tentatively(&mut self, statement: &Statement, types: &[Type]) -> Outcome<bool> {
         let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
-        if open.transaction.has_snapshot() || !open.savepoints.is_empty() {
+        if open.transaction.has_snapshot() || !open.savepoints.is_empty() || open.has_started_afresh {
             return Ok(false);
         }
-        let parameters = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
-        if call.statement.current_plan(parameters, context).is_some_and(|program| program.writes) {
+        if statement.current_plan(types, context).is_some_and(|program| program.writes) {
             count_preparation(self.preparation.take(), &open.transaction, context);
             open.transaction.begin_tentatively().await?;
         }
@@ -64,6 +65,7 @@ impl Session {
         };
         if may_be_stale {
             open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
+            open.has_started_afresh = true;
             self.context.has_snapshot.set(false);
         }
         may_be_stale

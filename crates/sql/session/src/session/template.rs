@@ -44,6 +44,7 @@ impl Session {
             return Ok(None);
         };
         self.begin();
+        self.begin_tentatively(&script[0], &types).await?;
         self.load_catalog().await?;
         let Some(program) =
             script[0].plan(&types, &self.context).ok().filter(|program| !program.needs_literals)

@@ -142,6 +142,7 @@ pub struct World {
 pub struct Connection {
     pub session: Session,
     pub engine: Rc<Engine>,
+    pub database: transaction::Database,
     clock: Clock,
 }
 
@@ -166,12 +167,13 @@ impl World {
             draws: Cell::new(number as u64),
             engines: self.engines.clone(),
         };
-        let engine = Engine::new(self.cluster.add_gateway(), Rc::new(host));
+        let gateway = self.cluster.add_gateway();
+        let engine = Engine::new(gateway.clone(), Rc::new(host));
         self.engines.borrow_mut().push(Rc::downgrade(&engine));
         let startup = [("user".into(), user.into()), ("database".into(), database.into())];
         let mut session = Session::new(engine.clone(), number as i32, &startup)?;
         self.cluster.block_on(session.enter_database(&startup, None))?;
-        Ok(Connection { session, engine, clock: self.cluster.clock() })
+        Ok(Connection { session, engine, database: gateway, clock: self.cluster.clock() })
     }
 
     /// The lines of the answer, joined by semicolons, without the header of a query.
@@ -191,7 +193,12 @@ impl Connection {
     /// Another connection to the same gateway.
     pub fn neighbour(&self) -> Connection {
         let session = Session::new(self.engine.clone(), 2, &[("user".into(), "ledgerline".into())]).unwrap();
-        Connection { session, engine: self.engine.clone(), clock: self.clock.clone() }
+        Connection {
+            session,
+            engine: self.engine.clone(),
+            database: self.database.clone(),
+            clock: self.clock.clone(),
+        }
     }
 
     pub async fn run(&mut self, text: &str) -> Result<Vec<String>> {

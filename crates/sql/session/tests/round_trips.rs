@@ -1,0 +1,94 @@
+//! What a transaction does not wait for, once its statements have been seen, and that it changes no answer.
+
+mod support;
+
+use protocol::Node;
+use support::{Connection, World};
+
+const SHOP: &str = "
+    CREATE TABLE seats (event int, number int, sold_to int, PRIMARY KEY (event, number));
+    CREATE TABLE wallets (account int PRIMARY KEY, balance int CHECK (balance >= 0));
+    CREATE TABLE orders (id int PRIMARY KEY, account int);
+    CREATE INDEX ON orders (account);
+    CREATE TABLE stock (event int PRIMARY KEY, remaining int CHECK (remaining >= 0));
+    INSERT INTO seats SELECT 7, n FROM generate_series(100, 199) n;
+    INSERT INTO wallets SELECT n, 50 FROM generate_series(1100, 1199) n;
+    INSERT INTO stock VALUES (7, 100), (8, 0)";
+
+fn count(connection: &Connection, name: &str) -> u64 {
+    let metrics = connection.database.report().metrics;
+    metrics.into_iter().find(|(other, _)| *other == format!("gateway_{name}_total")).expect(name).1
+}
+
+/// Returns the last answer.
+fn check_out(world: &mut World, fan: &mut Connection, seat: u32, price: u32, event: u32) -> String {
+    let (account, order) = (seat + 1000, seat + 5000);
+    let statements = [
+        "BEGIN".to_owned(),
+        format!("UPDATE seats SET sold_to = {order} WHERE event = 7 AND number = {seat} AND sold_to IS NULL"),
+        format!("UPDATE wallets SET balance = balance - {price} WHERE account = {account}"),
+        format!("INSERT INTO orders VALUES ({order}, {account})"),
+        format!("UPDATE stock SET remaining = remaining - 1 WHERE event = {event}"),
+        "COMMIT".to_owned(),
+    ];
+    statements.map(|statement| world.ask(fan, &statement)).last().expect("there are statements").clone()
+}
+
+fn practised_shop() -> (World, Connection) {
+    let mut world = World::new();
+    let mut fan = world.set_up(SHOP);
+    for seat in 100..110 {
+        assert_eq!(check_out(&mut world, &mut fan, seat, 10 + seat % 3, 7), "COMMIT");
+    }
+    (world, fan)
+}
+
+#[test]
+fn a_learned_checkout_waits_for_neither_its_snapshot_nor_its_checks_nor_its_receipt() {
+    let (mut world, mut fan) = practised_shop();
+    let names = ["tentative_hits", "commits_seen_in_cuts", "checks", "checks_sent_early"];
+    let before = names.map(|name| count(&fan, name));
+    (110..150).for_each(|seat| assert_eq!(check_out(&mut world, &mut fan, seat, 11, 7), "COMMIT"));
+    let [tentative, by_cut, checks, early] =
+        [0, 1, 2, 3].map(|place| count(&fan, names[place]) - before[place]);
+    assert_eq!((tentative, early), (40, checks));
+    assert!(
+        by_cut > 20,
+        "on so fast a network some receipts may overtake their cuts, but not {}",
+        40 - by_cut
+    );
+    assert_eq!(world.ask(&mut fan, "SELECT remaining FROM stock WHERE event = 7"), "50");
+}
+
+#[test]
+fn a_checkout_that_goes_otherwise_than_foreseen_gets_the_right_answer() {
+    let (mut world, mut fan) = practised_shop();
+    assert_eq!(check_out(&mut world, &mut fan, 110, 50, 7), "COMMIT", "a price that was never seen");
+    assert_eq!(check_out(&mut world, &mut fan, 111, 51, 7), "ROLLBACK", "more than the wallet holds");
+    assert_eq!(check_out(&mut world, &mut fan, 112, 10, 8), "ROLLBACK", "another event, which is sold out");
+    assert_eq!(world.ask(&mut fan, "SELECT count(*) FROM orders"), "11");
+    assert_eq!(world.ask(&mut fan, "SELECT balance FROM wallets WHERE account = 1110"), "0");
+}
+
+#[test]
+fn a_first_statement_sees_what_another_gateway_has_just_committed() {
+    let (mut world, mut fan) = practised_shop();
+    let mut rival = world.connect();
+    let take = |seat| {
+        format!("UPDATE seats SET sold_to = 1 WHERE event = 7 AND number = {seat} AND sold_to IS NULL")
+    };
+    for seat in 110..130 {
+        assert_eq!(world.ask(&mut rival, &take(seat)), "UPDATE 1");
+        assert_eq!(world.ask(&mut fan, &take(seat)), "UPDATE 0");
+    }
+    for seat in 130..140 {
+        world.ask(&mut rival, "ALTER TABLE seats ADD CONSTRAINT closed CHECK (sold_to <> 1) NOT VALID");
+        world.ask(&mut fan, "BEGIN");
+        assert!(world.ask(&mut fan, &take(seat)).contains("23514"));
+        world.ask(&mut fan, "ROLLBACK");
+        world.ask(&mut rival, "ALTER TABLE seats DROP CONSTRAINT closed");
+        world.ask(&mut fan, "BEGIN");
+        assert_eq!(world.ask(&mut fan, &take(seat)), "UPDATE 1");
+        world.ask(&mut fan, "COMMIT");
+    }
+}
