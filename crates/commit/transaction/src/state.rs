@@ -221,6 +221,15 @@ impl Transaction {
         self.database.config().read_patience.saturating_sub(state.waited)
     }
 
+    /// Runs `work` in `helper`, on behalf of this transaction's statement. The two share one time limit for reads.
+    pub async fn delegate<T>(&self, helper: Transaction, work: impl AsyncFnOnce(&Transaction) -> T) -> T {
+        let began = self.database.now();
+        helper.count_wait(self.state().waited);
+        let done = work(&helper).await;
+        self.count_wait(self.database.now() - began);
+        done
+    }
+
     /// Leaves the queues that a rerun statement turned out not to need.
     pub fn end_statement(&self) {
         let mut state = self.state();
@@ -246,6 +255,8 @@ impl Transaction {
             state.note(Reading::Columns(Columns::ALL), || Target::Key(key));
         }
         state.statement_writes = state.statement_writes.min(savepoint.writes);
+        // A statement that gave up before it began has not ended either.
+        state.waited = Duration::ZERO;
         // An imported snapshot is older than the one that the transaction began with.
         let first_snapshot = state.snapshot.map(|snapshot| snapshot.min(state.id.began));
         state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);

@@ -73,6 +73,7 @@ pub struct Binder<'a> {
     subqueries: usize,
     operators: usize,
     writes: bool,
+    changes_rows: bool,
     needs_literals: bool,
     allow_deltas: bool,
     made_deltas: bool,
@@ -151,6 +152,7 @@ impl<'a> Binder<'a> {
             subqueries: 0,
             operators: 0,
             writes: false,
+            changes_rows: false,
             needs_literals: false,
             allow_deltas: false,
             made_deltas: false,
@@ -192,6 +194,7 @@ impl<'a> Binder<'a> {
             slot_names: self.slots.into_iter().map(|slot| slot.name).collect(),
             tag,
             writes: self.writes,
+            changes_rows: self.changes_rows,
             needs_literals: self.needs_literals,
             without_deltas: None,
         };

@@ -45,6 +45,8 @@ pub struct Program {
     pub tag: &'static str,
     /// It writes or locks rows.
     pub writes: bool,
+    /// It has an INSERT, UPDATE or DELETE.
+    pub changes_rows: bool,
     /// Literals in place of its parameters might match an index, or take more than one type.
     pub needs_literals: bool,
     /// The same statement without deltas, for when a counter's value turns out to matter.
@@ -401,6 +403,7 @@ impl Program {
             slot_names,
             tag: "SELECT",
             writes: false,
+            changes_rows: false,
             needs_literals: false,
             without_deltas,
         }

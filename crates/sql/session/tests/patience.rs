@@ -2,11 +2,22 @@
 
 mod support;
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select};
 use protocol::Role;
-use support::World;
+use support::{Connection, World};
+
+const TABLE: &str = "CREATE TABLE t (a int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)";
+
+#[track_caller]
+fn assert_gives_up_in_time(world: &mut World, connection: &mut Connection, query: &str) {
+    let began = world.cluster.clock().now();
+    assert_eq!(world.ask(connection, query), "ERROR 40001");
+    let waited = world.cluster.clock().now() - began;
+    assert!(waited <= Duration::from_secs(2), "{query} waited {waited:?}");
+}
 
 #[test]
 fn sessions_that_queue_for_the_catalog_do_not_each_wait_afresh() {
@@ -26,4 +37,46 @@ fn sessions_that_queue_for_the_catalog_do_not_each_wait_afresh() {
         assert_eq!(answer, "ERROR 40001");
         assert!(waited <= Duration::from_secs(2), "it waited {waited:?}");
     }
+}
+
+#[test]
+fn a_read_after_the_snapshot_has_passed_a_change_of_schema_is_still_a_read() {
+    let mut world = World::new();
+    let (mut rival, mut reader) = (world.set_up(TABLE), world.connect());
+    world.ask(&mut reader, "BEGIN; SELECT 1");
+    world.ask(&mut rival, "CREATE TABLE unrelated (); UPDATE t SET n = 7 WHERE a = 1");
+    assert_eq!(world.ask(&mut reader, "SELECT n FROM t WHERE a = 1 FOR UPDATE"), "7");
+    world.cluster.pause(Role::Storage);
+    assert_gives_up_in_time(&mut world, &mut reader, "SELECT n FROM t WHERE a = 2");
+}
+
+#[test]
+fn a_query_that_locks_waits_for_storage_no_longer_than_any_other() {
+    let mut world = World::new();
+    let mut reader = world.set_up(TABLE);
+    world.ask(&mut reader, "SELECT 1");
+    world.cluster.pause(Role::Storage);
+    assert_gives_up_in_time(&mut world, &mut reader, "SELECT n FROM t WHERE a = 1 FOR UPDATE");
+}
+
+/// The sequencer is out of reach for a while, and then storage for good.
+#[test]
+fn the_wait_for_the_newest_rights_is_part_of_the_statements() {
+    let mut world = World::new();
+    let mut owner = world.set_up(&format!("{TABLE}; CREATE USER alice; GRANT SELECT ON t TO alice"));
+    let mut alice = world.connect_as("alice");
+    world.ask(&mut alice, "BEGIN; SELECT 1");
+    world.ask(&mut owner, "CREATE TABLE unrelated ()");
+    let mut neighbour = alice.neighbour();
+    world.ask(&mut neighbour, "SELECT 1");
+    world.cluster.pause(Role::Storage);
+    world.cluster.pause(Role::Sequencer);
+
+    let clock = world.cluster.clock();
+    let began = clock.now();
+    let mut read = pin!(alice.ask("SELECT n FROM t WHERE a = 1"));
+    world.cluster.block_on(select(read.as_mut(), pin!(neighbour.wait(1000))));
+    world.cluster.restart(Role::Sequencer);
+    assert_eq!(world.cluster.block_on(read), "ERROR 40001");
+    assert!(clock.now() - began <= Duration::from_secs(2), "it waited {:?}", clock.now() - began);
 }

@@ -40,6 +40,8 @@ impl Transaction {
         let (new_snapshot, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         self.check_guards(old_snapshot, new_snapshot)?;
         let [before, after] = [old_snapshot, new_snapshot].map(|epoch| self.database.begin_reading_at(epoch));
+        before.expect_writes();
+        after.expect_writes();
         for (keys, dependences) in keys.chunks(COMPARED_AT_ONCE).zip(dependences.chunks(COMPARED_AT_ONCE)) {
             self.state().places.note_activity();
             let (old, new) = try_join(before.get(keys, Columns::ALL), after.get(keys, Columns::ALL)).await?;
@@ -65,12 +67,11 @@ impl Transaction {
 }
 
 impl Database {
-    /// A transaction that only reads, at an epoch that this gateway's stream has reached, on behalf of a writer.
+    /// A transaction that only reads, at an epoch that this gateway's stream has reached.
     pub(super) fn begin_reading_at(&self, snapshot: Epoch) -> Transaction {
         let reader = self.begin_errand();
         reader.state().move_snapshot(snapshot);
         reader.stop_tracking();
-        reader.expect_writes();
         reader
     }
 }

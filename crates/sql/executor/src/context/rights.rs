@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, EVERYONE, FOUNDER, Oid, Privileges, denied};
 use protocol::Epoch;
+use transaction::Transaction;
 use types::{Error, Result, code};
 
 use super::Context;
@@ -64,15 +65,12 @@ impl Context {
             && self.services.database.newest_schema_version() > Some(self.rights.known_until.get())
     }
 
-    /// Compares the roles of `at_snapshot` with those of the present.
-    pub async fn review_rights(&self, at_snapshot: Rc<Catalog>) -> Outcome<()> {
-        let newest = self.services.aside(async |transaction| {
-            Ok((
-                transaction.schema_version().await?,
-                self.services.catalog(transaction, self.database).await?,
-            ))
-        });
-        let (version, newest) = newest.await?;
+    /// Compares the roles of `at_snapshot`, the catalog of `transaction`, with those of the present.
+    pub async fn review_rights(&self, transaction: &Transaction, at_snapshot: Rc<Catalog>) -> Outcome<()> {
+        let load = async |reader: &Transaction| -> Outcome<_> {
+            Ok((reader.schema_version().await?, self.services.catalog(reader, self.database).await?))
+        };
+        let (version, newest) = transaction.delegate(self.services.database.begin_errand(), load).await?;
         self.rights.known_until.set(version);
         self.rights
             .reduced

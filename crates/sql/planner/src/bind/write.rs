@@ -38,6 +38,7 @@ impl Binder<'_> {
         let relation = aliased(self.table_relation(layout.clone(), &written.relname), &written.alias)?;
         self.add_relation(relation)?;
         self.writes = true;
+        self.changes_rows = true;
         Ok((layout, first))
     }
 

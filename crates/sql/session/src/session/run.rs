@@ -154,6 +154,8 @@ impl Session {
     ) -> Outcome<T> {
         if program.writes {
             self.context.check_writable(program.tag.trim_end_matches(" 0"))?;
+        }
+        if program.changes_rows {
             transaction.expect_writes();
         }
         transaction.begin_statement();

@@ -91,7 +91,7 @@ impl Session {
             Box::pin(self.follow_schema(&transaction)).await?;
         }
         if let Some(open) = self.open.as_ref().filter(|_| self.context.has_stale_rights()) {
-            Box::pin(self.context.review_rights(open.before.catalog.clone())).await?;
+            Box::pin(self.context.review_rights(&transaction, open.before.catalog.clone())).await?;
         }
         Ok(transaction)
     }
@@ -116,11 +116,14 @@ impl Session {
         let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
         let (mut catalog, version) = (None, transaction.schema_version().await?);
         if context.catalog().is_private {
+            let began = context.services.database.now();
             let mut own = catalog_store::load(transaction, context.database).await?;
+            transaction.count_wait(context.services.database.now() - began);
             own.is_private = true;
             catalog = Some(Rc::new(own));
         }
-        let committed = context.services.catalog(&transaction.without_own_writes(), context.database).await?;
+        let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
+        let committed = transaction.delegate(transaction.without_own_writes(), load).await?;
         context.state.borrow_mut().catalog = catalog.unwrap_or_else(|| committed.clone());
         // Rights are from now on compared with these.
         open.before.catalog = committed;
