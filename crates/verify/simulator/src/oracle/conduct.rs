@@ -111,11 +111,14 @@ impl Conduct {
         entry: &Changes,
     ) -> Result<(), String> {
         let mut passes_a_write = false;
+        // A transaction that only puts rows where there were none, and at its last snapshot are none, overwrites
+        // nothing. It alone may be moved to that snapshot by comparing values, past rows that came and went.
+        let only_inserts = self.writes.iter().all(|(key, write)| {
+            matches!(write.replacement, Some(Some(_)))
+                && [write.at, last_snapshot].iter().all(|&epoch| history.row(key, epoch).is_none())
+        });
         for (key, write) in &self.writes {
-            // A row that is put where there was none, and at the last snapshot is none, overwrites nothing.
-            let is_insert = matches!(write.replacement, Some(Some(_)))
-                && [write.at, last_snapshot].iter().all(|&epoch| history.row(key, epoch).is_none());
-            if is_insert && history.versions_after(key, last_snapshot).is_empty() {
+            if only_inserts && history.versions_after(key, last_snapshot).is_empty() {
                 continue;
             }
             let mut unseen = history.versions_after(key, write.at).iter();
