@@ -33,6 +33,9 @@ impl From<std::io::Error> for Error {
     }
 }
 
+/// Unlike the rest of its class, it may answer a statement and leave the connection open.
+const BEING_RESTORED: &str = "57P03";
+
 impl Error {
     /// The SQLSTATE. A broken connection has PostgreSQL's code for one.
     pub fn code(&self) -> &str {
@@ -44,12 +47,12 @@ impl Error {
 
     /// Nothing was committed, and the same transaction may well succeed next time.
     pub fn is_retryable(&self) -> bool {
-        matches!(self.code(), "40001" | "40P01")
+        matches!(self.code(), "40001" | "40P01" | BEING_RESTORED)
     }
 
     /// The server went away or is going. If the statement was a commit, it may have taken effect.
     pub fn is_disconnection(&self) -> bool {
-        self.code().starts_with("08") || self.code().starts_with("57P")
+        self.code().starts_with("08") || self.code().starts_with("57P") && self.code() != BEING_RESTORED
     }
 
     /// If the statement was a commit, it may have taken effect.
