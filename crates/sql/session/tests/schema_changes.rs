@@ -235,6 +235,21 @@ fn a_name_in_stored_sql_keeps_its_meaning() {
 }
 
 #[test]
+fn a_label_in_stored_sql_is_not_renamed_under_it() {
+    let mention = "CREATE VIEW at_ease AS SELECT 1 FROM moods WHERE m = 'calm'";
+    let rename = "ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'";
+    for [first, second] in [[mention, rename], [rename, mention]] {
+        tell(&format!(
+            "
+            c CREATE TABLE moods (m mood)
+            a BEGIN; {first}
+            b {second}
+            a COMMIT                                => ERROR 40001"
+        ));
+    }
+}
+
+#[test]
 fn two_changes_cannot_close_a_cycle_between_them() {
     tell(
         "

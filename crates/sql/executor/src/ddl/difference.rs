@@ -122,13 +122,22 @@ impl Difference {
     /// Notes every place where a name in the object's SQL is looked for, whether or not it is found there.
     fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
         let path = catalog.path_for_stored(object.identity().1);
-        for parts in object.clone().texts_mut().into_iter().flat_map(|text| names_in(text)) {
+        let texts: Vec<String> = object.clone().texts_mut().into_iter().map(std::mem::take).collect();
+        for parts in texts.iter().flat_map(|text| names_in(text)) {
             let parts: Vec<_> = parts.iter().map(String::as_str).collect();
             let Ok(name) = Name::from_parts(&parts) else { continue };
             let schemas = name.schema.map_or_else(|| path.to_vec(), |schema| vec![schema.to_owned()]);
             for schema in schemas {
                 self.mentioned.insert(name_key(catalog.database, &schema));
                 self.mentioned.extend(catalog.schema_oid(&schema).map(|oid| name_key(oid, name.name)));
+            }
+        }
+        // A label mentions its enum without naming it.
+        for other in catalog.objects() {
+            let Object::Enum(enumeration) = other else { continue };
+            let mut labels = enumeration.labels.iter();
+            if labels.any(|(_, label)| texts.iter().any(|text| may_name_label(text, label))) {
+                self.mentioned.extend(key_of_name(catalog, enumeration.oid));
             }
         }
     }
@@ -189,6 +198,12 @@ impl Difference {
         self.retired.into_iter().try_for_each(|storage| retire(transaction, storage))?;
         catalog_store::write(transaction, self.rows)
     }
+}
+
+/// Whether stored SQL has an enum's `label` as a literal, or as an element of one.
+pub fn may_name_label(text: &str, label: &str) -> bool {
+    text.contains(&types::quote_literal(label))
+        || text.contains('{') && text.split(['{', '}', ',', '"']).any(|element| element.trim() == label)
 }
 
 /// The key for `name` within a schema or a database, or among the roles or the databases. It ends in a

@@ -7,6 +7,7 @@ use parser::{Name, ast, refuse, required, statement_text, strings, syntax_error}
 use types::{Error, Result, code};
 
 use super::Editor;
+use super::difference::may_name_label;
 use super::drop::{missing, object_name};
 
 /// The ranks of an enum's labels start this far apart, so that labels can be added between them.
@@ -124,12 +125,7 @@ impl Editor<'_> {
             check_label_is_new(&enumeration, &alter.new_val)?;
             enumeration.labels[place].1.clone_from(&alter.new_val);
             // Stored expressions name labels, so they must not name this one.
-            let quoted = types::quote_literal(&alter.old_val);
-            let names_it = |text: &&mut String| {
-                text.contains(&quoted)
-                    || text.contains('{')
-                        && text.split(['{', '}', ',', '"']).any(|element| element.trim() == alter.old_val)
-            };
+            let names_it = |text: &&mut String| may_name_label(text, &alter.old_val);
             let is_user = |object: &Object| object.clone().texts_mut().iter().any(names_it);
             refuse([(
                 self.catalog.objects().any(is_user),
