@@ -44,6 +44,8 @@ pub(crate) const DATABASES: Oid = 2;
 pub const FIRST_DATABASE: Oid = 5;
 pub const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
 pub const PUBLIC_SCHEMA: Oid = 2200;
+/// The columns that PostgreSQL gives every table. Ours have none of them, but the names stay reserved.
+pub const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"];
 
 #[derive(Debug)]
 pub struct Catalog {

@@ -244,10 +244,7 @@ impl Settings {
     /// Sets what the session's user asks for.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         if is_limit(name) && self.get("is_superuser")? != "on" {
-            return Err(Error::new(
-                code::INSUFFICIENT_PRIVILEGE,
-                format!("permission denied to set parameter \"{name}\""),
-            ));
+            return Err(not_allowed_to_set(name));
         }
         self.impose(name, value)
     }
@@ -330,8 +327,12 @@ impl Settings {
 }
 
 /// Whether only a superuser may change this setting, or its default.
-pub(crate) fn is_limit(name: &str) -> bool {
+pub fn is_limit(name: &str) -> bool {
     ["statement_memory_limit", "statement_time_limit"].iter().any(|limit| limit.eq_ignore_ascii_case(name))
+}
+
+pub(crate) fn not_allowed_to_set(name: &str) -> Error {
+    Error::new(code::INSUFFICIENT_PRIVILEGE, format!("permission denied to set parameter \"{name}\""))
 }
 
 fn definition(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {

@@ -428,3 +428,29 @@ fn a_wait_for_a_row_names_its_holder() {
     let both = futures_util::future::join(waiter.ask("UPDATE wallets SET balance = 0"), look_and_cancel);
     assert_eq!(world.cluster.block_on(both), ("ERROR 57014".into(), "3 | tuple | {2} | t".into()));
 }
+
+#[test]
+fn a_superuser_that_is_demoted_cannot_raise_its_limits() {
+    check(
+        "
+        ledgerline: ALTER ROLE manager SUPERUSER => ALTER ROLE
+        manager: SET statement_memory_limit = '2GB' => SET
+        manager+: BEGIN => BEGIN
+        manager+: SELECT 1 => 1
+        ledgerline: ALTER ROLE manager NOSUPERUSER => ALTER ROLE
+        manager: SET statement_memory_limit = '3GB' => denied
+        manager: SELECT set_config('statement_time_limit', '0', false) => denied
+        manager+: SET LOCAL statement_memory_limit = '3GB' => denied",
+    );
+}
+
+#[test]
+fn an_owner_is_told_that_it_cannot_give_up_a_privilege() {
+    check(
+        "
+        manager: CREATE TABLE office.audit (line text) => CREATE TABLE
+        manager: REVOKE UPDATE, DELETE ON office.audit FROM manager => ERROR 0A000
+        ledgerline: REVOKE ALL ON ALL TABLES IN SCHEMA office FROM clerk, manager => ERROR 0A000
+        ledgerline: REVOKE ALL ON wallets FROM ledgerline, manager => REVOKE",
+    );
+}

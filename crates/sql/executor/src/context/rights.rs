@@ -13,7 +13,7 @@ use types::{Error, Result, code};
 
 use super::Context;
 use crate::failure::Outcome;
-use crate::settings::{Identity, NO_ROLE, Settings};
+use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set};
 
 /// What has become of the roles since the transaction's snapshot.
 #[derive(Default)]
@@ -98,6 +98,12 @@ impl Context {
     /// Whether `test` is true of the roles, both in `catalog` and now.
     pub fn is_true(&self, catalog: &Catalog, test: impl Fn(&Catalog) -> bool) -> bool {
         test(catalog) && self.rights.reduced.borrow().as_ref().is_none_or(|reduced| test(&reduced.newest))
+    }
+
+    /// The settings know only whether the role was a superuser when the session took it on.
+    pub fn check_may_set(&self, name: &str, catalog: &Catalog) -> Result<()> {
+        let may = !is_limit(name) || self.is_true(catalog, |it| it.is_superuser(self.role()));
+        may.then_some(()).ok_or_else(|| not_allowed_to_set(name))
     }
 
     /// Whether this setting says who the session is.

@@ -305,10 +305,18 @@ impl Editor<'_> {
             before.require_ownership(actor, &object)?;
             let privileges = named_privileges(grant, Privileges::on(&object), object.kind())?;
             for grantee in self.role_oids(&grant.grantees)? {
+                self.check_owner_keeps_all(grant, before.owner(object.oid()), grantee)?;
                 self.edit_role(grantee, |role| apply(grant, privileges, &mut role.grants, object.oid()));
             }
         }
         Ok(if grant.is_grant { "GRANT" } else { "REVOKE" })
+    }
+
+    /// An owner has every privilege, and must not be left believing that it has given one up. A superuser
+    /// would have them all in PostgreSQL too, and old dumps revoke them from it.
+    fn check_owner_keeps_all(&self, grant: &ast::GrantStmt, owner: Oid, grantee: Oid) -> Result<()> {
+        let takes_from_owner = !grant.is_grant && grantee == owner && !self.catalog.is_superuser(owner);
+        refuse([(takes_from_owner, "revoking an owner's own privileges")])
     }
 
     fn grant_targets(&self, grant: &ast::GrantStmt) -> Result<Vec<Object>> {

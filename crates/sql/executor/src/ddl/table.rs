@@ -182,6 +182,11 @@ pub fn check_column_type(name: &str, ty: Type) -> Result<()> {
 }
 
 pub fn check_column_is_new(table: &Table, name: &str) -> Result<()> {
+    // A dump with such a column could not be loaded into PostgreSQL.
+    if catalog::SYSTEM_COLUMNS.contains(&name) {
+        let message = format!("column name \"{name}\" conflicts with a system column name");
+        return Err(Error::new(code::DUPLICATE_COLUMN, message));
+    }
     let message = || format!("column \"{name}\" of relation \"{}\" already exists", table.name);
     if table.place_of(name).is_ok() { Err(Error::new(code::DUPLICATE_COLUMN, message())) } else { Ok(()) }
 }

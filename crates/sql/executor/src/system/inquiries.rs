@@ -47,6 +47,7 @@ impl Sight<'_> {
                 self.context.check_effect()?;
                 let nameless = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
                 let name = arguments[0].non_null().ok_or_else(nameless)?.text();
+                self.context.check_may_set(name, &self.context.catalog())?;
                 self.context.set(name, arguments[1].non_null().map(Value::text), says_yes)?;
                 self.context.show(name)?.into()
             }

@@ -178,7 +178,7 @@ impl Binder<'_> {
 
     pub(super) fn column(&mut self, names: &[&str]) -> Result<Expr> {
         let missing = |name| match names {
-            [.., own @ ("ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid")] => {
+            [.., own] if catalog::SYSTEM_COLUMNS.contains(own) => {
                 Error::unsupported(format_args!("the system column {own}"))
             }
             _ => Error::new(code::UNDEFINED_COLUMN, format!("column {name} does not exist")),

@@ -181,16 +181,14 @@ impl Session {
         } else if set.name == "TRANSACTION" {
             self.warn_outside_block("SET TRANSACTION");
         }
+        if settings::is_limit(&set.name) {
+            let catalog = self.catalog_for_rights().await?;
+            self.context.check_may_set(&set.name, &catalog)?;
+        }
         match (set.kind(), set.name.as_str()) {
             (VarSetValue | VarSetDefault | VarReset, name) if Context::is_identity(name) => {
                 let value = (set.kind() == VarSetValue).then(|| settings::written_value(set)).transpose()?;
-                // It takes no snapshot, so that SET TRANSACTION may follow.
-                let catalog = if self.context.has_snapshot.get() {
-                    self.load_catalog().await?;
-                    self.context.catalog()
-                } else {
-                    self.fresh_catalog().await?
-                };
+                let catalog = self.catalog_for_rights().await?;
                 self.context.set_identity(name, value.as_deref(), set.is_local, &catalog)?;
             }
             (VarSetValue, name) => {
@@ -213,6 +211,15 @@ impl Session {
             _ => return Err(Error::unsupported("SET FROM CURRENT").into()),
         }
         Ok(if matches!(set.kind(), VarReset | VarResetAll) { "RESET" } else { "SET" })
+    }
+
+    /// Takes no snapshot, so that SET TRANSACTION may follow.
+    async fn catalog_for_rights(&mut self) -> Outcome<Rc<catalog::Catalog>> {
+        if !self.context.has_snapshot.get() {
+            return Ok(self.fresh_catalog().await?);
+        }
+        self.load_catalog().await?;
+        Ok(self.context.catalog())
     }
 
     /// RESET ALL leaves the session who it is.
