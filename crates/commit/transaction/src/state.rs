@@ -15,6 +15,7 @@ mod tentative;
 use crate::admission::Pass;
 use crate::locks::positions::Places;
 use crate::predict::Predictor;
+use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::row_sizes::RowSizes;
@@ -369,7 +370,9 @@ impl Transaction {
                     continue;
                 };
                 match answer.await {
-                    Err(Error::Unavailable(_)) if self.may_wait_longer(&mut give_up) => continue 'lookups,
+                    Err(error) if error == STORAGE_IS_SLOW && self.may_wait_longer(&mut give_up) => {
+                        continue 'lookups;
+                    }
                     answer => answers.push(Some(answer?)),
                 }
             }

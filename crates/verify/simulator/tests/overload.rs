@@ -102,6 +102,30 @@ fn a_write_waits_for_storage_longer_than_a_query_and_seldom_asks_again() {
 }
 
 #[test]
+fn a_write_does_not_wait_on_for_a_dead_replica_once_the_others_have_let_its_snapshot_go() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let [first, second] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(join(first.snapshot(), second.snapshot())).0.unwrap();
+    commit(&mut cluster, &database, |transaction| transaction.put(key(1), row(1)));
+    cluster.block_on(clock.sleep(storage::Config::default().retention + Duration::from_secs(5)));
+    let replica = database.topology().ranges.get(&key(1)).1.replicas[0];
+    cluster.world.pause(replica, true);
+
+    // The second knows already that the replica is dead.
+    for (insert, most_millis) in [(first, 2100), (second, 100)] {
+        let began = clock.now();
+        insert.expect_writes();
+        assert!(cluster.block_on(insert.get(&[key(1)], Columns::NONE)).is_err());
+        assert!(
+            clock.now() - began <= Duration::from_millis(most_millis),
+            "it waited {:?}",
+            clock.now() - began
+        );
+    }
+}
+
+#[test]
 fn a_long_row_passes_from_the_journal_to_storage_in_short_messages() {
     let mut cluster = Cluster::start();
     let database = cluster.add_gateway();

@@ -19,6 +19,11 @@ use std::time::Duration;
 
 const MOST_TOPOLOGIES: usize = 32;
 
+/// A lookup has timed out, and may well be answered if it is made again.
+pub const STORAGE_IS_SLOW: Error = Error::Unavailable("storage");
+/// Some replica has let the snapshot expire, and the others are silent. Unless it is held, they will have too.
+const NO_REPLICA_REMEMBERS: Error = Error::Unavailable("a replica that still has the snapshot");
+
 #[derive(Default)]
 pub struct Reads {
     /// Bounded by the number of transactions, each of which has a bounded number in flight.
@@ -90,6 +95,8 @@ struct Load {
     /// the same message, so they count only from the next.
     before_turn: (u64, u32),
     answered: Time,
+    /// When it was first asked since it last did more than decline.
+    owes_since: Option<Time>,
     latency: Duration,
 }
 
@@ -118,6 +125,9 @@ impl Reads {
     }
 
     pub fn receive(&mut self, from: NodeId, ReadReply { id, answer }: ReadReply, now: Time) {
+        if let Some(load) = self.nodes.get_mut(&from).filter(|_| !matches!(answer, Answer::Elsewhere)) {
+            load.owes_since = None;
+        }
         let Some(pending) = self.pending.get_mut(&id) else {
             if let Answer::Row(_) | Answer::Page(_) = answer {
                 self.suspects.answered(id, now);
@@ -193,7 +203,10 @@ impl Reads {
     fn review(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
         let (now, read) = (context.now, &self.pending[&id]);
         if read.began.is_some_and(|began| now - began >= read.patience) {
-            return self.finish(id, Err(Error::Unavailable("storage")));
+            return self.finish(id, Err(STORAGE_IS_SLOW));
+        }
+        if self.is_hopeless(read, topology, config, now) {
+            return self.finish(id, Err(NO_REPLICA_REMEMBERS));
         }
         if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
             let silent = now - self.nodes[&ask.node].answered.max(ask.sent) >= self.patience(config);
@@ -207,6 +220,19 @@ impl Reads {
         let before = self.sent;
         self.send(id, topology, config, context);
         self.hedged += self.sent - before;
+    }
+
+    /// Whether the snapshot has expired at all replicas but those that have long been of no use. A writer that waited
+    /// for them would hold its locks meanwhile, until the snapshots of those in line behind it had expired too.
+    fn is_hopeless(&self, read: &Pending, topology: &Topology, config: &Config, now: Time) -> bool {
+        let is_too_old = |ask: &Ask| ask.state == AskState::TooOld;
+        let is_gone = |node: &NodeId| {
+            self.nodes[node].owes_since.is_some_and(|since| now - since >= config.read_patience)
+        };
+        let has_failed = |node: &NodeId| {
+            read.asks.iter().any(|ask| ask.node == *node && (is_too_old(ask) || is_gone(node)))
+        };
+        read.asks.iter().any(is_too_old) && range_for(&read.lookup, topology).replicas.iter().all(has_failed)
     }
 
     fn send(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
@@ -246,6 +272,7 @@ impl Reads {
             }
         }
         let (range, load) = (range.id, self.nodes.entry(node).or_default());
+        load.owes_since.get_or_insert(now);
         if load.before_turn.0 != self.turn {
             load.before_turn = (self.turn, load.outstanding);
         }
