@@ -35,6 +35,8 @@ use crate::context::Context;
 use crate::failure::Outcome;
 
 const LONGEST_NAME: usize = 63;
+/// What it takes to find, copy and put back a small object, in units of [`governor::work`].
+const EDIT_COST: usize = 32;
 
 struct Editor<'a> {
     context: &'a Context,
@@ -162,7 +164,9 @@ impl<'a> Editor<'a> {
     }
 
     fn find(&self, name: Name) -> Option<&Object> {
-        self.catalog.find(name, &self.context.settings().search_path())
+        let path = self.context.settings().search_path();
+        governor::work(EDIT_COST + path.len());
+        self.catalog.find(name, &path)
     }
 
     /// A copy to edit, and then to put back.
@@ -239,6 +243,7 @@ impl<'a> Editor<'a> {
                     .any(|known| known == name)
         };
         let numbered = |number: usize| {
+            governor::work(1 + table.indexes.len() + table.checks.len() + table.foreign_keys.len());
             let label = if number == 0 { label.to_owned() } else { format!("{label}{number}") };
             let (mut first, mut second) = (table.name.clone(), columns.join("_"));
             while first.len() + second.len() + label.len() + 1 + usize::from(!second.is_empty())

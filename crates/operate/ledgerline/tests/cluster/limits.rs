@@ -21,6 +21,7 @@ fn hostile_statements_and_bugs_cost_only_their_own_session() {
     let (url, pids) = (&cluster.urls[0], cluster.pids());
     let nested = |depth| format!("{}g{}", "row(".repeat(depth), ")".repeat(depth));
     let chained: String = (1..30_000).map(|n| format!(", c{n} AS (SELECT v FROM c{})", n - 1)).collect();
+    let many = |word| [word; 50_000].join(",");
     let (timeout, memory) = ("SET statement_timeout = 100", "SET statement_memory_limit = '32MB'");
     // Left alone, each of those with a timeout would take hours.
     let stories = [
@@ -30,6 +31,12 @@ fn hostile_statements_and_bugs_cost_only_their_own_session() {
         (
             timeout,
             "WITH RECURSIVE r(v) AS (SELECT row(1) UNION SELECT row(v, v) FROM r) SELECT count(*) FROM r",
+            "57014",
+        ),
+        // The limit is long enough for the statement to be parsed.
+        (
+            "SET statement_timeout = 1500",
+            &format!("GRANT USAGE ON SCHEMA {} TO {}", many("public"), many("public")),
             "57014",
         ),
         (memory, "WITH RECURSIVE r(v) AS (SELECT row(1) UNION ALL SELECT row(v, v) FROM r) TABLE r", "53200"),

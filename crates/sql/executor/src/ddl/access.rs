@@ -12,9 +12,9 @@ use catalog::{
 use parser::{Name, Syntax, ast, boolean_option, literal_text, refuse, required, unpack};
 use types::{Environment, Error, Result, code};
 
-use super::Editor;
 use super::database::parse_connection_limit;
 use super::drop::{missing, object_name};
+use super::{EDIT_COST, Editor};
 
 impl Editor<'_> {
     /// The session's role, with the rights that it had when the statement began.
@@ -102,6 +102,7 @@ impl Editor<'_> {
 
     pub(super) fn edit_role(&mut self, oid: Oid, edit: impl FnOnce(&mut Role)) {
         if let Some(mut role) = self.catalog.role(oid).cloned() {
+            governor::work(EDIT_COST + role.owns.len() + role.grants.len() + role.default_grants.len());
             edit(&mut role);
             self.catalog.put(role);
         }
@@ -130,7 +131,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn role_oids(&self, specs: &[ast::Node]) -> Result<Vec<Oid>> {
-        specs.iter().map(|spec| self.role_oid(unpack!(spec, RoleSpec)?)).collect()
+        governor::paced(specs).map(|spec| self.role_oid(unpack!(spec, RoleSpec)?)).collect()
     }
 
     /// Without passwords, any name that is no role's logs in as the founder, so it means the founder here too.
@@ -341,7 +342,7 @@ impl Editor<'_> {
                         Object::Sequence(it) => kind == ObjectSequence && it.schema == schema,
                         Object::Enum(_) | Object::Role(_) | Object::Database(_) => false,
                     };
-                    targets.extend(self.catalog.objects().filter(is_meant).cloned());
+                    targets.extend(governor::paced(self.catalog.objects()).filter(is_meant).cloned());
                 }
                 _ => {
                     return Err(Error::unsupported(

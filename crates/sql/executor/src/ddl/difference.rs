@@ -202,6 +202,7 @@ impl Difference {
 
 /// Whether stored SQL has an enum's `label` as a literal, or as an element of one.
 pub fn may_name_label(text: &str, label: &str) -> bool {
+    governor::work_on_bytes(text.len());
     text.contains(&types::quote_literal(label))
         || text.contains('{') && text.split(['{', '}', ',', '"']).any(|element| element.trim() == label)
 }

@@ -102,7 +102,8 @@ impl Editor<'_> {
         let Some(object) = self.catalog.get(oid).cloned() else { return Ok(()) };
         let what = format!("{} {}", object.kind(), object.identity().2);
         let mut dependants = self.views_using(oid, None);
-        dependants.extend(self.catalog.objects().filter(|other| other.identity().1 == oid).map(Object::oid));
+        let contents = governor::paced(self.catalog.objects()).filter(|other| other.identity().1 == oid);
+        dependants.extend(contents.map(Object::oid));
         match &object {
             Object::Table(_) => {
                 self.drop_references(&what, |child, key| key.parent == oid && child != oid, cascade, doomed)?
