@@ -318,3 +318,16 @@ fn no_oid_is_reserved_while_a_backup_is_being_restored() {
     world.cluster.block_on(restore.commit()).unwrap();
     assert_eq!(world.ask(&mut session, "CREATE TABLE early (n int)"), "ERROR 57P03");
 }
+
+#[test]
+fn only_a_change_of_its_sequence_voids_a_block_of_values() {
+    let mut world = support::World::new();
+    let (mut busy, mut other) = (world.set_up(SETUP), world.connect());
+    let next = "SELECT nextval('numbers')";
+    assert_eq!(world.ask(&mut busy, "SELECT max(nextval('numbers')) FROM generate_series(1, 100)"), "100");
+    let after_block: i64 = world.ask(&mut other, next).parse().unwrap();
+    world.ask(&mut other, "ALTER ROLE mallory PASSWORD 'new'; TRUNCATE t");
+    assert_eq!(world.ask(&mut busy, next), "101");
+    world.ask(&mut other, "ALTER SEQUENCE numbers INCREMENT 1000");
+    assert_eq!(world.ask(&mut busy, next), (after_block + 1000).to_string());
+}

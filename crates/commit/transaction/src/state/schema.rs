@@ -11,7 +11,7 @@
 //! snapshot to the commit, the checkers answer for the guards.
 
 use crate::state::State;
-use crate::{Error, Result, Transaction};
+use crate::{Database, Error, Result, Transaction};
 use protocol::{Epoch, Key, TableId};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -118,6 +118,13 @@ impl Transaction {
         let has_changed =
             |guard: &Guard| self.database.schema_log(|log| log.may_have_changed(guard.table, from, to));
         if guards.iter().any(has_changed) { Err(Error::SchemaChanged) } else { Ok(()) }
+    }
+}
+
+impl Database {
+    /// Whether [`Transaction::change_schema`] named `table` between two schema versions. True if that is forgotten.
+    pub fn may_have_changed(&self, table: TableId, from: Epoch, to: Epoch) -> bool {
+        self.schema_log(|log| log.may_have_changed(table, from, to))
     }
 }
 

@@ -40,7 +40,7 @@ pub struct Difference {
     relied_on: BTreeSet<Key>,
     /// Relied on by stored SQL and default privileges. These are not locked, since anybody may mention a name.
     mentioned: BTreeSet<Key>,
-    /// The tables and enums whose users must notice.
+    /// The tables, enums and sequences whose users must notice.
     redefined: BTreeSet<Oid>,
     retired: Vec<Oid>,
 }
@@ -76,7 +76,9 @@ impl Difference {
             Some(Object::Schema(_) | Object::Database(_)) => _ = self.contested_rows.insert(object_key(oid)),
             Some(old) => {
                 self.altered.extend(key_of_name(before, oid));
-                self.redefined.extend(matches!(old, Object::Table(_) | Object::Enum(_)).then_some(oid));
+                self.redefined.extend(
+                    matches!(old, Object::Table(_) | Object::Enum(_) | Object::Sequence(_)).then_some(oid),
+                );
             }
         }
     }

@@ -8,7 +8,7 @@ use catalog::{Object, Privileges, SEQUENCES, Sequence, corrupt};
 use futures_util::lock::Mutex;
 use planner::expression::Effect;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key};
+use protocol::{Epoch, Key, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Field, Result, Type, Value, code};
 
@@ -90,6 +90,10 @@ pub(super) async fn call(
 async fn next(context: &Context, version: Epoch, sequence: &Sequence, block: &Mutex<Block>) -> Outcome<i64> {
     let (host, mut block) = (&context.services.host, block.lock().await);
     let age_micros = host.now_micros() - block.taken_at;
+    let has_changed = |id| context.services.database.may_have_changed(id, block.version, version);
+    if version > block.version && !has_changed(TableId(sequence.oid)) && !has_changed(SEQUENCES) {
+        block.version = version;
+    }
     if version <= block.version
         && age_micros < 2 * BLOCK_MICROS
         && let Some(value) = block.draw(sequence.increment)
@@ -149,8 +153,9 @@ async fn set(
     *block = Block::default();
     let set = context.services.aside(async |transaction| {
         if read(transaction, sequence).await?.lent {
-            // A new schema version is how every thread hears that its block is void.
-            transaction.announce_schema();
+            // This is how every thread hears that its block is void. To name the one sequence would fail
+            // the caller's own transaction, if that had altered it.
+            transaction.change_schema(SEQUENCES);
         }
         write(transaction, sequence, position)
     });

@@ -24,7 +24,7 @@ pub struct Block {
     /// The last value handed out, and the last that is ours.
     pub range: Option<(i64, i64)>,
     pub taken_at: i64,
-    /// It is void for transactions of any later schema version.
+    /// The schema version up to which the sequence is known to have been neither altered nor set.
     pub version: Epoch,
     pub used: i64,
     /// How many values have been used briskly, in earlier blocks.
