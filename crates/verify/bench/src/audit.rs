@@ -30,11 +30,14 @@ pub(crate) const CONNECTIONS: usize = 8;
 const ROWS_PER_PIECE: i64 = 50_000;
 /// Wallets are balanced in groups, which is as closely as a fault is located.
 const WALLETS_PER_GROUP: i64 = 1000;
+/// How many orders there are, with those of past years, is estimated from one part in this many of their ids.
+const SAMPLED_SHARE: i64 = 1 << 14;
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 const WALLETS: Statement =
     "SELECT account_id, balance FROM wallets WHERE account_id BETWEEN $1 AND $2 AND balance <> $3";
 const ORDERS: Statement = "SELECT order_id, account_id, event_id, quantity, total, status FROM orders WHERE order_id BETWEEN $1 AND $2";
+const COUNT_ORDERS: Statement = "SELECT count(*) FROM orders WHERE order_id BETWEEN $1 AND $2";
 const SEATS: Statement = "SELECT order_id, count(*) FROM seats WHERE event_id = $1 GROUP BY order_id";
 
 #[derive(Clone, Default, Debug, Serialize, Deserialize)]
@@ -243,6 +246,9 @@ async fn read_share(
 ) -> client::Result<Books> {
     let (events, accounts) = (read_events(first).await?, count_accounts(first).await?);
     let orders = events.iter().map(|event| (event.capacity - event.remaining).max(0) / 2).sum::<i64>();
+    let mut sampled = 0;
+    first.execute(COUNT_ORDERS, &[0, ORDER_ID_MAX / SAMPLED_SHARE], |row| [sampled] = integers(row)).await?;
+    let orders = orders.max(sampled * SAMPLED_SHARE);
     let pieces = (cover(accounts, accounts).map(Piece::Wallets))
         .chain(cover(ORDER_ID_MAX, orders).map(Piece::Orders))
         .chain(events.iter().map(Piece::Seats));

@@ -10,9 +10,15 @@ use crate::arguments::Load;
 use crate::meeting::Meeting;
 use crate::session::Session;
 use crate::stock::SEATS_PER_EVENT;
+use crate::traffic::ORDER_ID_MAX;
 
 const SCHEMA: &str = include_str!("../../../../benchmarks/onsale/schema.sql");
 const WALLETS_PER_BATCH: i64 = 50_000;
+const PAST_ORDERS_PER_BATCH: i64 = 20_000;
+const ORDERS_PER_PAST_EVENT: i64 = 20_000;
+const YEARS_OF_HISTORY: i64 = 8;
+/// Coprime with the number of order ids, and near its golden section, so past orders lie evenly among all ids.
+const ORDER_ID_STRIDE: i64 = 5_562_305_898_749_053_643;
 pub const OPENING_BALANCE: i64 = 100_000_000;
 
 /// Statements that each commit by themselves.
@@ -36,6 +42,23 @@ fn wallets(first: i64, accounts: i64) -> Batch {
     Batch { statements: vec![format!("INSERT INTO wallets SELECT n, {OPENING_BALANCE} FROM {series}")], rows }
 }
 
+/// A batch of the history, from its `first` order on. None is `paid`, so wallets and seats owe it nothing. Past
+/// events have negative ids, and the oldest accounts have twice as many orders as the average.
+fn past_orders(first: i64, load: &Load) -> Batch {
+    let (rows, Load { accounts, history, .. }) = (PAST_ORDERS_PER_BATCH.min(load.history - first), load);
+    let statement = format!(
+        "INSERT INTO orders SELECT 1 + n::numeric * {ORDER_ID_STRIDE} % {ORDER_ID_MAX}, \
+         floor(({accounts} - 0.001) * (1 - sqrt(random()))), -1 - n / {ORDERS_PER_PAST_EVENT}, quantity, \
+         quantity * (25000 - floor(random() * 50) * 400), \
+         CASE WHEN random() < 0.04 THEN 'refunded' ELSE 'attended' END, \
+         now() - interval '{YEARS_OF_HISTORY} years' * (1 - n::float8 / {history}) \
+         FROM (SELECT n, (ARRAY[1, 2, 2, 2, 2, 3, 4, 4, 6])[1 + n % 9] AS quantity \
+         FROM generate_series({first}::bigint, {}) AS n) AS past",
+        first + rows - 1
+    );
+    Batch { statements: vec![statement], rows }
+}
+
 pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
     let began = Instant::now();
     meeting.ensure_nobody_is_absent()?;
@@ -47,8 +70,12 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
 
     let firsts = (0..load.accounts).step_by(WALLETS_PER_BATCH as usize);
     let batches = (firsts.map(|first| wallets(first, load.accounts)))
-        .chain((0..load.events).map(|id| event(id, SEATS_PER_EVENT)));
-    let (total, batches) = (load.accounts + load.events * SEATS_PER_EVENT, load.company.part.of(batches));
+        .chain((0..load.events).map(|id| event(id, SEATS_PER_EVENT)))
+        .chain(
+            (0..load.history).step_by(PAST_ORDERS_PER_BATCH as usize).map(|first| past_orders(first, load)),
+        );
+    let (total, batches) =
+        (load.accounts + load.events * SEATS_PER_EVENT + load.history, load.company.part.of(batches));
     let (batches, done, shown) = (RefCell::new(batches), Cell::new(0), Cell::new(began));
     let next = || batches.borrow_mut().next();
     let work = async |number| {

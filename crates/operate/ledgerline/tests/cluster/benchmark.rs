@@ -12,7 +12,8 @@ fn every_scenario_runs_and_no_seat_is_sold_twice() {
     let bench = |line: &str| {
         ledgerline(&format!("bench {line} --timeout 120 --connections 16")).args(&cluster.urls).succeeds()
     };
-    ledgerline(LOAD).args(&cluster.urls).succeeds();
+    ledgerline(&format!("{LOAD} --history 25000")).args(&cluster.urls).succeeds();
+    assert!(ledgerline("bench audit").args(&cluster.urls).succeeds().contains("clean: 25000 orders"));
     bench("peak --rate 20 --ramp-to 40 --steps 2 --seconds 1 --warm-up 0");
     bench("hot --seconds 1 --warm-up 0");
     bench("best-available --seats 200");
