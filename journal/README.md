@@ -44,6 +44,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Changes of schema](changes-of-schema.md): guards in place of locks
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
+- [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
 - [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give
 - [Three failures explained](three-failures-explained.md): a row of 30 MB, deadlocks between transfers in order, and inserts under overload
 - [Seeing every session](seeing-every-session.md): asking all gateways on demand, and rights that end when they are revoked

@@ -58,6 +58,15 @@ pub fn memory_left() -> usize {
     fiber::with_running(left).unwrap_or(usize::MAX)
 }
 
+/// Runs `code` without counting what it allocates and frees against the session. That is for work whose size is
+/// bounded, and whose memory is freed by somebody else.
+pub fn uncharged<T>(code: impl FnOnce() -> T) -> T {
+    fiber::with_running(|running| running.governor.account.close());
+    let result = code();
+    fiber::with_running(|running| running.governor.account.open());
+    result
+}
+
 /// Whether this code runs for one session alone, so that a panic here need not end the process.
 pub fn is_governed() -> bool {
     fiber::with_running(|_| ()).is_some() || helper::is_helping()

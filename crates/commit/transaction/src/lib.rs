@@ -23,6 +23,7 @@ pub use locks::Wait;
 pub use predict::{Shapes, Values};
 pub use protocol::{LockMode, Reading};
 pub use state::buffer::Addition;
+pub use state::staged::KnownChanges;
 pub use state::{Isolation, Savepoint, Transaction};
 
 use protocol::Key;

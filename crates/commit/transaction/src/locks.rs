@@ -33,7 +33,8 @@ impl Transaction {
     /// claim then travels beside the read, which saves a round trip.
     pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
         let (topology, mode) = (self.database.topology(), mode.claim_mode());
-        let wanted = self.state().places.still_to_claim(keys, mode);
+        let mut wanted = self.state().places.still_to_claim(keys, mode);
+        wanted.retain(|key| !self.state().staged.contains(key));
         let Some(keys) = by_seat(&wanted, &topology).next() else { return };
         let is_known = self.state().places.ahead.as_ref().is_some_and(|ahead| ahead.covers(keys, mode));
         let Some(seat) = topology.checkers.get(keys[0]).1.filter(|_| self.has_snapshot() && !is_known) else {
@@ -80,7 +81,8 @@ impl Transaction {
         wait: Wait,
         topology: &Topology,
     ) -> Result<Option<Key>> {
-        let wanted = self.state().places.still_to_claim(statement, mode);
+        let mut wanted = self.state().places.still_to_claim(statement, mode);
+        wanted.retain(|key| !self.state().staged.contains(key));
         for keys in by_seat(&wanted, topology) {
             match self.claim_among(keys, statement, mode, wait).await? {
                 Waited::Granted => {}
@@ -122,6 +124,9 @@ impl Transaction {
     /// `SKIP LOCKED`: locks the first `want` candidates that nobody has claimed or changed since the
     /// snapshot, and returns their indexes in order. Read the candidates [`Reading::Untracked`].
     pub async fn lock_some(&self, candidates: &[Key], want: usize, mode: LockMode) -> Result<Vec<usize>> {
+        if candidates.iter().all(|key| self.state().staged.contains(key)) {
+            return Ok((0..want.min(candidates.len())).collect());
+        }
         let mut open: Vec<usize> = (0..candidates.len()).collect();
         let mut taken = Vec::new();
         self.snapshot().await?;

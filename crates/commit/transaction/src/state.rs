@@ -9,6 +9,7 @@ mod refresh;
 mod reread;
 mod row_sizes;
 pub(crate) mod schema;
+pub(crate) mod staged;
 mod summary;
 mod tentative;
 
@@ -20,6 +21,7 @@ use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
+use crate::state::staged::Staged;
 use crate::state::tentative::Tentative;
 use crate::{Database, Error, Reading, Result};
 use bytes::Bytes;
@@ -80,6 +82,7 @@ pub(crate) struct State {
     pub predictor: Predictor,
     pub schema: SchemaUse,
     pub places: Places,
+    pub staged: Staged,
     pub public_id: Option<u64>,
     statement_reads: usize,
     statement_writes: usize,
@@ -297,7 +300,8 @@ impl Transaction {
         let mut state = self.state();
         let is_known = state.nearby.contains(&key) || state.writes.overwrites(&key);
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
-            let answer = self.database.read(snapshot, Lookup::Key(key.clone()), state.waited);
+            let lookup = Lookup::Key(key.clone());
+            let answer = self.database.read(state.staged.epoch_for(&lookup, snapshot), lookup, state.waited);
             state.nearby.expect(key, answer);
         }
     }
@@ -352,14 +356,16 @@ impl Transaction {
             }
             let snapshot = self.working_snapshot().await?;
             let (pending, mark): (SmallVec<[_; 2]>, _) = {
-                let State { places, nearby, writes, waited, .. } = &mut *self.state();
+                let State { places, nearby, writes, waited, staged, .. } = &mut *self.state();
                 places.note_activity();
                 let mut read = |lookup| {
                     let known = match &lookup {
                         Lookup::Key(key) if items.len() <= prefetch::MOST_ROWS => nearby.take(key),
                         _ => None,
                     };
-                    known.unwrap_or_else(|| self.database.read(snapshot, lookup, *waited))
+                    known.unwrap_or_else(|| {
+                        self.database.read(staged.epoch_for(&lookup, snapshot), lookup, *waited)
+                    })
                 };
                 (items.iter().map(|item| lookup(writes, item).map(&mut read)).collect(), writes.mark())
             };

@@ -37,6 +37,8 @@ pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
 pub const OID_COUNTER: TableId = TableId(CATALOG.0 + 4);
 /// Keys that stand for the names of objects. Nothing is stored under them.
 pub const NAMES: TableId = TableId(CATALOG.0 + 5);
+/// The hidden storage that loads are filling.
+pub const LEASES: TableId = TableId(CATALOG.0 + 6);
 
 /// Stands in for the schema of databases' names.
 pub(crate) const DATABASES: Oid = 2;

@@ -76,6 +76,7 @@ impl Listed {
             waits_for_client: idle.map(|(status, _)| status),
             waits_for_lock: self.awaited_lock(),
             query: query.as_deref().unwrap_or_default().into(),
+            progress: context.activity.progress.get(),
         }
     }
 }

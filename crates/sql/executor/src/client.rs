@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
@@ -27,6 +28,37 @@ pub trait Host {
     /// as in the simulator, has nobody to ask.
     fn survey(&self, _question: &Question) -> LocalBoxFuture<'static, Survey> {
         Box::pin(async { Survey::default() })
+    }
+
+    /// Tests make these small, so that a few rows take the path of millions.
+    fn bulk_sizes(&self) -> BulkSizes {
+        BulkSizes::default()
+    }
+}
+
+/// How work that is too large for one commit is divided.
+#[derive(Clone, Copy, Debug)]
+pub struct BulkSizes {
+    /// The size of each of a load's commits.
+    pub batch_bytes: usize,
+    pub batches_in_flight: usize,
+    /// A load of a table that others may be writing too is an ordinary write, unless it is larger than this.
+    pub shared_table_bytes: usize,
+    /// The size of the filter that spares a load from looking up its unique keys.
+    pub filter_bytes: usize,
+    /// For how long a load's gateway may be out of touch before its rows are reclaimed.
+    pub lease: Duration,
+}
+
+impl Default for BulkSizes {
+    fn default() -> BulkSizes {
+        BulkSizes {
+            batch_bytes: 512 << 10,
+            batches_in_flight: 12,
+            shared_table_bytes: 200 << 20,
+            filter_bytes: 32 << 20,
+            lease: Duration::from_secs(300),
+        }
     }
 }
 

@@ -10,10 +10,11 @@ use std::rc::Rc;
 use catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
 use types::{Error, Result, Value, code};
 
-pub use self::activity::{Activity, Termination, Uninterruptible};
+pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
 pub use self::rights::Rights;
 use crate::services::Services;
 use crate::services::advisory::Locks;
+use crate::services::leases::Lease;
 use crate::settings::{self, Settings};
 
 pub struct Context {
@@ -60,6 +61,26 @@ pub struct Revocable {
     pub read_only: bool,
     /// What SET CONSTRAINTS has said, in order: of which constraint or all, and whether it is deferred.
     pub constraint_modes: Vec<(Option<Oid>, bool)>,
+    pub staged: Staged,
+}
+
+/// What a transaction has done to storage, beside its writes.
+#[derive(Clone, Default)]
+pub struct Staged {
+    /// The storage that it has brought into the catalog, and which no other transaction can know of.
+    pub(crate) own_storage: Vec<Oid>,
+    /// On the part of that whose rows have been committed ahead of the transaction.
+    pub(crate) leases: Vec<Rc<Lease>>,
+    /// The storage that its loads have replaced because it was empty.
+    pub(crate) replaced: Vec<protocol::TableId>,
+}
+
+impl Staged {
+    /// Whether the transaction has to commit by way of `load::commit`.
+    #[inline]
+    pub fn has_rows(&self) -> bool {
+        !self.leases.is_empty()
+    }
 }
 
 /// Which table was changed, which decides how a violation is worded.
@@ -97,6 +118,7 @@ impl Context {
             lasting_settings: settings.clone(),
             read_only: false,
             constraint_modes,
+            staged: Staged::default(),
         };
         Ok(Context {
             locks: Locks::new(services.host.random()),

@@ -14,11 +14,10 @@ use types::{Error, Value};
 use self::format::{Decoder, Format};
 use crate::client::Client;
 use crate::context::Context;
-use crate::execute::{Change, Changes, Execution, apply, complete_row, pace};
+use crate::execute::{Execution, complete_row, pace};
 use crate::failure::Outcome;
-
-/// Rows are written this many at a time, with one round trip to see that their keys are free.
-const BATCH_ROWS: usize = 8192;
+use crate::load::{Load, Writing};
+use crate::survey::Work;
 
 /// Returns how many rows were copied.
 pub async fn run(
@@ -38,6 +37,7 @@ pub async fn run(
         transaction.end_statement();
         return copied;
     }
+    let mut table = 0;
     let (program, names) = match &copy.query {
         Some(query) => {
             let program = bind::compile(required(&query.node)?, &[], context)?;
@@ -56,6 +56,7 @@ pub async fn run(
         None => {
             let layout = Binder::new(context, &context.catalog())
                 .table_for(Privileges::SELECT, required(&copy.relation)?)?;
+            table = layout.table.oid;
             let (places, columns) = (places(&layout.table, copy)?, &layout.table.columns);
             let outputs = places.iter().map(|&place| Expr::slot(place, columns[place].ty)).collect();
             let mut program = Program::internal(Plan::scan(layout.clone(), 0), outputs, layout.width());
@@ -63,6 +64,7 @@ pub async fn run(
             (program, places.iter().map(|&place| columns[place].name.as_str().into()).collect())
         }
     };
+    let _shown = context.show_progress(table, Work::CopyTo);
     copy_out(context, transaction, &program, names, &format, client).await
 }
 
@@ -109,6 +111,7 @@ async fn copy_out(
     while cursor.next().await? {
         execution.output(&mut row).await?;
         format.write_row(&row, &types, context, &mut line)?;
+        context.count_progress(1, line.len());
         send(client, &mut line);
         count += 1;
         if client.is_full() {
@@ -146,40 +149,31 @@ async fn copy_in(
         0,
     );
     let defaults = Execution::new(context, transaction, &defaults, &[]);
-    // A row may refer to a later one, so a table that refers to itself is checked at the end.
-    let batch_rows =
-        if table.foreign_keys.iter().any(|key| key.parent == table.oid) { usize::MAX } else { BATCH_ROWS };
+    let mut load =
+        Load::new(context, transaction, layout.clone(), Writing::InBatches, defaults.reservation());
     let mut decoder = Decoder::new(format, places.iter().map(|&place| &table.columns[place]).collect());
-    let (mut rows, mut fields, mut count, mut memory) = (Vec::new(), Vec::new(), 0, defaults.reservation());
+    let (mut fields, mut count) = (Vec::new(), 0);
+    let _shown = context.show_progress(table.oid, Work::CopyFrom);
     client.begin_copy_in(places.len(), format.is_binary());
     loop {
-        let data = client.read_copy_data().await?;
+        let data = load.alongside(async { Ok(client.read_copy_data().await?) }).await?;
         decoder.feed(data.as_deref())?;
+        context.count_progress(0, data.as_deref().map_or(0, <[u8]>::len));
         let on_line = |count: u64| {
             move |error: Error| error.with_hint(format!("COPY {}, row {}", table.name, count + 1))
         };
         while decoder.next_row(&mut fields, context).map_err(on_line(count))? {
             pace(1);
-            let mut row = Vec::new();
+            let mut row = Vec::with_capacity(layout.width());
             defaults.output(&mut row).await?;
             places.iter().zip(fields.drain(..)).for_each(|(&place, value)| row[place] = value);
             complete_row(&layout, &mut row, context).map_err(on_line(count))?;
-            memory.add_row(&row)?;
-            rows.push(Change::Row { old: None, new: Some(row) });
+            load.push(row).await?;
+            context.count_progress(1, 0);
             count += 1;
         }
-        if rows.len() >= batch_rows || data.is_none() {
-            apply(
-                context,
-                transaction,
-                vec![Changes { layout: layout.clone(), rows: std::mem::take(&mut rows) }],
-                None,
-            )
-            .await?;
-            memory.clear();
-        }
         if data.is_none() {
-            return Ok(count);
+            return load.finish().await.map(|()| count);
         }
     }
 }

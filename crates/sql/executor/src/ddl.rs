@@ -19,11 +19,13 @@ mod table;
 mod task;
 mod text;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Privileges, Table, undefined_relation};
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;
+use protocol::{HashSet, Key};
 use transaction::{Transaction, Wait};
 use types::{Error, Result, code};
 
@@ -106,6 +108,38 @@ pub async fn run(
     Ok((tag, unfinished))
 }
 
+/// Publishes a `catalog` in which `table` has the storage that a load has just filled, and checks its foreign keys.
+/// That takes no privilege beyond the load's. Nor does it lock, since a COPY could not be run again after waiting.
+pub(crate) async fn adopt_loaded_table(
+    context: &Context,
+    transaction: &Transaction,
+    catalog: Catalog,
+    table: Oid,
+) -> Outcome<()> {
+    let mut difference = Difference::default();
+    difference.add(&context.catalog(), &catalog);
+    difference.write(transaction)?;
+    make_current(context, catalog);
+    task::check_loaded_rows(context, transaction, table).await
+}
+
+/// Every key of the catalog's rows and names that was written or touched on the way from `before` to `after`,
+/// but for changes that have been undone since.
+pub(crate) fn keys_changed_between(before: &Catalog, after: &Catalog) -> BTreeSet<Key> {
+    let mut difference = Difference::default();
+    difference.add(before, after);
+    difference.into_changed_keys(before)
+}
+
+/// Makes an edited catalog, which has been written, the transaction's own.
+fn make_current(context: &Context, mut catalog: Catalog) {
+    let state = &mut *context.state.borrow_mut();
+    let known: HashSet<Oid> = state.catalog.storages().collect();
+    state.staged.own_storage.extend(catalog.storages().filter(|storage| !known.contains(storage)));
+    catalog.is_private = true;
+    state.catalog = Rc::new(catalog);
+}
+
 impl Drop for Editor<'_> {
     fn drop(&mut self) {
         self.context.services.return_oids(std::mem::take(&mut self.catalog.oids));
@@ -147,7 +181,7 @@ impl<'a> Editor<'a> {
             return Err(self.transaction.restart_statement().into());
         }
         self.save(&before).await?;
-        self.context.state.borrow_mut().catalog = Rc::new(self.catalog.clone());
+        make_current(self.context, self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {
             task.run(self.context, self.transaction).await?;
         }

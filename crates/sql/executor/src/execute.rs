@@ -36,9 +36,11 @@ use protocol::{HashMap, HashSet, Key};
 use transaction::Transaction;
 use types::Value;
 
-pub use apply::{Change, Changes, apply, complete_row, unique_violation, write as write_rows};
+pub use apply::{
+    Change, Changes, apply, complete_row, duplicate_in_new_index, duplicate_key, unique_violation,
+};
 pub use effect::parse_snapshot;
-pub use foreign::{check_deferred, verify};
+pub use foreign::{Validation, check_deferred, verify};
 pub use memory::Reservation;
 pub use reader::TableReader;
 
@@ -181,7 +183,7 @@ impl<'a> Execution<'a> {
         Ok(rows)
     }
 
-    fn open<'b>(&'b self, plan: &'b Plan) -> Cursor<'b> {
+    pub(crate) fn open<'b>(&'b self, plan: &'b Plan) -> Cursor<'b> {
         pace(1);
         let input = || &plan.inputs[0];
         let operator: LocalBoxFuture<'b, Outcome<()>> = match &plan.node {

@@ -1,7 +1,7 @@
 //! Runs one statement in one transaction.
 //!
 //! [`execute`] runs the plan of a query or a write, [`ddl`] changes the schema, and [`copy`] and
-//! [`explain`] do what their statements say. Each sees its session through a [`context::Context`], and
+//! [`explain`] do what their statements say. [`load`] takes more rows than fit in one commit. Each sees its session through a [`context::Context`], and
 //! its thread through [`services::Services`]. A statement that stops says why with a
 //! [`failure::Failure`].
 //!
@@ -18,9 +18,11 @@ mod environment;
 pub mod execute;
 pub mod explain;
 pub mod failure;
+pub mod load;
 mod report;
 mod retired;
 pub mod services;
 pub mod settings;
+mod stage;
 pub mod survey;
 mod system;

@@ -2,6 +2,7 @@
 //! of sequence values and the upkeep of advisory locks.
 
 pub mod advisory;
+pub mod leases;
 mod oids;
 pub mod sequence_block;
 
@@ -16,9 +17,10 @@ use protocol::Epoch;
 use transaction::{Database, Transaction};
 use types::Value;
 
+use self::leases::Leases;
 use self::sequence_block::SequenceBlocks;
 use crate::catalog_store;
-use crate::client::{Host, Signal};
+use crate::client::{BulkSizes, Host, Signal};
 use crate::failure::Outcome;
 use crate::settings::Settings;
 
@@ -34,6 +36,8 @@ pub struct Services {
     pub database: Database,
     pub host: Rc<dyn Host>,
     pub(crate) sequences: SequenceBlocks,
+    pub(crate) bulk: BulkSizes,
+    leases: Leases,
     /// The size of the plans made since the cache of statements was last emptied.
     pub planned_bytes: Cell<usize>,
     pub(crate) unused_oids: Cell<std::ops::Range<Oid>>,
@@ -59,6 +63,8 @@ impl Services {
         Rc::new(Services {
             database,
             row_id: Cell::new((0, host.random())),
+            bulk: host.bulk_sizes(),
+            leases: Leases::default(),
             host,
             sequences: SequenceBlocks::default(),
             planned_bytes: Cell::new(0),

@@ -68,6 +68,25 @@ pub struct SessionReport {
     pub waits_for_client: Option<Status>,
     pub waits_for_lock: Option<LockTarget>,
     pub query: String,
+    pub progress: Option<Progress>,
+}
+
+/// How far a long statement has got: a row of `pg_stat_progress_copy` or `pg_stat_progress_create_index`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    /// Zero for the COPY of a query.
+    pub table: Oid,
+    pub work: Work,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+/// The kinds of statement that show their progress.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Work {
+    CopyFrom,
+    CopyTo,
+    CreateIndex { index: Oid, is_online: bool },
 }
 
 /// A row of `pg_locks`.

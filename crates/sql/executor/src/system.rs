@@ -25,7 +25,10 @@ use crate::context::Context;
 /// The rows of `table` as this session sees them.
 pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Value>>> {
     // Unlike the catalog's, these tables' numbers may be NULL.
-    let is_about_sessions = matches!(table.name, "pg_stat_activity" | "pg_locks");
+    let is_about_sessions = matches!(
+        table.name,
+        "pg_stat_activity" | "pg_locks" | "pg_stat_progress_copy" | "pg_stat_progress_create_index"
+    );
     let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
     let mut rows = Rows { table, blank, rows: Vec::new() };
     let sight = Sight::of(context);
@@ -35,6 +38,9 @@ pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Valu
             .await
             .into_iter()
             .try_for_each(|it| sight.pg_stat_activity(it, &mut rows))?,
+        "pg_stat_progress_copy" | "pg_stat_progress_create_index" => {
+            context.sessions(None).await.into_iter().for_each(|it| sight.pg_stat_progress(it, &mut rows));
+        }
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
         _ if table.schema() == PG_CATALOG => sight.pg_catalog(&mut rows),
         _ => sight.information_schema(&mut rows),

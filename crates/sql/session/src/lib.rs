@@ -12,7 +12,7 @@
 mod session;
 
 pub use catalog::Verifier;
-pub use executor::client::{Canceller, Client, Completion, Formats, Host};
+pub use executor::client::{BulkSizes, Canceller, Client, Completion, Formats, Host};
 pub use executor::context::Termination;
 pub use executor::survey::{Answer, CancelKey, Question, Status, Stop, Survey};
 pub use governor::STACK_BYTES;

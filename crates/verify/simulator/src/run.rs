@@ -44,6 +44,8 @@ pub enum Scenario {
     OnSale,
     /// That on-sale, among changes of schema that race with each other
     Migrations,
+    /// That on-sale, among loads and rewrites that take many commits
+    Loads,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
     /// The same limit when two live machines cannot reach each other
@@ -70,7 +72,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
             // After a panic its parts are in no state to be dropped.
             let mut run = ManuallyDrop::new(Run::new(scenario, seed, trace.clone()));
             match scenario {
-                Scenario::Storm | Scenario::OnSale | Scenario::Migrations => run.play(),
+                Scenario::Storm | Scenario::OnSale | Scenario::Migrations | Scenario::Loads => run.play(),
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
                 Scenario::Nonsense => run.talk_nonsense(),
@@ -120,7 +122,9 @@ impl Run {
                 (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady())
             }
             // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
-            Scenario::OnSale | Scenario::Migrations => plan.settings.journal.piece_bytes *= 40,
+            Scenario::OnSale | Scenario::Migrations | Scenario::Loads => {
+                plan.settings.journal.piece_bytes *= 40
+            }
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
             _ => {}
         }
@@ -139,6 +143,7 @@ impl Run {
             sale: match scenario {
                 Scenario::OnSale => Some(Rc::default()),
                 Scenario::Migrations => Some(Rc::new(Sale::among_migrations())),
+                Scenario::Loads => Some(Rc::new(Sale::among_loads())),
                 _ => None,
             },
             gateways_started: 0,

@@ -10,7 +10,7 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use session::{Completion, Engine, Formats, OutputColumn, Session};
+use session::{BulkSizes, Completion, Engine, Formats, OutputColumn, Session};
 use std::cell::RefCell;
 use std::rc::Rc;
 use transaction::Database;
@@ -21,6 +21,7 @@ struct Host {
     dice: RefCell<Dice>,
     /// Each gateway's calendar is wrong in its own way.
     started_micros: i64,
+    bulk_sizes: BulkSizes,
 }
 
 impl session::Host for Host {
@@ -31,11 +32,22 @@ impl session::Host for Host {
     fn random(&self) -> u64 {
         self.dice.borrow_mut().number()
     }
+
+    fn bulk_sizes(&self) -> BulkSizes {
+        self.bulk_sizes
+    }
 }
 
-fn engine(database: &Database, clock: Clock, mut dice: Dice) -> Rc<Engine> {
+fn engine(database: &Database, clock: Clock, dice: Dice) -> Rc<Engine> {
+    engine_with(database, clock, dice, BulkSizes::default())
+}
+
+fn engine_with(database: &Database, clock: Clock, mut dice: Dice, bulk_sizes: BulkSizes) -> Rc<Engine> {
     let started_micros = dice.between(1_700_000_000_000_000..=1_900_000_000_000_000);
-    Engine::new(database.clone(), Rc::new(Host { clock, dice: RefCell::new(dice), started_micros }))
+    Engine::new(
+        database.clone(),
+        Rc::new(Host { clock, dice: RefCell::new(dice), started_micros, bulk_sizes }),
+    )
 }
 
 /// Each row is its values as text, with a bar between them.

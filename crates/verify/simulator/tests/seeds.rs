@@ -62,6 +62,11 @@ fn racing_changes_of_schema_leave_the_catalog_whole() {
 }
 
 #[test]
+fn loads_are_whole_or_leave_nothing() {
+    check(Scenario::Loads, 0..10);
+}
+
+#[test]
 fn garbled_sql_gets_rows_or_an_sqlstate() {
     check(Scenario::Gibberish, (0..40).chain([65]));
 }

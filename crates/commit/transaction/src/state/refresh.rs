@@ -11,7 +11,7 @@ use futures_util::future::try_join_all;
 use protocol::message::check::{Counter, Footprint, Question, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key};
+use protocol::{Epoch, Key, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -65,6 +65,15 @@ impl Transaction {
             footprint.keys.retain(|(key, _)| !except.contains_key(key));
             footprint.counters.retain(|(key, _)| !except.contains_key(key));
         }
+        Ok(self.confirm_footprints(footprints, to).await)
+    }
+
+    /// Asks each checker whether its footprint is unchanged up to `to`.
+    pub(super) async fn confirm_footprints(
+        &self,
+        footprints: BTreeMap<NodeId, Footprint>,
+        to: Epoch,
+    ) -> std::result::Result<(), Refusal> {
         let confirm = async |(checker, footprint)| {
             for footprint in in_parts(footprint, self.database.config().most_exact_reads) {
                 match self.database.inquire(checker, Question::Refresh { footprint, to }).await {
@@ -78,7 +87,7 @@ impl Transaction {
             Ok(true)
         };
         let confirmed = try_join_all(footprints.into_iter().map(confirm)).await;
-        Ok(confirmed.and_then(|each| if each.contains(&false) { Err(Refusal::NotNow) } else { Ok(()) }))
+        confirmed.and_then(|each| if each.contains(&false) { Err(Refusal::NotNow) } else { Ok(()) })
     }
 
     /// The row's counters as of `to`, or `None` if its change matters.

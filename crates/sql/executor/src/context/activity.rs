@@ -7,12 +7,13 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::task::Poll;
 
+use catalog::Oid;
 use transaction::Transaction;
 use types::{Error, code};
 
 use super::Context;
 use crate::client::Signal;
-use crate::survey::Status;
+use crate::survey::{Progress, Status, Work};
 
 /// The part of a session that is kept only so that others can see it or stop it.
 #[derive(Default)]
@@ -21,6 +22,7 @@ pub struct Activity {
     pub(crate) query: RefCell<Option<Rc<str>>>,
     /// While it waits for the client's next exchange: in which state, and since when.
     pub(crate) idle: Cell<Option<(Status, i64)>>,
+    pub(crate) progress: Cell<Option<Progress>>,
     pub transaction: RefCell<Weak<Transaction>>,
     pub(crate) terminated: Signal,
     /// How many pieces of work are under way that must not be dropped. See [`Termination`].
@@ -64,7 +66,31 @@ impl Drop for Uninterruptible {
     }
 }
 
+/// Shows a statement's progress to others until it is dropped.
+pub struct ShownProgress<'a>(&'a Activity);
+
+impl Drop for ShownProgress<'_> {
+    fn drop(&mut self) {
+        self.0.progress.set(None);
+    }
+}
+
 impl Context {
+    pub(crate) fn show_progress(&self, table: Oid, work: Work) -> ShownProgress<'_> {
+        self.activity.progress.set(Some(Progress { table, work, rows: 0, bytes: 0 }));
+        ShownProgress(&self.activity)
+    }
+
+    /// Adds to the progress that is being shown, if any is.
+    pub(crate) fn count_progress(&self, rows: usize, bytes: usize) {
+        let add = |so_far: Progress| Progress {
+            rows: so_far.rows + rows as u64,
+            bytes: so_far.bytes + bytes as u64,
+            ..so_far
+        };
+        self.activity.progress.update(|progress| progress.map(add));
+    }
+
     #[inline]
     pub fn defer_termination(self: &Rc<Context>) -> Uninterruptible {
         self.activity.uninterruptible.update(|count| count + 1);

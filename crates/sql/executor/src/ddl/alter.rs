@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
-use catalog::{Generated, IndexKind, Table, Validity};
+use catalog::{Check, Column, Generated, IndexKind, Table, Validity};
 use parser::{
     Name, Syntax, ast, expression_text, parse_expression, refuse, required, syntax_error, unpack, unsupported,
 };
 use planner::expression::Expr;
-use types::{Error, Result, Value, code};
+use types::{Error, Result, Type, Value, code};
 
-use super::constraint::check_key_types;
+use super::constraint::{add_check, check_key_types};
 use super::table::{check_column_type, identity_kind};
 use super::task::Task;
 use super::{Editor, check_storage_options};
@@ -18,6 +18,9 @@ use crate::system::{Sight, mentions};
 
 /// For a command that has the rows rewritten: the columns that change, computed from the old row.
 type Rewrite = Option<Vec<(usize, Expr)>>;
+
+/// Times are kept in microseconds.
+const MOST_FRACTIONAL_DIGITS: i32 = 6;
 
 impl Editor<'_> {
     pub(super) async fn alter_table(
@@ -53,7 +56,9 @@ impl Editor<'_> {
                 && alter.cmds.len() == 1
                 && matches!(
                     command.subtype(),
-                    ast::AlterTableType::AtAddConstraint | ast::AlterTableType::AtValidateConstraint
+                    ast::AlterTableType::AtAddConstraint
+                        | ast::AlterTableType::AtValidateConstraint
+                        | ast::AlterTableType::AtSetNotNull
                 );
             let old = self.binder().layout(self.catalog.table(table.oid))?;
             let rewrite = self.command(&mut table, command)?;
@@ -76,7 +81,7 @@ impl Editor<'_> {
 
     /// Each column's value in a rewritten row, unless the command says otherwise.
     fn carried_values(&self, old: &Table, new: &Table) -> Result<Vec<Expr>> {
-        let value = |(place, column): (usize, &catalog::Column)| match old.columns.get(place) {
+        let value = |(place, column): (usize, &Column)| match old.columns.get(place) {
             Some(known) if known.state == catalog::ColumnState::Visible => Ok(Expr::slot(place, known.ty)),
             _ => self.binder().default_value(new, column),
         };
@@ -161,7 +166,7 @@ impl Editor<'_> {
             table.columns[place].missing =
                 Some(protocol::row::from_cells([value.to_cell(&mut Vec::new())]).to_vec());
         } else if table.columns[place].not_null {
-            self.tasks.push(Task::NotNull { table: table.oid, column: place });
+            self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: None });
         }
         constraints.iter().try_for_each(|constraint| self.add_constraint(table, constraint, false))?;
         Ok(varies.then(Vec::new))
@@ -194,9 +199,16 @@ impl Editor<'_> {
                     .transpose()?
             }
             AtSetNotNull if column.not_null => {}
+            AtSetNotNull if self.online => {
+                let test = format!("{} IS NOT NULL", types::quote_identifier(&command.name));
+                let (oid, expression) = (self.catalog.allocate_oid(), self.store(&test, table.schema)?);
+                let name = self.invent_name(table, &[&command.name], "not_null");
+                add_check(table, Check { oid, name, expression, validated: false });
+                self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: Some(oid) });
+            }
             AtSetNotNull => {
                 column.not_null = true;
-                self.tasks.push(Task::NotNull { table: table.oid, column: place });
+                self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: None });
             }
             AtDropNotNull if is_key || is_identity => {
                 let message =
@@ -268,14 +280,13 @@ impl Editor<'_> {
         }
         (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
         let value = binder.assign(value, &table.columns[place])?;
-        let is_wider_text = value.arguments.first().and_then(Expr::as_slot) == Some(place)
+        let is_widened = value.arguments.first().and_then(Expr::as_slot) == Some(place)
             && matches!(value.op, planner::expression::Op::Cast(_))
-            && [old.ty, ty] == [types::Type::VARCHAR; 2]
-            && (0..=modifier).contains(&old.modifier);
+            && holds_every_value(&table.columns[place], &old);
         if old.is_identity() {
             self.retype_sequences(table, place)?;
         }
-        let is_unchanged = value.as_slot() == Some(place) || is_wider_text;
+        let is_unchanged = value.as_slot() == Some(place) || is_widened;
         let this = Rc::new(table.clone());
         let current = |oid| if oid == this.oid { &this } else { self.catalog.table(oid) };
         let own = this.foreign_keys.iter().filter(|key| key.columns.contains(&place)).map(|key| (&this, key));
@@ -290,6 +301,22 @@ impl Editor<'_> {
             }));
         }
         Ok((!is_unchanged).then(|| vec![(place, value)]))
+    }
+}
+
+/// Whether each value that `old` can hold is stored just the same in `new`, and means the same there.
+fn holds_every_value(new: &Column, old: &Column) -> bool {
+    let ((new_size, new_scale), (old_size, old_scale)) =
+        (new.ty.unpack(new.modifier), old.ty.unpack(old.modifier));
+    let is_no_smaller = new_size.is_none() || old_size.is_some() && old_size <= new_size;
+    match new.ty {
+        _ if new.ty != old.ty => false,
+        Type::VARCHAR => is_no_smaller,
+        Type::NUMERIC => is_no_smaller && (new_size.is_none() || new_scale == old_scale),
+        Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            is_no_smaller || new_size == Some(MOST_FRACTIONAL_DIGITS)
+        }
+        _ => false,
     }
 }
 

@@ -107,9 +107,7 @@ impl Editor<'_> {
                     .row_expression("check constraint", &parse_expression(&expression)?)?
                     .add_slots_to(&mut read);
                 let name = name(self, &names(table, read.iter().filter(|_| read.len() == 1)), "check");
-                // PostgreSQL tests them, and so reports the first that fails, in the order of their names.
-                let place = table.checks.partition_point(|check| check.name < name);
-                table.checks.insert(place, Check { oid, name, expression, validated });
+                add_check(table, Check { oid, name, expression, validated });
             }
             ConstrForeign => {
                 let key = self.foreign_key(table, constraint)?;
@@ -247,6 +245,12 @@ impl Editor<'_> {
         refuse([(assigns && is_generated, "a foreign key whose action sets a generated column")])?;
         check_key_types(table, &key, &parent).map(|()| key)
     }
+}
+
+/// PostgreSQL tests them, and so reports the first that fails, in the order of their names.
+pub fn add_check(table: &mut Table, check: Check) {
+    let place = table.checks.partition_point(|known| known.name < check.name);
+    table.checks.insert(place, check);
 }
 
 /// A child's values are used as they are to find the parent.

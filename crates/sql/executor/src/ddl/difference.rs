@@ -177,6 +177,15 @@ impl Difference {
         Ok(())
     }
 
+    /// The rows and names that the changes behind this difference have written or touched.
+    pub fn into_changed_keys(self, before: &Catalog) -> BTreeSet<Key> {
+        // Changes in other databases do not show here, and may have come to rely on any role.
+        let roles = before.objects().filter(|object| matches!(object, Object::Role(_)));
+        let roles = roles.filter_map(|role| key_of_name(before, role.oid()));
+        let relied_on = self.relied_on.into_iter().chain(self.mentioned).chain(roles);
+        self.rows.into_keys().chain(self.altered).chain(relied_on.map(|name| name.successor())).collect()
+    }
+
     pub fn write(self, transaction: &Transaction) -> Outcome<()> {
         if self.rows.is_empty() {
             return Ok(());

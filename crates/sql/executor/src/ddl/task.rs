@@ -1,6 +1,6 @@
 //! What a change of schema has to do to the rows that are already there.
 //!
-//! An online task scans the table in the order of its primary key, with a new snapshot for each batch.
+//! An online task scans each bucket of the table in the order of its primary key, with a new snapshot for each batch.
 //!
 //! Invariant: every row is either met by the scan or dealt with by a writer. A writer deals with a row
 //! whose indexed or constrained values it changes, and with one whose primary key it changes, because
@@ -9,6 +9,7 @@
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Table, Validity};
+use futures_util::future::try_join_all;
 use planner::bind::Binder;
 use planner::expression::Expr;
 use planner::optimize;
@@ -19,20 +20,20 @@ use transaction::{Reading, Transaction};
 use types::{Error, Value, code};
 
 use super::Editor;
-use crate::context::{Context, Side};
+use crate::context::{Context, ShownProgress, Side};
 use crate::execute::{
-    Change, Changes, Execution, TableReader, complete_row, pace, unique_violation, verify, write_rows,
+    Execution, TableReader, Validation, complete_row, duplicate_in_new_index, pace, unique_violation, verify,
 };
 use crate::failure::{Failure, Outcome};
+use crate::stage::Stage;
+use crate::survey::Work;
 
-const BATCH_ROWS: usize = 8192;
+/// How many parts of a table an online task scans at once.
+const PARALLEL_SCANS: usize = 8;
 
 pub enum Task {
     /// Give every row its entry in a new index.
-    Fill {
-        table: Oid,
-        index: Oid,
-    },
+    Fill { table: Oid, index: Oid },
     /// See that every row satisfies a CHECK or a foreign key.
     Validate {
         table: Oid,
@@ -43,17 +44,21 @@ pub enum Task {
     NotNull {
         table: Oid,
         column: usize,
+        /// If the task is online, the CHECK that keeps new nulls out until the column itself can.
+        stand_in: Option<Oid>,
     },
     /// Copy every row from where it was, computing each column from the old row.
-    Rewrite {
-        old: Rc<Layout>,
-        values: Vec<Expr>,
-    },
+    Rewrite { old: Rc<Layout>, values: Vec<Expr> },
 }
 
 fn layout_of(context: &Context, table: Oid) -> types::Result<Rc<Layout>> {
     let catalog = context.catalog();
     Binder::new(context, &catalog).layout(catalog.table(table))
+}
+
+fn given_up() -> Error {
+    let message = "another session dropped this index or constraint, or gave up validating it";
+    Error::new(code::SERIALIZATION_FAILURE, message)
 }
 
 /// Says of an index or a constraint that it covers the old rows too.
@@ -70,7 +75,7 @@ fn stop_validating(table: &mut Table, oid: Oid) {
 }
 
 /// What the finished batches of an online task rely on. If it changes, the scan starts over.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 struct Premise {
     /// A rewrite of the table gives the rows new storage, and perhaps new keys.
     storage: Oid,
@@ -82,6 +87,8 @@ struct Premise {
 struct Progress {
     premise: Premise,
     unscanned: Vec<KeyRange>,
+    /// How many the last batch had.
+    rows: usize,
 }
 
 impl Task {
@@ -92,37 +99,84 @@ impl Task {
         }
     }
 
+    /// The index or constraint that writers uphold while the task runs online.
+    fn part(&self) -> Option<Oid> {
+        match *self {
+            Task::Fill { index: oid, .. } | Task::Validate { constraint: oid, .. } => Some(oid),
+            Task::NotNull { stand_in, .. } => stand_in,
+            Task::Rewrite { .. } => None,
+        }
+    }
+
+    /// Lists the task in `pg_stat_progress_create_index`, if it belongs there.
+    fn show<'a>(&self, context: &'a Context, is_online: bool) -> Option<ShownProgress<'a>> {
+        let Task::Fill { table, index } = *self else { return None };
+        Some(context.show_progress(table, Work::CreateIndex { index, is_online }))
+    }
+
     /// Within the transaction that made the change, which fails if the table is written meanwhile.
     pub(super) async fn run(self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+        transaction.expect_writes();
         if let Task::Rewrite { old, values } = self {
+            transaction.require_table(old.indexes[0].storage);
             let mut program = Program::internal(Plan::scan(old.clone(), 0), values, old.width());
             optimize::program(&mut program);
             if let Node::Scan(scan) = &mut program.plan.node {
-                scan.reading = Reading::Required(Columns::ALL);
+                scan.reading = Reading::Untracked;
             }
             return copy_rows(context, transaction, &program, &[], old.table.oid).await.map(drop);
         }
-        let layout = layout_of(context, self.table())?;
-        let mut reader = TableReader::new(&layout, Reading::Required(Columns::ALL));
-        while let Some(rows) = reader.next(transaction, &layout).await? {
-            self.batch(context, transaction, &layout, &rows).await?;
+        let (layout, _shown) = (layout_of(context, self.table())?, self.show(context, false));
+        transaction.require_table(layout.indexes[0].storage);
+        match self {
+            Task::Fill { index, .. } => stage_index(context, transaction, &layout, index).await,
+            Task::Validate { constraint, .. }
+                if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
+            {
+                validate_keys(context, transaction, &layout, vec![Validation::new(key, false)]).await
+            }
+            _ => {
+                let mut reader = TableReader::new(&layout, Reading::Untracked);
+                while let Some(rows) = reader.next(transaction, &layout).await? {
+                    self.batch(context, transaction, &layout, &rows).await?;
+                }
+                Ok(())
+            }
         }
-        Ok(())
     }
 
     /// After the change has committed, a transaction for each batch. These need not require the rows
     /// to stay unchanged: a writer checks its own rows, and deletes the entry that it makes wrong.
     pub async fn run_online(&self, context: &Context) -> Outcome<()> {
-        let mut progress = None;
+        let _shown = self.show(context, true);
         loop {
-            let batch =
-                async |transaction: &Transaction| self.advance(context, transaction, progress.as_ref()).await;
-            let advanced = context.services.patiently(batch).await?;
-            if advanced.unscanned.is_empty() {
+            let first = self.commit_batch(context, None).await?;
+            let buckets_each = first.unscanned.len().div_ceil(PARALLEL_SCANS).max(1);
+            let parts = first
+                .unscanned
+                .chunks(buckets_each)
+                .map(|part| Progress { unscanned: part.to_vec(), ..first });
+            if !try_join_all(parts.map(|part| self.scan_part(context, part))).await?.contains(&false) {
                 return Ok(());
             }
-            progress = Some(advanced);
         }
+    }
+
+    /// Returns false if the whole scan has to start over.
+    async fn scan_part(&self, context: &Context, mut progress: Progress) -> Outcome<bool> {
+        let premise = progress.premise;
+        while !progress.unscanned.is_empty() {
+            progress = self.commit_batch(context, Some(&progress)).await?;
+            if progress.premise != premise && !progress.unscanned.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn commit_batch(&self, context: &Context, so_far: Option<&Progress>) -> Outcome<Progress> {
+        let batch = async |transaction: &Transaction| self.advance(context, transaction, so_far).await;
+        context.services.patiently(batch).await.inspect(|progress| context.count_progress(progress.rows, 0))
     }
 
     /// Does the next batch, under the schema of its own snapshot: other changes go on meanwhile.
@@ -133,26 +187,23 @@ impl Task {
         so_far: Option<&Progress>,
     ) -> Outcome<Progress> {
         let catalog = context.services.catalog(transaction, context.database).await?;
-        let premise = self.premise(&catalog).ok_or_else(|| {
-            let message = "another session dropped this index or constraint, or gave up validating it";
-            Error::new(code::SERIALIZATION_FAILURE, message)
-        })?;
-        context.state.borrow_mut().catalog = catalog;
+        let premise = self.premise(&catalog).ok_or_else(given_up)?;
+        context.state.borrow_mut().catalog = catalog.clone();
         let layout = layout_of(context, self.table())?;
         let mut reader = TableReader::new(&layout, Reading::Untracked);
         if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
             reader.position().clone_from(&so_far.unscanned);
         }
         let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
+        // Another part of the scan may have put its own there meanwhile.
+        context.state.borrow_mut().catalog = catalog;
         self.batch(context, transaction, &layout, &rows).await?;
-        Ok(Progress { premise, unscanned: std::mem::take(reader.position()) })
+        Ok(Progress { premise, unscanned: std::mem::take(reader.position()), rows: rows.len() })
     }
 
     /// `None` if writers no longer do their part of this task.
     fn premise(&self, catalog: &Catalog) -> Option<Premise> {
-        let (Task::Fill { index: oid, .. } | Task::Validate { constraint: oid, .. }) = *self else {
-            unreachable!("only indexes and constraints are built online");
-        };
+        let oid = self.part().expect("only indexes and constraints are built online");
         let Some(Object::Table(table)) = catalog.get(self.table()) else { return None };
         let validity = table.foreign_keys.iter().find(|key| key.oid == oid).map(|key| key.validity);
         let is_upheld = table.indexes.iter().any(|index| index.oid == oid)
@@ -163,9 +214,7 @@ impl Task {
 
     /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
     pub async fn conclude(&self, context: &Context, done: Outcome<()>) -> Outcome<()> {
-        let (Task::Fill { index: oid, .. } | Task::Validate { constraint: oid, .. }) = *self else {
-            return done;
-        };
+        let Some(oid) = self.part() else { return done };
         let succeeded = done.is_ok();
         let concluded = context.services.patiently(async |transaction| {
             context.state.borrow_mut().catalog =
@@ -173,7 +222,12 @@ impl Task {
             let mut editor = Editor::new(context, transaction);
             let Some(Object::Table(table)) = editor.catalog.get(self.table()) else { return Ok(()) };
             let mut table = Table::clone(table);
-            if succeeded {
+            if let (true, &Task::NotNull { column, .. }) = (succeeded, self) {
+                // Without its stand-in, nulls may have come in since the scan.
+                self.premise(&editor.catalog).ok_or_else(given_up)?;
+                table.columns[column].not_null = true;
+                super::drop::remove_part(&mut table, oid);
+            } else if succeeded {
                 mark_done(&mut table, oid);
             } else if matches!(self, Task::Validate { is_new: false, .. }) {
                 stop_validating(&mut table, oid);
@@ -200,12 +254,7 @@ impl Task {
         pace(rows.len());
         match *self {
             Task::Fill { index, .. } => {
-                let index = table
-                    .indexes
-                    .iter()
-                    .position(|known| known.oid == index)
-                    .expect("it has just been added");
-                fill(context, transaction, layout, index, rows).await?;
+                fill(context, transaction, layout, place_of_index(table, index), rows).await?
             }
             Task::Validate { constraint, .. } => {
                 for key in table.foreign_keys.iter().filter(|key| key.oid == constraint) {
@@ -257,11 +306,9 @@ async fn fill(
     let mut seen = HashSet::default();
     for ((entry, own, row), found) in unique().zip(transaction.get(&keys, Columns::ALL).await?) {
         if found.is_some_and(|found| found != *own) || !seen.insert(&entry.key) {
-            let mut error = unique_violation(layout, index, row, context);
-            error.message = format!("could not create unique index \"{}\"", layout.table.indexes[index].name);
-            error.detail =
-                error.detail.take().map(|detail| detail.replace("already exists", "is duplicated"));
-            return Err(error.into());
+            return Err(
+                duplicate_in_new_index(unique_violation(layout, index, row, context), layout, index).into()
+            );
         }
     }
     transaction.guard_schema(TableId(layout.table.oid));
@@ -278,20 +325,64 @@ pub(super) async fn copy_rows(
 ) -> Outcome<u64> {
     let execution = Execution::new(context, transaction, query, parameters);
     let (mut cursor, mut count) = (execution.start(), 0);
-    let mut changes = Changes { layout: layout_of(context, table)?, rows: Vec::new() };
-    loop {
-        changes.rows.clear();
-        while changes.rows.len() < BATCH_ROWS && cursor.next().await? {
-            let mut row = Vec::new();
-            execution.output(&mut row).await?;
-            row.resize_with(changes.layout.width(), || context.services.row_id());
-            complete_row(&changes.layout, &mut row, context)?;
-            changes.rows.push(Change::Row { old: None, new: Some(row) });
-        }
-        if changes.rows.is_empty() {
-            return Ok(count);
-        }
-        count += changes.rows.len() as u64;
-        write_rows(context, transaction, &changes, None).await?;
+    let (layout, mut row) = (layout_of(context, table)?, Vec::new());
+    let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
+    transaction.expect_writes();
+    while stage.alongside(cursor.next()).await? {
+        stage.alongside(execution.output(&mut row)).await?;
+        row.resize_with(layout.width(), || context.services.row_id());
+        complete_row(&layout, &mut row, context)?;
+        stage.push(&row).await?;
+        count += 1;
     }
+    stage.finish().await.map(|()| count)
+}
+
+fn place_of_index(table: &Table, index: Oid) -> usize {
+    table.indexes.iter().position(|known| known.oid == index).expect("it has just been added")
+}
+
+/// Fills an index that no other transaction knows of.
+async fn stage_index(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Rc<Layout>,
+    index: Oid,
+) -> Outcome<()> {
+    let place = place_of_index(&layout.table, index);
+    let mut stage = Stage::new(context, transaction, layout.clone(), place..place + 1);
+    let mut reader = TableReader::new(layout, Reading::Untracked);
+    while let Some(rows) = stage.alongside(reader.next(transaction, layout)).await? {
+        for row in &rows {
+            stage.push(row).await?;
+        }
+        context.count_progress(rows.len(), 0);
+    }
+    stage.finish().await
+}
+
+/// Checks the foreign keys of a table whose rows have all just been staged.
+pub(super) async fn check_loaded_rows(
+    context: &Context,
+    transaction: &Transaction,
+    table: Oid,
+) -> Outcome<()> {
+    let layout = layout_of(context, table)?;
+    let keys = layout.table.foreign_keys.iter().map(|key| Validation::new(key, context.is_deferred(key)));
+    if keys.len() == 0 { Ok(()) } else { validate_keys(context, transaction, &layout, keys.collect()).await }
+}
+
+async fn validate_keys(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    mut validations: Vec<Validation<'_>>,
+) -> Outcome<()> {
+    let mut reader = TableReader::new(layout, Reading::Untracked);
+    while let Some(rows) = reader.next(transaction, layout).await? {
+        for validation in &mut validations {
+            validation.check(context, transaction, &layout.table, &rows).await?;
+        }
+    }
+    Ok(())
 }

@@ -177,6 +177,20 @@ async fn is_own(transaction: &Transaction, entry: &Entry, row_key: &Key) -> Outc
 }
 
 pub fn unique_violation(layout: &Layout, index: usize, row: &[Value], context: &Context) -> Error {
+    let keys = layout.indexes[index].keys.iter();
+    let values: Vec<_> = keys.map(|key| key.compute(row, context).unwrap_or_default()).collect();
+    duplicate_key(layout, index, &values, context)
+}
+
+/// Rewords a [`duplicate_key`] for two rows that were there before their index.
+pub fn duplicate_in_new_index(mut error: Error, layout: &Layout, index: usize) -> Error {
+    error.message = format!("could not create unique index \"{}\"", layout.table.indexes[index].name);
+    error.detail = error.detail.take().map(|detail| detail.replace("already exists", "is duplicated"));
+    error
+}
+
+/// The error for a second row that has these `values` in a unique index.
+pub fn duplicate_key(layout: &Layout, index: usize, values: &[Value], context: &Context) -> Error {
     let (table, definition) = (&layout.table, &layout.table.indexes[index]);
     let name = |source: &KeySource| match source {
         KeySource::Column(place) => types::quote_identifier(&table.columns[*place].name),
@@ -184,8 +198,7 @@ pub fn unique_violation(layout: &Layout, index: usize, row: &[Value], context: &
     };
     let names: Vec<_> = definition.keys.iter().map(|key| name(&key.source)).collect();
     let keys = layout.indexes[index].keys.iter();
-    let values: Vec<_> =
-        keys.map(|key| show(&key.compute(row, context).unwrap_or_default(), key.ty, context)).collect();
+    let values: Vec<_> = keys.zip(values).map(|(key, value)| show(value, key.ty, context)).collect();
     let message = format!("duplicate key value violates unique constraint \"{}\"", definition.name);
     let error =
         Error::new(code::UNIQUE_VIOLATION, message).with_table(&table.name).with_constraint(&definition.name);

@@ -20,7 +20,10 @@ use types::{Error, Type, Value, code};
 use super::Execution;
 use super::apply::{Change, Changes, complete_row, write};
 use crate::context::{Context, Obligation, Side};
-use crate::failure::{Outcome, show};
+use crate::failure::{Failure, Outcome, show};
+
+/// A validation that finds more parents than this requires that their table is not written at all.
+const MOST_REQUIRED_PARENTS: usize = 1 << 20;
 
 type Keys = BTreeSet<Vec<Value>>;
 
@@ -118,13 +121,82 @@ pub async fn check_deferred(
     Ok(())
 }
 
+/// Checks one foreign key for all the rows of a table, within one transaction and in bounded memory.
+pub struct Validation<'a> {
+    key: &'a ForeignKey,
+    /// Batches in which a parent is missing are left for the commit to check.
+    is_deferred: bool,
+    /// The parents that have been required one by one. `None` once all of their index is required.
+    required: Option<Keys>,
+}
+
+/// How a transaction makes sure that the parents which it has found stay.
+#[derive(Clone, Copy, PartialEq)]
+enum Protection {
+    EachParent,
+    /// The commit already fails if anything in the parents' index changes.
+    WholeIndex,
+}
+
+impl<'a> Validation<'a> {
+    pub fn new(key: &'a ForeignKey, is_deferred: bool) -> Validation<'a> {
+        Validation { key, is_deferred, required: Some(Keys::new()) }
+    }
+
+    pub async fn check(
+        &mut self,
+        context: &Context,
+        transaction: &Transaction,
+        child: &Rc<Table>,
+        rows: &[Vec<Value>],
+    ) -> Outcome<()> {
+        let key = self.key;
+        if self.required.take_if(|required| required.len() > MOST_REQUIRED_PARENTS).is_some() {
+            let catalog = context.catalog();
+            let mut indexes = catalog.table(key.parent).indexes.iter();
+            let index = indexes.find(|index| index.oid == key.parent_index).expect("it cannot be dropped");
+            transaction.require_table(TableId(index.storage));
+        }
+        let mut keys: Keys = rows.iter().map(|row| key_of(&key.columns, row)).collect();
+        let mut protection = Protection::WholeIndex;
+        if let Some(required) = &mut self.required {
+            keys.retain(|values| required.insert(values.clone()));
+            protection = Protection::EachParent;
+        }
+        let put_off = self.is_deferred.then(|| keys.clone());
+        match (verify_with(context, transaction, child, key, Side::Child, keys, protection).await, put_off) {
+            (Err(Failure::Sql(error)), Some(keys)) if error.code == code::FOREIGN_KEY_VIOLATION => {
+                context.deferred.borrow_mut().push(Obligation {
+                    constraint: key.oid,
+                    side: Side::Child,
+                    keys,
+                });
+                Ok(())
+            }
+            (verified, _) => verified,
+        }
+    }
+}
+
 pub async fn verify(
     context: &Context,
     transaction: &Transaction,
     child: &Rc<Table>,
     key: &ForeignKey,
     side: Side,
+    keys: Keys,
+) -> Outcome<()> {
+    verify_with(context, transaction, child, key, side, keys, Protection::EachParent).await
+}
+
+async fn verify_with(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    side: Side,
     mut keys: Keys,
+    protection: Protection,
 ) -> Outcome<()> {
     let catalog = context.catalog();
     let is_mixed =
@@ -139,7 +211,9 @@ pub async fn verify(
     }
     let parents = parent_keys(context, key, &keys)?;
     transaction.guard_schema(TableId(key.parent));
-    parents.iter().for_each(|parent| transaction.require_existence(parent));
+    if protection == Protection::EachParent {
+        parents.iter().for_each(|parent| transaction.require_existence(parent));
+    }
     let is_serializable = context.isolation.get() == "serializable";
     let found = transaction
         .get(&parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })

@@ -48,7 +48,7 @@ impl Execution<'_> {
         Ok(())
     }
 
-    pub(super) fn lock_wait(&self) -> Wait {
+    pub(crate) fn lock_wait(&self) -> Wait {
         self.context.settings().lock_timeout.map_or(Wait::Forever, Wait::For)
     }
 

@@ -43,6 +43,10 @@ impl<'a> Reservation<'a> {
         Ok(())
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn add_row(&mut self, row: &[Value]) -> Result<()> {
         self.add(size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>())
     }

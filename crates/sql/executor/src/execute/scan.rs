@@ -93,7 +93,7 @@ impl Execution<'_> {
     }
 
     /// Must come before any read of a table's rows, so that the transaction notices a change of the table.
-    pub(super) fn use_definitions(&self, layout: &Layout) {
+    pub(crate) fn use_definitions(&self, layout: &Layout) {
         layout.definitions.iter().for_each(|&definition| self.transaction.use_schema(definition));
     }
 

@@ -43,7 +43,7 @@ impl Execution<'_> {
         }
     }
 
-    async fn proposed_row(&self, layout: &Layout, values: &[Expr]) -> Outcome<Vec<Value>> {
+    pub(crate) async fn proposed_row(&self, layout: &Layout, values: &[Expr]) -> Outcome<Vec<Value>> {
         let mut row = Vec::new();
         self.evaluate_all(values, &mut row).await?;
         complete_row(layout, &mut row, self.context)?;

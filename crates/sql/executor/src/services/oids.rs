@@ -25,6 +25,19 @@ impl Services {
         self.unused_oids.set(std::cmp::max_by_key(others, oids.into_unused(), ExactSizeIterator::len));
     }
 
+    /// For work that can wait for its oids, and so need not be done twice.
+    pub(crate) async fn draw_oids(&self, count: usize) -> Outcome<Vec<Oid>> {
+        loop {
+            let mut unused = self.unused_oids.take();
+            let drawn = (unused.len() >= count).then(|| unused.by_ref().take(count).collect());
+            self.unused_oids.set(unused);
+            match drawn {
+                Some(drawn) => return Ok(drawn),
+                None => self.reserve_oids(count as Oid).await?,
+            }
+        }
+    }
+
     /// Reserves `needed` oids for the next borrower, and a block beyond them.
     pub(crate) async fn reserve_oids(&self, needed: Oid) -> Outcome<()> {
         let key = [Key::new(0, OID_COUNTER, &[])];

@@ -1,11 +1,11 @@
-//! `pg_stat_activity` and `pg_locks`, which are about the sessions of all gateways.
+//! `pg_stat_activity`, `pg_stat_progress_*` and `pg_locks`, which are about the sessions of all gateways.
 
 use catalog::{Catalog, READ_ALL_STATS};
 use protocol::message::check::ClaimMode;
 use types::{Fixed, Result, Type, calendar};
 
 use super::{Rows, Sight, row};
-use crate::survey::{LockReport, LockTarget, SessionReport, Status};
+use crate::survey::{LockReport, LockTarget, Progress, SessionReport, Status, Work};
 
 fn timestamp(micros: impl Into<Option<i64>>) -> Option<i64> {
     micros.into().map(|micros| micros + calendar::UNIX_EPOCH)
@@ -21,13 +21,39 @@ fn lock_type(target: LockTarget) -> &'static str {
 
 impl Sight<'_> {
     /// Anyone sees who is connected. What they do is shown only to their own role and to `pg_read_all_stats`.
+    fn may_watch(&self, role: catalog::Oid) -> bool {
+        let viewer = self.context.role();
+        let may_see = |roles: &Catalog| roles.acts_as(viewer, role) || roles.acts_as(viewer, READ_ALL_STATS);
+        self.context.is_true(&self.catalog, may_see)
+    }
+
+    /// For either view. No total is known beforehand, which PostgreSQL too shows as zero.
+    pub(super) fn pg_stat_progress(&self, session: SessionReport, rows: &mut Rows) {
+        let Some(Progress { table, work, rows: done, bytes }) = session.progress else { return };
+        if matches!(work, Work::CreateIndex { .. }) != (rows.table.name == "pg_stat_progress_create_index") {
+            return;
+        }
+        row!(rows; pid: session.key.process_id, datid: session.database, datname: session.database_name);
+        if !self.may_watch(session.role) {
+            return;
+        }
+        if let Work::CreateIndex { index, is_online } = work {
+            let command = if is_online { "CREATE INDEX CONCURRENTLY" } else { "CREATE INDEX" };
+            row!(rows + relid: table, index_relid: index, command: command, phase: "building index: scanning table",
+                lockers_total: 0i64, lockers_done: 0i64, current_locker_pid: 0i64, blocks_total: 0i64, blocks_done: 0i64,
+                tuples_total: 0i64, tuples_done: done as i64, partitions_total: 0i64, partitions_done: 0i64);
+        } else {
+            let command = if matches!(work, Work::CopyFrom) { "COPY FROM" } else { "COPY TO" };
+            row!(rows + relid: table, command: command, bytes_processed: bytes as i64, bytes_total: 0i64,
+                tuples_processed: done as i64, tuples_excluded: 0i64);
+            rows.set("type", "PIPE".into());
+        }
+    }
+
     pub(super) fn pg_stat_activity(&self, session: SessionReport, rows: &mut Rows) -> Result<()> {
         row!(rows; datid: session.database, datname: session.database_name, pid: session.key.process_id,
             usesysid: session.role, usename: session.user, application_name: session.application);
-        let viewer = self.context.role();
-        let may_see =
-            |roles: &Catalog| roles.acts_as(viewer, session.role) || roles.acts_as(viewer, READ_ALL_STATS);
-        if !self.context.is_true(&self.catalog, may_see) {
+        if !self.may_watch(session.role) {
             row!(rows + query: "<insufficient privilege>");
             return Ok(());
         }

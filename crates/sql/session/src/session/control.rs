@@ -2,9 +2,10 @@
 
 use std::rc::Rc;
 
-use executor::context::Revocable;
+use executor::context::{Revocable, Staged};
 use executor::execute;
 use executor::failure::Outcome;
+use executor::load;
 use parser::{Syntax, ast, literal_text, required, unpack};
 use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
@@ -102,7 +103,10 @@ impl Session {
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
                 Box::pin(self.context.locks.fence(&open.transaction)).await?;
             }
-            Ok(open.transaction.commit().await?)
+            if self.context.state.borrow().staged.has_rows() {
+                return Box::pin(load::commit(&self.context, &open.transaction, &open.before.catalog)).await;
+            }
+            Ok(open.transaction.commit().await.map(drop)?)
         };
         if let Err(failure) = committed.await {
             self.rollback();
@@ -134,6 +138,7 @@ impl Session {
         let mut state = self.context.state.borrow_mut();
         state.settings = state.lasting_settings.clone();
         state.constraint_modes.clear();
+        state.staged = Staged::default();
         self.context.has_snapshot.set(false);
         self.context.locks.in_use.set(false);
         self.context.deferred.borrow_mut().clear();

@@ -57,7 +57,9 @@ impl Engine {
 
     /// The work that belongs to no statement. It never returns: run it beside the sessions.
     pub async fn tidy(self: Rc<Self>) {
-        futures_util::future::join(self.services.empty_retired(), self.services.tend_locks()).await;
+        let services = &self.services;
+        futures_util::future::join3(services.empty_retired(), services.tend_locks(), services.tend_leases())
+            .await;
     }
 
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use executor::context::Context;
 use executor::execute::{Execution, Lookout};
 use executor::failure::{Failure, Outcome};
+use executor::load;
 use parser::{Syntax, ast};
 use planner::plan::Program;
 use transaction::Transaction;
@@ -279,6 +280,9 @@ async fn stream(
     lookout: Lookout<'_>,
     sink: &mut Sink<'_>,
 ) -> Outcome<u64> {
+    if load::is_plain_insert_of_query(program) {
+        return Box::pin(load::insert_rows_of_query(context, transaction, program, parameters)).await;
+    }
     let mut execution = Execution::new(context, transaction, program, parameters);
     execution.lookout = Some(lookout);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);

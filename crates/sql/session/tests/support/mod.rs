@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
-use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Question, Session, Survey};
+use session::{
+    BulkSizes, Client, Completion, Engine, Formats, Host, OutputColumn, Question, Session, Survey,
+};
 use simulator::{Clock, Cluster};
 use types::{Environment, Error, Result, Value};
 
@@ -19,6 +21,7 @@ type Engines = Rc<RefCell<Vec<Weak<Engine>>>>;
 struct SimulatedHost {
     clock: Clock,
     draws: Cell<u64>,
+    bulk_sizes: BulkSizes,
     engines: Engines,
 }
 
@@ -30,6 +33,10 @@ impl Host for SimulatedHost {
     fn random(&self) -> u64 {
         self.draws.set(self.draws.get().wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1));
         self.draws.get().rotate_left(32)
+    }
+
+    fn bulk_sizes(&self) -> BulkSizes {
+        self.bulk_sizes
     }
 
     fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
@@ -136,6 +143,8 @@ impl Client for Transcript {
 
 pub struct World {
     pub cluster: Cluster,
+    /// For the gateways of later connections.
+    pub bulk_sizes: BulkSizes,
     engines: Engines,
 }
 
@@ -148,7 +157,7 @@ pub struct Connection {
 
 impl World {
     pub fn new() -> World {
-        World { cluster: Cluster::start(), engines: Engines::default() }
+        World { cluster: Cluster::start(), bulk_sizes: BulkSizes::default(), engines: Engines::default() }
     }
 
     /// A connection to a gateway of its own.
@@ -165,6 +174,7 @@ impl World {
         let host = SimulatedHost {
             clock: self.cluster.clock(),
             draws: Cell::new(number as u64),
+            bulk_sizes: self.bulk_sizes,
             engines: self.engines.clone(),
         };
         let gateway = self.cluster.add_gateway();

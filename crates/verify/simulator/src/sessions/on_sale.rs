@@ -4,15 +4,19 @@
 //! rows. What only SQL knows is checked here, by queries that must find nothing at any snapshot.
 
 mod builds;
+mod loads;
 mod migrations;
 
-use super::{Connection, Rows, engine};
+use super::{Connection, Rows, engine_with};
 use crate::workload::Client;
 use futures_util::FutureExt;
-use futures_util::future::LocalBoxFuture;
+use futures_util::future::{LocalBoxFuture, select};
+use session::BulkSizes;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 use types::Result;
 
 const SCHEMA: &str = "
@@ -52,7 +56,7 @@ const TAKE_SEAT: &str =
 const PAY: &str = "UPDATE wallets SET balance = balance - 10 WHERE account = $1";
 const RECORD: &str = "INSERT INTO orders (order_id, account, paid) VALUES ($1, $2, true)";
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Errand {
     Checkout,
     Refund,
@@ -65,6 +69,7 @@ enum Errand {
     GoOffDuty,
     Till,
     Migrate,
+    Load,
 }
 
 const ERRANDS: &[Errand] = {
@@ -90,8 +95,8 @@ const ERRANDS: &[Errand] = {
 /// What the buyers share.
 #[derive(Default)]
 pub struct Sale {
-    /// Half of all errands are changes of schema that race with each other.
-    has_migrations: bool,
+    /// Half of all errands are of this kind.
+    speciality: Option<Errand>,
     /// What the buyers have been told about their orders: that it is placed, that it is not, or nothing.
     orders: RefCell<BTreeMap<i64, Option<bool>>>,
 }
@@ -105,12 +110,22 @@ struct Buyer {
 
 impl Sale {
     pub fn among_migrations() -> Sale {
-        Sale { has_migrations: true, ..Sale::default() }
+        Sale { speciality: Some(Errand::Migrate), ..Sale::default() }
+    }
+
+    pub fn among_loads() -> Sale {
+        Sale { speciality: Some(Errand::Load), ..Sale::default() }
+    }
+
+    fn has_loads(&self) -> bool {
+        self.speciality == Some(Errand::Load)
     }
 
     /// The clients must be those of one gateway.
     pub fn attend(self: &Rc<Sale>, clients: Vec<Client>) -> Vec<LocalBoxFuture<'static, ()>> {
-        let engine = engine(&clients[0].database, clients[0].stage.trace.clock.clone(), clients[0].dice());
+        let first = &clients[0];
+        let sizes = if self.has_loads() { loads::sizes(&mut first.dice()) } else { BulkSizes::default() };
+        let engine = engine_with(&first.database, first.stage.trace.clock.clone(), first.dice(), sizes);
         let buyer = |client| Buyer {
             client: Rc::new(client),
             engine: engine.clone(),
@@ -122,12 +137,28 @@ impl Sale {
 }
 
 impl Buyer {
-    async fn run(mut self) {
+    async fn run(self) {
+        if self.client.number != 0 || !self.sale.has_loads() {
+            return self.shop().await;
+        }
+        let (client, engine) = (self.client.clone(), self.engine.clone());
+        let tidy = async {
+            // Such a gateway lets its leases expire.
+            let is_negligent = client.percent(30);
+            while is_negligent && !client.stage.closing.get() {
+                client.stage.trace.clock.sleep(Duration::from_millis(100)).await;
+            }
+            engine.tidy().await;
+        };
+        select(pin!(self.shop()), pin!(tidy)).await;
+    }
+
+    async fn shop(mut self) {
         let leisure = self.client.dice().millis(100..=800);
         self.insist(Buyer::create_tables).await;
         while !self.client.stage.closing.get() {
-            let migrates = self.sale.has_migrations && self.client.percent(50);
-            let errand = if migrates { Errand::Migrate } else { self.client.dice().pick(ERRANDS) };
+            let speciality = self.sale.speciality.filter(|_| self.client.percent(50));
+            let errand = speciality.unwrap_or_else(|| self.client.dice().pick(ERRANDS));
             let client = self.client.clone();
             let Some(result) = client.unless_bored(self.errand(errand)).await else {
                 self.connection = Connection::open(self.engine.clone());
@@ -183,6 +214,7 @@ impl Buyer {
             Errand::GoOffDuty => self.go_off_duty().await,
             Errand::Till => self.till().await,
             Errand::Migrate => self.migrate().await,
+            Errand::Load => self.load().await,
         }
     }
 
@@ -356,6 +388,10 @@ impl Buyer {
         }
         for query in AUDITS {
             self.audit(query).await?;
+        }
+        // The run fails unless every lease comes to an end.
+        while self.sale.has_loads() && self.audit_storage().await != Some(false) {
+            self.client.stage.trace.clock.sleep(Duration::from_millis(100)).await;
         }
         self.say(&format!(
             "INSERT INTO stewards VALUES ({}, false) ON CONFLICT DO NOTHING",

@@ -5,7 +5,7 @@
 use super::{Buyer, Connection, Rows};
 use futures_util::future::{Either, join, join3, maybe_done, select};
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::Duration;
 use types::Result;
@@ -62,6 +62,18 @@ const BUILDS: &[Build] = &[
     },
 ];
 
+/// Runs `work` until it has waited for the cluster this many times, or is done.
+pub async fn run_until_wait(mut work: Pin<&mut impl Future>, mut waits: usize) {
+    poll_fn(|task| {
+        if work.as_mut().poll(task).is_ready() || waits == 0 {
+            return Poll::Ready(());
+        }
+        waits -= 1;
+        Poll::Pending
+    })
+    .await
+}
+
 impl Buyer {
     pub(super) async fn build_online(&mut self) -> Result<()> {
         let table = format!("build_{}", self.client.dice().number());
@@ -80,18 +92,11 @@ impl Buyer {
     /// Stalls the build at one of its waits while the rivals work. They commit as it goes on.
     async fn race(&mut self, build: &Build, table: &str) -> Result<Rows> {
         let (mut first, mut second) = (self.rival(), self.rival());
-        let mut waits = self.client.dice().between(0..=MOST_WAITS);
+        let waits = self.client.dice().between(0..=MOST_WAITS);
         let clock = self.client.stage.trace.clock.clone();
         let statement = build.statement.replace('@', table);
         let mut building = pin!(maybe_done(self.say(&statement)));
-        poll_fn(|task| {
-            if building.as_mut().poll(task).is_ready() || waits == 0 {
-                return Poll::Ready(());
-            }
-            waits -= 1;
-            Poll::Pending
-        })
-        .await;
+        run_until_wait(building.as_mut(), waits).await;
         let is_interference_over = {
             let interfering = pin!(join(first.interfere(build, table), second.interfere(build, table)));
             matches!(select(interfering, pin!(clock.sleep(LONGEST_STALL))).await, Either::Left(_))
@@ -105,7 +110,7 @@ impl Buyer {
         building.take_output().expect("it has been awaited")
     }
 
-    fn rival(&self) -> Buyer {
+    pub(super) fn rival(&self) -> Buyer {
         let connection = Connection::open(self.engine.clone());
         Buyer {
             client: self.client.clone(),

@@ -1,0 +1,129 @@
+//! Tables whose rows a transaction has had committed ahead of itself, because they would not fit in one entry.
+//!
+//! Such a table is *staged*: its id is known to this transaction alone, so nobody else reads or writes it until
+//! the transaction commits and makes the id known.
+//!
+//! Invariant: a staged table does not change after the epoch at which it was adopted. So it is read at that
+//! epoch, whatever the snapshot, and needs neither locks nor a checker's word.
+
+use super::buffer::Write;
+use crate::{Error, Isolation, Reading, Result, Transaction};
+use protocol::message::check::{Counter, Footprint, Refusal};
+use protocol::message::read::Lookup;
+use protocol::row::Columns;
+use protocol::{Epoch, Key, KeyRange, TableId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The staged tables, each with an epoch by which all of its rows had been committed.
+#[derive(Default)]
+pub(crate) struct Staged(BTreeMap<TableId, Epoch>);
+
+impl Staged {
+    #[inline]
+    fn epoch_of(&self, key: &Key) -> Option<Epoch> {
+        if self.0.is_empty() { None } else { self.0.get(&key.table()?).copied() }
+    }
+
+    #[inline]
+    pub fn contains(&self, key: &Key) -> bool {
+        self.epoch_of(key).is_some()
+    }
+
+    /// The epoch at which a transaction with this snapshot makes `lookup`.
+    #[inline]
+    pub fn epoch_for(&self, lookup: &Lookup, snapshot: Epoch) -> Epoch {
+        let key = match lookup {
+            Lookup::Key(key) => key,
+            Lookup::Scan(scan) => &scan.range.start,
+        };
+        self.epoch_of(key).map_or(snapshot, |epoch| epoch.max(snapshot))
+    }
+}
+
+/// What the caller knows of the changes between two epochs, so that checkers need not be asked.
+#[derive(Default)]
+pub struct KnownChanges {
+    /// The tables that it speaks for.
+    pub tables: BTreeSet<TableId>,
+    /// Every key of those tables that may have changed.
+    pub keys: BTreeSet<Key>,
+}
+
+impl KnownChanges {
+    fn speaks_for(&self, key: &Key) -> bool {
+        key.table().is_some_and(|table| self.tables.contains(&table))
+    }
+
+    /// Takes out of `footprint` all that is known to be unchanged. Fails with a key that has changed.
+    fn settle(&self, footprint: &mut Footprint) -> std::result::Result<(), Key> {
+        let keys = footprint.keys.iter().filter_map(|(key, _)| self.keys.get(key));
+        let ranges = footprint.ranges.iter().filter_map(|(range, _)| {
+            self.keys.range::<Key, _>(&range.start..).next().filter(|key| range.contains(key))
+        });
+        if let Some(changed) = keys.chain(ranges).next() {
+            return Err(changed.clone());
+        }
+        footprint.keys.retain(|(key, _)| !self.speaks_for(key));
+        footprint.counters.retain(|(key, _)| !self.speaks_for(key));
+        footprint.ranges.retain(|(range, _)| !self.speaks_for(&range.start));
+        Ok(())
+    }
+}
+
+impl Transaction {
+    /// From now on, reads of `table` find what was committed to it by `epoch`. Nobody else may know its id.
+    pub fn adopt(&self, table: TableId, epoch: Epoch) {
+        self.state().staged.0.insert(table, epoch);
+    }
+
+    /// The commit fails, at any isolation level, if any key of `table` is written first.
+    pub fn require_table(&self, table: TableId) {
+        for bucket in 0..=u8::MAX {
+            let range = KeyRange::with_prefix(Key::new(bucket, table, &[]));
+            self.state().note(Reading::Required(Columns::ALL), || super::Target::Range(range));
+        }
+    }
+
+    /// Moves the snapshot to `to`, past the commits of the staged tables. It must come before the commit of a
+    /// transaction that has adopted any, and no statement may follow it.
+    ///
+    /// This checks up to `to` just what the commit would have checked, and the commit then checks from there.
+    /// Checkers are asked only about what is not `known`. So a load that depends on nothing else survives their
+    /// forgetting and their failures, however long it has taken.
+    pub async fn catch_up(&self, to: Epoch, mut known: KnownChanges) -> Result<()> {
+        let (from, config) = (self.snapshot().await?, self.database.config());
+        let is_serializable = self.state().isolation == Isolation::Serializable;
+        self.check_guards(from, to)?;
+        known.tables.extend(self.state().staged.0.keys().chain([&TableId::SCHEMA]));
+        let give_up = self.database.now() + config.commit_patience;
+        loop {
+            let topology = self.database.seated_topology().await?;
+            let mut footprints = self.state().footprints(&topology, is_serializable, config);
+            footprints.values_mut().try_for_each(|it| known.settle(it)).map_err(|_| Error::SchemaChanged)?;
+            match self.confirm_footprints(footprints, to).await {
+                Ok(()) => break,
+                Err(Refusal::Changed(key)) => return Err(Error::changed(key)),
+                Err(Refusal::TooOld) => return Err(Error::SnapshotTooOld),
+                Err(_) if self.database.now() >= give_up => return Err(Error::Unavailable("a checker")),
+                Err(_) => self.database.sleep(config.ask_again_after).await,
+            }
+        }
+        let state = &mut *self.state();
+        let staged_deltas = state.writes.iter().filter_map(|(key, write)| match write {
+            Write::Add { counters, .. } if state.staged.contains(key) => {
+                Some((key.clone(), counters.iter().map(|it| Counter { as_of: to, ..*it }).collect()))
+            }
+            _ => None,
+        });
+        for (key, counters) in Vec::from_iter(staged_deltas) {
+            state.writes.rebase(&key, counters);
+        }
+        if !is_serializable {
+            // Its reads may be stale by now, so the commit must not take them to be valid.
+            state.reads.give_up();
+        }
+        state.schema.catalog_epoch.get_or_insert(from);
+        state.move_snapshot(to);
+        Ok(())
+    }
+}

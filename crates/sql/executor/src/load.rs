@@ -1,0 +1,222 @@
+//! COPY and INSERT … SELECT, which may be of any size if their table is empty.
+//!
+//! A large load gives its table new storage, as TRUNCATE would, and [stages](crate::stage) the rows there. Any
+//! other is an ordinary write.
+//!
+//! Invariant: the storage that a load replaces is empty when the load commits, so no row of another transaction
+//! is lost with it.
+
+mod commit;
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Table};
+use planner::bind::Binder;
+use planner::plan::{Action, Layout, Node, Program};
+use protocol::message::read::Scan;
+use protocol::{Key, KeyRange, TableId};
+use transaction::{Reading, Transaction, Wait};
+use types::Value;
+
+pub use self::commit::commit;
+use crate::context::Context;
+use crate::ddl;
+use crate::execute::{Change, Changes, Execution, Reservation, apply};
+use crate::failure::Outcome;
+use crate::stage::Stage;
+
+/// An ordinary COPY writes this many rows at a time, with one round trip to see that their keys are free.
+const BATCH_ROWS: usize = 8192;
+/// The rows that are held back may take one part in this many of the memory that the statement has left.
+const HELD_SHARE_OF_MEMORY: usize = 3;
+
+/// When a load that is not staged makes its writes.
+#[derive(Clone, Copy)]
+pub enum Writing {
+    InBatches,
+    /// Because the statement must not see them. It may wait for a rival, and then has to be run again.
+    AtTheEnd(Wait),
+}
+
+/// New rows on their way into one table.
+pub struct Load<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    layout: Rc<Layout>,
+    writing: Writing,
+    /// Those that have been neither written nor given to the stage.
+    rows: Vec<Vec<Value>>,
+    memory: Reservation<'a>,
+    route: Route<'a>,
+}
+
+enum Route<'a> {
+    /// There are too few rows yet to be worth a look at the table.
+    Undecided,
+    Ordinary,
+    /// With the catalog in which the table has its new storage.
+    Replacing(Box<(Stage<'a>, Catalog)>),
+}
+
+impl<'a> Load<'a> {
+    pub fn new(
+        context: &'a Context,
+        transaction: &'a Transaction,
+        layout: Rc<Layout>,
+        writing: Writing,
+        memory: Reservation<'a>,
+    ) -> Load<'a> {
+        Load { context, transaction, layout, writing, rows: Vec::new(), memory, route: Route::Undecided }
+    }
+
+    /// Adds a row that has passed its checks.
+    pub async fn push(&mut self, row: Vec<Value>) -> Outcome<()> {
+        if let Route::Replacing(replacement) = &mut self.route {
+            return replacement.0.push(&row).await;
+        }
+        self.keep(row)?;
+        let is_many =
+            self.rows.len() >= BATCH_ROWS || self.memory.bytes() >= self.context.services.bulk.batch_bytes;
+        if is_many && matches!(self.route, Route::Undecided) {
+            self.route = Box::pin(self.choose_route()).await?;
+        }
+        self.write_if_due().await
+    }
+
+    /// Waits for `work`, such as the next rows, without holding up those that are being staged.
+    pub async fn alongside<T>(&mut self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        match &mut self.route {
+            Route::Replacing(replacement) => replacement.0.alongside(work).await,
+            _ => work.await,
+        }
+    }
+
+    pub async fn finish(mut self) -> Outcome<()> {
+        if let Route::Replacing(replacement) = std::mem::replace(&mut self.route, Route::Ordinary) {
+            let (stage, catalog) = *replacement;
+            if stage.has_staged() {
+                return Box::pin(self.replace_storage(stage, catalog)).await;
+            }
+            for stored in stage.into_rows() {
+                self.keep(self.layout.decode_all(&stored)?)?;
+                self.write_if_due().await?;
+            }
+        }
+        self.write().await
+    }
+
+    fn keep(&mut self, row: Vec<Value>) -> Outcome<()> {
+        self.memory.add_row(&row)?;
+        self.rows.push(row);
+        Ok(())
+    }
+
+    async fn write_if_due(&mut self) -> Outcome<()> {
+        let table = &self.layout.table;
+        // A row may refer to a later one, so a table that refers to itself is checked at the end.
+        let is_due = self.rows.len() >= BATCH_ROWS
+            && matches!(self.writing, Writing::InBatches)
+            && table.foreign_keys.iter().all(|key| key.parent != table.oid);
+        if is_due { self.write().await } else { Ok(()) }
+    }
+
+    async fn write(&mut self) -> Outcome<()> {
+        let rows: Vec<_> = self.rows.drain(..).map(|row| Change::Row { old: None, new: Some(row) }).collect();
+        if !rows.is_empty() {
+            let wait = if let Writing::AtTheEnd(wait) = self.writing { Some(wait) } else { None };
+            let changes = vec![Changes { layout: self.layout.clone(), rows }];
+            Box::pin(apply(self.context, self.transaction, changes, wait)).await?;
+        }
+        self.memory.clear();
+        Ok(())
+    }
+
+    async fn choose_route(&mut self) -> Outcome<Route<'a>> {
+        let (context, transaction) = (self.context, self.transaction);
+        let mut table = Table::clone(&self.layout.table);
+        let (oid, old_storage) = (table.oid, table.indexes[0].storage);
+        transaction.guard_schema(TableId(oid));
+        // This only chooses the route, so it does not count as a read. The commit looks again.
+        if first_key(transaction, TableId(old_storage), Reading::Schema).await?.is_some() {
+            return Ok(Route::Ordinary);
+        }
+        let storages = context.services.draw_oids(table.indexes.len()).await?;
+        table.indexes.iter_mut().zip(storages).for_each(|(index, storage)| index.storage = storage);
+        let mut catalog = Catalog::clone(&context.catalog());
+        catalog.put(table);
+        let layout = Binder::new(context, &catalog).layout(catalog.table(oid))?;
+
+        // Replacing storage fails the table's other writers. So where there can be any, as when several
+        // connections load one table, it is done only for a load that an ordinary transaction could not hold.
+        let held_bytes = if context.state.borrow().staged.own_storage.contains(&old_storage) {
+            0
+        } else {
+            context.services.bulk.shared_table_bytes.min(governor::memory_left() / HELD_SHARE_OF_MEMORY)
+        };
+        let indexes = 0..layout.indexes.len();
+        let mut stage = Stage::new(context, transaction, layout, indexes).holding_back(held_bytes);
+        for row in std::mem::take(&mut self.rows) {
+            stage.push(&row).await?;
+        }
+        self.memory.clear();
+        Ok(Route::Replacing(Box::new((stage, catalog))))
+    }
+
+    async fn replace_storage(&self, stage: Stage<'_>, catalog: Catalog) -> Outcome<()> {
+        stage.finish().await?;
+        self.context.state.borrow_mut().staged.replaced.push(self.layout.indexes[0].storage);
+        ddl::adopt_loaded_table(self.context, self.transaction, catalog, self.layout.table.oid).await
+    }
+}
+
+/// The key of some row in `storage`, unless it is empty.
+async fn first_key(transaction: &Transaction, storage: TableId, reading: Reading) -> Outcome<Option<Key>> {
+    let mut ranges: Vec<_> =
+        (0..=u8::MAX).map(|bucket| KeyRange::with_prefix(Key::new(bucket, storage, &[]))).collect();
+    // Pages grow, since the transaction itself may have deleted many rows.
+    let mut limit = 1;
+    while !ranges.is_empty() {
+        let scans: Vec<_> = ranges.drain(..).map(|range| Scan { limit, ..Scan::whole(range) }).collect();
+        for page in transaction.scan(&scans, reading).await? {
+            if let Some((key, _)) = page.rows.into_iter().next() {
+                return Ok(Some(key));
+            }
+            ranges.extend(page.rest);
+        }
+        limit = (2 * limit).min(BATCH_ROWS as u32 / 32);
+    }
+    Ok(None)
+}
+
+/// Whether `program` only inserts the rows of a query, and so can be run by [`insert_rows_of_query`].
+#[inline]
+pub fn is_plain_insert_of_query(program: &Program) -> bool {
+    let Node::Write(write) = &program.plan.node else { return false };
+    matches!(write.action, Action::Insert { on_conflict: None, .. })
+        && !matches!(program.plan.inputs[0].node, Node::Unit | Node::Values { .. })
+        && program.columns.is_none()
+        && program.ctes.iter().all(|cte| !cte.writes)
+}
+
+/// Returns how many rows there were.
+pub async fn insert_rows_of_query(
+    context: &Context,
+    transaction: &Transaction,
+    program: &Program,
+    parameters: &[Value],
+) -> Outcome<u64> {
+    let Node::Write(write) = &program.plan.node else { unreachable!("the program is an insert") };
+    let Action::Insert { values, .. } = &write.action else { unreachable!("the program is an insert") };
+    let execution = Execution::new(context, transaction, program, parameters);
+    execution.use_definitions(&write.layout);
+    let writing = Writing::AtTheEnd(execution.lock_wait());
+    let mut load = Load::new(context, transaction, write.layout.clone(), writing, execution.reservation());
+    let (mut cursor, mut count) = (execution.open(&program.plan.inputs[0]), 0);
+    while load.alongside(cursor.next()).await? {
+        let row = load.alongside(execution.proposed_row(&write.layout, values)).await?;
+        load.push(row).await?;
+        count += 1;
+    }
+    load.finish().await?;
+    execution.finish().await.map(|()| count)
+}

@@ -1,0 +1,72 @@
+//! Commits a transaction that has staged rows.
+//!
+//! It may have taken hours, whereas a checker remembers seconds of a busy load, and nothing from before it took
+//! over. So the transaction first catches up with the present. What it has assumed of the schema is judged by
+//! comparing two catalogs, and the tables that it replaces are looked at again. Only the rest needs the checkers' past.
+
+use std::time::Duration;
+
+use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED};
+use protocol::row::Columns;
+use protocol::{HashSet, TableId};
+use transaction::{Error, KnownChanges, Reading, Transaction};
+
+use super::first_key;
+use crate::catalog_store::retire;
+use crate::context::Context;
+use crate::ddl;
+use crate::failure::{Failure, Outcome};
+use crate::services::TIMEOUTS;
+
+const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+
+/// `before` is the committed catalog that the transaction has worked from.
+pub async fn commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
+    context.state.borrow().staged.leases.iter().for_each(|lease| lease.stop_renewing());
+    // There is much work to lose, so a slow moment or a last renewal is not the end of it.
+    let is_passing = |failure: &Failure| match failure {
+        Failure::Transaction(error) if let Error::Conflict(key) = &**error => key.table() == Some(LEASES),
+        Failure::Transaction(error) => matches!(**error, Error::Unavailable(_) | Error::Overloaded),
+        _ => false,
+    };
+    for _ in 0..TIMEOUTS {
+        match try_commit(context, transaction, before).await {
+            Err(failure) if is_passing(&failure) => {
+                context.services.database.sleep(PAUSE_BETWEEN_TRIES).await
+            }
+            done => return done,
+        }
+    }
+    try_commit(context, transaction, before).await
+}
+
+async fn try_commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
+    let (staged, present) = (context.state.borrow().staged.clone(), context.services.database.begin_errand());
+    let latest = context.services.catalog(&present, context.database).await?;
+    for lease in &staged.leases {
+        lease.require(&present).await?;
+    }
+    // Nobody else writes the transaction's own storage. Nor can anybody retire the same storage without changing
+    // the same table, or end a lease that has just been found in place.
+    let own_storage = staged.own_storage.iter().map(|&storage| TableId(storage));
+    let known = KnownChanges {
+        tables: own_storage.chain([CATALOG, NAMES, RETIRED, LEASES]).collect(),
+        keys: ddl::keys_changed_between(before, &latest),
+    };
+    transaction.catch_up(present.snapshot().await?, known).await?;
+
+    transaction.end_statement();
+    for &storage in &staged.replaced {
+        if let Some(key) = first_key(transaction, storage, Reading::Required(Columns::ALL)).await? {
+            return Err(Error::Conflict(key).into());
+        }
+    }
+    let in_use: HashSet<_> = context.catalog().storages().collect();
+    for lease in &staged.leases {
+        lease.end(transaction)?;
+        // A statement that was run again has staged its rows a second time, elsewhere.
+        let mut unused = lease.storages.iter().filter(|storage| !in_use.contains(storage));
+        unused.try_for_each(|&storage| retire(transaction, storage))?;
+    }
+    Ok(transaction.commit().await.map(drop)?)
+}

@@ -1,0 +1,128 @@
+//! Commits batches of records to hidden storage, several at a time, each as a transaction of its own.
+//!
+//! A batch only puts, and always the same values, so it can be repeated after any failure.
+//!
+//! Invariant: no unique key is committed by two batches. An earlier batch that has the key is either still
+//! in flight, and is searched here, or it has committed, and storage is asked before this batch is written.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use protocol::Key;
+use transaction::{Reading, Transaction};
+
+use super::seen::Seen;
+use crate::failure::Failure;
+use crate::services::Services;
+use crate::services::leases::Lease;
+
+/// A row or an index entry.
+pub struct Record {
+    pub key: Key,
+    pub value: Bytes,
+    pub is_unique: bool,
+}
+
+/// Why a load cannot go on.
+pub enum Fault {
+    Duplicate(Key),
+    Other(Failure),
+}
+
+pub struct Pipeline<'a> {
+    services: &'a Services,
+    pub lease: Rc<Lease>,
+    seen: Seen,
+    /// By number. Each is in the order of its keys.
+    in_flight: BTreeMap<u64, Rc<Vec<Record>>>,
+    commits: FuturesUnordered<LocalBoxFuture<'a, Result<u64, Fault>>>,
+    sent: u64,
+}
+
+/// Puts `batch` in the order of its keys, and fails if a unique one is there twice.
+pub fn sort(batch: &mut [Record]) -> Result<(), Fault> {
+    batch.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    match batch.windows(2).find(|pair| pair[0].is_unique && pair[0].key == pair[1].key) {
+        Some(pair) => Err(Fault::Duplicate(pair[0].key.clone())),
+        None => Ok(()),
+    }
+}
+
+impl<'a> Pipeline<'a> {
+    pub fn new(services: &'a Services, lease: Rc<Lease>) -> Pipeline<'a> {
+        let (in_flight, commits) = Default::default();
+        Pipeline { services, lease, seen: Seen::new(services.bulk.filter_bytes), in_flight, commits, sent: 0 }
+    }
+
+    /// Starts to commit `batch`, once there is room for it.
+    pub async fn send(&mut self, mut batch: Vec<Record>) -> Result<(), Fault> {
+        sort(&mut batch)?;
+        self.drain_to(self.services.bulk.batches_in_flight - 1).await?;
+        let unique = governor::paced(&batch).filter(|record| record.is_unique).map(|record| &record.key);
+        let suspects: Vec<Key> = unique.filter(|key| self.seen.insert(key)).cloned().collect();
+        let is_in_flight = |key: &&Key| {
+            self.in_flight.values().any(|batch| batch.binary_search_by(|it| it.key.cmp(key)).is_ok())
+        };
+        if let Some(key) = governor::paced(&suspects).find(is_in_flight) {
+            return Err(Fault::Duplicate(key.clone()));
+        }
+        self.sent += 1;
+        let (services, lease, batch, number) = (self.services, self.lease.clone(), Rc::new(batch), self.sent);
+        self.in_flight.insert(number, batch.clone());
+        self.commits
+            .push(Box::pin(async move { commit(services, &lease, &batch, suspects).await.map(|()| number) }));
+        Ok(())
+    }
+
+    /// Waits until no more than `most` batches are in flight.
+    pub async fn drain_to(&mut self, most: usize) -> Result<(), Fault> {
+        poll_fn(|task| {
+            self.advance(task)?;
+            if self.in_flight.len() <= most { Poll::Ready(Ok(())) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// Lets each commit take its next step.
+    pub fn advance(&mut self, task: &mut std::task::Context) -> Result<(), Fault> {
+        // A commit's messages are freed between the statement's turns, so it would seem to hold them for ever.
+        while let Poll::Ready(Some(number)) = governor::uncharged(|| self.commits.poll_next_unpin(task)) {
+            self.in_flight.remove(&number?);
+        }
+        Ok(())
+    }
+}
+
+async fn commit(
+    services: &Services,
+    lease: &Lease,
+    batch: &[Record],
+    mut suspects: Vec<Key>,
+) -> Result<(), Fault> {
+    let write = async |transaction: &Transaction| {
+        transaction.expect_writes();
+        let (leased, found) = futures_util::future::join(
+            lease.require(transaction),
+            transaction.get(&suspects, Reading::Untracked),
+        )
+        .await;
+        leased?;
+        if let Some(place) = found?.iter().position(Option::is_some) {
+            return Ok(Some(suspects[place].clone()));
+        }
+        // After a commit whose outcome is unknown, the next try could find this batch's own keys.
+        suspects.clear();
+        batch.iter().try_for_each(|record| transaction.put(record.key.clone(), record.value.clone()))?;
+        Ok(None)
+    };
+    match services.patiently(write).await.map_err(Fault::Other)? {
+        Some(duplicate) => Err(Fault::Duplicate(duplicate)),
+        None => Ok(()),
+    }
+}

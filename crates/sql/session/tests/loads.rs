@@ -1,0 +1,296 @@
+//! Loads, rewrites and index builds of more rows than fit in one commit. Here a batch holds a few dozen.
+
+mod support;
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{join, select};
+use protocol::message::read::Scan;
+use protocol::{KeyRange, Role};
+use session::BulkSizes;
+use support::{Connection, Transcript, World};
+use transaction::{Database, Reading};
+
+const SIZES: BulkSizes = BulkSizes {
+    batch_bytes: 4 << 10,
+    batches_in_flight: 3,
+    shared_table_bytes: 32 << 10,
+    filter_bytes: 256,
+    lease: Duration::from_secs(2),
+};
+const TABLE: &str =
+    "CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, sold int DEFAULT 0 CHECK (sold < 9))";
+const LOAD: &str = "INSERT INTO t SELECT n, -n FROM generate_series(1, 1000) n";
+const COUNT: &str = "SELECT count(*), (SELECT count(*) FROM t WHERE code < 0) FROM t";
+
+/// A world with an empty table, and two connections to gateways of their own.
+fn start() -> (World, Connection, Connection) {
+    let mut world = World::new();
+    world.bulk_sizes = SIZES;
+    let (loader, other) = (world.set_up(TABLE), world.connect());
+    (world, loader, other)
+}
+
+/// Runs each statement, and compares its answer.
+#[track_caller]
+fn check(world: &mut World, connection: &mut Connection, steps: &[(&str, &str)]) {
+    for (statement, answer) in steps {
+        assert_eq!(world.ask(connection, statement), *answer, "{statement}");
+    }
+}
+
+/// How many keys storage holds, of all tables.
+async fn stored_keys(reader: &Database) -> usize {
+    let (transaction, mut rest, mut count) = (reader.begin(Default::default()), Some(KeyRange::all()), 0);
+    while let Some(range) = rest {
+        let page = transaction.scan(&[Scan::whole(range)], Reading::Untracked).await.unwrap().remove(0);
+        (count, rest) = (count + page.rows.len(), page.rest);
+    }
+    count
+}
+
+fn count_keys(world: &mut World) -> usize {
+    let reader = world.cluster.add_gateway();
+    world.cluster.block_on(stored_keys(&reader))
+}
+
+/// Lets the gateways of `connections` do their background work for a while.
+fn tidy(world: &mut World, connections: &[&Connection], seconds: u64) {
+    let tidying = futures_util::future::join_all(connections.iter().map(|it| it.engine.clone().tidy()));
+    world.cluster.block_on(select(pin!(tidying), pin!(connections[0].wait(1000 * seconds))));
+}
+
+#[test]
+fn a_load_is_committed_in_pieces_and_seen_all_at_once() {
+    let (mut world, mut loader, mut other) = start();
+    check(&mut world, &mut loader, &[("BEGIN", "BEGIN"), (LOAD, "INSERT 0 1000"), (COUNT, "1000 | 1000")]);
+    assert!(count_keys(&mut world) > 2000);
+    check(&mut world, &mut other, &[(COUNT, "0 | 0")]);
+    check(&mut world, &mut loader, &[("COMMIT", "COMMIT")]);
+    tidy(&mut world, &[&loader, &other], 10);
+    check(&mut world, &mut other, &[(COUNT, "1000 | 1000")]);
+}
+
+#[test]
+fn a_transaction_can_go_on_to_change_what_it_has_loaded() {
+    let (mut world, mut loader, mut other) = start();
+    let mut copy = Transcript::default();
+    copy.copy_input = (1..=1000).map(|id| format!("{id}\t-{id}\t0\n").into()).collect();
+    let script = "BEGIN; SELECT pg_export_snapshot(); TRUNCATE t; COPY t FROM STDIN";
+    world.cluster.block_on(loader.session.simple(script, &mut copy)).unwrap();
+    let steps = [
+        ("UPDATE t SET sold = sold + 1 WHERE id = 1", "UPDATE 1"),
+        ("UPDATE t SET code = 2 WHERE id = 2", "UPDATE 1"),
+        ("SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED", "1"),
+        ("DELETE FROM t WHERE code = -3", "DELETE 1"),
+        ("SAVEPOINT s; INSERT INTO t VALUES (4)", "ERROR 23505"),
+        ("ROLLBACK TO s; CREATE INDEX ON t (sold); COMMIT", "ROLLBACK; CREATE INDEX; COMMIT"),
+    ];
+    check(&mut world, &mut loader, &steps);
+    check(&mut world, &mut other, &[(COUNT, "999 | 998"), ("SELECT id FROM t WHERE sold = 1", "1")]);
+}
+
+#[test]
+fn a_duplicate_is_found_however_far_from_its_twin() {
+    let (mut world, mut loader, _) = start();
+    for twin in [1, 500, 900, 999] {
+        let load = format!(
+            "INSERT INTO t SELECT n, CASE n WHEN 1000 THEN {twin} ELSE n END FROM generate_series(1, 1000) n"
+        );
+        let error = world.cluster.block_on(loader.run(&load)).unwrap_err();
+        assert_eq!(error.detail.as_deref(), Some(&*format!("Key (code)=({twin}) already exists.")));
+    }
+    let breaks_check = "INSERT INTO t SELECT n, n, n / 100 FROM generate_series(1, 1000) n";
+    check(&mut world, &mut loader, &[(breaks_check, "ERROR 23514"), (COUNT, "0 | 0")]);
+    tidy(&mut world, &[&loader], 1);
+    assert!(count_keys(&mut world) < 10);
+}
+
+#[test]
+fn foreign_keys_hold_for_a_load() {
+    let (mut world, mut loader, mut other) = start();
+    let children = |parent: &str| format!("INSERT INTO c SELECT n, {parent} FROM generate_series(1, 1000) n");
+    let tables = "CREATE TABLE c (id int PRIMARY KEY, t int REFERENCES t DEFERRABLE, next int REFERENCES c)";
+    world.ask(&mut loader, &format!("{tables}; INSERT INTO t VALUES (1)"));
+    let deferred = format!("BEGIN; SET CONSTRAINTS ALL DEFERRED; {}", children("2"));
+    let loaded = "BEGIN; SET CONSTRAINTS; INSERT 0 1000";
+    let steps = [
+        (&*children("1 + n / 1000"), "ERROR 23503"),
+        (&children("1, n + 1"), "ERROR 23503"),
+        (&deferred, loaded),
+        ("COMMIT", "ERROR 23503"),
+        (&format!("BEGIN; {}", children("1")), "BEGIN; INSERT 0 1000"),
+    ];
+    check(&mut world, &mut loader, &steps);
+    check(&mut world, &mut other, &[("DELETE FROM t", "DELETE 1")]);
+    let steps = [
+        ("COMMIT", "ERROR 40001"),
+        (&*deferred, loaded),
+        ("INSERT INTO t VALUES (2); COMMIT", "INSERT 0 1; COMMIT"),
+        (&format!("TRUNCATE c; {}", children("2, n % 1000 + 1")), "TRUNCATE TABLE; INSERT 0 1000"),
+    ];
+    check(&mut world, &mut loader, &steps);
+}
+
+#[test]
+fn a_load_undoes_nothing_that_others_did_to_its_table() {
+    for deed in ["INSERT INTO t VALUES (0)", "ALTER TABLE t ADD more int", "CREATE VIEW v AS TABLE t"] {
+        let (mut world, mut loader, mut other) = start();
+        world.ask(&mut loader, &format!("BEGIN; {LOAD}"));
+        world.cluster.block_on(other.run(deed)).unwrap();
+        check(&mut world, &mut loader, &[("COMMIT", "ERROR 40001")]);
+    }
+}
+
+#[test]
+fn loads_that_fit_in_a_transaction_share_an_empty_table() {
+    let (mut world, mut loader, mut other) = start();
+    let half =
+        |first: u32| format!("BEGIN; INSERT INTO t SELECT n, -n FROM generate_series({first}, 400, 2) n");
+    check(&mut world, &mut loader, &[(&half(1), "BEGIN; INSERT 0 200")]);
+    check(&mut world, &mut other, &[(&half(2), "BEGIN; INSERT 0 200"), ("COMMIT", "COMMIT")]);
+    check(&mut world, &mut loader, &[("COMMIT", "COMMIT"), (COUNT, "400 | 400")]);
+}
+
+#[test]
+fn a_load_outlives_the_checkers_and_unrelated_changes_of_schema() {
+    let (mut world, mut loader, mut other) = start();
+    world.ask(&mut loader, &format!("BEGIN; TRUNCATE t; {LOAD}"));
+    check(&mut world, &mut other, &[("CREATE TABLE u AS SELECT generate_series(1, 1000)", "SELECT 1000")]);
+    tidy(&mut world, &[&loader, &other], 10);
+    world.cluster.restart(Role::Checker);
+    tidy(&mut world, &[&loader, &other], 3);
+    check(&mut world, &mut loader, &[("COMMIT", "COMMIT"), (COUNT, "1000 | 1000")]);
+}
+
+#[test]
+fn a_load_takes_no_privilege_but_insert() {
+    let (mut world, mut owner, _) = start();
+    world.ask(&mut owner, "CREATE ROLE clerk LOGIN; GRANT INSERT ON t TO clerk");
+    let mut clerk = world.connect_as("clerk");
+    check(&mut world, &mut clerk, &[(LOAD, "INSERT 0 1000")]);
+}
+
+#[test]
+fn the_rows_of_a_load_whose_gateway_fell_silent_are_reclaimed_and_it_cannot_commit() {
+    let (mut world, mut loader, other) = start();
+    world.ask(&mut loader, &format!("BEGIN; {LOAD}"));
+    tidy(&mut world, &[&other], 20);
+    assert!(count_keys(&mut world) < 10);
+    check(&mut world, &mut loader, &[("COMMIT", "ERROR 40001"), (COUNT, "0 | 0")]);
+}
+
+#[test]
+fn a_load_that_is_cancelled_or_rolled_back_leaves_nothing() {
+    let (mut world, mut loader, _) = start();
+    let (canceller, reader) = (loader.session.canceller(), world.cluster.add_gateway());
+    let cancel = async {
+        while stored_keys(&reader).await < 500 {}
+        canceller.cancel();
+    };
+    let endless = "INSERT INTO t SELECT n, n FROM generate_series(1, 1000) a, generate_series(1000 * a, 1000 * a + 999) n";
+    assert_eq!(world.cluster.block_on(join(loader.ask(endless), cancel)).0, "ERROR 57014");
+    world.ask(&mut loader, &format!("BEGIN; SAVEPOINT s; {LOAD}; ROLLBACK TO s"));
+    check(&mut world, &mut loader, &[(COUNT, "0 | 0"), ("COMMIT", "COMMIT")]);
+    tidy(&mut world, &[&loader], 1);
+    assert!(count_keys(&mut world) < 10);
+}
+
+#[test]
+fn rewrites_and_new_keys_are_staged_too() {
+    let (mut world, mut loader, mut other) = start();
+    world.ask(&mut loader, LOAD);
+    let steps = [
+        ("CREATE TABLE u AS TABLE t", "SELECT 1000"),
+        ("ALTER TABLE u ADD PRIMARY KEY (sold)", "ERROR 23505"),
+        ("ALTER TABLE u ADD PRIMARY KEY (code), ALTER id TYPE numeric(9, 1), ADD UNIQUE (id)", "ALTER TABLE"),
+        ("SELECT count(*), (SELECT code FROM u WHERE id = 7) FROM u", "1000 | -7"),
+        ("BEGIN; ALTER TABLE t ALTER code TYPE text", "BEGIN; ALTER TABLE"),
+    ];
+    check(&mut world, &mut loader, &steps);
+    check(&mut world, &mut other, &[("UPDATE t SET sold = 1 WHERE id = 5", "UPDATE 1")]);
+    check(&mut world, &mut loader, &[("COMMIT", "ERROR 40001")]);
+}
+
+#[test]
+fn widening_a_column_rewrites_nothing() {
+    let (mut world, mut loader, _) = start();
+    let table = "CREATE TABLE w (n numeric(6, 2), v varchar(9), t timestamp(0));
+        INSERT INTO w SELECT n, n, '2020-01-01' FROM generate_series(1, 1000) n";
+    world.ask(&mut loader, table);
+    let before = count_keys(&mut world);
+    let widenings = [
+        "n TYPE numeric(9, 2)",
+        "n TYPE numeric",
+        "v TYPE varchar(10)",
+        "v TYPE text",
+        "t TYPE timestamp(3)",
+    ];
+    for widening in widenings {
+        check(&mut world, &mut loader, &[(&format!("ALTER TABLE w ALTER {widening}"), "ALTER TABLE")]);
+        assert_eq!(count_keys(&mut world), before, "{widening}");
+    }
+    let steps = [
+        ("ALTER TABLE w ALTER n TYPE numeric(5, 2)", "ERROR 22003"),
+        ("ALTER TABLE w ALTER n TYPE numeric(9, 2)", "ALTER TABLE"),
+        (
+            "ALTER TABLE w ALTER n TYPE numeric(12, 3); SELECT max(n)::text FROM w",
+            "ALTER TABLE; max:text; 1000.000",
+        ),
+    ];
+    check(&mut world, &mut loader, &steps);
+}
+
+#[test]
+fn not_null_is_set_beside_a_writer() {
+    let (mut world, mut loader, mut other) = start();
+    world.ask(&mut loader, LOAD);
+    let writing = async {
+        for id in 1..200 {
+            other.ask(&format!("UPDATE t SET sold = 1 WHERE id = {id}")).await;
+        }
+    };
+    let altering = loader.ask("ALTER TABLE t ALTER code SET NOT NULL");
+    let first = world.cluster.block_on(async {
+        matches!(select(pin!(altering), pin!(writing)).await, futures_util::future::Either::Left((answer, _)) if answer == "ALTER TABLE")
+    });
+    assert!(first, "the change had to wait for the writer to stop");
+    let checks = "SELECT count(*) FROM pg_constraint WHERE contype = 'c'";
+    check(&mut world, &mut loader, &[("INSERT INTO t VALUES (0)", "ERROR 23502"), (checks, "1")]);
+}
+
+#[test]
+fn others_see_the_progress_of_a_copy_and_of_an_index() {
+    let (mut world, mut loader, mut other) = start();
+    let mut copy = Transcript::default();
+    copy.copy_input = (1..=5000).map(|id| format!("0\t{id}\n").into()).collect();
+    world.ask(&mut loader, "CREATE TABLE p (block int, id int, PRIMARY KEY (block, id))");
+    let views = [
+        (
+            "COPY p FROM STDIN",
+            "pg_stat_progress_copy WHERE tuples_processed > 0 AND bytes_processed > 0",
+            "COPY FROM",
+        ),
+        (
+            "CREATE INDEX ON p (id)",
+            "pg_stat_progress_create_index WHERE tuples_done > 0",
+            "CREATE INDEX CONCURRENTLY",
+        ),
+    ];
+    for (statement, view, command) in views {
+        let query = format!("SELECT relid::regclass::text, command FROM {view}");
+        let watching = async {
+            for _ in 0..100 {
+                if other.ask(&query).await == format!("p | {command}") {
+                    return true;
+                }
+            }
+            false
+        };
+        let (done, was_seen) =
+            world.cluster.block_on(join(loader.session.simple(statement, &mut copy), watching));
+        assert!(done.is_ok() && was_seen, "{statement}: {done:?}");
+        assert_eq!(world.ask(&mut other, &query), "");
+    }
+}
