@@ -42,6 +42,8 @@ pub struct BulkSizes {
     /// The size of each of a load's commits.
     pub batch_bytes: usize,
     pub batches_in_flight: usize,
+    /// How much a load gathers, in order to make each batch of keys that lie close together.
+    pub buffer_bytes: usize,
     /// A load of a table that others may be writing too is an ordinary write, unless it is larger than this.
     pub shared_table_bytes: usize,
     /// The size of the filter that spares a load from looking up its unique keys.
@@ -55,6 +57,7 @@ impl Default for BulkSizes {
         BulkSizes {
             batch_bytes: 512 << 10,
             batches_in_flight: 12,
+            buffer_bytes: 32 << 20,
             shared_table_bytes: 200 << 20,
             filter_bytes: 32 << 20,
             lease: Duration::from_secs(300),

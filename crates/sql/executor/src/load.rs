@@ -94,7 +94,7 @@ impl<'a> Load<'a> {
     pub async fn finish(mut self) -> Outcome<()> {
         if let Route::Replacing(replacement) = std::mem::replace(&mut self.route, Route::Ordinary) {
             let (stage, catalog) = *replacement;
-            if stage.has_staged() {
+            if stage.is_large() {
                 return Box::pin(self.replace_storage(stage, catalog)).await;
             }
             for stored in stage.into_rows() {

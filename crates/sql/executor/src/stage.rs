@@ -7,10 +7,10 @@
 //! Invariant: storage is staged by one statement, which also gave it its id. So a rollback to any savepoint
 //! either keeps all of its rows or forgets the storage.
 
+mod buffer;
 mod pipeline;
 mod seen;
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
@@ -24,13 +24,11 @@ use protocol::{Key, TableId};
 use transaction::Transaction;
 use types::Value;
 
-use self::pipeline::{Fault, Pipeline, Record};
+use self::buffer::{Buffer, Record};
+use self::pipeline::{Fault, Pipeline};
 use crate::context::Context;
 use crate::execute::{duplicate_in_new_index, duplicate_key, pace};
 use crate::failure::{Failure, Outcome};
-
-/// What a transaction counts for a write, beside its key and its value.
-const RECORD_OVERHEAD_BYTES: usize = 32;
 
 /// Takes the rows for some indexes of one table, whose storage must be new and empty.
 pub struct Stage<'a> {
@@ -40,11 +38,7 @@ pub struct Stage<'a> {
     indexes: Range<usize>,
     /// Nothing is staged until this many bytes have been pushed.
     threshold_bytes: usize,
-    total_bytes: usize,
-    /// Full batches that wait for the threshold.
-    held: VecDeque<Vec<Record>>,
-    batch: Vec<Record>,
-    batch_bytes: usize,
+    buffer: Buffer,
     /// Present once anything is staged.
     pipeline: Option<Pipeline<'a>>,
     scratch: Vec<u8>,
@@ -63,11 +57,8 @@ impl<'a> Stage<'a> {
             transaction,
             layout,
             indexes,
-            threshold_bytes: 0,
-            total_bytes: 0,
-            held: VecDeque::new(),
-            batch: Vec::new(),
-            batch_bytes: 0,
+            threshold_bytes: context.services.bulk.batch_bytes,
+            buffer: Buffer::new(),
             pipeline: None,
             scratch: Vec::new(),
         }
@@ -75,11 +66,12 @@ impl<'a> Stage<'a> {
 
     /// Stages nothing unless there turn out to be more than `bytes`.
     pub fn holding_back(self, bytes: usize) -> Stage<'a> {
-        Stage { threshold_bytes: bytes, ..self }
+        Stage { threshold_bytes: bytes.max(self.threshold_bytes), ..self }
     }
 
-    pub fn has_staged(&self) -> bool {
-        self.pipeline.is_some()
+    /// Whether the rows so far are too many to become ordinary writes.
+    pub fn is_large(&self) -> bool {
+        self.pipeline.is_some() || self.buffer.bytes() >= self.threshold_bytes
     }
 
     /// Adds a row that has passed its checks. A duplicate key may be reported by any later call.
@@ -94,12 +86,12 @@ impl<'a> Stage<'a> {
                 Some(pointer) if index > 0 => pointer.clone(),
                 _ => layout.encode(row, &mut self.scratch),
             };
-            self.batch_bytes += RECORD_OVERHEAD_BYTES + entry.key.len() + value.len();
             let is_unique = entry.unique && layout.table.indexes[index].kind != IndexKind::RowId;
-            self.batch.push(Record { key: entry.key, value, is_unique });
+            self.buffer.push(Record { key: entry.key, value, is_unique });
         }
-        if self.batch_bytes >= self.context.services.bulk.batch_bytes {
-            Box::pin(self.seal_batch()).await?;
+        let room = self.context.services.bulk.buffer_bytes;
+        if self.buffer.bytes() > room && self.is_large() {
+            Box::pin(self.send_all_but(room)).await?;
         }
         self.alongside(async { Ok(()) }).await
     }
@@ -116,12 +108,12 @@ impl<'a> Stage<'a> {
 
     /// Afterwards the transaction sees every row, and its commit makes them visible.
     pub async fn finish(mut self) -> Outcome<()> {
-        if !self.has_staged() {
-            let mut records: Vec<_> = self.take_records().collect();
+        if !self.is_large() {
+            let mut records = self.buffer.take_batch(usize::MAX);
             pipeline::sort(&mut records).map_err(|fault| self.explain(fault))?;
             return Ok(records.into_iter().try_for_each(|it| self.transaction.put(it.key, it.value))?);
         }
-        self.seal_batch().await?;
+        self.send_all_but(0).await?;
         let mut pipeline = self.pipeline.take().expect("something has been staged");
         pipeline.drain_to(0).await.map_err(|fault| self.explain(fault))?;
         let epoch = self.context.services.patiently(async |latest| Ok(latest.snapshot().await?)).await?;
@@ -130,30 +122,25 @@ impl<'a> Stage<'a> {
         Ok(())
     }
 
-    /// Gives back the encoded rows, in the order in which they were pushed. None may have been staged.
-    pub fn into_rows(mut self) -> impl Iterator<Item = Bytes> + use<> {
-        assert!(!self.has_staged(), "rows of {} have been staged already", self.layout.table.name);
+    /// Gives back the encoded rows, of which none may have been staged.
+    pub fn into_rows(self) -> impl Iterator<Item = Bytes> + use<> {
+        assert!(self.pipeline.is_none(), "rows of {} have been staged already", self.layout.table.name);
         let storage = self.layout.indexes[0].storage;
-        self.take_records().filter(move |record| record.key.table() == Some(storage)).map(|row| row.value)
+        self.buffer
+            .into_records()
+            .filter(move |record| record.key.table() == Some(storage))
+            .map(|row| row.value)
     }
 
-    fn take_records(&mut self) -> impl Iterator<Item = Record> + use<> {
-        std::mem::take(&mut self.held).into_iter().flatten().chain(std::mem::take(&mut self.batch))
-    }
-
-    async fn seal_batch(&mut self) -> Outcome<()> {
-        let next = Vec::with_capacity(self.batch.len());
-        self.held.push_back(std::mem::replace(&mut self.batch, next));
-        self.total_bytes += std::mem::take(&mut self.batch_bytes);
-        if self.total_bytes < self.threshold_bytes {
-            return Ok(());
-        }
+    /// Starts to commit batches, until no more than `kept_bytes` are left in the buffer.
+    async fn send_all_but(&mut self, kept_bytes: usize) -> Outcome<()> {
         let services = &*self.context.services;
-        if !self.has_staged() {
+        if self.pipeline.is_none() {
             let storages = self.layout.indexes[self.indexes.clone()].iter().map(|index| index.storage.0);
             self.pipeline = Some(Pipeline::new(services, services.lease(storages.collect()).await?));
         }
-        while let (Some(batch), Some(pipeline)) = (self.held.pop_front(), &mut self.pipeline) {
+        while let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.buffer.bytes() > kept_bytes) {
+            let batch = self.buffer.take_batch(services.bulk.batch_bytes);
             pipeline.send(batch).await.map_err(|fault| self.explain(fault))?;
         }
         Ok(())

@@ -15,6 +15,7 @@ use transaction::{Database, Reading};
 const SIZES: BulkSizes = BulkSizes {
     batch_bytes: 4 << 10,
     batches_in_flight: 3,
+    buffer_bytes: 8 << 10,
     shared_table_bytes: 32 << 10,
     filter_bytes: 256,
     lease: Duration::from_secs(2),

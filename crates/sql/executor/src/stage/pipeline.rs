@@ -10,24 +10,17 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
 
-use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use protocol::Key;
 use transaction::{Reading, Transaction};
 
+use super::buffer::Record;
 use super::seen::Seen;
 use crate::failure::Failure;
 use crate::services::Services;
 use crate::services::leases::Lease;
-
-/// A row or an index entry.
-pub struct Record {
-    pub key: Key,
-    pub value: Bytes,
-    pub is_unique: bool,
-}
 
 /// Why a load cannot go on.
 pub enum Fault {

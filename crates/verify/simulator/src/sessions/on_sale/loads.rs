@@ -65,6 +65,7 @@ pub fn sizes(dice: &mut Dice) -> BulkSizes {
     BulkSizes {
         batch_bytes: dice.between(100..=500),
         batches_in_flight: dice.between(1..=4),
+        buffer_bytes: dice.between(100..=500),
         shared_table_bytes: dice.between(0..=1000),
         filter_bytes: dice.pick(&[8, 1024]),
         lease: LEASE,
