@@ -116,7 +116,12 @@ impl<'a> Stage<'a> {
         self.send_all_but(0).await?;
         let mut pipeline = self.pipeline.take().expect("something has been staged");
         pipeline.drain_to(0).await.map_err(|fault| self.explain(fault))?;
-        let epoch = self.context.services.patiently(async |latest| Ok(latest.snapshot().await?)).await?;
+        // While the lease stands, no row has been reclaimed.
+        let whole_at = async |latest: &Transaction| {
+            pipeline.lease.require(latest).await?;
+            Ok(latest.snapshot().await?)
+        };
+        let epoch = self.context.services.patiently(whole_at).await?;
         pipeline.lease.storages.iter().for_each(|&storage| self.transaction.adopt(TableId(storage), epoch));
         self.context.state.borrow_mut().staged.leases.push(pipeline.lease);
         Ok(())

@@ -3,8 +3,8 @@
 //! Such a table is *staged*: its id is known to this transaction alone, so nobody else reads or writes it until
 //! the transaction commits and makes the id known.
 //!
-//! Invariant: a staged table does not change after the epoch at which it was adopted. So it is read at that
-//! epoch, whatever the snapshot, and needs neither locks nor a checker's word.
+//! Invariant: if the transaction can still commit, a staged table has not changed since the epoch at which it was
+//! adopted. So it is read at that epoch, whatever the snapshot, and needs neither locks nor a checker's word.
 
 use super::buffer::Write;
 use crate::{Error, Isolation, Reading, Result, Transaction};
@@ -14,14 +14,21 @@ use protocol::row::Columns;
 use protocol::{Epoch, Key, KeyRange, TableId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The staged tables, each with an epoch by which all of its rows had been committed.
+/// The staged tables of one transaction.
 #[derive(Default)]
-pub(crate) struct Staged(BTreeMap<TableId, Epoch>);
+pub(crate) struct Staged(BTreeMap<TableId, Adoption>);
+
+struct Adoption {
+    /// All of the table's rows were there at this epoch.
+    epoch: Epoch,
+    /// Keeps that epoch in use as a snapshot.
+    _reader: Transaction,
+}
 
 impl Staged {
     #[inline]
     fn epoch_of(&self, key: &Key) -> Option<Epoch> {
-        if self.0.is_empty() { None } else { self.0.get(&key.table()?).copied() }
+        if self.0.is_empty() { None } else { self.0.get(&key.table()?).map(|adoption| adoption.epoch) }
     }
 
     #[inline]
@@ -36,7 +43,7 @@ impl Staged {
             Lookup::Key(key) => key,
             Lookup::Scan(scan) => &scan.range.start,
         };
-        self.epoch_of(key).map_or(snapshot, |epoch| epoch.max(snapshot))
+        self.epoch_of(key).unwrap_or(snapshot)
     }
 }
 
@@ -73,7 +80,8 @@ impl KnownChanges {
 impl Transaction {
     /// From now on, reads of `table` find what was committed to it by `epoch`. Nobody else may know its id.
     pub fn adopt(&self, table: TableId, epoch: Epoch) {
-        self.state().staged.0.insert(table, epoch);
+        let adoption = Adoption { epoch, _reader: self.database.begin_reading_at(epoch) };
+        self.state().staged.0.insert(table, adoption);
     }
 
     /// The commit fails, at any isolation level, if any key of `table` is written first.
