@@ -7,6 +7,7 @@ use parser::{ast, boolean_option, refuse, syntax_error, text_option, unpack};
 use types::{Cast, Coercion, Environment, Error, Result, Type, Value, code};
 
 const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+const USUAL_FIELD_BYTES: usize = 256;
 const LONGEST_ROW_BYTES: usize = 64 << 20;
 /// Each control character, with the letter that stands for it after a backslash.
 const ESCAPES: [(u8, u8); 6] =
@@ -171,7 +172,10 @@ impl Format {
     fn take_field(&self, input: &mut &[u8], field: &mut Vec<u8>) -> Option<(bool, bool)> {
         let (start, mut quoted) = (*input, false);
         field.clear();
+        let marks = [b'\n', b'\r', b'\\', self.delimiter, self.quote, self.escape];
         loop {
+            let plain = input.iter().position(|byte| marks.iter().any(|mark| mark == byte))?;
+            field.extend_from_slice(input.split_off(..plain)?);
             let raw = &start[..start.len() - input.len()];
             let byte = *input.split_off_first()?;
             match byte {
@@ -290,7 +294,7 @@ impl<'a> Decoder<'a> {
     }
 
     fn line(&self, input: &mut &[u8], row: &mut Vec<Value>, environment: &dyn Environment) -> Result<bool> {
-        let mut field = Vec::new();
+        let mut field = Vec::with_capacity(USUAL_FIELD_BYTES);
         loop {
             let Some((is_null, ends_line)) = self.format.take_field(input, &mut field) else {
                 return Ok(false);

@@ -19,25 +19,36 @@ use crate::failure::{Failure, Outcome};
 use crate::services::TIMEOUTS;
 
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+/// A transaction that has taken longer and then loses to a writer would lose again, so its client is told at once.
+const LONGEST_REPEATED: Duration = Duration::from_secs(5);
 
 /// `before` is the committed catalog that the transaction has worked from.
 pub async fn commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
     context.state.borrow().staged.leases.iter().for_each(|lease| lease.stop_renewing());
-    // There is much work to lose, so a slow moment or a last renewal is not the end of it.
-    let is_passing = |failure: &Failure| match failure {
-        Failure::Transaction(error) if let Error::Conflict(key) = &**error => key.table() == Some(LEASES),
-        Failure::Transaction(error) => matches!(**error, Error::Unavailable(_) | Error::Overloaded),
-        _ => false,
-    };
-    for _ in 0..TIMEOUTS {
+    let mut tries = 0;
+    let failure = loop {
+        tries += 1;
         match try_commit(context, transaction, before).await {
-            Err(failure) if is_passing(&failure) => {
-                context.services.database.sleep(PAUSE_BETWEEN_TRIES).await
-            }
-            done => return done,
+            Ok(()) => return Ok(()),
+            Err(failure) if tries > TIMEOUTS || !is_passing(&failure) => break failure,
+            Err(_) => context.services.database.sleep(PAUSE_BETWEEN_TRIES).await,
         }
+    };
+    let took_micros = context.services.host.now_micros() - context.transaction_time.get();
+    if failure.is_conflict() && took_micros > LONGEST_REPEATED.as_micros() as i64 {
+        let hint = "Nothing was changed. Run it again while no other transaction writes the tables involved.";
+        return Err(failure.into_error(context).with_hint(hint).into());
     }
-    try_commit(context, transaction, before).await
+    Err(failure)
+}
+
+/// There is much work to lose, so a slow moment or the last renewal of a lease is not the end of it.
+fn is_passing(failure: &Failure) -> bool {
+    let Failure::Transaction(error) = failure else { return false };
+    match &**error {
+        Error::Conflict(key) => key.table() == Some(LEASES),
+        other => matches!(other, Error::Unavailable(_) | Error::Overloaded),
+    }
 }
 
 async fn try_commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
