@@ -1,0 +1,88 @@
+# Bulk loads
+
+**The problem.** A transaction is one journal entry of at most 255 MiB, so a `COPY` of a million orders with two indexes failed, and so did any large rewrite.
+**The decision.** Commit the rows in many small transactions, to storage whose id only the loading transaction knows, and let its own commit write just the catalog.
+**The number.** That `COPY` now commits. Filling each batch from a few buckets cut storage's processor time for it from 53 s to 33 s, which still leaves us far behind PostgreSQL.
+
+## Where the rows wait
+
+| option | verdict |
+|---|---|
+| A larger entry | An epoch is applied whole, so everybody waits for it, and routers hold three times its size. See [large write sets](large-write-sets.md) |
+| Send files straight to storage | The cheapest, but the rows would pass no journal, so subscribers and the rules of durability would each need a second path |
+| Rows that carry their transaction's id, and a test of visibility in every read | It would serve large updates too, but every read would pay for it, for ever |
+| A hidden storage id | **Kept.** `TRUNCATE` and rewrites already gave a table new storage, and nothing below the gateway changes |
+
+The price is that it works only where the storage is new: an empty table, a new table, a rewrite, or an index made within a transaction.
+The statement that fills storage also draws its id, so a savepoint needs no undo. Rolling back forgets the id.
+
+The transaction reads its staged tables at the epoch of their last batch, and everything else at its snapshot. So `pg_restore` and
+`pgbench -i` can go on to index and update what they have loaded.
+
+Replacing a table fails its other writers, and loading one empty table from several connections used to work. So a table that others
+can see is replaced only by a load that an ordinary transaction could not hold. Until then the rows are held back.
+
+## A commit that is hours old
+
+A checker remembers two million changes, and a new one remembers a second. The load itself flushes that memory, so an ordinary commit would
+end most long loads with "snapshot too old", after all the work. So the transaction first *catches up* with the present:
+
+| what it depends on | who vouches for the time between |
+|---|---|
+| Its staged rows | Nobody else knows their id |
+| The catalog's rows and names | The difference between the catalog then and now, by the rules of [independent changes](independent-changes-of-schema.md) |
+| That the table which it replaces is empty | It looks again |
+| Its lease | It looks again |
+| Parents of foreign keys, the source of a rewrite, any other writes | The checkers, as before |
+
+A plain load has nothing in the last line, and survives the loss of every checker.
+
+## What a crash leaves
+
+Asking the gateways which loads are alive cannot tell a dead gateway from a silent one, and a timeout alone could delete the rows of a
+load that then commits. So a *lease* is a row that lists the hidden storage. Every batch requires that row to exist, just as a child
+requires its parent, so renewals do not disturb it. The load's commit removes the row, and so does whoever finds it expired, who also retires the
+storage. The checkers let only one of them win. Time decides when a load is given up, and never whether rows are lost.
+
+## Uniqueness without lookups
+
+Only the load writes its storage, so it can remember what it wrote. A key above the highest so far in its bucket is new, which covers a
+dump in the order of its key at any size. Other keys go through a Bloom filter of 32 MiB, and only its suspects are looked up. The filter
+fills at some tens of millions of unordered keys, and the load then slows towards one lookup for each key.
+
+## Measured
+
+`benchmarks/bulk/run.py` loads a million rows, 224 MB, into a table with a primary key and two more indexes. These are single runs on a default
+`ledgerline up`, with three copies, on a machine with a load of 70 to 80 on 32 cores. Elapsed times mean little there, and processor times are inflated too.
+
+| processor seconds for the `COPY` | storage | gateway | checkers | routers | journals | sequencer | ms for each MB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Batches in the order of arrival | 53.0 | 18.6 | 10.8 | 6.3 | 5.9 | 4.6 | 444 |
+| Batches from a few buckets each | 32.5 | 20.9 | 6.7 | 5.6 | 5.3 | 3.8 | 336 |
+| PostgreSQL 15, one copy | | | | | | | 40 |
+
+The profile of the first showed searches of RocksDB's skip list on top: 3,900 keys were spread over 768 places. So the gateway now gathers 32 MiB and sweeps
+through the buckets, and that search all but left the profile. A batch then also involves few checkers and ranges, however many there are.
+
+| on those rows, processor seconds | Ledgerline | PostgreSQL |
+|---|--:|--:|
+| `CREATE INDEX`, beside writers | 23 | 0.9 |
+| `CREATE UNIQUE INDEX`, beside writers (first variant) | 63 | 1.1 |
+| `SET NOT NULL`, beside writers | 5 | 0.2 |
+| `CREATE TABLE AS` (first variant) | 58 | 1.5 |
+| `ADD PRIMARY KEY`, which for us is a rewrite (first variant) | 58 | 0.8 |
+
+## What failed
+
+- We expected the lookups for uniqueness and the checkers' history to be most of the cost. Without any lookup the load cost as much as before, because storage was more than half of it.
+- The simulator found that a slow catch-up lost to the renewal of its own lease, every time. Renewals now stop when the commit begins.
+- Staged tables were first read at a fresh epoch after the last batch. The lease might have been reclaimed by then, and a transaction that was doomed anyway could have seen half of its rows.
+
+## What remains
+
+- The goal of 150 ms for each MB is missed. Storage still puts every staged row through its cache, which is a quarter of its time, and through the memtable. Checkers still
+  record every staged key. A mark on staged changes would let both be skipped, and sorted runs be ingested as files.
+- One thread of one gateway parses and encodes a load. Rows and plans cannot leave their thread.
+- A rewrite, and so `ADD PRIMARY KEY`, fails if its table is written meanwhile, and finds out only at the end. To run beside writers, they would have to write both forms of the table.
+- An index that is built beside writers is not staged, since they must maintain it. So it still looks up every unique key, and its gateway's death leaves it invalid.
+- A load of under 200 MiB into a table that others can see is still one large entry.
