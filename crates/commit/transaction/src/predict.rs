@@ -54,6 +54,7 @@ struct Shape {
 pub(crate) struct Predictor {
     /// The parameters of its statements so far.
     values: Values,
+    first_shape: u64,
     last_statement: Option<u64>,
     /// The name of the running statement's shape, and the shape if it is known.
     shape: Option<(u64, Option<Arc<Shape>>)>,
@@ -108,6 +109,7 @@ impl Transaction {
         let is_new = shape.as_ref().is_none_or(|shape| shape.lessons < FIRST_LESSONS);
         if previous.is_none() && (is_new || hasher.hash_one(id).is_multiple_of(LESSON_EVERY)) {
             predictor.lesson = Some(Vec::new());
+            predictor.first_shape = name;
         }
         predictor.shape = Some((name, shape));
         let mut values = std::mem::take(&mut predictor.values);
@@ -180,6 +182,7 @@ impl Transaction {
             let grants = state.early_attempt.and_then(|attempt| attempts.early(attempt));
             (attempts.usual_time(config), grants.is_some_and(|grants| grants.any_refused()))
         });
+        let mut has_lost_trust = false;
         for moment in &lesson {
             // An early grant would have run out, or has been in vain.
             let is_worthwhile = commits && !was_refused && now - moment.time <= usual_time;
@@ -187,13 +190,18 @@ impl Transaction {
                 reads: state.reads_since(moment),
                 rest: is_worthwhile.then(|| state.rest_since(moment)).flatten(),
             };
-            config.shapes.change(moment.shape, |shape| match moment.is_first_row {
-                true => shape.at_first_row.learn(&moment.values, sequel, true),
-                false => {
-                    shape.lessons = shape.lessons.saturating_add(1);
-                    shape.at_start.learn(&moment.values, sequel, false);
-                }
+            config.shapes.change(moment.shape, |shape| {
+                shape.lessons = shape.lessons.saturating_add(u32::from(!moment.is_first_row));
+                let forecast =
+                    if moment.is_first_row { &mut shape.at_first_row } else { &mut shape.at_start };
+                let was_trusted = forecast.foresees_the_rest();
+                forecast.learn(&moment.values, sequel, moment.is_first_row);
+                has_lost_trust |= was_trusted && !forecast.foresees_the_rest();
             });
+        }
+        if has_lost_trust {
+            // It may have been bad luck, or the application may have changed. Either is worth finding out soon.
+            config.shapes.change(state.predictor.first_shape, |shape| shape.lessons = FIRST_LESSONS / 2);
         }
     }
 }

@@ -64,7 +64,11 @@ impl<T> Guess<T> {
 impl Forecast {
     pub fn has_advice(&self, has_checked_ahead: bool) -> bool {
         self.reads.iter().any(|guess| guess.trusted().is_some())
-            || !has_checked_ahead && self.rest.as_ref().is_some_and(|guess| guess.trusted().is_some())
+            || !has_checked_ahead && self.foresees_the_rest()
+    }
+
+    pub fn foresees_the_rest(&self) -> bool {
+        self.rest.as_ref().is_some_and(|guess| guess.trusted().is_some())
     }
 
     /// The keys to prefetch.
