@@ -116,7 +116,15 @@ impl Transaction {
             let asked: Vec<NodeId> = footprints.keys().copied().collect();
             let (transaction, generation) = (state.id, topology.generation);
             (
-                self.database.attempt(Attempt { id, transaction, generation, footprints, changes, voids }),
+                self.database.attempt(Attempt {
+                    id,
+                    transaction,
+                    generation,
+                    footprints,
+                    changes,
+                    voids,
+                    trace: state.trace.clone(),
+                }),
                 asked,
                 transaction,
             )

@@ -379,7 +379,9 @@ impl Node for Database {
                 }
             }
             Message::AppendReply(reply) => {
-                parts.journals.receive(from, reply, parts.stream.topology(), context)
+                let on_durable =
+                    |id| parts.attempts.trace(id, format_args!("the journal has made it durable"));
+                parts.journals.receive(from, reply, parts.stream.topology(), on_durable, context)
             }
             Message::FromChecker(FromChecker::Reply { id, reply }) => {
                 parts.checkers.receive(from, id, reply, context.now)

@@ -15,6 +15,7 @@ mod read;
 mod state;
 mod stopwatch;
 mod stream;
+mod trace;
 
 pub use commit::footprint::Expected;
 pub use commit::outcome::Outcome;
@@ -25,6 +26,7 @@ pub use protocol::{LockMode, Reading};
 pub use state::buffer::Addition;
 pub use state::staged::KnownChanges;
 pub use state::{Isolation, Savepoint, Transaction};
+pub use trace::{Trace, TraceEvent};
 
 use protocol::Key;
 

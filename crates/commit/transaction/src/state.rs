@@ -23,7 +23,7 @@ use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
 use crate::state::staged::Staged;
 use crate::state::tentative::Tentative;
-use crate::{Database, Error, Reading, Result};
+use crate::{Database, Error, Reading, Result, Trace};
 use bytes::Bytes;
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
@@ -80,6 +80,7 @@ pub(crate) struct State {
     pub writes: Writes,
     pub nearby: Nearby,
     pub predictor: Predictor,
+    pub trace: Trace,
     pub schema: SchemaUse,
     pub places: Places,
     pub staged: Staged,
@@ -142,6 +143,11 @@ impl Transaction {
         self.state().isolation = isolation;
     }
 
+    /// From now on records its waits there.
+    pub fn set_trace(&self, trace: Trace) {
+        self.state().trace = trace;
+    }
+
     /// Saves the work of remembering reads, for a transaction that is not going to write or lock.
     pub fn stop_tracking(&self) {
         self.state().tracking_stopped = true;
@@ -165,6 +171,7 @@ impl Transaction {
         let waited = self.gain_admission().await?;
         let (epoch, waited) = self.database.fresh_epoch(waited).await?;
         let mut state = self.state();
+        state.trace.note(format_args!("the snapshot {epoch} has come"));
         if state.snapshot.is_none() {
             (state.id, state.waited) = (self.database.transaction_id(epoch), waited);
         }
@@ -180,6 +187,9 @@ impl Transaction {
         };
         let mut state = self.state();
         state.pass = Some(pass);
+        if !waited.is_zero() {
+            state.trace.note(format_args!("admitted"));
+        }
         Ok(waited + state.waited)
     }
 
@@ -384,6 +394,7 @@ impl Transaction {
             }
             // A cursor may have been left waiting here while later statements ran.
             let state = self.state();
+            state.trace.note(format_args!("storage has answered {} lookups at {snapshot}", items.len()));
             if state.snapshot == Some(snapshot) && state.writes.mark() == mark {
                 return Ok(answers);
             }

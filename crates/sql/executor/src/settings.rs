@@ -58,6 +58,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("lc_monetary", "C", Kind::Only(&[])),
     ("lc_numeric", "C", Kind::Only(&[])),
     ("lc_time", "C", Kind::Only(&[])),
+    ("ledgerline.trace", "off", Kind::Boolean),
     ("lock_timeout", "0", Kind::Text),
     ("maintenance_work_mem", "64MB", Kind::Text),
     ("max_identifier_length", "63", Kind::ReadOnly),
@@ -139,6 +140,8 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     /// As `statement_timeout`, but only a superuser may change it.
     pub statement_time_limit: Option<Duration>,
+    /// Each statement is followed by a notice of what it waited for.
+    pub traces: bool,
     pub idle_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub statement_memory_bytes: usize,
@@ -161,6 +164,7 @@ impl Settings {
             for_plans: "".into(),
             statement_timeout: None,
             statement_time_limit: None,
+            traces: false,
             lock_timeout: None,
             idle_timeout: None,
             statement_memory_bytes: 1 << 30,
@@ -286,6 +290,7 @@ impl Settings {
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
+            "ledgerline.trace" => self.traces = value == "on",
             "lock_timeout" => self.lock_timeout = timeout()?,
             "statement_memory_limit" => {
                 self.statement_memory_bytes = (quantity(&name, &mut value, KILOBYTES)? << 10) as usize

@@ -16,6 +16,7 @@ mod sink;
 mod snapshot;
 mod statement;
 mod template;
+mod trace;
 mod utility;
 
 use std::any::Any;
@@ -65,6 +66,7 @@ pub struct Session {
     listing: Option<Listing>,
     alarm: Alarm,
     governor: Rc<governor::Governor>,
+    trace: transaction::Trace,
     reported: Option<Rc<Settings>>,
     /// When the last provisional snapshot was waited for, if no statement has run since.
     preparation: Option<Range<Time>>,
@@ -158,6 +160,7 @@ impl Session {
             canceller,
             listing: None,
             alarm,
+            trace: transaction::Trace::default(),
             reported,
             preparation,
         })

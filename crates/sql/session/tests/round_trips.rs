@@ -92,3 +92,18 @@ fn a_first_statement_sees_what_another_gateway_has_just_committed() {
         world.ask(&mut fan, "COMMIT");
     }
 }
+
+#[test]
+fn a_trace_shows_each_wait_of_a_commit_in_order() {
+    let (mut world, mut fan) = practised_shop();
+    world.ask(&mut fan, "SET ledgerline.trace = on");
+    let answer = world.ask(&mut fan, "UPDATE seats SET sold_to = 1 WHERE event = 7 AND number = 150");
+    let mut rest = &answer[..];
+    for event in
+        ["the snapshot", "storage has answered", "row locks are granted", "appends to", "committed at"]
+    {
+        rest = rest.split_once(event).unwrap_or_else(|| panic!("{event:?} is missing from {answer}")).1;
+    }
+    world.ask(&mut fan, "RESET ledgerline.trace");
+    assert_eq!(world.ask(&mut fan, "DELETE FROM seats WHERE event = 7 AND number = 150"), "DELETE 1");
+}

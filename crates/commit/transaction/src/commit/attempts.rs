@@ -4,12 +4,12 @@
 //! deadline or its generation without its receipt. Its intents are given back early only if it was
 //! never sent, or is void.
 
-use crate::Config;
 use crate::commit::grants::{Grants, Progress};
 use crate::commit::journals::Journals;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use crate::stream::Stream;
+use crate::{Config, Trace};
 use protocol::message::append::Entry;
 use protocol::message::check::{Footprint, Grant, Refusal, ToChecker};
 use protocol::message::cut::Cut;
@@ -33,6 +33,7 @@ pub struct Attempt {
     pub changes: Changes,
     /// How many of the transaction's attempts have gone void. Each doubles the time allowed.
     pub voids: u32,
+    pub trace: Trace,
 }
 
 pub enum Fate {
@@ -88,6 +89,7 @@ struct Live {
     /// `None` once it has been sent.
     changes: Option<Changes>,
     sender: Sender<Fate>,
+    trace: Trace,
 }
 
 /// How many epochs an attempt takes to be ordered, smoothed as TCP smooths a round trip.
@@ -157,6 +159,7 @@ impl Attempts {
             return waiter.take().into_iter().for_each(|waiter| waiter.send(()));
         }
         let Some(live) = self.live.get_mut(&id) else { return };
+        live.trace.note(format_args!("checker {from} {}", if result.is_ok() { "grants" } else { "refuses" }));
         match live.grants.hear(from, revision, result, live.deadline) {
             Progress::Nothing => {}
             Progress::AskAgain(check) => {
@@ -173,6 +176,7 @@ impl Attempts {
 
     pub fn committed(&mut self, id: AttemptId, epoch: Epoch, now: Time) {
         if let Some(live) = self.live.remove(&id) {
+            live.trace.note(format_args!("committed at {epoch}"));
             self.ordering.add(now - live.stage_began);
             self.latency.observe(epoch.since(live.due));
             (self.commits, self.doublings) = (self.commits + 1, 0);
@@ -180,8 +184,14 @@ impl Attempts {
         }
     }
 
+    /// Adds to the trace of an attempt that is still under way.
+    pub fn trace(&self, id: AttemptId, what: std::fmt::Arguments<'_>) {
+        self.live.get(&id).into_iter().for_each(|live| live.trace.note(what));
+    }
+
     /// The leader of `journal` has put the attempt's entry at `position` in its log.
     pub fn placed(&mut self, id: AttemptId, journal: JournalId, position: Position) {
+        self.trace(id, format_args!("the leader of {journal} has it, at index {}", position.index));
         self.placed.push((id, journal, position));
     }
 
@@ -252,6 +262,12 @@ impl Attempts {
             // Its checks alone took all the time allowed. The attempts that do commit would never show that.
             self.latency.observe(live.deadline.since(live.due));
         }
+        let ending = match fate {
+            Fate::Unknown => "has an unknown outcome",
+            Fate::Void => "is void",
+            _ => "is given up",
+        };
+        live.trace.note(format_args!("the attempt {ending}"));
         match fate {
             Fate::Unknown => self.unknowns += 1,
             Fate::Void => self.voids += 1,
@@ -317,7 +333,7 @@ impl Attempts {
         config: &Config,
         context: &mut Context,
     ) {
-        let Attempt { id, transaction, generation, footprints, changes, voids } = attempt;
+        let Attempt { id, transaction, generation, footprints, changes, voids, trace } = attempt;
         let keys_checked: usize = footprints.values().map(Footprint::size).sum();
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
@@ -334,7 +350,10 @@ impl Attempts {
         for (checker, footprint) in footprints {
             self.checks += 1;
             match grants.require(checker, footprint, deadline) {
-                Some(check) => context.send(checker, ToChecker::Check(check)),
+                Some(check) => {
+                    trace.note(format_args!("asks checker {checker}"));
+                    context.send(checker, ToChecker::Check(check));
+                }
                 None => self.checks_sent_early += 1,
             }
         }
@@ -356,6 +375,7 @@ impl Attempts {
                 grants,
                 changes: Some(changes),
                 sender,
+                trace,
             },
         );
     }
@@ -366,6 +386,8 @@ impl Attempts {
                 let Some(journal) = journals.choose(stream.topology(), context.now) else { return };
                 let changes = live.changes.take().expect("an attempt is sent once");
                 let entry = Entry { deadline: live.deadline, generation: live.generation, changes };
+                live.trace
+                    .note(format_args!("appends to journal {journal}, with the deadline {}", live.deadline));
                 journals.append(journal, *id, entry, stream.hears_cuts(context.now), context);
             }
             self.granted.pop_front();

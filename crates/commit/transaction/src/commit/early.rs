@@ -36,6 +36,7 @@ impl Transaction {
                 (!grants.expects(checker, &footprint)).then(|| grants.ask_early(checker, footprint))
             };
             if let Some(check) = self.early_grants(state, ask) {
+                state.trace.note(format_args!("asks checker {checker} ahead of COMMIT"));
                 self.database.checkers(|checkers| checkers.send(checker, ToChecker::Check(check)));
             }
         }

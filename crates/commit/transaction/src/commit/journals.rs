@@ -166,7 +166,15 @@ impl Journals {
         })
     }
 
-    pub fn receive(&mut self, from: NodeId, reply: AppendReply, topology: &Topology, context: &mut Context) {
+    /// `on_durable` is told of each attempt whose entry is now on a quorum of disks.
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        reply: AppendReply,
+        topology: &Topology,
+        on_durable: impl Fn(AttemptId),
+        context: &mut Context,
+    ) {
         let Some((&id, journal)) = self.journals.iter_mut().find(|(_, journal)| journal.leader == from)
         else {
             return;
@@ -177,10 +185,10 @@ impl Journals {
                 (journal.term, journal.answered) = (term, Some(context.now));
                 let probe = journal.probe.take_if(|(probe, _)| *probe <= number);
                 let answered = journal.unanswered.partition_point(|append| append.number <= number);
-                journal
-                    .unanswered
-                    .range(..answered)
-                    .for_each(|append| self.stopwatch.add(context.now - append.sent));
+                for append in journal.unanswered.range(..answered) {
+                    self.stopwatch.add(context.now - append.sent);
+                    on_durable(append.attempt);
+                }
                 let of_append =
                     journal.unanswered.drain(..answered).next().map(|append| context.now - append.sent);
                 // An append makes a second round trip, to the followers, which a probe does not.

@@ -110,9 +110,13 @@ impl Transaction {
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
         match &result {
-            Ok(Waited::Granted) => keys.iter().for_each(|key| state.places.hold(key, mode)),
+            Ok(Waited::Granted) => {
+                state.trace.note(format_args!("{} row locks are granted", keys.len()));
+                keys.iter().for_each(|key| state.places.hold(key, mode));
+            }
             Ok(Waited::GaveWay(_)) => {}
             Ok(Waited::Changed(_)) => {
+                state.trace.note(format_args!("a row that it wants to lock has changed"));
                 state.places.note_change(keys[0]);
                 self.database.note_contention(keys[0]);
             }

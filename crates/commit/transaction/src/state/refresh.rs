@@ -50,6 +50,7 @@ impl Transaction {
         compared.into_iter().for_each(|(key, counters)| state.writes.rebase(&key, counters));
         state.schema.catalog_epoch.get_or_insert(from);
         state.move_snapshot(to);
+        state.trace.note(format_args!("the snapshot is refreshed to {to}"));
         self.database.count(|counters| counters.refreshes += 1);
         Ok(())
     }

@@ -44,6 +44,7 @@ impl Transaction {
         state.waited = waited;
         if let Some(epoch) = newest.filter(|_| state.snapshot.is_none()) {
             (state.id, state.snapshot) = (self.database.transaction_id(epoch), Some(epoch));
+            state.trace.note(format_args!("starts at the tentative snapshot {epoch}"));
             state.tentative =
                 Some(Tentative { fresh: self.database.fresh_epoch(waited), read: SmallVec::new() });
         }
@@ -100,6 +101,8 @@ impl Transaction {
         let Some(Tentative { read, .. }) = state.tentative.take() else { return Ok(()) };
         state.snapshot = state.snapshot.max(Some(fresh));
         state.waited = state.waited.max(waited);
+        let verdict = if is_proven { "confirms" } else { "may overtake" };
+        state.trace.note(format_args!("the snapshot {fresh} has come, and {verdict} what was read"));
         if !is_proven {
             state.nearby.clear();
             state.undo_statement();

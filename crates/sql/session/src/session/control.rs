@@ -52,7 +52,9 @@ impl Session {
                 first_isolation: context.isolation.get(),
                 savepoints: Vec::new(),
             }
-        })
+        });
+        self.follow_trace_setting();
+        self.open.as_mut().expect("it has just been opened")
     }
 
     pub(super) fn savepoints(&self) -> usize {

@@ -74,6 +74,9 @@ impl Session {
             Ok(_) => sink.send_notices(&self.context),
             Err(_) => drop(sink.retract()),
         }
+        if done.is_ok() {
+            self.send_trace(sink.client);
+        }
         done
     }
 
@@ -230,7 +233,10 @@ impl Session {
                 (Err(failure), Some(history)) if failure.is_conflict() => {
                     self.replay(failure, history, &mut attempt, client).await?
                 }
-                (done, _) => return done,
+                (done, _) => {
+                    self.send_trace(client);
+                    return done;
+                }
             }
         }
     }

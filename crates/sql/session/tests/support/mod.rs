@@ -104,7 +104,11 @@ impl Client for Transcript {
         self.lines.push("suspended".into());
     }
 
-    fn notice(&mut self, _: &'static str, _: &Error) {}
+    fn notice(&mut self, _: &'static str, notice: &Error) {
+        if notice.message.starts_with("trace") {
+            self.lines.push(notice.message.to_string());
+        }
+    }
 
     fn position(&self) -> u64 {
         self.lines.len() as u64
