@@ -42,7 +42,7 @@ fn fresh_seeds_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
     check(Scenario::Storm, [382, 700, 1554, 3469, 3933, 4905, 8734, 8849, 8994, 10721, 10868, 15145]);
-    check(Scenario::Storm, [1_015_916, 1_018_132, 1_022_143, 1_026_938]);
+    check(Scenario::Storm, [215, 3935, 11585, 1_015_916, 1_018_132, 1_022_143, 1_026_938]);
     check(
         Scenario::Storm,
         [2_025_086, 2_043_168, 3_003_178, 3_079_737, 4_028_674, 8_002_154, 8_004_629, 8_016_062, 9_024_535],

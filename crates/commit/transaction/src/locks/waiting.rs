@@ -186,6 +186,8 @@ impl Transaction {
         loop {
             patience = match self.listen(patience, &mut vigil).await? {
                 Some(Reply::Turn) => return Ok(Waited::Granted),
+                // The claim was sent from a tentative snapshot, which has since moved past this change.
+                Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => Patience::None,
                 Some(Reply::Changed(news)) => return Ok(Waited::Changed(news)),
                 Some(Reply::Blocked { key, .. }) if vigil.is_over() => {
                     return Err(Error::LockNotAvailable(key));

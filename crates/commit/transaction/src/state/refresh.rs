@@ -49,6 +49,7 @@ impl Transaction {
         let mut state = self.state();
         compared.into_iter().for_each(|(key, counters)| state.writes.rebase(&key, counters));
         state.schema.catalog_epoch.get_or_insert(from);
+        assert!(state.snapshot <= Some(to), "a refresh to {to} would move the snapshot back");
         state.move_snapshot(to);
         state.trace.note(format_args!("the snapshot is refreshed to {to}"));
         self.database.count(|counters| counters.refreshes += 1);

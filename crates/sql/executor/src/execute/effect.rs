@@ -22,6 +22,11 @@ impl Execution<'_> {
         }
         let (context, services) = (self.context, &self.context.services);
         context.check_effect()?;
+        // Running a statement again takes no effect back, so none may rest on stale rows or rights.
+        // A number that was drawn in vain is only a gap.
+        if !matches!(effect, Effect::NextValue | Effect::RowId) {
+            self.transaction.confirm_snapshot().await?;
+        }
         Ok(match effect {
             Effect::NextValue
             | Effect::CurrentValue
