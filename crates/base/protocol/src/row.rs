@@ -174,6 +174,16 @@ pub enum Test {
 }
 
 impl Filter {
+    /// False only if one of the filters is sure to reject the row.
+    pub fn all_may_pass(filters: &[Filter], row: &[u8]) -> bool {
+        filters.iter().all(|filter| filter.may_pass(row))
+    }
+
+    /// The columns that any of the filters looks at.
+    pub fn columns(filters: &[Filter]) -> Columns {
+        filters.iter().map(|filter| filter.column).collect()
+    }
+
     pub fn may_pass(&self, row: &[u8]) -> bool {
         let Some(Ok(cell)) = cells(row).nth(self.column.into()) else { return true };
         match (&self.test, cell) {

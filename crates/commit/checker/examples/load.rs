@@ -281,6 +281,7 @@ impl Script {
             snapshot,
             keys,
             ranges: Vec::new(),
+            images: Vec::new(),
             allowances: Vec::new(),
             counters,
         };

@@ -9,7 +9,7 @@ use crate::keys::{Footprint, Keys, Prefix, Slot};
 use crate::recent::Recent;
 use crate::traces::Traces;
 use bytes::Bytes;
-use protocol::message::check::{Access, Allowance, Counter, Refusal};
+use protocol::message::check::{Access, Allowance, Counter, RangeRead, Refusal};
 use protocol::row::Columns;
 use protocol::{Epoch, Operation};
 use smallvec::SmallVec;
@@ -45,6 +45,8 @@ pub struct History {
 #[derive(Default)]
 pub struct Record {
     changed: Epoch,
+    /// The last epoch before `changed` in which it changed too.
+    changed_before: Epoch,
     overwritten: Epoch,
     /// Where in the stream the last change is.
     offset: u64,
@@ -139,7 +141,8 @@ impl History {
     pub fn record(&mut self, epoch: Epoch, slot: &Rc<Slot>, operation: Operation<'_>, offset: u64) {
         let mut record = slot.record.borrow_mut();
         record.offset = offset;
-        if std::mem::replace(&mut record.changed, epoch) != epoch {
+        if record.changed != epoch {
+            record.changed_before = std::mem::replace(&mut record.changed, epoch);
             self.changes.push_back((epoch, slot.clone()));
             slot.table.changed.set(epoch);
         }
@@ -206,14 +209,26 @@ impl History {
                 return Err(Refusal::Changed(slot.key.clone()));
             }
         }
-        for (range, columns) in &footprint.ranges {
+        for read @ RangeRead { range, .. } in &footprint.ranges {
             self.remembers(Prefix::all_in(range), snapshot)?;
-            let disturbs = |slot: &Slot| slot.record.borrow().disturbs(Access::reading(*columns), snapshot);
+            let disturbs = |slot: &Slot| self.disturbs_range(&slot.record.borrow(), read, snapshot, epoch);
             if let Some(slot) = keys.within(range, |table| table.changed.get() > snapshot, disturbs).next() {
                 return Err(Refusal::Changed(slot.key.clone()));
             }
         }
         footprint.counters.iter().map(|(slot, counter)| self.value_at(slot, counter, epoch)).collect()
+    }
+
+    /// Whether a key within the range may make `read` go otherwise at `epoch` than at `snapshot`.
+    fn disturbs_range(&self, record: &Record, read: &RangeRead, snapshot: Epoch, epoch: Epoch) -> bool {
+        if !record.disturbs(Access::reading(read.columns), snapshot) {
+            return false;
+        }
+        // Only a key's last row is at hand, and a refresh may ask about an earlier one.
+        if record.changed > epoch {
+            return record.changed_before > snapshot;
+        }
+        !read.ignores(|| self.recent.row_at(record.offset))
     }
 
     /// Notes the values that [`Self::validate`] has just found at `position`, for the sake of later allowances.

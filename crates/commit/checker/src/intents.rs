@@ -4,8 +4,7 @@
 //! pending deltas commit before it.
 
 use crate::keys::{Footprint, Keys, Slot};
-use protocol::message::check::{Access, Counter};
-use protocol::row::Columns;
+use protocol::message::check::{Access, Counter, Image, RangeRead, image_of};
 use protocol::{AttemptId, Epoch, HashMap, Key, KeyRange, TransactionId};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -65,7 +64,7 @@ impl Intents {
         for (slot, counter) in &footprint.counters {
             slot.change_pending(|pending| pending.escrow(counter.column).insert(counter));
         }
-        footprint.ranges.iter().for_each(|(range, columns)| self.ranges.insert(range, *columns, holder));
+        footprint.ranges.iter().for_each(|read| self.ranges.insert(read, holder));
         self.by_attempt.insert(intent.attempt, intent);
     }
 
@@ -79,7 +78,7 @@ impl Intents {
             let outlasts = |group: &mut Group| group.access != *access || group.outlasts(holder);
             slot.change_pending(|pending| pending.groups.retain(outlasts));
         }
-        footprint.ranges.iter().for_each(|(range, _)| self.ranges.remove(range, holder));
+        footprint.ranges.iter().for_each(|read| self.ranges.remove(&read.range, holder));
         Some(intent)
     }
 
@@ -91,11 +90,11 @@ impl Intents {
         for (slot, access) in &footprint.keys {
             meet(slot.oldest_conflicting(*access), slot);
             if access.changes() {
-                meet(self.ranges.oldest_disturbed(&slot.key, *access), slot);
+                meet(self.ranges.oldest_disturbed(&slot.key, *access, &footprint.images), slot);
             }
         }
-        for (range, columns) in &footprint.ranges {
-            let rival = |slot: &Slot| slot.oldest_conflicting(Access::reading(*columns));
+        for read @ RangeRead { range, .. } in &footprint.ranges {
+            let rival = |slot: &Slot| self.oldest_disturbing(slot, read);
             let held = keys.within(range, |table| table.pending.get() > 0, |slot| rival(slot).is_some());
             held.for_each(|slot| meet(rival(&slot), &slot));
         }
@@ -107,13 +106,24 @@ impl Intents {
         }
         rivals.into_iter().min()
     }
+
+    /// The oldest attempt whose write of a key within the range may matter to `read`.
+    fn oldest_disturbing(&self, slot: &Slot, read: &RangeRead) -> Option<Holder> {
+        let image = |(transaction, number): Holder| {
+            let writer = self.get(AttemptId { gateway: transaction.gateway, number })?;
+            image_of(&writer.footprint.images, &slot.key)
+        };
+        let (pending, reading) = (slot.pending.borrow(), Access::reading(read.columns));
+        let conflicting =
+            pending.as_ref()?.groups.iter().filter(|group| group.access.conflicts_with(reading));
+        conflicting.filter_map(|group| group.holders().find(|&holder| !read.ignores(|| image(holder)))).min()
+    }
 }
 
 impl Slot {
     /// Whether some other transaction's attempt holds the key in a way that `matters`.
     pub fn is_held(&self, me: TransactionId, matters: impl Fn(Access) -> bool) -> bool {
-        let by_another =
-            |group: &Group| [&group.oldest].into_iter().chain(&group.others).any(|it| it.0 != me);
+        let by_another = |group: &Group| group.holders().any(|it| it.0 != me);
         let pending = self.pending.borrow();
         pending.iter().flat_map(|it| &it.groups).any(|group| matters(group.access) && by_another(group))
     }
@@ -155,6 +165,11 @@ impl Pending {
 }
 
 impl Group {
+    /// Oldest first.
+    fn holders(&self) -> impl Iterator<Item = Holder> {
+        [&self.oldest].into_iter().chain(&self.others).copied()
+    }
+
     /// Removes the holder, and returns whether any is left.
     fn outlasts(&mut self, holder: Holder) -> bool {
         if holder != self.oldest {
@@ -169,7 +184,7 @@ impl Group {
 /// those are a prefix of it, so a write looks in a few short lists instead of at every range.
 #[derive(Default)]
 struct Ranges {
-    by_prefix: HashMap<Key, Vec<(KeyRange, Columns, Holder)>>,
+    by_prefix: HashMap<Key, Vec<(RangeRead, Holder)>>,
     prefix_lengths: Multiset<usize>,
 }
 
@@ -178,32 +193,34 @@ fn shared_prefix(range: &KeyRange) -> &[u8] {
 }
 
 impl Ranges {
-    fn insert(&mut self, range: &KeyRange, columns: Columns, holder: Holder) {
-        let prefix = shared_prefix(range);
+    fn insert(&mut self, read: &RangeRead, holder: Holder) {
+        let prefix = shared_prefix(&read.range);
         let list = self.by_prefix.entry(prefix.into()).or_insert_with(|| {
             self.prefix_lengths.insert(prefix.len());
             Vec::new()
         });
-        list.push((range.clone(), columns, holder));
+        list.push((read.clone(), holder));
     }
 
     fn remove(&mut self, range: &KeyRange, holder: Holder) {
         let prefix = shared_prefix(range);
         let Some(list) = self.by_prefix.get_mut(prefix) else { return };
-        list.retain(|(_, _, other)| *other != holder);
+        list.retain(|(_, other)| *other != holder);
         if list.is_empty() {
             self.by_prefix.remove(prefix);
             self.prefix_lengths.remove(prefix.len());
         }
     }
 
-    fn oldest_disturbed(&self, key: &Key, access: Access) -> Option<Holder> {
+    fn oldest_disturbed(&self, key: &Key, access: Access, images: &[(Key, Image)]) -> Option<Holder> {
         let lists =
             self.prefix_lengths.distinct().filter_map(|length| self.by_prefix.get(key.get(..length)?));
-        let disturbed = |(range, columns, _): &&(KeyRange, Columns, Holder)| {
-            range.contains(key) && access.conflicts_with(Access::reading(*columns))
+        let disturbed = |(read, _): &&(RangeRead, Holder)| {
+            read.range.contains(key)
+                && access.conflicts_with(Access::reading(read.columns))
+                && !read.ignores(|| image_of(images, key))
         };
-        lists.flatten().filter(disturbed).map(|(_, _, holder)| *holder).min()
+        lists.flatten().filter(disturbed).map(|(_, holder)| *holder).min()
     }
 }
 

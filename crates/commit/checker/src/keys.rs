@@ -9,8 +9,7 @@ use crate::history::Record;
 use crate::intents::Pending;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use protocol::message::check::{self, Access, Counter, Refusal};
-use protocol::row::Columns;
+use protocol::message::check::{self, Access, Counter, Image, RangeRead, Refusal};
 use protocol::{Epoch, Generation, Key, KeyRange};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -65,7 +64,8 @@ pub struct Footprint {
     pub snapshot: Epoch,
     pub keys: Vec<(Rc<Slot>, Access)>,
     /// None is empty.
-    pub ranges: Vec<(KeyRange, Columns)>,
+    pub ranges: Vec<RangeRead>,
+    pub images: Vec<(Key, Image)>,
     pub counters: Vec<(Rc<Slot>, Counter)>,
 }
 
@@ -93,11 +93,11 @@ impl Keys {
     }
 
     pub fn look_up(&mut self, footprint: check::Footprint) -> Footprint {
-        let check::Footprint { generation, snapshot, keys, mut ranges, counters, .. } = footprint;
-        ranges.retain(|(range, _)| !range.is_empty());
+        let check::Footprint { generation, snapshot, keys, mut ranges, images, counters, .. } = footprint;
+        ranges.retain(|read| !read.range.is_empty());
         let keys = keys.iter().map(|(key, access)| (self.slot(key), *access)).collect();
         let counters = counters.iter().map(|(key, counter)| (self.slot(key), *counter)).collect();
-        Footprint { generation, snapshot, keys, ranges, counters }
+        Footprint { generation, snapshot, keys, ranges, images, counters }
     }
 
     /// The slots in `range` that pass `test`, from the tables that are `worth` looking in.
@@ -115,7 +115,7 @@ impl Keys {
     pub fn sort_for(&self, footprint: &Footprint) -> Result<(), Refusal> {
         let is_worth = |table: &&Table| table.changed.get() > footprint.snapshot || table.pending.get() > 0;
         let mut sorted = 0;
-        for table in footprint.ranges.iter().flat_map(|(range, _)| self.tables(range)).filter(is_worth) {
+        for table in footprint.ranges.iter().flat_map(|read| self.tables(&read.range)).filter(is_worth) {
             if sorted >= MOST_SORTED_AT_ONCE {
                 return Err(Refusal::NotNow);
             }
@@ -184,6 +184,7 @@ impl Drop for Slot {
 mod tests {
     use super::*;
     use protocol::TableId;
+    use protocol::row::Columns;
 
     #[test]
     fn much_is_sorted_over_several_turns_and_a_slot_goes_with_its_last_holder() {
@@ -191,7 +192,7 @@ mod tests {
         let key = |number: usize| Key::new(number as u8, TableId::FIRST_FOR_SQL, &number.to_be_bytes());
         let slots: Vec<_> = (0..MOST_SORTED_AT_ONCE * 3 / 2).map(|number| keys.slot(&key(number))).collect();
         slots.iter().for_each(|slot| slot.table.changed.set(Epoch(1)));
-        let ranges = vec![(KeyRange::all(), Columns::ALL)];
+        let ranges = vec![RangeRead::unfiltered(KeyRange::all(), Columns::ALL)];
         let footprint = keys.look_up(check::Footprint { ranges, ..Default::default() });
         assert_eq!([(); 2].map(|()| keys.sort_for(&footprint)), [Err(Refusal::NotNow), Ok(())]);
 

@@ -1,13 +1,12 @@
-//! The last of the stream, just as it came, so that those who wait for a row can be sent it.
+//! The last of the stream, just as it came, so that those who wait for a row can be sent it, and so that a
+//! changed row can be tested against a reader's filters.
 
-use bytes::Bytes;
+use protocol::message::check::{Image, LONGEST_IMAGE};
 use protocol::{Changes, Operation};
 use std::collections::VecDeque;
 
 /// About a tenth of a second of a busy checker's stream.
 const MOST_BYTES: u64 = 1 << 20;
-/// A longer row is left to storage, since a whole queue is sent it at once.
-const LONGEST_ROW: usize = 1024;
 
 #[derive(Default)]
 pub struct Recent {
@@ -26,13 +25,14 @@ impl Recent {
         start
     }
 
-    /// What the change at `offset` left of its row, if it says.
-    pub fn row_at(&self, offset: u64) -> Option<Option<Bytes>> {
+    /// What the change at `offset` left of its row, if it says. A long row is left to storage, since a whole
+    /// queue is sent it at once.
+    pub fn row_at(&self, offset: u64) -> Option<Image> {
         let place = self.epochs.partition_point(|(start, _)| *start <= offset).checked_sub(1)?;
         let (start, changes) = &self.epochs[place];
         let rest = changes.between((offset - start) as usize..changes.as_bytes().len());
         match rest.iter().next()?.operation {
-            Operation::Put(row) if row.len() <= LONGEST_ROW => Some(Some(rest.as_bytes().slice_ref(row))),
+            Operation::Put(row) if row.len() <= LONGEST_IMAGE => Some(Some(rest.as_bytes().slice_ref(row))),
             Operation::Delete => Some(None),
             _ => None,
         }

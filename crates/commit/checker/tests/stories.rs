@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `check a@10 write:x read:y scan:p-t add:c:-2:5:2` | snapshot 10; the delta is −2, `c` was 5, and must be at least 2 |
 //! | `check a@10 table:-1` | reads the whole of the table before the one that has all those keys |
+//! | `check a@10 scan:p-t:7 put:q:8` | reads the rows that hold 7, and shows that it leaves 8 in `q` |
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
@@ -13,7 +14,7 @@
 use checker::{Checker, Config};
 use protocol::message::check::*;
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
-use protocol::row::{Columns, Delta};
+use protocol::row::{self, Cell, Columns, Delta, Filter, Test};
 use protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +29,22 @@ fn the_first_committer_wins() {
         cut 11 a                =>
         check b@10 write:x      => b changed x
         check c@11 write:x      => c granted
+    ",
+    );
+}
+
+#[test]
+fn a_filtered_range_meets_only_writes_that_may_match() {
+    check(
+        "
+        check a@10 scan:p-t:7 put:p:7   => a granted
+        check b@10 scan:p-t:8 put:q:8   => b granted
+        check c@10 put:r:7              => c pending r
+        check d@10 write:r              => d pending r
+        check e@10 scan:p-t:8           => e pending q
+        cut 11 a b                      =>
+        check f@10 scan:p-t:8           => f changed q
+        check g@10 scan:p-t:9           => g granted
     ",
     );
 }
@@ -305,7 +322,9 @@ impl World {
         for attempt in names.iter().map(|name| attempt(name)) {
             let footprint = &self.footprints[&attempt.number];
             for (key, _) in footprint.keys.iter().filter(|(_, access)| access.exclusive) {
-                entries.push(Changes::from_iter([Change { key, attempt, operation: Operation::Delete }]));
+                let row = image_of(&footprint.images, key).flatten();
+                let operation = row.as_deref().map_or(Operation::Delete, Operation::Put);
+                entries.push(Changes::from_iter([Change { key, attempt, operation }]));
             }
             for (key, counter) in &footprint.counters {
                 let buffer = &mut Vec::new();
@@ -355,12 +374,22 @@ fn footprint(snapshot: Epoch, uses: &[&str]) -> Footprint {
         match parts[0] {
             "write" => footprint.keys.push((key(parts[1]), Access::EXCLUSIVE)),
             "read" => footprint.keys.push((key(parts[1]), Access::reading(Columns::ALL))),
-            "scan" => footprint
-                .ranges
-                .push((KeyRange { start: key(&parts[1][..1]), end: key(&parts[1][2..]) }, Columns::ALL)),
+            "put" => {
+                footprint.keys.push((key(parts[1]), Access::EXCLUSIVE));
+                let row = row::from_cells([Cell::Number { mantissa: number(2), scale: 0 }]);
+                footprint.images.push((key(parts[1]), Some(row)));
+            }
+            "scan" => {
+                let range = KeyRange { start: key(&parts[1][..1]), end: key(&parts[1][2..]) };
+                let equals =
+                    |value| Filter { column: 0, test: Test::Between { low: value, high: value, scale: 0 } };
+                let filters = Vec::from_iter((parts.len() > 2).then(|| equals(number(2))));
+                footprint.ranges.push(RangeRead { range, columns: Columns::ALL, filters });
+            }
             "table" => {
                 let table = TableId((i128::from(TableId::FIRST_FOR_SQL.0) + number(1)) as u32);
-                footprint.ranges.push((KeyRange::with_prefix(Key::new(0, table, &[])), Columns::ALL));
+                let range = KeyRange::with_prefix(Key::new(0, table, &[]));
+                footprint.ranges.push(RangeRead::unfiltered(range, Columns::ALL));
             }
             _ => {
                 let (amount, base, low) = (number(2), number(3), number(4));

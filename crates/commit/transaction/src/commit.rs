@@ -16,7 +16,7 @@ pub(crate) mod outcome;
 use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
-use crate::{Error, Isolation, Result, Transaction, Wait};
+use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
 use protocol::message::check::{ClaimMode, Refusal};
 use protocol::{Epoch, Key, Node, NodeId, TableId};
 use std::hash::BuildHasher;
@@ -106,7 +106,8 @@ impl Transaction {
             let mut state = self.state();
             state.places.note_activity();
             let id = state.early_attempt.take().unwrap_or_else(|| self.database.attempt_id());
-            let footprints = state.footprints(&topology, validated, self.database.config());
+            let mut footprints = state.footprints(&topology, validated, self.database.config());
+            self.database.filtered_tables(|it| it.show_images(&state, &Expected::default(), &mut footprints));
             let changes = state.changes(
                 id,
                 &footprints,

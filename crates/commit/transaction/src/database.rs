@@ -11,6 +11,7 @@ use crate::locks::checkers::Checkers;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::lookups::Reads;
+use crate::state::precision::FilteredTables;
 use crate::stream::{SchemaLog, Stream};
 use crate::{Error, Isolation, Result, Shapes, Transaction};
 use futures_util::future::{Either, select};
@@ -105,6 +106,7 @@ struct Parts {
     attempts: Attempts,
     journals: Journals,
     scout: Scout,
+    filtered_tables: FilteredTables,
     new_sleepers: Vec<(Duration, Sender<()>)>,
     sleepers: BTreeMap<(Time, u64), Sender<()>>,
     public_ids: Range<u64>,
@@ -163,6 +165,7 @@ impl Database {
             attempts: Attempts::default(),
             journals: Journals::default(),
             scout: Scout::default(),
+            filtered_tables: FilteredTables::default(),
             new_sleepers: Vec::new(),
             sleepers: BTreeMap::new(),
             public_ids: 0..0,
@@ -206,6 +209,10 @@ impl Database {
         if contended.len() < MAX_CONTENDED_KEYS || contended.contains_key(key) {
             *contended.entry(key.clone()).or_default() += 1;
         }
+    }
+
+    pub(crate) fn filtered_tables<T>(&self, work: impl FnOnce(&mut FilteredTables) -> T) -> T {
+        work(&mut self.parts().filtered_tables)
     }
 
     pub(crate) fn config(&self) -> &Config {

@@ -245,7 +245,7 @@ impl State {
             }
         }
         for read in reads.iter().filter(|read| validated || read.required) {
-            let Target::Key(key) = &read.target else { return None };
+            let (Target::Key(key), None) = (&read.target, &read.selection) else { return None };
             rest.keys.push((key.clone(), Access::reading(read.columns)));
         }
         rest.keys = merged(rest.keys);

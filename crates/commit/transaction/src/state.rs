@@ -5,6 +5,7 @@
 //! after checkers confirm that.
 
 pub(crate) mod buffer;
+pub(crate) mod precision;
 mod refresh;
 mod reread;
 mod row_sizes;
@@ -19,6 +20,7 @@ use crate::predict::Predictor;
 use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::state::precision::Selection;
 use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
 use crate::state::staged::Staged;
@@ -27,7 +29,7 @@ use crate::{Database, Error, Reading, Result, Trace};
 use bytes::Bytes;
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
-use protocol::row::Columns;
+use protocol::row::{Columns, Filter};
 use protocol::{AttemptId, Epoch, Key, KeyRange, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
@@ -99,7 +101,7 @@ impl State {
             Reading::Untracked if self.isolation == Isolation::Serializable => (Columns::ALL, false),
             Reading::Untracked => return,
         };
-        self.reads.push(Read { target: target(), columns, required, is_existence: false });
+        self.reads.push(Read::new(target(), columns, required));
     }
 
     pub fn move_snapshot(&mut self, to: Epoch) {
@@ -278,8 +280,22 @@ impl Transaction {
     }
 
     /// The row at each key, with this transaction's own writes.
-    pub async fn get(&self, keys: &[Key], reading: impl Into<Reading>) -> Result<Vec<Option<Bytes>>> {
-        let reading = reading.into();
+    pub fn get(
+        &self,
+        keys: &[Key],
+        reading: impl Into<Reading>,
+    ) -> impl Future<Output = Result<Vec<Option<Bytes>>>> {
+        self.get_matching(keys, &[], reading.into())
+    }
+
+    /// As [`Self::get`], for a caller that treats a row which fails any of the filters as if it were absent.
+    pub async fn get_matching(
+        &self,
+        keys: &[Key],
+        filters: &[Filter],
+        reading: Reading,
+    ) -> Result<Vec<Option<Bytes>>> {
+        let no_match = Selection::of(filters, &[]);
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(LOOKUPS_AT_ONCE) {
             let lookup =
@@ -295,7 +311,12 @@ impl Transaction {
                     Some(Answer::Row(row)) => row,
                     _ => None,
                 };
-                state.note(reading, || Target::Key(key.clone()));
+                let is_rejected = |_: &_| {
+                    state.writes.get(key).is_none()
+                        && stored.as_ref().is_some_and(|row| !Filter::all_may_pass(filters, row))
+                };
+                let selection = no_match.clone().filter(is_rejected);
+                state.note_filtered(reading, filters, selection, || Target::Key(key.clone()));
                 if let Some(row) = stored.as_ref().filter(|_| state.statement_is_writing) {
                     state.row_sizes.note(key, row);
                 }
@@ -317,7 +338,7 @@ impl Transaction {
     }
 
     /// The first page of each scan, with this transaction's own writes, which may take a page over
-    /// its limit. Scan each [`Page::rest`] to go on.
+    /// its limit. Scan each [`Page::rest`] to go on. The caller must ignore any row that fails a filter.
     pub async fn scan(&self, scans: &[Scan], reading: impl Into<Reading>) -> Result<Vec<Page>> {
         let reading = reading.into();
         let mut pages = Vec::with_capacity(scans.len());
@@ -338,8 +359,11 @@ impl Transaction {
                 if state.statement_is_writing {
                     page.rows.iter().for_each(|(key, row)| state.row_sizes.note(key, row));
                 }
+                // Whether a row matches after this transaction's own delta cannot be told from what is stored.
+                let is_selective = !state.tracking_stopped && !state.writes.adds_within(&covered);
+                let selection = is_selective.then(|| Selection::of(&scan.filters, &page.rows)).flatten();
                 state.writes.over_page(scan, &covered, &mut page);
-                state.note(reading, || Target::Range(covered));
+                state.note_filtered(reading, &scan.filters, selection, || Target::Range(covered));
                 pages.push(page);
             }
         }
@@ -415,7 +439,7 @@ impl Transaction {
     /// change of the row is free to pass: for the parent of a foreign key.
     pub fn require_existence(&self, key: &Key) {
         let target = Target::Key(existence_key(key));
-        self.state().reads.push(Read { target, columns: Columns::ALL, required: true, is_existence: true });
+        self.state().reads.push(Read { is_existence: true, ..Read::new(target, Columns::ALL, true) });
     }
 
     /// Must go with the removal of a row whose [existence](Self::require_existence) others may require.

@@ -1,6 +1,6 @@
 //! Between a gateway and a checker.
 
-use crate::row::Columns;
+use crate::row::{Columns, Filter};
 use crate::{AttemptId, Epoch, Generation, Key, KeyRange, TransactionId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -56,11 +56,56 @@ pub struct Footprint {
     pub generation: Generation,
     pub snapshot: Epoch,
     pub keys: Vec<(Key, Access)>,
-    /// Ranges read. They cover absent keys too.
-    pub ranges: Vec<(KeyRange, Columns)>,
+    pub ranges: Vec<RangeRead>,
+    /// What some of the exclusive writes leave at their keys, in order of key. Such a write passes a
+    /// [`RangeRead`] whose filters reject it. Any other write is taken to match.
+    pub images: Vec<(Key, Image)>,
     pub counters: Vec<(Key, Counter)>,
     /// For deltas that are yet to be made, to keys that `keys` adds to.
     pub allowances: Vec<(Key, Allowance)>,
+}
+
+/// A row as a write leaves it, or `None` if the write deletes it.
+pub type Image = Option<Bytes>;
+
+/// A longer row is not shown to checkers, and so is taken to match every filter.
+pub const LONGEST_IMAGE: usize = 1024;
+
+/// A range that was read. It covers absent keys too.
+///
+/// With filters it is a *precision lock*, and says only that no row has come to match them. The rows that
+/// matched at the snapshot must then be listed among the footprint's keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeRead {
+    pub range: KeyRange,
+    /// They include those of the filters.
+    pub columns: Columns,
+    pub filters: Vec<Filter>,
+}
+
+impl RangeRead {
+    /// A read of every row in the range.
+    pub fn unfiltered(range: KeyRange, columns: Columns) -> RangeRead {
+        RangeRead { range, columns, filters: Vec::new() }
+    }
+
+    /// Whether a write within the range is known not to matter. `image` gives what it leaves, if that is known.
+    pub fn ignores(&self, image: impl FnOnce() -> Option<Image>) -> bool {
+        let is_rejected = |image: Image| image.is_none_or(|row| !Filter::all_may_pass(&self.filters, &row));
+        !self.filters.is_empty() && image().is_some_and(is_rejected)
+    }
+
+    /// Whether all that conflicts with `other` also conflicts with this.
+    fn includes(&self, other: &RangeRead) -> bool {
+        self.range.covers(&other.range)
+            && self.columns.includes(other.columns)
+            && (self.filters.is_empty() || self.filters == other.filters)
+    }
+}
+
+/// What the write of `key` leaves, if it is among `images`, which must be in order.
+pub fn image_of(images: &[(Key, Image)], key: &Key) -> Option<Image> {
+    images.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|place| images[place].1.clone())
 }
 
 impl Footprint {
@@ -78,9 +123,9 @@ impl Footprint {
     pub fn covers(&self, needed: &Footprint) -> bool {
         let has_key =
             |(key, access): &(Key, Access)| self.access(key).is_some_and(|own| own.includes(*access));
-        let has_range = |(range, columns): &(KeyRange, Columns)| {
-            self.ranges.iter().any(|(own, read)| own.covers(range) && read.includes(*columns))
-        };
+        let has_range = |read: &RangeRead| self.ranges.iter().any(|own| own.includes(read));
+        // Readers may have been let through on the strength of an image.
+        let is_kept = |(key, image): &(Key, Image)| image_of(&needed.images, key).as_ref() == Some(image);
         let has_room = |(key, delta): (&Key, Allowance)| {
             self.access(key).is_some_and(|own| own.exclusive)
                 || self.deltas().any(|(own, allowance)| own == key && allowance.includes(delta))
@@ -89,6 +134,7 @@ impl Footprint {
             && needed.keys.iter().all(has_key)
             && needed.ranges.iter().all(has_range)
             && needed.deltas().all(has_room)
+            && self.images.iter().all(is_kept)
     }
 
     fn deltas(&self) -> impl Iterator<Item = (&Key, Allowance)> {

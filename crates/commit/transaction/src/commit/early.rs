@@ -29,8 +29,9 @@ impl Transaction {
         }
         let adds = expected.keys.iter().any(|(_, access)| access.changes() && !access.exclusive);
         let validation = Validation::first(state.isolation, adds || state.writes.has_deltas());
-        let footprints =
+        let mut footprints =
             state.footprints_with(expected, &topology, validation.covers_reads(), self.database.config());
+        self.database.filtered_tables(|it| it.show_images(state, expected, &mut footprints));
         for (checker, footprint) in footprints {
             let ask = |grants: &mut Grants| {
                 (!grants.expects(checker, &footprint)).then(|| grants.ask_early(checker, footprint))

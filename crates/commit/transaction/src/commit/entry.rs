@@ -20,7 +20,7 @@ impl State {
             footprints.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
         let mut marks: Vec<&Key> = only_read
             .filter_map(|part| {
-                part.keys.first().map(|(key, _)| key).or(part.ranges.first().map(|(range, _)| &range.start))
+                part.keys.first().map(|(key, _)| key).or(part.ranges.first().map(|read| &read.range.start))
             })
             .chain([&receipt])
             .collect();

@@ -3,10 +3,10 @@
 use crate::Config;
 use crate::commit::outcome;
 use crate::state::State;
-use crate::state::buffer::{Target, Write};
+use crate::state::buffer::{Read, Target, Write};
 use crate::state::schema::guard_key;
-use protocol::message::check::{Access, Allowance, Footprint};
-use protocol::row::Columns;
+use protocol::message::check::{Access, Allowance, Footprint, RangeRead};
+use protocol::row::{Columns, Filter};
 use protocol::{CheckerSeat, Epoch, Key, KeyRange, NodeId, TableId, Topology};
 use std::collections::BTreeMap;
 
@@ -45,9 +45,21 @@ impl<'a> Divider<'a> {
         self.of_checker(&self.topology.checkers.get(key).1)
     }
 
-    fn read_range(&mut self, range: &KeyRange, columns: Columns) {
-        for (part, checker) in self.topology.checkers.divide(range) {
-            self.of_checker(checker).ranges.push((part, columns));
+    fn read(&mut self, read: &Read) {
+        let access = Access::reading(read.columns);
+        match (&read.target, &read.selection) {
+            (Target::Key(key), None) => self.keys.push((key.clone(), access)),
+            (Target::Range(range), None) => self.read_range(range, read.columns, &[]),
+            (target, Some(selection)) => {
+                self.keys.extend(selection.matches.iter().map(|key| (key.clone(), access)));
+                self.read_range(&target.range(), Filter::columns(&selection.filters), &selection.filters);
+            }
+        }
+    }
+
+    fn read_range(&mut self, range: &KeyRange, columns: Columns, filters: &[Filter]) {
+        for (range, checker) in self.topology.checkers.divide(range) {
+            self.of_checker(checker).ranges.push(RangeRead { range, columns, filters: filters.to_vec() });
         }
     }
 
@@ -119,12 +131,7 @@ impl State {
             .chain(expected.guarded.iter().copied())
             .for_each(|table| divider.guard(table));
         let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX });
-        for read in reads.iter().filter(|read| validated || read.required) {
-            match &read.target {
-                Target::Key(key) => divider.keys.push((key.clone(), Access::reading(read.columns))),
-                Target::Range(range) => divider.read_range(range, read.columns),
-            }
-        }
+        reads.iter().filter(|read| validated || read.required).for_each(|read| divider.read(read));
         divider.finish()
     }
 

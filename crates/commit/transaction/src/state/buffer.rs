@@ -1,13 +1,16 @@
 //! What a transaction has read and written, until it commits.
 
+use super::precision::Selection;
 use bytes::Bytes;
 use protocol::message::check::{Access, Counter};
 use protocol::message::read::{Page, Scan};
 use protocol::row::{self, Columns};
 use protocol::{Epoch, Key, KeyRange};
 use smallvec::SmallVec;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeInclusive};
+use std::rc::Rc;
 
 /// `SET column = column + amount`, in mantissas of the stored cell's scale.
 #[derive(Clone, Debug)]
@@ -242,6 +245,29 @@ pub enum Target {
     Range(KeyRange),
 }
 
+impl Target {
+    pub fn start(&self) -> &Key {
+        match self {
+            Target::Key(key) => key,
+            Target::Range(range) => &range.start,
+        }
+    }
+
+    pub fn range(&self) -> Cow<'_, KeyRange> {
+        match self {
+            Target::Key(key) => Cow::Owned(KeyRange::only(key.clone())),
+            Target::Range(range) => Cow::Borrowed(range),
+        }
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        match self {
+            Target::Key(own) => own == key,
+            Target::Range(range) => range.contains(key),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Read {
     pub target: Target,
@@ -250,6 +276,14 @@ pub struct Read {
     pub required: bool,
     /// The key holds nothing, and stands for the existence of the row beside it.
     pub is_existence: bool,
+    pub selection: Option<Rc<Selection>>,
+}
+
+impl Read {
+    /// A read of every row in the target.
+    pub fn new(target: Target, columns: Columns, required: bool) -> Read {
+        Read { target, columns, required, is_existence: false, selection: None }
+    }
 }
 
 #[derive(Default)]
@@ -289,6 +323,11 @@ impl ReadSet {
 
     pub fn mark(&self) -> usize {
         self.reads.len()
+    }
+
+    /// The read that was pushed at `mark`, if it was kept.
+    pub fn added_since(&mut self, mark: usize) -> Option<&mut Read> {
+        self.reads.get_mut(mark)
     }
 
     pub fn forget_since(&mut self, mark: usize) {

@@ -1,17 +1,17 @@
 //! Moving a transaction to a later snapshot.
 //!
 //! Invariant: the snapshot moves only if all that the transaction has done would have gone just the
-//! same there. Checkers vouch for the keys that have not changed. They know no values, so where they
-//! object, the row is read at both epochs: often it changed only in columns that do not matter.
+//! same there. Checkers vouch for the keys that have not changed. They do not know what a row was before,
+//! so where they object, the row is read at both epochs: often it changed only in columns that do not matter.
 
 use crate::state::State;
-use crate::state::buffer::{Target, Write};
+use crate::state::buffer::{Read, Target, Write};
 use crate::{Error, Result, Transaction};
 use futures_util::future::try_join_all;
-use protocol::message::check::{Counter, Footprint, Question, Refusal, Reply};
+use protocol::message::check::{Counter, Footprint, Question, RangeRead, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key, NodeId};
+use protocol::{Epoch, Key, KeyRange, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -34,8 +34,6 @@ impl Transaction {
         let give_up = self.database.now() + config.read_patience;
         while let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
             match refusal {
-                // A summary of the reads spans the row, and a range cannot leave out what has been compared.
-                Refusal::Changed(key) if compared.contains_key(&key) => return Err(Error::changed(key)),
                 Refusal::Changed(key) => {
                     let counters =
                         if compared.len() < MOST_COMPARED { self.compare(&key, to).await? } else { None };
@@ -66,6 +64,7 @@ impl Transaction {
         for footprint in footprints.values_mut() {
             footprint.keys.retain(|(key, _)| !except.contains_key(key));
             footprint.counters.retain(|(key, _)| !except.contains_key(key));
+            except.keys().for_each(|key| leave_out(key, &mut footprint.ranges));
         }
         Ok(self.confirm_footprints(footprints, to).await)
     }
@@ -94,7 +93,7 @@ impl Transaction {
 
     /// The row's counters as of `to`, or `None` if its change matters.
     async fn compare(&self, key: &Key, to: Epoch) -> Result<Option<Vec<Counter>>> {
-        let Some((columns, counters)) = self.state().dependence_on(key) else { return Ok(None) };
+        let Some((reads, counters)) = self.state().dependence_on(key) else { return Ok(None) };
         let rows = [self.working_snapshot().await?, to];
         let [old, new] = rows.map(|at| self.database.read(at, Lookup::Key(key.clone()), Duration::ZERO));
         let (Answer::Row(Some(old)), Answer::Row(Some(new))) = (old.await?, new.await?) else {
@@ -108,29 +107,40 @@ impl Transaction {
                 }
                 _ => None,
             };
-        let is_same = seen(&old, columns).eq(seen(&new, columns));
+        let is_same = reads.iter().all(|read| match (read.selects(&old), read.selects(&new)) {
+            (false, false) => true,
+            _ => seen(&old, read.columns).eq(seen(&new, read.columns)),
+        });
         Ok(counters.into_iter().map(rebased).collect::<Option<_>>().filter(|_| is_same))
     }
 }
 
 impl State {
-    /// The columns of a row that were read, and its deltas. `None` if any change of it matters.
-    fn dependence_on(&self, key: &Key) -> Option<(Columns, Vec<Counter>)> {
+    /// The reads that cover a row, and its deltas. `None` if any change of it matters.
+    fn dependence_on(&self, key: &Key) -> Option<(Vec<Read>, Vec<Counter>)> {
         let counters = match self.writes.get(key) {
             None => Vec::new(),
             Some(Write::Add { counters, locked: false, .. }) => counters.clone(),
             Some(_) => return None,
         };
-        let mut columns = Columns::NONE;
-        for read in self.reads.iter() {
-            match &read.target {
-                Target::Key(read_key) if read_key == key => columns = columns.union(read.columns),
-                Target::Range(range) if range.contains(key) => return None,
-                _ => {}
-            }
-        }
-        (columns != Columns::ALL).then_some((columns, counters))
+        let reads: Vec<Read> = self.reads.iter().filter(|read| read.target.contains(key)).cloned().collect();
+        // These are how keys are guarded that conflict on being touched, whatever they hold.
+        let is_strict = |read: &Read| {
+            read.columns == Columns::ALL && read.selection.is_none()
+                || read.required && matches!(read.target, Target::Range(_))
+        };
+        (!reads.iter().any(is_strict)).then_some((reads, counters))
     }
+}
+
+/// Cuts `key` out of every range that has it.
+fn leave_out(key: &Key, reads: &mut Vec<RangeRead>) {
+    let mut beyond = Vec::new();
+    for read in reads.iter_mut().filter(|read| read.range.contains(key)) {
+        let end = std::mem::replace(&mut read.range.end, key.clone());
+        beyond.push(RangeRead { range: KeyRange { start: key.successor(), end }, ..read.clone() });
+    }
+    reads.append(&mut beyond);
 }
 
 /// A refresh leaves nothing behind at a checker, so it can be asked in parts, between which others are served.
@@ -143,6 +153,7 @@ fn in_parts(mut rest: Footprint, most: usize) -> impl Iterator<Item = Footprint>
             keys: take_last(&mut rest.keys, most),
             ranges: take_last(&mut rest.ranges, most),
             counters: take_last(&mut rest.counters, most),
+            images: Vec::new(),
             allowances: Vec::new(),
             ..rest
         })

@@ -8,7 +8,7 @@
 
 use super::buffer::Write;
 use crate::{Error, Isolation, Reading, Result, Transaction};
-use protocol::message::check::{Counter, Footprint, Refusal};
+use protocol::message::check::{Counter, Footprint, RangeRead, Refusal};
 use protocol::message::read::Lookup;
 use protocol::row::Columns;
 use protocol::{Epoch, Key, KeyRange, TableId};
@@ -64,7 +64,7 @@ impl KnownChanges {
     /// Takes out of `footprint` all that is known to be unchanged. Fails with a key that has changed.
     fn settle(&self, footprint: &mut Footprint) -> std::result::Result<(), Key> {
         let keys = footprint.keys.iter().filter_map(|(key, _)| self.keys.get(key));
-        let ranges = footprint.ranges.iter().filter_map(|(range, _)| {
+        let ranges = footprint.ranges.iter().filter_map(|RangeRead { range, .. }| {
             self.keys.range::<Key, _>(&range.start..).next().filter(|key| range.contains(key))
         });
         if let Some(changed) = keys.chain(ranges).next() {
@@ -72,7 +72,7 @@ impl KnownChanges {
         }
         footprint.keys.retain(|(key, _)| !self.speaks_for(key));
         footprint.counters.retain(|(key, _)| !self.speaks_for(key));
-        footprint.ranges.retain(|(range, _)| !self.speaks_for(&range.start));
+        footprint.ranges.retain(|read| !self.speaks_for(&read.range.start));
         Ok(())
     }
 }

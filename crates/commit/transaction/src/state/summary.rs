@@ -9,7 +9,7 @@
 use super::State;
 use super::buffer::{Read, Target};
 use protocol::row::Columns;
-use protocol::{HashMap, Key, KeyRange, TableId};
+use protocol::{HashMap, KeyRange, TableId};
 use std::borrow::Cow;
 
 /// The reads of one table in one bucket stay exact if they are no more than one part in this many of the limit.
@@ -24,19 +24,9 @@ struct Span {
 }
 
 impl Read {
-    fn range(&self) -> Cow<'_, KeyRange> {
-        match &self.target {
-            Target::Key(key) => Cow::Owned(KeyRange::only(key.clone())),
-            Target::Range(range) => Cow::Borrowed(range),
-        }
-    }
-
     /// The bucket and the table in which it starts.
     fn group(&self) -> (u8, Option<TableId>) {
-        let start: &Key = match &self.target {
-            Target::Key(key) => key,
-            Target::Range(range) => &range.start,
-        };
+        let start = self.target.start();
         (start.bucket(), start.table())
     }
 }
@@ -56,7 +46,7 @@ impl State {
             reads.iter().partition(|read| stays_exact(read));
         let mut spans = HashMap::<_, Span>::default();
         for read in &others {
-            let range = read.range();
+            let range = read.target.range();
             let first = || Span { range: range.as_ref().clone(), columns: Columns::NONE, reads: 0 };
             let span = spans.entry(read.group()).or_insert_with(first);
             if range.start < span.range.start {
@@ -70,12 +60,7 @@ impl State {
         }
         spans.retain(|_, span| span.reads > (most_exact / EXACT_SHARE).max(1));
         summary.extend(others.into_iter().filter(|read| !spans.contains_key(&read.group())));
-        let as_read = |Span { range, columns, .. }| Read {
-            target: Target::Range(range),
-            columns,
-            required: false,
-            is_existence: false,
-        };
+        let as_read = |Span { range, columns, .. }| Read::new(Target::Range(range), columns, false);
         summary.into_iter().cloned().chain(spans.into_values().map(as_read)).collect()
     }
 }

@@ -28,6 +28,7 @@ pub struct Reader {
     pub points: SmallVec<[Key; 1]>,
     /// What is still to be scanned.
     pub ranges: Vec<KeyRange>,
+    /// Of the rows. The transaction does not depend on a row that fails one.
     pub filters: Vec<Filter>,
     /// `Some(true)` for descending order.
     pub order: Option<bool>,
@@ -81,7 +82,13 @@ impl Reader {
             self.release();
             if !self.ready.is_empty() {
                 if self.indirect && self.order.is_some() {
-                    Box::pin(follow(transaction, self.reading, self.ready.iter_mut().collect())).await?;
+                    Box::pin(follow(
+                        transaction,
+                        self.reading,
+                        &self.filters,
+                        self.ready.iter_mut().collect(),
+                    ))
+                    .await?;
                 }
                 return Ok(true);
             }
@@ -133,12 +140,12 @@ impl Reader {
         let is_due = move |range: &mut KeyRange| {
             horizon.is_none_or(|far| directed(edge(range, reverse), far, reverse).is_le())
         };
-        let filters = &self.filters;
+        let filters = if self.indirect { &[][..] } else { &self.filters };
         self.ranges.extract_if(.., is_due).map(move |range| Scan {
             range,
             reverse,
             limit,
-            filters: filters.clone(),
+            filters: filters.to_vec(),
         })
     }
 
@@ -198,16 +205,24 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
     }
     if is_followed {
         let reading = readers[0].reading;
+        // The readers of a join may each compare with another value.
+        let is_shared = |filter: &&Filter| readers.iter().all(|reader| reader.filters.contains(filter));
+        let filters: Vec<Filter> = readers[0].filters.iter().filter(is_shared).cloned().collect();
         let entries = readers.iter_mut().flat_map(|reader| &mut reader.waiting).collect();
-        Box::pin(follow(transaction, reading, entries)).await?;
+        Box::pin(follow(transaction, reading, &filters, entries)).await?;
     }
     Ok(())
 }
 
 /// Replaces index entries with their rows.
-async fn follow(transaction: &Transaction, reading: Reading, entries: Vec<&mut (Key, Bytes)>) -> Outcome<()> {
+async fn follow(
+    transaction: &Transaction,
+    reading: Reading,
+    filters: &[Filter],
+    entries: Vec<&mut (Key, Bytes)>,
+) -> Outcome<()> {
     let keys = entries.iter().map(|entry| Layout::decode_entry(&entry.1)).collect::<Result<Vec<_>, _>>()?;
-    for (entry, row) in entries.into_iter().zip(transaction.get(&keys, reading).await?) {
+    for (entry, row) in entries.into_iter().zip(transaction.get_matching(&keys, filters, reading).await?) {
         entry.1 = row.ok_or_else(|| corrupt("an index entry leads to no row"))?;
     }
     Ok(())

@@ -20,9 +20,7 @@ pub fn scan(mut scan: Scan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
     let Choice { access, rows, .. } = choose(&scan, &conjuncts, wish);
     let (ordered, rows) = (access.ordered, passing(&access, rows, &conjuncts));
     conjuncts.retain(|conjunct| !is_ensured(&scan, &access, conjunct));
-    if access.index == 0 {
-        scan.pushed = conjuncts.iter().filter_map(|conjunct| pushed(&scan, conjunct)).collect();
-    }
+    scan.pushed = conjuncts.iter().filter_map(|conjunct| pushed(&scan, conjunct)).collect();
     scan.limit = wish.limit.clone().filter(|_| ordered || wish.order.is_empty());
     (scan.access, scan.filter) = (access, conjuncts);
     // A subquery is worth running only for rows that pass the rest.

@@ -5,7 +5,7 @@
 
 use super::history::{History, NOW, Version};
 use bytes::Bytes;
-use protocol::row::{self, Cell, Columns};
+use protocol::row::{self, Cell, Columns, Filter, Test};
 use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -22,9 +22,23 @@ pub struct Conduct {
 pub struct Read {
     pub range: KeyRange,
     pub columns: Columns,
+    /// The client ignored the rows that fail any of these.
+    pub filters: Vec<Filter>,
     pub at: Epoch,
     /// It must still hold at commit, whatever the isolation level.
     pub required: bool,
+}
+
+impl Read {
+    /// Worked out here, and not by the code that storage and checkers use.
+    fn wants(&self, row: &[u8]) -> bool {
+        self.filters.iter().all(|Filter { column, test }| match test {
+            // A wide scan also meets the outcomes of transactions, which have no such column.
+            _ if row::cells(row).count() <= usize::from(*column) => true,
+            Test::Between { low, high, scale: 0 } => (*low..=*high).contains(&number(row, *column)),
+            other => panic!("no story filters by {other:?}"),
+        })
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -99,7 +113,9 @@ impl Conduct {
     /// The first read, among those chosen, that would have gone differently at `epoch`.
     pub fn stale_read<'a>(&self, history: &'a History, epoch: Epoch, all: bool) -> Option<&'a Key> {
         let mut reads = self.reads.iter().filter(|read| all || read.required);
-        reads.find_map(|read| history.difference(&read.range, read.columns, read.at, epoch))
+        reads.find_map(|read| {
+            history.difference(&read.range, read.columns, |row| read.wants(row), [read.at, epoch])
+        })
     }
 
     /// `history` holds everything that is ordered before the entry. The commit may have refreshed the

@@ -55,9 +55,17 @@ impl History {
         &versions[versions.partition_point(|version| version.epoch <= epoch)..]
     }
 
-    /// A key in `range` that a reader of `columns` would see differently at the two epochs.
-    pub fn difference(&self, range: &KeyRange, columns: Columns, one: Epoch, other: Epoch) -> Option<&Key> {
-        let differs = |versions: &[Version]| match (visible(versions, one), visible(versions, other)) {
+    /// A key in `range` that a reader of `columns` would see differently at the two epochs. The reader
+    /// sees only the rows that it `wants`.
+    pub fn difference(
+        &self,
+        range: &KeyRange,
+        columns: Columns,
+        wants: impl Fn(&[u8]) -> bool,
+        epochs: [Epoch; 2],
+    ) -> Option<&Key> {
+        let seen = |versions, at| visible(versions, at).filter(|row| wants(row));
+        let differs = |versions| match (seen(versions, epochs[0]), seen(versions, epochs[1])) {
             (Some(one), Some(other)) => one != other && !project(one, columns).eq(project(other, columns)),
             (one, other) => one != other,
         };

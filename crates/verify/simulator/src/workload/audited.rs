@@ -5,7 +5,7 @@ use crate::oracle::conduct::{Conduct, Read, Step, Write, number};
 use crate::oracle::history::{check_page, covered};
 use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
-use protocol::row::Columns;
+use protocol::row::{Columns, Filter};
 use protocol::{Epoch, Key, KeyRange, TableId, Time};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -113,15 +113,24 @@ impl<'a> Audited<'a> {
     }
 
     pub async fn get(&self, key: &Key, reading: impl Into<Reading>) -> Result<Option<Bytes>> {
-        let (reading, began) = (reading.into(), self.client.now());
-        let row = self.inner.get(std::slice::from_ref(key), reading).await;
+        self.get_matching(key, &[], reading.into()).await
+    }
+
+    pub async fn get_matching(
+        &self,
+        key: &Key,
+        filters: &[Filter],
+        reading: Reading,
+    ) -> Result<Option<Bytes>> {
+        let began = self.client.now();
+        let row = self.inner.get_matching(std::slice::from_ref(key), filters, reading).await;
         self.client.check_patience(began);
         let (row, range) = (row?.remove(0), KeyRange::only(key.clone()));
         self.follow_tentative_snapshot().await?;
         self.client.note(format_args!("reads {key:?} = {row:?}"));
         let expected = self.view(&range).pop().map(|(_, row)| row);
         assert!(row == expected, "wrong read: {key:?} at {} is {expected:?}, not {row:?}", self.snapshot());
-        self.note_read(range, reading);
+        self.note_filtered_read(range, filters, reading);
         Ok(row)
     }
 
@@ -148,7 +157,7 @@ impl<'a> Audited<'a> {
         if let Err(fault) = check_page(scan, &page, self.view(&covered)) {
             panic!("wrong read: {scan:?} at {}: {fault}", self.snapshot());
         }
-        self.note_read(covered, reading);
+        self.note_filtered_read(covered, &scan.filters, reading);
         Ok(page)
     }
 
@@ -221,7 +230,8 @@ impl<'a> Audited<'a> {
     pub fn guard_schema(&self, table: TableId, definition: Key, at: Epoch) {
         self.inner.guard_schema(table);
         let range = KeyRange::only(definition);
-        self.conduct.borrow_mut().reads.push(Read { range, columns: Columns::ALL, at, required: true });
+        let read = Read { range, columns: Columns::ALL, filters: Vec::new(), at, required: true };
+        self.conduct.borrow_mut().reads.push(read);
     }
 
     /// For a definition that was read at the present snapshot, of a table that is only read.
@@ -282,6 +292,10 @@ impl<'a> Audited<'a> {
     }
 
     fn note_read(&self, range: KeyRange, reading: Reading) {
+        self.note_filtered_read(range, &[], reading);
+    }
+
+    fn note_filtered_read(&self, range: KeyRange, filters: &[Filter], reading: Reading) {
         let mut conduct = self.conduct.borrow_mut();
         let (columns, required) = match reading {
             Reading::Columns(columns) => (columns, false),
@@ -290,7 +304,9 @@ impl<'a> Audited<'a> {
             Reading::Untracked | Reading::Schema => return,
         };
         let at = conduct.snapshot;
-        conduct.reads.push(Read { range, columns, at, required });
+        // A required read is promised every row, whatever its filters.
+        let filters = if required { Vec::new() } else { filters.to_vec() };
+        conduct.reads.push(Read { range, columns, filters, at, required });
     }
 
     fn note_locked(&self, key: &Key, mode: LockMode) {

@@ -29,6 +29,8 @@ pub enum Story {
     Serialise,
     /// Counts the rows of a range, then inserts or deletes one there.
     Phantom,
+    /// Looks for the seats of one holder, and gives some seat to another, so that rows come to match and cease to.
+    Holder,
     /// `FOR UPDATE SKIP LOCKED`.
     BestAvailable,
     /// Reads or writes a table under its schema's guard, perhaps after a refresh, and now and then changes that schema.
@@ -53,6 +55,7 @@ impl Story {
             Checkout,
             Serialise,
             Phantom,
+            Holder,
             BestAvailable,
             Schema,
             Enquiry,
@@ -101,6 +104,7 @@ impl Client {
             Story::Checkout => self.checkout(transaction).await?,
             Story::Serialise => self.serialise(transaction).await?,
             Story::Phantom => self.phantom(transaction).await?,
+            Story::Holder => self.holder(transaction).await?,
             Story::BestAvailable => self.best_available(transaction).await?,
             Story::Schema => self.schema(transaction).await?,
             Story::Enquiry => self.enquiry(transaction).await?,
@@ -219,6 +223,36 @@ impl Client {
         self.dawdle().await;
         let place = seat(self.dice().between(0..=self.stage.mix.rows * 2));
         transaction.set(&place, self.row(0, 0).filter(|_| seats.len() < self.stage.mix.rows.into()))
+    }
+
+    async fn holder(&self, transaction: &Audited<'_>) -> Result<()> {
+        let (holder, column) = (self.dice().between(0..=3), self.dice().pick(&[FIRST, FIRST, SECOND]));
+        let filters = vec![Filter { column, test: Test::Between { low: holder, high: holder, scale: 0 } }];
+        let any_seat = || seat(self.dice().between(0..=self.stage.mix.rows));
+        let any_row = || self.row(self.dice().between(0..=3), self.dice().between(0..=3));
+        if self.percent(20) {
+            transaction.add(&any_seat(), SECOND, self.dice().pick(&[-1, 1]), -1..=4).await?;
+        }
+        if self.percent(25) {
+            transaction.get_matching(&any_seat(), &filters, self.any_reading()).await?;
+        } else {
+            let scan = Scan { filters, ..Scan::whole(table_in(seat(0).bucket(), SEATS)) };
+            transaction.scan(scan, self.any_reading()).await?;
+        }
+        self.dawdle().await;
+        if self.percent(self.stage.mix.lock_percent / 2) {
+            // A wait for this row moves the snapshot past other holders' changes.
+            self.update(transaction, &self.any_row(ACCOUNTS), |balance| balance).await?;
+        }
+        let given = any_seat();
+        transaction.set(&given, any_row().filter(|_| self.percent(85)))?;
+        if self.percent(25) {
+            // The checkers are shown a row which is not the one that commits.
+            transaction.check_ahead(&Expected::default());
+            self.dawdle().await;
+            transaction.set(&given, any_row())?;
+        }
+        Ok(())
     }
 
     async fn best_available(&self, transaction: &Audited<'_>) -> Result<()> {

@@ -1,0 +1,109 @@
+//! Precision locks: a filtered read depends on the rows that match its filters, and not on those that it rejected.
+//!
+//! Such a read is told to checkers in two parts. The rows that matched are listed by their keys, so any change of
+//! them conflicts. The range goes with its filters, and a change within it conflicts only if the new row may match.
+//! A checker finds committed rows in its stream. Of a pending write it knows the row only if the writer has shown
+//! it, as an *image*.
+//!
+//! Invariant: whatever is not known is taken to match. A long row, a delta to a filtered column and a write
+//! without an image all conflict, as they would with an unfiltered read.
+
+use super::State;
+use super::buffer::{Read, Target, Write};
+use crate::{Expected, Reading};
+use bytes::Bytes;
+use protocol::message::check::{Footprint, LONGEST_IMAGE};
+use protocol::row::Filter;
+use protocol::{HashSet, Key, NodeId, TableId};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+/// A page with more matches than this counts as read whole. Its filters spare it little, and each key costs.
+const MOST_MATCHES: usize = 64;
+/// A transaction that writes more keys than this is a bulk load, and shows no images.
+const MOST_IMAGES: usize = 256;
+/// Beyond this many tables, all are forgotten and learned again.
+const MOST_TABLES: usize = 1024;
+
+/// Narrows a [`Read`] to some of its rows. It is always safe to ignore.
+#[derive(Debug)]
+pub struct Selection {
+    pub filters: Vec<Filter>,
+    /// The stored rows that passed them.
+    pub matches: Vec<Key>,
+}
+
+/// The tables on which this thread's commits have held precision locks. Only their writers show images, so an
+/// application that takes no such locks pays nothing.
+#[derive(Default)]
+pub struct FilteredTables(HashSet<TableId>);
+
+impl Selection {
+    /// What `filters` select of `stored`. `None` if the read is better left whole.
+    pub fn of(filters: &[Filter], stored: &[(Key, Bytes)]) -> Option<Rc<Selection>> {
+        if filters.is_empty() {
+            return None;
+        }
+        let matches = stored.iter().filter(|(_, row)| Filter::all_may_pass(filters, row));
+        let matches: Vec<Key> = matches.take(MOST_MATCHES + 1).map(|(key, _)| key.clone()).collect();
+        (matches.len() <= MOST_MATCHES).then(|| Rc::new(Selection { filters: filters.to_vec(), matches }))
+    }
+}
+
+impl Read {
+    /// Whether the reader would look at `row`, were it within the target.
+    pub fn selects(&self, row: &[u8]) -> bool {
+        self.selection.as_ref().is_none_or(|selection| Filter::all_may_pass(&selection.filters, row))
+    }
+}
+
+impl State {
+    /// As [`Self::note`], for a read that used `filters`. A required read is never narrowed.
+    pub fn note_filtered(
+        &mut self,
+        reading: Reading,
+        filters: &[Filter],
+        selection: Option<Rc<Selection>>,
+        target: impl FnOnce() -> Target,
+    ) {
+        let mark = self.reads.mark();
+        self.note(reading, target);
+        if let Some(read) = self.reads.added_since(mark) {
+            read.columns = read.columns.union(Filter::columns(filters));
+            read.selection = selection.filter(|_| !read.required);
+        }
+    }
+}
+
+impl FilteredTables {
+    /// Adds images to the footprints of an attempt, but not for keys that are `expected` to be written again.
+    pub fn show_images(
+        &mut self,
+        state: &State,
+        expected: &Expected,
+        footprints: &mut BTreeMap<NodeId, Footprint>,
+    ) {
+        if self.0.len() >= MOST_TABLES {
+            self.0.clear();
+        }
+        let reads = footprints.values().flat_map(|footprint| &footprint.ranges);
+        self.0.extend(
+            reads.filter(|read| !read.filters.is_empty()).filter_map(|read| read.range.start.table()),
+        );
+        if self.0.is_empty() || state.writes.iter().len() > MOST_IMAGES {
+            return;
+        }
+        let is_worth_showing = |key: &&Key| {
+            key.table().is_some_and(|table| self.0.contains(&table))
+                && !expected.keys.iter().any(|(other, access)| other == *key && access.changes())
+        };
+        let image = |key: &Key| match state.writes.get(key)? {
+            Write::Put(row) if row.len() <= LONGEST_IMAGE => Some((key.clone(), Some(row.clone()))),
+            Write::Delete => Some((key.clone(), None)),
+            _ => None,
+        };
+        for Footprint { keys, images, .. } in footprints.values_mut() {
+            *images = keys.iter().map(|(key, _)| key).filter(is_worth_showing).filter_map(image).collect();
+        }
+    }
+}
