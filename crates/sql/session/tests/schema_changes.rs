@@ -325,7 +325,8 @@ fn only_a_change_of_its_sequence_voids_a_block_of_values() {
     let (mut busy, mut other) = (world.set_up(SETUP), world.connect());
     let next = "SELECT nextval('numbers')";
     assert_eq!(world.ask(&mut busy, "SELECT max(nextval('numbers')) FROM generate_series(1, 100)"), "100");
-    let after_block: i64 = world.ask(&mut other, next).parse().unwrap();
+    world.ask(&mut other, next);
+    let after_block: i64 = world.ask(&mut other, "SELECT last_value FROM numbers").parse().unwrap();
     world.ask(&mut other, "ALTER ROLE mallory PASSWORD 'new'; TRUNCATE t");
     assert_eq!(world.ask(&mut busy, next), "101");
     world.ask(&mut other, "ALTER SEQUENCE numbers INCREMENT 1000");

@@ -2,10 +2,13 @@
 //!
 //! Invariant: a value is handed out only after a commit has moved the stored position past it.
 //! A sequence that is used slowly takes one value at a time, and so counts exactly as in PostgreSQL.
-//! Blocks follow demand, so a busy thread comes back about once in five seconds.
+//! Blocks follow demand, so a busy thread comes back about once in five seconds, before it has run out.
+
+use std::future::poll_fn;
+use std::rc::Rc;
 
 use catalog::{Object, Privileges, SEQUENCES, Sequence, corrupt};
-use futures_util::lock::Mutex;
+use futures_util::future::join_all;
 use planner::expression::Effect;
 use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, Key, TableId};
@@ -14,15 +17,20 @@ use types::{Error, Field, Result, Type, Value, code};
 
 use crate::context::Context;
 use crate::failure::Outcome;
-use crate::services::sequence_block::{BLOCK_MICROS, Block};
+use crate::services::Services;
+use crate::services::sequence_block::{Block, Pace, Stock};
+
+/// Blocks shrink towards the end of a sequence, so that few values are left unused in them when it is reached.
+const LEAST_BLOCKS_LEFT: i128 = 256;
 
 /// `last` has been handed out if `called`, and is next if not.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default)]
 struct Position {
     last: i64,
     called: bool,
     /// Some thread may hold unused values.
     lent: bool,
+    pace: Pace,
 }
 
 pub(super) async fn call(
@@ -42,7 +50,8 @@ pub(super) async fn call(
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
     authorize(context, effect, &sequence)?;
-    let block = context.services.sequences.0.borrow_mut().entry(sequence.incarnation).or_default().clone();
+    let stock =
+        context.services.sequences.stocks.borrow_mut().entry(sequence.incarnation).or_default().clone();
     let remember = |value: i64| {
         let mut values = context.sequence_values.borrow_mut();
         values.retain(|known| known.0 != oid);
@@ -51,7 +60,7 @@ pub(super) async fn call(
     match effect {
         Effect::NextValue => {
             context.check_writable("nextval()")?;
-            let value = next(context, version, &sequence, &block).await?;
+            let value = next(&context.services, version, &sequence, &stock).await?;
             remember(value);
             Ok(value.into())
         }
@@ -60,9 +69,9 @@ pub(super) async fn call(
             let position = Position {
                 last: arguments[1].int(),
                 called: arguments.get(2).is_none_or(Value::bool),
-                lent: false,
+                ..Position::default()
             };
-            set(context, &sequence, &block, position).await?;
+            set(context, &sequence, &stock, position).await?;
             position.called.then(|| remember(position.last));
             Ok(position.last.into())
         }
@@ -87,35 +96,104 @@ pub(super) async fn call(
     }
 }
 
-async fn next(context: &Context, version: Epoch, sequence: &Sequence, block: &Mutex<Block>) -> Outcome<i64> {
-    let (host, mut block) = (&context.services.host, block.lock().await);
-    let age_micros = host.now_micros() - block.taken_at;
-    let has_changed = |id| context.services.database.may_have_changed(id, block.version, version);
-    if version > block.version && !has_changed(TableId(sequence.oid)) && !has_changed(SEQUENCES) {
-        block.version = version;
-    }
-    if version <= block.version
-        && age_micros < 2 * BLOCK_MICROS
-        && let Some(value) = block.draw(sequence.increment)
-    {
+async fn next(services: &Services, version: Epoch, sequence: &Sequence, stock: &Rc<Stock>) -> Outcome<i64> {
+    let draw = || {
+        let (mut block, now) = (stock.block.get(), services.host.now_micros());
+        let has_changed = |id| services.database.may_have_changed(id, block.version, version);
+        if version > block.version && !has_changed(TableId(sequence.oid)) && !has_changed(SEQUENCES) {
+            block.version = version;
+        }
+        let value = block.draw(sequence.increment, version, now)?;
+        if block.runs_low(now) {
+            services.sequences.low.borrow_mut().push((sequence.clone(), stock.clone()));
+            services.sequences.has_low.raise();
+        }
+        stock.block.set(block);
+        Some(value)
+    };
+    if let Some(value) = draw() {
         return Ok(value);
     }
-    let (size, leftover) = (block.next_size(age_micros), block.range.take());
-    let range = context.services.aside(async |transaction| {
-        let mut position = read(transaction, sequence).await?;
-        transaction.lock(&[key(sequence)], LockMode::Write, Wait::Forever).await?;
+    let _replacing = stock.replacing.lock().await;
+    if let Some(value) = draw() {
+        return Ok(value);
+    }
+    let spent = stock.block.take();
+    let taken = services.aside(async |transaction| {
+        let mut position = read_for_update(transaction, sequence).await?;
         // If nobody has taken a block since ours, what we left of it need not become a gap.
-        if let Some((used, _)) = leftover.filter(|&(_, end)| position.lent && position.last == end) {
+        if let Some((used, _)) = spent.range.filter(|&(_, end)| position.lent && position.last == end) {
             position.last = used;
         }
-        let (first, last) = take(sequence, position, size)?;
-        write(transaction, sequence, Position { last, called: true, lent: position.lent || size > 1 })?;
-        Ok((first, last))
+        take_block(transaction, sequence, position, &spent, services.host.now_micros())
     });
-    let range = range.await?;
-    *block =
-        Block { range: Some(range), taken_at: host.now_micros(), version, used: 1, streak: block.streak };
-    Ok(range.0)
+    let taken = taken.await?;
+    stock.block.set(Block { version, used: 1, ..taken });
+    Ok(taken.range.expect("a new block has a value").0)
+}
+
+impl Services {
+    /// Replaces blocks before they run out, so that no statement waits for a commit. Never returns.
+    pub async fn restock_sequences(&self) {
+        loop {
+            poll_fn(|task| self.sequences.has_low.poll(task)).await;
+            self.sequences.has_low.lower();
+            let low = self.sequences.low.take();
+            // After a failure, the statement that finds the block empty tries again and gets the error.
+            join_all(low.iter().map(|(sequence, stock)| self.restock(sequence, stock))).await;
+        }
+    }
+
+    async fn restock(&self, sequence: &Sequence, stock: &Stock) -> Outcome<()> {
+        let _replacing = stock.replacing.lock().await;
+        let Some(low) = Some(stock.block.get()).filter(|block| block.is_low) else { return Ok(()) };
+        let taken = self.aside(async |transaction| {
+            let position = read_for_update(transaction, sequence).await?;
+            // After setval, the very next value belongs to whoever asks for it.
+            let take = || take_block(transaction, sequence, position, &low, self.host.now_micros());
+            position.lent.then(take).transpose()
+        });
+        let Some(taken @ Block { range: Some((first, end)), .. }) = taken.await? else { return Ok(()) };
+        let block = stock.block.get();
+        let Some(((used, old_end), before_first)) = block.range.zip(first.checked_sub(sequence.increment))
+        else {
+            return Ok(());
+        };
+        // What is left of the old block becomes a gap, unless the new one follows on from it.
+        let (last, left) =
+            if old_end == before_first { (used, block.size - block.used) } else { (before_first, 0) };
+        stock.block.set(Block {
+            range: Some((last, end)),
+            version: block.version,
+            size: taken.size + left,
+            ..taken
+        });
+        Ok(())
+    }
+}
+
+async fn read_for_update(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
+    let key = [key(sequence)];
+    transaction.snapshot().await?;
+    transaction.claim_ahead(&key, LockMode::Write);
+    let position = read(transaction, sequence).await?;
+    transaction.lock(&key, LockMode::Write, Wait::Forever).await?;
+    Ok(position)
+}
+
+/// Moves the stored position past a block to follow `spent`. Its range runs from its first value to its last.
+fn take_block(
+    transaction: &Transaction,
+    sequence: &Sequence,
+    position: Position,
+    spent: &Block,
+    now: i64,
+) -> Outcome<Block> {
+    let pace = position.pace.after(spent, now);
+    let (first, last) = take(sequence, position, spent.next_size(pace, now))?;
+    let size = ((i128::from(last) - i128::from(first)) / i128::from(sequence.increment)) as i64 + 1;
+    write(transaction, sequence, Position { last, called: true, lent: position.lent || size > 1, pace })?;
+    Ok(Block { range: Some((first, last)), taken_at: now, size, ..Block::default() })
 }
 
 /// The first and last of up to `size` values after `position`.
@@ -131,16 +209,12 @@ fn take(sequence: &Sequence, position: Position, size: i64) -> Result<(i64, i64)
             format!("nextval: reached {word} value of sequence \"{}\" ({limit})", sequence.name),
         )
     })?;
-    let steps = ((i128::from(limit) - i128::from(first)) / i128::from(increment)).min(i128::from(size) - 1);
+    let remaining = (i128::from(limit) - i128::from(first)) / i128::from(increment);
+    let steps = (remaining / LEAST_BLOCKS_LEFT).min(i128::from(size) - 1);
     Ok((first, (i128::from(first) + steps * i128::from(increment)) as i64))
 }
 
-async fn set(
-    context: &Context,
-    sequence: &Sequence,
-    block: &Mutex<Block>,
-    position: Position,
-) -> Outcome<()> {
+async fn set(context: &Context, sequence: &Sequence, stock: &Stock, position: Position) -> Outcome<()> {
     let Sequence { minimum, maximum, name, .. } = sequence;
     if !(*minimum..=*maximum).contains(&position.last) {
         let message = format!(
@@ -149,8 +223,8 @@ async fn set(
         );
         return Err(Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
     }
-    let mut block = block.lock().await;
-    *block = Block::default();
+    let _replacing = stock.replacing.lock().await;
+    stock.block.take();
     let set = context.services.aside(async |transaction| {
         if read(transaction, sequence).await?.lent {
             // This is how every thread hears that its block is void. To name the one sequence would fail
@@ -169,20 +243,28 @@ fn key(sequence: &Sequence) -> Key {
 
 async fn read(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
     let Some(stored) = transaction.get(&[key(sequence)], Columns::ALL).await?.remove(0) else {
-        return Ok(Position { last: sequence.first, called: false, lent: false });
+        return Ok(Position { last: sequence.first, ..Position::default() });
     };
-    match row::cells(&stored).collect::<Vec<_>>()[..] {
-        [Ok(Cell::Number { mantissa, .. }), Ok(called), Ok(lent)] => {
-            Ok(Position { last: mantissa as i64, called: called != Cell::Null, lent: lent != Cell::Null })
+    let cells: Vec<_> = row::cells(&stored).collect();
+    let [Ok(Cell::Number { mantissa: last, .. }), Ok(called), Ok(lent), ref pace @ ..] = cells[..] else {
+        return Err(corrupt("a sequence cannot be read").into());
+    };
+    let pace = match *pace {
+        [Ok(Cell::Number { mantissa: streak, .. }), Ok(Cell::Number { mantissa: time, .. })] => {
+            Pace { streak: streak as i64, taken_at: time as i64 }
         }
-        _ => Err(corrupt("a sequence cannot be read").into()),
-    }
+        // A backup of an earlier version has none.
+        _ => Pace::default(),
+    };
+    Ok(Position { last: last as i64, called: called != Cell::Null, lent: lent != Cell::Null, pace })
 }
 
 fn write(transaction: &Transaction, sequence: &Sequence, position: Position) -> Outcome<()> {
     let [called, lent] =
         [position.called, position.lent].map(|flag| if flag { Cell::integer(1) } else { Cell::Null });
-    Ok(transaction.put(key(sequence), row::from_cells([Cell::integer(position.last), called, lent]))?)
+    let [last, streak, time] =
+        [position.last, position.pace.streak, position.pace.taken_at].map(Cell::integer);
+    Ok(transaction.put(key(sequence), row::from_cells([last, called, lent, streak, time]))?)
 }
 
 /// Whoever may insert into a table may draw from its own sequences.

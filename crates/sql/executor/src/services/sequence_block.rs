@@ -1,48 +1,104 @@
-//! The values of each sequence that this thread has taken and not yet handed out.
+//! The values of each sequence that this thread has taken and not yet handed out, and how many to take next.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use catalog::Sequence;
 use futures_util::lock::Mutex;
 use protocol::{Epoch, HashMap};
 
+use crate::client::Signal;
+
 /// A block is sized to last this long, and is not used for more than twice that.
-pub(crate) const BLOCK_MICROS: i64 = 5_000_000;
+const BLOCK_MICROS: i64 = 5_000_000;
+const SMALLEST_BLOCK: i64 = 32;
 const LARGEST_BLOCK: i64 = 65_536;
 /// A block holds at most this many times what was used of the last.
 const GROWTH: i64 = 8;
-/// So many values must be taken, at most `BRISK_MICROS` apart on average, before blocks start to grow.
-const PATIENCE: i64 = 16;
-const BRISK_MICROS: i64 = 500_000;
+/// So many values in a row must be taken briskly before blocks are: each this soon after the cluster's last…
+const BRISK_STREAK: i64 = 16;
+const BRISK_IN_CLUSTER_MICROS: i64 = 100_000;
+/// …or this soon after its own thread's last, on average.
+const BRISK_IN_THREAD_MICROS: i64 = 500_000;
+/// The next block is fetched when one part in this many is left of a block, or of its life.
+const RESERVE_SHARE: i64 = 8;
 
-/// By the sequence's incarnation. One session refills a block while the thread's others wait.
 #[derive(Default)]
-pub struct SequenceBlocks(pub RefCell<HashMap<u64, Rc<Mutex<Block>>>>);
+pub struct SequenceBlocks {
+    /// By the sequence's incarnation.
+    pub stocks: RefCell<HashMap<u64, Rc<Stock>>>,
+    /// The blocks that are running low. Each is here at most once.
+    pub low: RefCell<Vec<(Sequence, Rc<Stock>)>>,
+    pub has_low: Signal,
+}
 
 #[derive(Default)]
+pub struct Stock {
+    pub block: Cell<Block>,
+    /// Held by whoever is replacing the block. Meanwhile what is left of it may still be drawn.
+    pub replacing: Mutex<()>,
+}
+
+#[derive(Clone, Copy, Default)]
 pub struct Block {
     /// The last value handed out, and the last that is ours.
     pub range: Option<(i64, i64)>,
     pub taken_at: i64,
     /// The schema version up to which the sequence is known to have been neither altered nor set.
     pub version: Epoch,
+    pub size: i64,
     pub used: i64,
-    /// How many values have been used briskly, in earlier blocks.
+    /// Its successor has been asked for.
+    pub is_low: bool,
+}
+
+/// How briskly a sequence is used. It is stored with the sequence, so that all threads count together.
+#[derive(Clone, Copy, Default)]
+pub struct Pace {
+    /// How many values have been used since the last lull.
     pub streak: i64,
+    /// When a thread last took any. Clocks that differ can only make blocks start or stop too soon.
+    pub taken_at: i64,
 }
 
 impl Block {
-    pub fn draw(&mut self, increment: i64) -> Option<i64> {
-        let (last, end) = self.range.filter(|(last, end)| last != end)?;
+    pub fn draw(&mut self, increment: i64, version: Epoch, now: i64) -> Option<i64> {
+        let is_usable = version <= self.version && now - self.taken_at < 2 * BLOCK_MICROS;
+        let (last, end) = self.range.filter(|(last, end)| is_usable && last != end)?;
         let value =
             last.checked_add(increment).filter(|&value| (value < end) == (last < end) || value == end)?;
         (self.range, self.used) = (Some((value, end)), self.used + 1);
         Some(value)
     }
 
-    pub(crate) fn next_size(&mut self, age_micros: i64) -> i64 {
-        self.streak = if age_micros < self.used * BRISK_MICROS { self.streak + self.used } else { 0 };
-        let demand = self.used * BLOCK_MICROS / age_micros.max(1);
-        if self.streak < PATIENCE { 1 } else { demand.min(self.used * GROWTH).clamp(1, LARGEST_BLOCK) }
+    /// True once in its life, when it is time to fetch its successor.
+    pub fn runs_low(&mut self, now: i64) -> bool {
+        let is_nearly_over = |spent: i64, whole: i64| whole - spent <= whole / RESERVE_SHARE;
+        let is_low =
+            is_nearly_over(self.used, self.size) || is_nearly_over(now - self.taken_at, 2 * BLOCK_MICROS);
+        is_low && !std::mem::replace(&mut self.is_low, true)
+    }
+
+    /// The size of its successor.
+    pub fn next_size(&self, pace: Pace, now: i64) -> i64 {
+        let demand = self.used * BLOCK_MICROS / (now - self.taken_at).max(1);
+        match pace.streak {
+            ..BRISK_STREAK => 1,
+            _ => demand.min(self.used * GROWTH).clamp(SMALLEST_BLOCK, LARGEST_BLOCK),
+        }
+    }
+}
+
+impl Pace {
+    /// Once a thread has come back for more, having `spent` its last block.
+    pub fn after(self, spent: &Block, now: i64) -> Pace {
+        // Threads that hold blocks are silent for as long as those last.
+        let lull = if self.streak < BRISK_STREAK { BRISK_IN_CLUSTER_MICROS } else { BLOCK_MICROS };
+        let is_brisk =
+            now - self.taken_at < lull || now - spent.taken_at < spent.used * BRISK_IN_THREAD_MICROS;
+        Pace {
+            streak: if is_brisk { self.streak.saturating_add(spent.used.max(1)) } else { 0 },
+            taken_at: now,
+        }
     }
 }

@@ -58,7 +58,8 @@ impl Engine {
     /// The work that belongs to no statement. It never returns: run it beside the sessions.
     pub async fn tidy(self: Rc<Self>) {
         let services = &self.services;
-        futures_util::future::join3(services.empty_retired(), services.tend_locks(), services.tend_leases())
+        let (locks, leases) = (services.tend_locks(), services.tend_leases());
+        futures_util::future::join4(services.empty_retired(), locks, leases, services.restock_sequences())
             .await;
     }
 
