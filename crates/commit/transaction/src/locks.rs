@@ -33,8 +33,7 @@ impl Transaction {
     /// claim then travels beside the read, which saves a round trip.
     pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
         let (topology, mode) = (self.database.topology(), mode.claim_mode());
-        let mut wanted = self.state().places.still_to_claim(keys, mode);
-        wanted.retain(|key| !self.state().staged.contains(key));
+        let wanted = self.state().still_to_claim(keys, mode);
         let Some(keys) = by_seat(&wanted, &topology).next() else { return };
         let is_known = self.state().places.ahead.as_ref().is_some_and(|ahead| ahead.covers(keys, mode));
         let Some(seat) = topology.checkers.get(keys[0]).1.filter(|_| self.has_snapshot() && !is_known) else {
@@ -81,8 +80,7 @@ impl Transaction {
         wait: Wait,
         topology: &Topology,
     ) -> Result<Option<Key>> {
-        let mut wanted = self.state().places.still_to_claim(statement, mode);
-        wanted.retain(|key| !self.state().staged.contains(key));
+        let wanted = self.state().still_to_claim(statement, mode);
         for keys in by_seat(&wanted, topology) {
             match self.claim_among(keys, statement, mode, wait).await? {
                 Waited::Granted => {}

@@ -327,7 +327,7 @@ impl Transaction {
     }
 
     /// Starts to fetch a row that a later statement may [`Self::get`]. It does not count as a read.
-    pub(crate) fn read_ahead(&self, key: Key) {
+    pub fn read_ahead(&self, key: Key) {
         let mut state = self.state();
         let is_known = state.nearby.contains(&key) || state.writes.overwrites(&key);
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {

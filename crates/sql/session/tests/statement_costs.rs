@@ -5,6 +5,7 @@ mod support;
 use futures_util::future::{join_all, select};
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::time::Duration;
 use support::{Connection, World};
 
 #[test]
@@ -53,4 +54,52 @@ fn a_busy_sequence_is_restocked_before_it_runs_out() {
         assert_eq!(gateway.ask("SELECT nextval('s')").await, "1001");
     };
     world.cluster.block_on(select(pin!(draw), pin!(upkeep)));
+}
+
+const SHOP: &str = "
+    CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, name text);
+    CREATE TABLE items (id int PRIMARY KEY);
+    CREATE TABLE orders (id int PRIMARY KEY, buyer int REFERENCES users, item int REFERENCES items);
+    CREATE TABLE lines (id int PRIMARY KEY, buyer int REFERENCES users INITIALLY DEFERRED,
+        item int REFERENCES items INITIALLY DEFERRED);
+    INSERT INTO users SELECT n, n || '@example.com' FROM generate_series(1, 20) n;
+    INSERT INTO items SELECT generate_series(1, 20)";
+
+/// What the last statement costs within a transaction, in units of a lookup. `#` differs from run to run.
+fn round_trips(statements: &[&str]) -> u32 {
+    let mut world = World::new();
+    let (mut gateway, clock) = (world.set_up(SHOP), world.cluster.clock());
+    let mut total_time = |statements: &[&str]| {
+        let (last, earlier) = statements.split_last().unwrap();
+        let mut total = Duration::ZERO;
+        // Too few for the gateway to learn what follows.
+        for number in ["1", "2", "3", "4"] {
+            world.ask(&mut gateway, "BEGIN; SELECT FROM items WHERE id = 0");
+            earlier.iter().for_each(|text| drop(world.ask(&mut gateway, &text.replace('#', number))));
+            let began = clock.now();
+            let answer = world.ask(&mut gateway, &last.replace('#', number));
+            assert!(!answer.contains("ERROR"), "{last} gave {answer}");
+            total += clock.now() - began;
+            world.ask(&mut gateway, "ROLLBACK");
+        }
+        total
+    };
+    total_time(statements).div_duration_f64(total_time(&["SELECT FROM users WHERE id = #"])).round() as u32
+}
+
+#[test]
+fn the_constraints_of_a_statement_share_one_round_trip() {
+    assert_eq!(round_trips(&["INSERT INTO orders VALUES (#, #, #)"]), 1);
+    let three_tables = "WITH a AS (INSERT INTO users VALUES (10#)), b AS (INSERT INTO items VALUES (10#))
+        INSERT INTO orders VALUES (#, #, #)";
+    assert_eq!(round_trips(&[three_tables]), 1);
+    assert_eq!(round_trips(&["INSERT INTO lines VALUES (#, #, #)", "SET CONSTRAINTS ALL IMMEDIATE"]), 0);
+}
+
+#[test]
+fn a_lock_costs_no_round_trip_of_its_own() {
+    assert_eq!(round_trips(&["SELECT name FROM users WHERE id = # LIMIT 1 FOR UPDATE"]), 1);
+    assert_eq!(round_trips(&["UPDATE users SET name = 'Ann' WHERE email = '#@example.com'"]), 2);
+    let insert = "INSERT INTO users VALUES (10#)";
+    assert_eq!(round_trips(&[insert, "UPDATE users SET name = 'Ann' WHERE id = 10#"]), 0);
 }

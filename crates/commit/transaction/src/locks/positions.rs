@@ -3,6 +3,7 @@
 use crate::Transaction;
 use crate::locks::request::Inquiry;
 use crate::state::State;
+use crate::state::buffer::Write;
 use protocol::message::check::{Claim, ClaimMode};
 use protocol::{Key, NodeId};
 use smallvec::SmallVec;
@@ -63,15 +64,6 @@ impl Places {
         }
     }
 
-    /// In order, so that two statements cannot deadlock by claiming the same rows.
-    pub fn still_to_claim<'a>(&self, keys: &'a [Key], mode: ClaimMode) -> SmallVec<[&'a Key; 4]> {
-        let mut keys: SmallVec<_> = keys.iter().filter(|key| !self.holds(key, mode)).collect();
-        keys.sort_unstable();
-        keys.dedup();
-        keys.truncate(MAX_PLACES.saturating_sub(self.held()));
-        keys
-    }
-
     pub fn is_empty(&self) -> bool {
         self.places.is_empty()
     }
@@ -119,6 +111,21 @@ impl Places {
             left.entry(place.checker).or_default().push(key);
         }
         left
+    }
+}
+
+impl State {
+    /// In order, so that two statements cannot deadlock by claiming the same rows. A row that the transaction has
+    /// itself inserted or staged needs no lock, since nobody else can see it.
+    pub(super) fn still_to_claim<'a>(&self, keys: &'a [Key], mode: ClaimMode) -> SmallVec<[&'a Key; 4]> {
+        let is_own =
+            |key| self.places.holds(key, mode) || matches!(self.writes.get(key), Some(Write::Put(_)));
+        let mut keys: SmallVec<_> =
+            keys.iter().filter(|key| !is_own(key) && !self.staged.contains(key)).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        keys.truncate(MAX_PLACES.saturating_sub(self.places.held()));
+        keys
     }
 }
 

@@ -10,7 +10,7 @@ use protocol::message::read::Answer;
 use std::collections::VecDeque;
 
 /// Beyond this many, the oldest is forgotten.
-pub const MOST_ROWS: usize = 16;
+pub const MOST_ROWS: usize = 32;
 
 #[derive(Default)]
 pub struct Nearby(VecDeque<(Key, Receiver<Result<Answer>>)>);

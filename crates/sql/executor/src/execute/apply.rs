@@ -20,6 +20,8 @@ use crate::report::with_values;
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
 const MOST_QUEUED_FOR: usize = 64;
+/// A transaction keeps only a few rows at hand. A larger statement shares its round trips among many rows.
+pub(super) const MOST_PREFETCHED: usize = 16;
 
 pub struct Changes {
     pub layout: Rc<Layout>,
@@ -71,6 +73,10 @@ pub async fn apply(
     changes: Vec<Changes>,
     wait: Option<Wait>,
 ) -> Outcome<()> {
+    let is_related = |changes: &Changes| !changes.layout.table.foreign_keys.is_empty();
+    if changes.len() > 1 || changes.iter().any(is_related) {
+        Box::pin(prefetch_probes(context, transaction, &changes)).await?;
+    }
     let mut related = Vec::new();
     for changes in changes {
         write(context, transaction, &changes, wait).await?;
@@ -79,6 +85,33 @@ pub async fn apply(
         }
     }
     if related.is_empty() { Ok(()) } else { Box::pin(foreign::enforce(context, transaction, related)).await }
+}
+
+/// Each table's unique keys, and each foreign key's parents, are looked up in turn. This starts all of those
+/// lookups at once, so that a small statement waits for one round trip however many constraints it has.
+async fn prefetch_probes(context: &Context, transaction: &Transaction, all: &[Changes]) -> Outcome<()> {
+    let (mut keys, mut scratch) = (Vec::new(), Vec::new());
+    for (place, changes) in
+        all.iter().enumerate().filter(|(_, changes)| changes.rows.len() <= MOST_PREFETCHED)
+    {
+        keys.extend(foreign::new_parents(context, changes)?);
+        // The first table's unique keys are about to be looked up anyway.
+        for change in changes.rows.iter().filter(|_| place > 0) {
+            let Change::Row { old: None, new: Some(row) } = change else { continue };
+            for (index, definition) in changes.layout.table.indexes.iter().enumerate() {
+                if definition.is_unique() && definition.kind != IndexKind::RowId {
+                    let entry = changes.layout.entry(index, row, context, &mut scratch)?;
+                    keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
+                }
+            }
+        }
+    }
+    if !keys.is_empty() {
+        // What is fetched at a tentative snapshot would be thrown away.
+        transaction.confirm_snapshot().await?;
+    }
+    keys.into_iter().take(MOST_PREFETCHED).for_each(|key| transaction.read_ahead(key));
+    Ok(())
 }
 
 /// A key that no row may have yet.

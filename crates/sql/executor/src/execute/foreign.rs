@@ -18,7 +18,7 @@ use transaction::{Reading, Transaction};
 use types::{Error, Type, Value, code};
 
 use super::Execution;
-use super::apply::{Change, Changes, complete_row, write};
+use super::apply::{Change, Changes, MOST_PREFETCHED, complete_row, write};
 use crate::context::{Context, Obligation, Side};
 use crate::failure::{Failure, Outcome, show};
 
@@ -50,6 +50,21 @@ fn unseen_by_validation(changes: &Changes, key: &ForeignKey) -> impl Iterator<It
         let Change::Row { old: Some(old), new: Some(new) } = change else { return None };
         changes.layout.key.iter().any(|&place| old[place] != new[place]).then(|| key_of(&key.columns, new))
     })
+}
+
+/// Where the parents are that the changed rows have come to refer to.
+pub(super) fn new_parents(context: &Context, changes: &Changes) -> types::Result<Vec<Key>> {
+    let mut parents = Vec::new();
+    for key in &changes.layout.table.foreign_keys {
+        let keys: Keys = moves(changes, &key.columns).filter_map(|[_, new]| new).collect();
+        parents.extend(parents_without_nulls(context, key, keys)?);
+    }
+    Ok(parents)
+}
+
+fn parents_without_nulls(context: &Context, key: &ForeignKey, mut keys: Keys) -> types::Result<Vec<Key>> {
+    keys.retain(|values| !values.iter().any(Value::is_null));
+    if keys.is_empty() { Ok(Vec::new()) } else { parent_keys(context, key, &keys) }
 }
 
 /// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
@@ -100,6 +115,7 @@ pub async fn check_deferred(
     still_deferred: impl Fn(&ForeignKey) -> bool,
 ) -> Outcome<()> {
     let (catalog, obligations) = (context.catalog(), context.deferred.borrow().clone());
+    let mut checks = Vec::new();
     for (child, key) in
         catalog.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
     {
@@ -107,16 +123,19 @@ pub async fn check_deferred(
             let due = obligations
                 .iter()
                 .filter(|obligation| obligation.constraint == key.oid && obligation.side == side);
-            verify(
-                context,
-                transaction,
-                child,
-                key,
-                side,
-                due.flat_map(|due| due.keys.iter().cloned()).collect(),
-            )
-            .await?;
+            let keys: Keys = due.flat_map(|due| due.keys.iter().cloned()).collect();
+            checks.extend((!keys.is_empty()).then_some((child, key, side, keys)));
         }
+    }
+    // One round trip for all of the constraints.
+    if checks.iter().map(|(.., keys)| keys.len()).sum::<usize>() <= MOST_PREFETCHED {
+        for (_, key, _, keys) in checks.iter().skip(1) {
+            let parents = parents_without_nulls(context, key, keys.clone())?;
+            parents.into_iter().for_each(|parent| transaction.read_ahead(parent));
+        }
+    }
+    for (child, key, side, keys) in checks {
+        verify(context, transaction, child, key, side, keys).await?;
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use protocol::message::read::Scan;
 use protocol::row::{Columns, Filter};
 use protocol::{Key, KeyRange};
 use smallvec::SmallVec;
-use transaction::{Reading, Transaction};
+use transaction::{LockMode, Reading, Transaction};
 use types::Value;
 
 use crate::failure::Outcome;
@@ -23,6 +23,8 @@ use crate::failure::Outcome;
 const WAVE_ROWS: usize = 65_536;
 const FIRST_WAVE_ROWS: usize = 8192;
 const PAGE_ROWS: usize = 4096;
+/// A statement that will lock no more rows than this claims them while it reads them.
+pub const MOST_CLAIMED_AHEAD: usize = 16;
 
 pub struct Reader {
     pub points: SmallVec<[Key; 1]>,
@@ -36,6 +38,8 @@ pub struct Reader {
     pub indirect: bool,
     /// Of the rows.
     pub reading: Reading,
+    /// How the statement is going to lock the rows, if it is worth asking for that early.
+    pub locks: Option<LockMode>,
     /// How many rows to ask each range for next.
     page: usize,
     /// Rows that have been read, but may have to wait for earlier ones.
@@ -54,6 +58,7 @@ impl Reader {
             order: None,
             indirect: false,
             reading,
+            locks: None,
             page: 1,
             waiting,
             ready,
@@ -85,6 +90,7 @@ impl Reader {
                     Box::pin(follow(
                         transaction,
                         self.reading,
+                        self.locks,
                         &self.filters,
                         self.ready.iter_mut().collect(),
                     ))
@@ -204,24 +210,33 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         reader.after_wave(points + scans);
     }
     if is_followed {
-        let reading = readers[0].reading;
+        let Reader { reading, locks, .. } = readers[0];
         // The readers of a join may each compare with another value.
         let is_shared = |filter: &&Filter| readers.iter().all(|reader| reader.filters.contains(filter));
         let filters: Vec<Filter> = readers[0].filters.iter().filter(is_shared).cloned().collect();
         let entries = readers.iter_mut().flat_map(|reader| &mut reader.waiting).collect();
-        Box::pin(follow(transaction, reading, &filters, entries)).await?;
+        Box::pin(follow(transaction, reading, locks, &filters, entries)).await?;
     }
     Ok(())
+}
+
+/// Asks for the locks on a few rows that are about to be read, which saves a round trip.
+pub fn claim_beside_read(transaction: &Transaction, keys: &[Key], locks: Option<LockMode>) {
+    if let Some(mode) = locks.filter(|_| keys.len() <= MOST_CLAIMED_AHEAD) {
+        transaction.claim_ahead(keys, mode);
+    }
 }
 
 /// Replaces index entries with their rows.
 async fn follow(
     transaction: &Transaction,
     reading: Reading,
+    locks: Option<LockMode>,
     filters: &[Filter],
     entries: Vec<&mut (Key, Bytes)>,
 ) -> Outcome<()> {
     let keys = entries.iter().map(|entry| Layout::decode_entry(&entry.1)).collect::<Result<Vec<_>, _>>()?;
+    claim_beside_read(transaction, &keys, locks);
     for (entry, row) in entries.into_iter().zip(transaction.get_matching(&keys, filters, reading).await?) {
         entry.1 = row.ok_or_else(|| corrupt("an index entry leads to no row"))?;
     }

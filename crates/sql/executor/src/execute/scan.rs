@@ -12,14 +12,12 @@ use types::Value;
 
 use super::Execution;
 use super::pace;
-use super::reader::Reader;
+use super::reader::{MOST_CLAIMED_AHEAD, Reader, claim_beside_read};
 use crate::failure::Outcome;
 
 /// A range of a first column that holds no more integers than this is read value by value, since
 /// otherwise every bucket has to be asked.
 const MOST_ENUMERATED: i64 = 512;
-/// A statement that will lock no more rows than this claims them while it reads them.
-const MOST_CLAIMED_AHEAD: i64 = 16;
 /// Lists for further columns are left to the filter once they would multiply to more keys than this.
 const MOST_PREFIXES: usize = 65_536;
 
@@ -110,8 +108,12 @@ impl Execution<'_> {
         if reader.lookups() > 1 {
             remove_overlaps(&mut reader);
         }
-        if let Some(mode) = scan.locks.filter(|_| reader.points.len() <= MOST_CLAIMED_AHEAD as usize) {
-            self.transaction.claim_ahead(&reader.points, mode);
+        // A claim on a row that turns out not to be wanted is briefly in others' way.
+        let is_one_row = reader.points.len() == 1 && reader.ranges.is_empty();
+        let wants_most = scan.limit.is_none() && (!reader.indirect || scan.filter.is_empty());
+        reader.locks = scan.locks.filter(|_| is_one_row || wants_most);
+        if !reader.indirect {
+            claim_beside_read(self.transaction, &reader.points, reader.locks);
         }
         if !reader.ranges.is_empty() {
             for (column, pushed) in &scan.pushed {
@@ -173,9 +175,10 @@ impl Execution<'_> {
             tighten(&mut lower, true, start.into(), false);
             after_all_with(start).into_iter().for_each(|end| tighten(&mut upper, false, end.into(), true));
         }
+        let locks_rows = scan.locks.is_some() && scan.access.index == 0 && scan.limit.is_none();
         let most = match prefixes.columns {
             0 => MOST_ENUMERATED,
-            known if scan.locks.is_some() && known + 1 == index.keys.len() => MOST_CLAIMED_AHEAD,
+            known if locks_rows && known + 1 == index.keys.len() => MOST_CLAIMED_AHEAD as i64,
             _ => 0,
         };
         if let Some(values) = few_integers(&lower, &upper, most) {

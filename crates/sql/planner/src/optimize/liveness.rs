@@ -117,7 +117,7 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
     }
     plan.inputs.iter_mut().for_each(|input| mark(input, &below, looked_at));
     if let [Plan { node: Node::Scan(scan), .. }] = &mut plan.inputs[..] {
-        scan.locks = lock_mode(&plan.node).filter(|_| scan.access.index == 0 && scan.limit.is_none());
+        scan.locks = lock_mode(&plan.node);
     }
     if let Node::Lock(lock) = &plan.node
         && lock.wait == LockWait::Skip
