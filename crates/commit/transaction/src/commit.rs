@@ -34,8 +34,16 @@ impl Transaction {
     /// Returns the commit's epoch, or `None` if there was nothing to write. Drop the transaction
     /// afterwards, whatever the result.
     pub async fn commit(&self) -> Result<Option<Epoch>> {
+        self.make_attempts().await.inspect_err(|error| match error {
+            Error::Conflict(key) if self.state().writes.get(key).is_some() => self.learn_from_loss(key),
+            _ => {}
+        })
+    }
+
+    async fn make_attempts(&self) -> Result<Option<Epoch>> {
         self.state().schema.check_current()?;
         self.record_outcome();
+        self.account_for_intention_locks();
         if !self.state().writes.changes_anything() {
             return Ok(None);
         }

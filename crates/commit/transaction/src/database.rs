@@ -8,6 +8,7 @@ use crate::admission::{self, Admission, Pass};
 use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
 use crate::locks::checkers::Checkers;
+use crate::locks::intention::Contested;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::lookups::Reads;
@@ -103,6 +104,7 @@ struct Parts {
     stream: Stream,
     reads: Reads,
     checkers: Checkers,
+    contested: Contested,
     attempts: Attempts,
     journals: Journals,
     scout: Scout,
@@ -162,6 +164,7 @@ impl Database {
             stream: Stream::new(me, seed, &config),
             reads: Reads::default(),
             checkers: Checkers::default(),
+            contested: Contested::default(),
             attempts: Attempts::default(),
             journals: Journals::default(),
             scout: Scout::default(),
@@ -209,6 +212,10 @@ impl Database {
         if contended.len() < MAX_CONTENDED_KEYS || contended.contains_key(key) {
             *contended.entry(key.clone()).or_default() += 1;
         }
+    }
+
+    pub(crate) fn contested<T>(&self, work: impl FnOnce(&mut Contested) -> T) -> T {
+        work(&mut self.parts().contested)
     }
 
     pub(crate) fn filtered_tables<T>(&self, work: impl FnOnce(&mut FilteredTables) -> T) -> T {
@@ -438,6 +445,7 @@ impl Node for Database {
             ("gateway_refreshes_total", parts.counters.refreshes),
             ("gateway_tentative_hits_total", parts.counters.tentative_hits),
             ("gateway_tentative_misses_total", parts.counters.tentative_misses),
+            ("gateway_intention_locks_total", parts.contested.locks_taken),
             ("gateway_rereads_total", parts.counters.rereads),
             ("gateway_checker_window_waits_total", parts.counters.window_waits),
             ("gateway_detours_total", parts.scout.detours_taken),

@@ -4,6 +4,7 @@
 //! at commit.
 
 pub(crate) mod checkers;
+pub(crate) mod intention;
 pub(crate) mod positions;
 pub(crate) mod request;
 mod waiting;
@@ -62,6 +63,7 @@ impl Transaction {
             self.snapshot().await?
         };
         let topology = self.database.seated_topology().await?;
+        self.settle_intention_locks(|key| keys.contains(key));
         while let Some(awaited) = self.lock_in_key_order(keys, mode.claim_mode(), wait, &topology).await? {
             // It waits for that row alone, so a cycle that remains is the client's own. To keep the row would
             // put it out of order with others who lock these rows at once.
@@ -103,7 +105,10 @@ impl Transaction {
     /// runs again without a round trip. Everyone behind it in the queue is spared that wait too.
     async fn prepare_rerun(&self, keys: &[&Key], mode: ClaimMode, news: News) -> Result<()> {
         self.state().undo_statement();
-        self.refresh(keys[0].clone(), news.epoch).await?;
+        self.refresh(keys[0].clone(), news.epoch).await.inspect_err(|error| match error {
+            Error::Conflict(key) if keys.contains(&key) => self.learn_from_loss(key),
+            _ => {}
+        })?;
         let mut state = self.state();
         news.rows.into_iter().for_each(|(key, row)| state.nearby.keep(key, row));
         let inquiry = if news.has_turn { Inquiry::answered(Reply::Turn) } else { Inquiry::default() };

@@ -120,6 +120,13 @@ impl Transaction {
         self.state().predictor.values = values;
     }
 
+    /// To be called after [`Self::predict_from_statement`], if the statement neither writes nor locks. It may then be
+    /// made to queue for a row that the transaction tends to write, and so fail with [`crate::Error::Rerun`].
+    pub fn predict_from_query(&self) {
+        let shape = self.state().predictor.shape.as_ref().map(|(name, _)| *name);
+        shape.into_iter().for_each(|shape| self.begin_query(shape));
+    }
+
     /// To be called with the first row that the statement finds or makes, before that is locked.
     pub fn predict_from_row(&self, row: impl FnOnce(&mut Values)) {
         let mut values = {

@@ -15,6 +15,7 @@ mod summary;
 mod tentative;
 
 use crate::admission::Pass;
+use crate::locks::intention::Intentions;
 use crate::locks::positions::Places;
 use crate::predict::Predictor;
 use crate::read::lookups::STORAGE_IS_SLOW;
@@ -86,6 +87,7 @@ pub(crate) struct State {
     pub schema: SchemaUse,
     pub places: Places,
     pub staged: Staged,
+    pub intentions: Intentions,
     pub public_id: Option<u64>,
     statement_reads: usize,
     statement_writes: usize,
@@ -108,6 +110,11 @@ impl State {
         self.snapshot = Some(to);
         self.nearby.clear();
         self.tentative.iter_mut().for_each(|tentative| tentative.read.clear());
+    }
+
+    /// Whether checkers could confirm that the snapshot may move.
+    pub fn can_refresh(&self) -> bool {
+        !self.pinned && !self.tracking_stopped && self.reads.is_complete()
     }
 
     /// Whether it has written nothing, and earlier statements have read nothing.
@@ -252,6 +259,7 @@ impl Transaction {
         state.waited = Duration::ZERO;
         state.statement_is_writing = false;
         state.row_sizes = RowSizes::default();
+        state.end_query();
         self.leave_unwanted_places(&mut state);
     }
 
@@ -295,6 +303,11 @@ impl Transaction {
         filters: &[Filter],
         reading: Reading,
     ) -> Result<Vec<Option<Bytes>>> {
+        if let [key] = keys
+            && self.intends_to_write(key)
+        {
+            Box::pin(self.take_intention_lock(key)).await?;
+        }
         let no_match = Selection::of(filters, &[]);
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(LOOKUPS_AT_ONCE) {

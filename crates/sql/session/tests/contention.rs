@@ -2,7 +2,9 @@
 
 mod support;
 
+use futures_util::future::join_all;
 use support::story::tell;
+use support::{Connection, World};
 
 const HELD_SEATS: &str = "
     CREATE TABLE events (id int PRIMARY KEY, sold int);
@@ -63,4 +65,60 @@ fn a_refresh_stops_at_a_row_that_matches_before_or_after() {
     refresh_past("INSERT INTO seats VALUES (1, 4, 10)", "ERROR 40001");
     refresh_past("UPDATE seats SET cart = 11 WHERE number = 1", "ERROR 40001");
     refresh_past("DELETE FROM seats WHERE number = 1", "ERROR 40001");
+}
+
+const WALLET: &str = "CREATE TABLE wallets (id int PRIMARY KEY, name text UNIQUE, balance int);
+    INSERT INTO wallets VALUES (1, 'ann', 0)";
+
+/// Has `clients` sessions each read the balance and write it back 20 times. Returns how often one had to retry.
+fn deposit(world: &mut World, gateway: &Connection, clients: usize, query: &str) -> usize {
+    let client = async |mut connection: Connection| {
+        let (mut deposits, mut retries) = (0, 0);
+        while deposits < 20 {
+            connection.ask("BEGIN").await;
+            let balance: i64 = connection.ask(query).await.parse().expect("a query never fails");
+            connection.ask(&format!("UPDATE wallets SET balance = {} WHERE id = 1", balance + 1)).await;
+            match connection.ask("COMMIT").await.as_str() {
+                "COMMIT" => deposits += 1,
+                _ => retries += 1,
+            }
+        }
+        retries
+    };
+    world.cluster.block_on(join_all((0..clients).map(|_| client(gateway.neighbour())))).into_iter().sum()
+}
+
+#[test]
+fn those_who_read_a_row_and_then_write_it_learn_to_queue() {
+    for condition in ["id = 1", "name = 'ann'"] {
+        let (mut world, query) = (World::new(), format!("SELECT balance FROM wallets WHERE {condition}"));
+        let mut gateway = world.set_up(WALLET);
+        let retries = deposit(&mut world, &gateway, 30, &query);
+        assert_eq!(world.ask(&mut gateway, "SELECT balance FROM wallets"), "600");
+        assert!(retries < 60, "{retries} retries for 600 commits");
+    }
+}
+
+#[test]
+fn a_lock_that_nobody_asked_for_holds_nobody_up_for_long() {
+    let (mut world, query) = (World::new(), "SELECT balance FROM wallets WHERE id = 1");
+    let mut writer = world.set_up(WALLET);
+    deposit(&mut world, &writer, 10, query);
+    let (mut reader, clock) = (writer.neighbour(), world.cluster.clock());
+    let mut timed = |connection: &mut Connection, text: &str| {
+        let began = clock.now();
+        (world.ask(connection, text), (clock.now() - began).as_millis())
+    };
+    timed(&mut reader, "BEGIN");
+    assert_eq!(timed(&mut reader, query).0, "200");
+    timed(&mut writer, "BEGIN");
+    let (answer, waited) = timed(&mut writer, "UPDATE wallets SET balance = 0 WHERE id = 1");
+    assert!(answer == "UPDATE 1" && (200..400).contains(&waited), "{answer} after {waited} ms");
+
+    assert_eq!(timed(&mut reader, "COMMIT").0, "COMMIT");
+    timed(&mut reader, "BEGIN");
+    let (answer, waited) = timed(&mut reader, query);
+    assert!(answer == "200" && (900..1100).contains(&waited), "{answer} after {waited} ms");
+    assert_eq!(timed(&mut writer, "COMMIT").0, "COMMIT");
+    assert_eq!(timed(&mut reader, query).0, "200");
 }

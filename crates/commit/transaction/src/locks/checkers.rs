@@ -8,8 +8,8 @@ use protocol::message::check::{Question, Reply, ToChecker};
 use protocol::{Context, Epoch, Generation, HashMap, Key, NodeId, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 /// Everything here belongs to a checker or to a transaction that lives or has just ended, which bounds it.
@@ -24,6 +24,8 @@ pub struct Checkers {
     next_review: Time,
     leases: HashMap<TransactionId, Lease>,
     next_renewal: Time,
+    /// Soonest first.
+    lapses: VecDeque<Lapse>,
     pub stopwatch: Stopwatch,
 }
 
@@ -33,6 +35,16 @@ struct Lease {
     chain: Vec<TransactionId>,
     activity: Rc<Cell<bool>>,
     idle_for: Duration,
+}
+
+/// A lock that is to be given back at a certain time, whatever its transaction is doing then.
+pub struct Lapse {
+    pub time: Time,
+    pub transaction: TransactionId,
+    pub checker: NodeId,
+    pub key: Key,
+    /// The lock is left alone if the transaction has dropped this.
+    pub has_lapsed: Weak<Cell<bool>>,
 }
 
 impl Checkers {
@@ -79,6 +91,24 @@ impl Checkers {
         self.outbox.push((checker, ToChecker::Release { transaction, keys: Some(keys) }));
     }
 
+    /// Its time must be no sooner than that of any earlier one.
+    pub fn release_later(&mut self, lapse: Lapse) {
+        self.lapses.push_back(lapse);
+    }
+
+    fn release_lapsed(&mut self, now: Time) -> Time {
+        let is_over = |lapse: &mut Lapse| lapse.time <= now || lapse.has_lapsed.strong_count() == 0;
+        while let Some(Lapse { transaction, checker, key, has_lapsed, .. }) =
+            self.lapses.pop_front_if(is_over)
+        {
+            if let Some(has_lapsed) = has_lapsed.upgrade() {
+                has_lapsed.set(true);
+                self.release(transaction, checker, vec![key]);
+            }
+        }
+        self.lapses.front().map_or(Time::NEVER, |lapse| lapse.time)
+    }
+
     /// Gives back all claims, but for those at checkers that already `know`.
     pub fn end_lease(&mut self, transaction: TransactionId, know: impl Fn(NodeId) -> bool) {
         let checkers = self.leases.remove(&transaction).into_iter().flat_map(|lease| lease.checkers);
@@ -96,6 +126,7 @@ impl Checkers {
         context: &mut Context,
     ) -> Time {
         let now = context.now;
+        let next_lapse = self.release_lapsed(now);
         for (checker, mut message) in self.outbox.drain(..) {
             match &mut message {
                 ToChecker::Check(check) => check.deadline = deadline,
@@ -115,7 +146,7 @@ impl Checkers {
             self.asked.retain(|_, (_, sender)| !sender.is_abandoned());
             self.windows.values_mut().for_each(|window| window.review(config.read_patience));
         }
-        let mut next = self.renew(config, context);
+        let mut next = self.renew(config, context).min(next_lapse);
         for (&checker, window) in self.windows.iter_mut().filter(|(_, window)| window.has_waiters()) {
             if let Some(id) = window.admit() {
                 context.send(checker, ToChecker::Ask { id, question: Question::Ping });

@@ -73,6 +73,10 @@ impl Places {
         self.places.contains_key(key)
     }
 
+    pub fn checker_of(&self, key: &Key) -> Option<NodeId> {
+        self.places.get(key).map(|place| place.checker)
+    }
+
     pub fn held(&self) -> usize {
         self.places.len() - self.queued
     }

@@ -68,6 +68,7 @@ impl Rest {
             while cursor.next().await? {
                 let mut row = Vec::new();
                 execution.output(&mut row).await?;
+                transaction.begin_answering();
                 // Each row may be the last that is asked for.
                 execution.finish().await?;
                 out.set(Some(row));

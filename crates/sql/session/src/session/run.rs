@@ -128,6 +128,9 @@ impl Session {
             transaction.stop_tracking();
         } else {
             self.predict_from_statement(call, is_alone, &transaction);
+            if !program.writes {
+                transaction.predict_from_query();
+            }
         }
         if program.writes && self.portals.iter().any(Portal::is_paused) {
             Box::pin(self.run_portals_ahead()).await?;
@@ -303,6 +306,9 @@ async fn stream(
         }
         if !cursor.next().await? {
             break;
+        }
+        if count == 0 {
+            transaction.begin_answering();
         }
         count += 1;
         let Some(columns) = &program.columns else { continue };

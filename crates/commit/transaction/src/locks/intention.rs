@@ -1,0 +1,245 @@
+//! Intention locks: queueing for a row when it is read, because the transaction is going to write it.
+//!
+//! Many applications read a row with a plain `SELECT` and then write it back. If several do so at once, all but
+//! one do their work in vain and get 40001, and the more clients there are, the more is wasted. A gateway thread
+//! notices which queries lead to such losses. For as long as they would, it runs them as if they said `FOR UPDATE`.
+//!
+//! Invariant: the client did not ask for this lock, so it never causes an error. The query waits only briefly, and
+//! then reads at the snapshot that it has. The lock lapses soon unless the client asks for it, so an idle reader
+//! holds nobody up, and a cycle of waits that runs through one ends before it can be taken for a deadlock.
+
+use super::checkers::Lapse;
+use crate::state::State;
+use crate::state::buffer::{Target, Write};
+use crate::{Error, LockMode, Result, Transaction, Wait};
+use futures_util::future::{Either, select};
+use protocol::row::Columns;
+use protocol::{HashMap, Key, TableId, Time};
+use smallvec::SmallVec;
+use std::cell::Cell;
+use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// How long an intention lock lasts, and how long one is waited for by a transaction that holds other locks.
+/// No deadlock is declared in less than 400 ms.
+const LIFETIME: Duration = Duration::from_millis(250);
+/// How long any other transaction waits. That leaves a query half of its two seconds.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+/// A query earns credit, which is a span of time and runs out by itself. Each conflict that it suffers or is
+/// spared is worth this much…
+const CONFLICT_CREDIT: Duration = Duration::from_secs(1);
+/// …and each row that it locks and does not write costs this much, since others have waited for nothing.
+const WASTE_COST: Duration = Duration::from_millis(250);
+/// It takes locks while it has more than this, so a conflict now and then changes nothing.
+const LEAST_CREDIT: Duration = Duration::from_secs(3);
+const MOST_CREDIT: Duration = Duration::from_secs(10);
+
+/// Beyond this many queries with credit, those whose credit has run out are forgotten, and new ones wait.
+const MOST_CONTESTED: usize = 1024;
+/// Only so many of a transaction's first queries can be blamed for a conflict.
+const MOST_QUERIES: usize = 32;
+
+/// A thread's queries whose rows have lately been lost to rivals, by the names of their shapes.
+#[derive(Default)]
+pub struct Contested {
+    queries: HashMap<u64, Credit>,
+    pub locks_taken: u64,
+}
+
+struct Credit {
+    table: TableId,
+    runs_out: Time,
+}
+
+impl Contested {
+    /// The table whose rows the query should lock, if any.
+    fn table(&self, shape: u64, now: Time) -> Option<TableId> {
+        self.queries
+            .get(&shape)
+            .filter(|credit| credit.runs_out > now + LEAST_CREDIT)
+            .map(|credit| credit.table)
+    }
+
+    fn earn(&mut self, shape: u64, key: &Key, now: Time) {
+        if self.queries.len() >= MOST_CONTESTED {
+            self.queries.retain(|_, credit| credit.runs_out > now);
+        }
+        let Some(table) = key.table().filter(|_| self.queries.len() < MOST_CONTESTED) else { return };
+        let earlier = self.queries.get(&shape).map_or(now, |credit| credit.runs_out.max(now));
+        self.queries
+            .insert(shape, Credit { table, runs_out: (earlier + CONFLICT_CREDIT).min(now + MOST_CREDIT) });
+    }
+
+    fn charge(&mut self, shape: u64, now: Time) {
+        if let Some(credit) = self.queries.get_mut(&shape) {
+            credit.runs_out = now + (credit.runs_out.max(now) - now).saturating_sub(WASTE_COST);
+        }
+    }
+}
+
+/// One transaction's queries, and the intention locks that they took.
+#[derive(Default)]
+pub(crate) struct Intentions {
+    queries: SmallVec<[Query; 2]>,
+    /// Present while the running query may still take one.
+    wish: Option<Wish>,
+    locks: Vec<IntentionLock>,
+}
+
+struct Query {
+    shape: u64,
+    /// Its place in the read set, which is open-ended while it runs.
+    reads: Range<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Wish {
+    shape: u64,
+    table: TableId,
+    give_up: Time,
+    /// The row changed during the wait, so without the lock the transaction would have been lost.
+    was_spared: bool,
+}
+
+struct IntentionLock {
+    key: Key,
+    wish: Wish,
+    /// Set once the lock has lapsed. To drop this keeps it from lapsing.
+    has_lapsed: Option<Rc<Cell<bool>>>,
+}
+
+impl State {
+    pub(crate) fn end_query(&mut self) {
+        let mark = self.reads.mark();
+        self.intentions.wish = None;
+        self.intentions
+            .queries
+            .last_mut()
+            .into_iter()
+            .for_each(|last| last.reads.end = last.reads.end.min(mark));
+    }
+
+    /// The shape of the first query on whose reading of `key` a write of it depends.
+    fn query_behind(&self, key: &Key) -> Option<u64> {
+        // Deltas pass each other, and must not be made to queue because some other column was read.
+        let written: Columns = match self.writes.get(key) {
+            Some(Write::Add { counters, locked: false, .. }) => counters.iter().map(|it| it.column).collect(),
+            _ => Columns::ALL,
+        };
+        let has_read = |query: &&Query| {
+            let mut reads = self.reads.iter().take(query.reads.end).skip(query.reads.start);
+            reads.any(|read| {
+                matches!(&read.target, Target::Key(own) if own == key) && read.columns.overlaps(written)
+            })
+        };
+        self.intentions.queries.iter().find(has_read).map(|query| query.shape)
+    }
+}
+
+impl Transaction {
+    /// Says that the statement of this `shape` only reads. Until [`Self::begin_answering`], a lookup may fail
+    /// with [`Error::Rerun`].
+    pub(crate) fn begin_query(&self, shape: u64) {
+        let (now, state) = (self.database.now(), &mut *self.state());
+        if state.intentions.queries.len() < MOST_QUERIES {
+            state.intentions.queries.push(Query { shape, reads: state.reads.mark()..usize::MAX });
+        }
+        let give_up = now + if state.places.held() == 0 { LONGEST_WAIT } else { LIFETIME };
+        let table = self.database.contested(|contested| contested.table(shape, now));
+        state.intentions.wish = table.map(|table| Wish { shape, table, give_up, was_spared: false });
+    }
+
+    /// Says that the client is about to get the query's first row, after which the query cannot be run again.
+    pub fn begin_answering(&self) {
+        self.state().intentions.wish = None;
+    }
+
+    /// Whether the running query should lock `key` before it reads it.
+    pub(crate) fn intends_to_write(&self, key: &Key) -> bool {
+        let state = self.state();
+        state.intentions.wish.is_some_and(|wish| key.table() == Some(wish.table))
+            && state.can_refresh()
+            && state.writes.get(key).is_none()
+            && !state.places.holds(key, LockMode::Write.claim_mode())
+    }
+
+    /// Fails only with [`Error::Rerun`].
+    pub(crate) async fn take_intention_lock(&self, key: &Key) -> Result<()> {
+        let Some(wish) = self.state().intentions.wish.take() else { return Ok(()) };
+        let began = self.database.now();
+        let limit = (wish.give_up.max(began) - began).min(self.count_wait(Duration::ZERO) / 2);
+        self.read_ahead(key.clone());
+        let locking = Box::pin(self.lock(std::slice::from_ref(key), LockMode::Write, Wait::Forever));
+        let locked = match select(locking, pin!(self.database.sleep(limit))).await {
+            Either::Left((locked, _)) => locked,
+            Either::Right(_) => Err(Error::LockNotAvailable(key.clone())),
+        };
+        self.count_wait(self.database.now() - began);
+        match locked {
+            Ok(()) => {
+                self.hold_for_a_while(key, wish);
+                Ok(())
+            }
+            Err(Error::Rerun) => {
+                self.state().intentions.wish = Some(Wish { was_spared: true, ..wish });
+                Err(Error::Rerun)
+            }
+            Err(_) => {
+                self.database.set_chain(self.id(), Vec::new());
+                self.leave_unwanted_places(&mut self.state());
+                // A refresh that failed has undone the statement already.
+                Err(self.restart_statement())
+            }
+        }
+    }
+
+    fn hold_for_a_while(&self, key: &Key, wish: Wish) {
+        let (state, has_lapsed) = (&mut *self.state(), Rc::default());
+        let Some(checker) = state.places.checker_of(key) else { return };
+        let lapse = Lapse {
+            time: self.database.now() + LIFETIME,
+            transaction: state.id,
+            checker,
+            key: key.clone(),
+            has_lapsed: Rc::downgrade(&has_lapsed),
+        };
+        self.database.checkers(|checkers| checkers.release_later(lapse));
+        self.database.contested(|contested| contested.locks_taken += 1);
+        state.intentions.locks.push(IntentionLock { key: key.clone(), wish, has_lapsed: Some(has_lapsed) });
+    }
+
+    /// Turns the intention locks that are `wanted` into ordinary ones, and forgets those that have lapsed.
+    pub(crate) fn settle_intention_locks(&self, wanted: impl Fn(&Key) -> bool) {
+        let mut lapsed = Vec::new();
+        for IntentionLock { key, has_lapsed, .. } in &mut self.state().intentions.locks {
+            if has_lapsed.take_if(|has_lapsed| has_lapsed.get() || wanted(key)).is_some_and(|it| it.get()) {
+                lapsed.push(key.clone());
+            }
+        }
+        lapsed.iter().for_each(|key| self.leave_place(key));
+    }
+
+    /// To be called at COMMIT, which shows whether each lock was of use.
+    pub(crate) fn account_for_intention_locks(&self) {
+        self.settle_intention_locks(|_| true);
+        let (now, state) = (self.database.now(), &mut *self.state());
+        for IntentionLock { key, wish, .. } in std::mem::take(&mut state.intentions.locks) {
+            self.database.contested(|contested| match state.writes.get(&key) {
+                None => contested.charge(wish.shape, now),
+                Some(_) if wish.was_spared => contested.earn(wish.shape, &key, now),
+                Some(_) => {}
+            });
+        }
+    }
+
+    /// To be called when the transaction is lost because a row that it wanted to write had changed.
+    pub(crate) fn learn_from_loss(&self, key: &Key) {
+        let (now, shape) = (self.database.now(), self.state().query_behind(key));
+        shape
+            .into_iter()
+            .for_each(|shape| self.database.contested(|contested| contested.earn(shape, key, now)));
+    }
+}
