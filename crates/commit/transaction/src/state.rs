@@ -374,7 +374,7 @@ impl Transaction {
                 }
                 // Whether a row matches after this transaction's own delta cannot be told from what is stored.
                 let is_selective = !state.tracking_stopped && !state.writes.adds_within(&covered);
-                let selection = is_selective.then(|| Selection::of(&scan.filters, &page.rows)).flatten();
+                let selection = is_selective.then(|| Selection::of_page(scan, &page)).flatten();
                 state.writes.over_page(scan, &covered, &mut page);
                 state.note_filtered(reading, &scan.filters, selection, || Target::Range(covered));
                 pages.push(page);

@@ -122,3 +122,15 @@ fn a_lock_that_nobody_asked_for_holds_nobody_up_for_long() {
     assert_eq!(timed(&mut writer, "COMMIT").0, "COMMIT");
     assert_eq!(timed(&mut reader, query).0, "200");
 }
+
+#[test]
+fn an_aggregate_depends_on_every_row_that_it_counted() {
+    tell(
+        HELD_SEATS,
+        "a BEGIN
+        a SELECT count(*) FROM seats WHERE event = 1 AND cart > 15 => 2
+        b UPDATE seats SET cart = 0 WHERE number = 3
+        b UPDATE events SET sold = 5
+        a SELECT sold FROM events WHERE id = 1 FOR UPDATE => ERROR 40001",
+    );
+}

@@ -13,6 +13,7 @@ use super::buffer::{Read, Target, Write};
 use crate::{Expected, Reading};
 use bytes::Bytes;
 use protocol::message::check::{Footprint, LONGEST_IMAGE};
+use protocol::message::read::{Page, Scan};
 use protocol::row::Filter;
 use protocol::{HashSet, Key, NodeId, TableId};
 use std::collections::BTreeMap;
@@ -39,6 +40,14 @@ pub struct Selection {
 pub struct FilteredTables(HashSet<TableId>);
 
 impl Selection {
+    /// What a scan has selected, given the page that storage made of it.
+    pub fn of_page(scan: &Scan, page: &Page) -> Option<Rc<Selection>> {
+        // Every field is named, since this is right only if each row that the reader depends on is in `rows`, with
+        // the cells that the filters test. A page that accounts for rows in any other way must be read whole.
+        let (Scan { filters, range: _, reverse: _, limit: _ }, Page { rows, rest: _ }) = (scan, page);
+        Selection::of(filters, rows)
+    }
+
     /// What `filters` select of `stored`. `None` if the read is better left whole.
     pub fn of(filters: &[Filter], stored: &[(Key, Bytes)]) -> Option<Rc<Selection>> {
         if filters.is_empty() {
