@@ -13,6 +13,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Keys and guards](keys-and-guards.md): where the hash goes, and schema changes as transactions
 - [Hot rows](hot-rows.md): from an abort storm to 14,000 commits a second on one row
 - [Claims](claims.md): on every write, and beside the read
+- [Precision locks](precision-locks.md): a scan depends on the rows that match, and checkers test new rows against its filters
+- [Intention locks](intention-locks.md): queueing at the read, for transactions that read a row and then write it
 - [Hand-overs](hand-overs.md): the queue for a pair of seats at the target, in simulated time, and the collapse when it cannot keep up
 - [A checker that is behind](a-checker-that-is-behind.md): a window for each checker, and deadlocks that were not
 - [The hot checker](the-hot-checker.md): one slot for each key, and three checkers in place of five
@@ -45,6 +47,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
+- [What an insert waits for](what-an-insert-waits-for.md): sequences that are busy only in sum, and constraints that share a round trip
 - [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give
 - [Three failures explained](three-failures-explained.md): a row of 30 MB, deadlocks between transfers in order, and inserts under overload
 - [Seeing every session](seeing-every-session.md): asking all gateways on demand, and rights that end when they are revoked
