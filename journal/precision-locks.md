@@ -41,7 +41,8 @@ short wait and no wrong answer.
 - **A scan over the transaction's own delta** matches on a sum that storage never held. It counts as read whole.
 
 The simulator's oracle applies the filters to its own history, with its own code, and requires the rows that a client wanted to be the same at commit.
-Eight planted bugs each take away one rule.
+Seven planted bugs each take away one rule, and each was caught within about fifty seeds. An eighth, in the rule about a refresh, survived some hundreds:
+it needs two changes of one row around the refresh's epoch. A story of the checker holds that rule instead.
 
 ## What is left
 

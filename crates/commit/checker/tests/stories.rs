@@ -5,6 +5,7 @@
 //! | `check a@10 write:x read:y scan:p-t add:c:-2:5:2` | snapshot 10; the delta is −2, `c` was 5, and must be at least 2 |
 //! | `check a@10 table:-1` | reads the whole of the table before the one that has all those keys |
 //! | `check a@10 scan:p-t:7 put:q:8` | reads the rows that hold 7, and shows that it leaves 8 in `q` |
+//! | `refresh a@10 11 scan:p-t` | asks whether it may move to epoch 11 |
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
@@ -45,6 +46,21 @@ fn a_filtered_range_meets_only_writes_that_may_match() {
         cut 11 a b                      =>
         check f@10 scan:p-t:8           => f changed q
         check g@10 scan:p-t:9           => g granted
+    ",
+    );
+}
+
+#[test]
+fn a_refresh_is_not_judged_by_a_row_that_came_after_its_epoch() {
+    check(
+        "
+        check a@10 put:p:7          => a granted
+        cut 11 a                    =>
+        check b@11 put:p:8 put:q:9  => b granted
+        cut 12 b                    =>
+        refresh c@10 11 scan:p-t:7  => c may not move
+        refresh c@10 11 scan:q-t:9  => c may move
+        refresh c@10 12 scan:p-t:7  => c may move
     ",
     );
 }
@@ -307,6 +323,10 @@ impl World {
             "share" => claim(ClaimMode::Share, Patience::UntilChanged),
             "poll" => claim(ClaimMode::Exclusive, Patience::None),
             "release" => ToChecker::Release { transaction, keys: None },
+            "refresh" => {
+                let (to, footprint) = (Epoch(words[2].parse().unwrap()), footprint(snapshot, &words[3..]));
+                ToChecker::Ask { id: attempt.number, question: Question::Refresh { footprint, to } }
+            }
             "abandon" => ToChecker::Abandon(attempt),
             _ => {
                 let footprint = footprint(snapshot, &words[2..]);
@@ -423,6 +443,7 @@ fn describe(message: FromChecker) -> String {
             id,
             match reply {
                 Reply::Turn => "turn".into(),
+                Reply::Refreshed(result) => if result.is_ok() { "may move" } else { "may not move" }.into(),
                 Reply::Changed(News { epoch, has_turn, rows }) => {
                     let rows = rows.iter().map(|(key, _)| format!(" +{}", key.columns().escape_ascii()));
                     let news = if has_turn { "turn" } else { "changed" };
