@@ -30,6 +30,8 @@ impl TableId {
     pub const OUTCOMES: TableId = TableId(3);
     /// Large commits claim these to take turns. Nothing is ever written.
     pub const LANES: TableId = TableId(4);
+    /// Deleting a key of this table empties another table at once. See [`Key::to_empty`]. Nothing is stored.
+    pub const EMPTIED: TableId = TableId(9);
     /// SQL may use the ids from here up to, but not including, `u32::MAX`.
     pub const FIRST_FOR_SQL: TableId = TableId(16);
 }
@@ -72,6 +74,12 @@ impl Key {
     /// first of SQL's keys, so whoever reads the catalog meets it.
     pub fn unfinished_restore() -> Key {
         Key::new(0, TableId::FIRST_FOR_SQL, &[])
+    }
+
+    /// The key whose deletion deletes every row that `table` has in `bucket`. Checkers see one key and not
+    /// those rows, so it is only for a table that no transaction can use any more.
+    pub fn to_empty(bucket: u8, table: TableId) -> Key {
+        Key::new(bucket, TableId::EMPTIED, &table.0.to_be_bytes())
     }
 
     pub fn bucket(&self) -> u8 {
@@ -199,6 +207,15 @@ impl KeyRange {
 
     pub fn with_prefix(prefix: Key) -> KeyRange {
         KeyRange { end: prefix.prefix_end(), start: prefix }
+    }
+
+    /// The rows that go when `key` is deleted, if it is from [`Key::to_empty`] and names one of SQL's tables.
+    pub fn emptied_by(key: &[u8]) -> Option<KeyRange> {
+        let (bucket, rest) = key.split_first()?;
+        let table = rest.strip_prefix(&TableId::EMPTIED.0.to_be_bytes())?;
+        let table = TableId(u32::from_be_bytes(table.try_into().ok()?));
+        let is_of_sql = (TableId::FIRST_FOR_SQL..TableId(u32::MAX)).contains(&table);
+        is_of_sql.then(|| KeyRange::with_prefix(Key::new(*bucket, table, &[])))
     }
 
     pub fn is_empty(&self) -> bool {

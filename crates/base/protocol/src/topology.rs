@@ -31,6 +31,8 @@ pub struct Topology {
     pub checkers: RangeMap<Option<CheckerSeat>>,
     /// A storage node may keep any number of ranges.
     pub ranges: RangeMap<RangeSpec>,
+    /// The machines that may be down on purpose, each until some epoch. Their nodes are not replaced meanwhile.
+    pub maintenance: BTreeMap<String, Epoch>,
     /// The highest ids of all earlier versions, so that none is used again.
     pub spent: (NodeId, JournalId),
 }
@@ -119,6 +121,7 @@ impl Topology {
             shards: RangeMap::even(vec![Vec::new()]),
             checkers: RangeMap::even(vec![None]),
             ranges: RangeMap::even(vec![range]),
+            maintenance: BTreeMap::new(),
             spent: Default::default(),
         }
     }

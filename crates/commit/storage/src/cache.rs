@@ -58,6 +58,11 @@ impl Cache {
         self.used_bytes
     }
 
+    /// Whether taking more in would soon push something out.
+    pub fn is_full(&self) -> bool {
+        self.used_bytes > self.most_bytes / 8 * 7
+    }
+
     /// Reads as of `epoch`, going to the engine's `rows` of that epoch for whatever is not here.
     pub fn over<'a, S>(&'a self, rows: &'a S, epoch: Epoch) -> Cached<'a, S> {
         Cached { cache: self, rows, epoch }
@@ -200,9 +205,11 @@ impl Cache {
 
     fn note_miss(&self, key: &[u8]) {
         self.misses.update(|misses| misses + 1);
-        let is_full = self.used_bytes > self.most_bytes / 8 * 7;
-        if self.misses.get().is_multiple_of(if is_full { MISSES_PER_FILL_WHEN_FULL } else { MISSES_PER_FILL })
-        {
+        if self.misses.get().is_multiple_of(if self.is_full() {
+            MISSES_PER_FILL_WHEN_FULL
+        } else {
+            MISSES_PER_FILL
+        }) {
             self.wish.replace(Some(key.into()));
         }
     }

@@ -1,17 +1,17 @@
-//! Copies from sister replicas what this node is assigned and does not hold.
+//! Gets from peers what this node is assigned and does not hold: all of it, or only what it has missed.
 //!
-//! The node follows the live stream for all its assigned keys, held or not. The copier asks for one
-//! page at a time, with an ordinary read at the epoch that the node has just applied, and keeps the
-//! epochs that go by until the answer comes. Page plus epochs is the present state of those keys,
-//! and from then on the stream keeps them current.
+//! The node follows the live stream for all its assigned keys, held or not. The copier asks for a
+//! page at the epoch that the node has just applied, and keeps the epochs that go by until the answer
+//! comes. Page plus epochs is the present state of those keys, and from then on the stream keeps them current.
 //!
-//! So a copy pins nothing at the sister and holds no journal back, however long it takes. Each page
-//! may come from another sister, and a crash loses only the pages that were not flushed.
+//! So a copy pins nothing at the peer and holds no journal back, however long it takes. Each page
+//! may come from another peer, and a crash loses only the pages that were not flushed.
 
 use crate::Config;
 use crate::engine::{Engine, Result};
+use crate::key_set::KeySet;
 use crate::scan;
-use crate::store::Store;
+use crate::store::{Gap, Replica, Store};
 use protocol::message::probe::{Finding, Probe, Question};
 use protocol::message::read::{Lookup, Page, Read, Scan};
 use protocol::{Changes, Context, Epoch, KeyRange, Message, NodeId, Time, Topology};
@@ -20,33 +20,55 @@ use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// After a refusal, so that sisters who cannot help yet are not asked in a tight loop.
+/// After a refusal, so that peers who cannot help yet are not asked in a tight loop.
 const PAUSE: Duration = Duration::from_millis(20);
 const SHUNNED_FOR_REFUSING: Duration = Duration::from_millis(200);
 const SHUNNED_FOR_SILENCE: Duration = Duration::from_secs(10);
-/// A page is installed in one go, and reads wait meanwhile.
+/// A page is installed in one go, and reads wait meanwhile. So only one is installed in each turn.
 const PAGE_ROWS: u32 = 512;
+/// Each is about other keys. With only one, the node would stand idle while a peer reads and the page travels.
+const MOST_REQUESTS: usize = 8;
 /// Small rows cost more processor than disk, so the throttle takes each to be at least this large.
-const LEAST_ROW_BYTES: u64 = 512;
+const LEAST_ROW_BYTES: u64 = 256;
 
 pub enum Delivery {
     Rows(Page),
-    Digest(u64),
+    Finding(Finding),
 }
 
-impl Delivery {
-    pub fn from_finding(finding: Finding) -> Option<Delivery> {
-        match finding {
-            Finding::Digest(digest) => Some(Delivery::Digest(digest)),
-            Finding::Contents { .. } => None,
+enum Want {
+    Rows(KeyRange),
+    Changes(Gap),
+    Digest { keys: KeyRange, since: Epoch },
+}
+
+impl Want {
+    fn keys(&self) -> &[KeyRange] {
+        match self {
+            Want::Rows(keys) | Want::Digest { keys, .. } => std::slice::from_ref(keys),
+            Want::Changes(gap) => gap.keys.ranges(),
         }
+    }
+
+    fn message(&self, id: u64, snapshot: Epoch) -> Message {
+        let question = match self {
+            Want::Rows(keys) => {
+                let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, ..Scan::whole(keys.clone()) });
+                return Read { id, snapshot, lookup }.into();
+            }
+            Want::Changes(Gap { keys, from, through }) => {
+                Question::Changes { keys: keys.ranges().to_vec(), from: from.clone(), through: *through }
+            }
+            Want::Digest { keys, since } => Question::Digest { keys: keys.clone(), since: *since },
+        };
+        Probe { id, snapshot, question }.into()
     }
 }
 
 struct Request {
     id: u64,
-    sister: NodeId,
-    keys: KeyRange,
+    peer: NodeId,
+    want: Want,
     sent: Time,
     /// Every epoch applied since the one that was asked for. If they grow too many, it is given up.
     missed: Vec<(Epoch, Changes)>,
@@ -56,51 +78,73 @@ struct Request {
 
 pub struct Copier {
     config: Config,
-    request: Option<Request>,
-    /// Sisters that have failed us, each with the time until which others are asked first.
+    /// Oldest first. No two are about the same key.
+    requests: Vec<Request>,
+    /// Peers that have failed us, each with the time until which others are asked first.
     shunned: BTreeMap<NodeId, Time>,
-    /// `NEVER` while nothing is missing.
+    /// Keys whose changes one peer has forgotten. If the next has too, they are copied in full.
+    forgotten: KeySet,
+    /// When the throttle, or the pause after a refusal, allows another request.
     next_request: Time,
+    /// There was nothing more to ask for, and no request has ended since.
+    is_idle: bool,
     pub copied_bytes: u64,
     pub copied_pages: u64,
+    pub caught_up_bytes: u64,
 }
 
 impl Copier {
     pub fn new(config: Config) -> Copier {
-        let (request, shunned, next_request) = Default::default();
-        Copier { config, request, shunned, next_request, copied_bytes: 0, copied_pages: 0 }
+        let (requests, shunned, forgotten, next_request) = Default::default();
+        Copier {
+            config,
+            requests,
+            shunned,
+            forgotten,
+            next_request,
+            is_idle: false,
+            copied_bytes: 0,
+            copied_pages: 0,
+            caught_up_bytes: 0,
+        }
     }
 
-    /// To be called when the store is erased or its assignment changes.
+    /// To be called when the store is erased, skips, or has its assignment changed.
     pub fn reconsider(&mut self) {
-        (self.request, self.next_request) = Default::default();
+        (self.requests, self.forgotten, self.next_request, self.is_idle) = Default::default();
     }
 
     pub fn note_applied(&mut self, epoch: Epoch, changes: Changes) {
-        let Some(request) = &mut self.request else { return };
-        request.missed_bytes += changes.as_bytes().len();
-        request.missed.push((epoch, changes));
+        for request in &mut self.requests {
+            request.missed_bytes += changes.as_bytes().len();
+            request.missed.push((epoch, changes.clone()));
+        }
     }
 
     /// `None` is a refusal.
     pub fn receive(&mut self, id: u64, delivery: Option<Delivery>, now: Time) {
-        let Some(request) = self.request.as_mut().filter(|request| request.id == id) else { return };
-        match delivery {
-            Some(_) => request.delivery = delivery,
-            None => self.give_up(SHUNNED_FOR_REFUSING, now),
+        if delivery.is_none() {
+            self.give_up(|request| request.id == id, SHUNNED_FOR_REFUSING, now);
+        } else if let Some(request) = self.requests.iter_mut().find(|request| request.id == id) {
+            request.delivery = delivery;
         }
     }
 
     pub fn disconnected(&mut self, peer: NodeId, now: Time) {
-        if self.request.as_ref().is_some_and(|request| request.sister == peer) {
-            self.give_up(SHUNNED_FOR_SILENCE, now);
+        self.give_up(|request| request.peer == peer, SHUNNED_FOR_SILENCE, now);
+    }
+
+    fn give_up(&mut self, has_failed: impl Fn(&Request) -> bool, shun_for: Duration, now: Time) {
+        while let Some(place) = self.requests.iter().position(&has_failed) {
+            let peer = self.requests.remove(place).peer;
+            self.shun(peer, shun_for, now);
         }
     }
 
-    fn give_up(&mut self, shun_for: Duration, now: Time) {
+    fn shun(&mut self, peer: NodeId, time: Duration, now: Time) {
         self.shunned.retain(|_, until| now < *until);
-        self.shunned.extend(self.request.take().map(|request| (request.sister, now + shun_for)));
-        self.next_request = now + PAUSE;
+        self.shunned.insert(peer, now + time);
+        (self.next_request, self.is_idle) = (self.next_request.max(now + PAUSE), false);
     }
 
     pub fn tick<E: Engine>(
@@ -109,78 +153,112 @@ impl Copier {
         topology: &Topology,
         context: &mut Context,
     ) -> Result<Time> {
-        if let Some(request) = self.request.take_if(|request| request.delivery.is_some()) {
-            self.install(request, store)?;
+        let (now, Config { copy_patience, copy_buffer_bytes, .. }) = (context.now, &self.config);
+        let (timeout, most_missed_bytes) = (*copy_patience, *copy_buffer_bytes);
+        if let Some(place) = self.requests.iter().position(|request| request.delivery.is_some()) {
+            let request = self.requests.remove(place);
+            self.is_idle = false;
+            self.install(request, store, now)?;
         }
-        let Config { copy_patience, copy_buffer_bytes, .. } = self.config;
+        let due = |request: &Request| if request.delivery.is_some() { now } else { request.sent + timeout };
         let is_late =
-            |it: &Request| context.now >= it.sent + copy_patience || it.missed_bytes > copy_buffer_bytes;
-        if self.request.as_ref().is_some_and(is_late) {
-            self.give_up(SHUNNED_FOR_SILENCE, context.now);
-        }
-        if self.request.is_none() && context.now >= self.next_request {
+            |it: &Request| it.delivery.is_none() && (now >= due(it) || it.missed_bytes > most_missed_bytes);
+        self.give_up(is_late, SHUNNED_FOR_SILENCE, now);
+        while self.wants_to_ask() && now >= self.next_request {
             self.ask(store, topology, context);
         }
-        Ok(self.request.as_ref().map_or(self.next_request, |request| request.sent + copy_patience))
+        let next_request = if self.wants_to_ask() { self.next_request } else { Time::NEVER };
+        Ok(self.requests.iter().map(due).fold(next_request, Time::min))
     }
 
-    fn install<E: Engine>(&mut self, request: Request, store: &mut Store<E>) -> Result<()> {
-        match request.delivery {
-            Some(Delivery::Rows(page)) => {
-                let bytes: u64 = page.rows.iter().map(|(key, row)| (key.len() + row.len()) as u64).sum();
-                let cost = bytes.max(LEAST_ROW_BYTES * page.rows.len() as u64);
-                let allowance = Duration::from_micros(cost * 1_000_000 / self.config.copy_bytes_per_second);
-                self.next_request = request.sent + allowance;
-                self.copied_bytes += bytes;
+    fn wants_to_ask(&self) -> bool {
+        !self.is_idle && self.requests.len() < MOST_REQUESTS
+    }
+
+    fn install<E: Engine>(&mut self, request: Request, store: &mut Store<E>, now: Time) -> Result<()> {
+        let Request { peer, want, sent, missed, delivery, .. } = request;
+        match (want, delivery) {
+            (Want::Rows(keys), Some(Delivery::Rows(page))) => {
+                let sizes = page.rows.iter().map(|(key, row)| key.len() + row.len());
+                self.copied_bytes += self.throttle(sizes, sent);
                 self.copied_pages += 1;
-                store.install_rows(scan::covered(request.keys, &page), page.rows, &request.missed)
+                store.install_rows(scan::covered(keys, &page), page.rows, &missed)
             }
-            Some(Delivery::Digest(digest)) => store.install_digest(&request.keys, digest, &request.missed),
-            None => Ok(()),
+            (Want::Changes(gap), Some(Delivery::Finding(Finding::Changed(changed)))) => {
+                let sizes =
+                    changed.rows.iter().map(|(key, row)| key.len() + row.as_ref().map_or(0, |it| it.len()));
+                self.caught_up_bytes += self.throttle(sizes, sent);
+                store.narrow_gap(gap, changed, &missed)
+            }
+            (Want::Changes(gap), Some(Delivery::Finding(Finding::Forgotten(keys)))) => {
+                self.shun(peer, SHUNNED_FOR_REFUSING, now);
+                let keys = KeySet::from_iter(keys).intersection(&gap.keys);
+                let hopeless = keys.intersection(&self.forgotten);
+                self.forgotten = self.forgotten.union(&keys);
+                if hopeless.is_empty() {
+                    return Ok(());
+                }
+                tracing::warn!(keys = ?hopeless.ranges(), "copying in full, since no peer remembers what changed");
+                store.abandon_gap(&hopeless)
+            }
+            (Want::Digest { keys, .. }, Some(Delivery::Finding(Finding::Digest(digest)))) => {
+                store.install_digest(&keys, digest, &missed)
+            }
+            _ => Ok(()),
         }
+    }
+
+    /// Puts off the next request by what rows of these sizes are allowed to take. Returns their sum.
+    fn throttle(&mut self, sizes: impl ExactSizeIterator<Item = usize>, sent: Time) -> u64 {
+        let (rows, bytes) = (sizes.len() as u64, sizes.sum::<usize>() as u64);
+        let cost = bytes.max(LEAST_ROW_BYTES * rows);
+        let allowance = Duration::from_micros(cost * 1_000_000 / self.config.copy_bytes_per_second);
+        self.next_request = self.next_request.max(sent) + allowance;
+        bytes
     }
 
     fn ask<E: Engine>(&mut self, store: &Store<E>, topology: &Topology, context: &mut Context) {
-        let (id, snapshot) = (context.random.random(), store.applied());
-        let Some((keys, message)) = next_want(store, id, snapshot, context) else {
-            self.next_request = Time::NEVER;
+        let Some((replica, want)) = self.next_want(store, context) else {
+            self.is_idle = true;
             return;
         };
-        let (me, spec) = (context.me, &topology.ranges.get(&keys.start).1);
-        let sisters = spec.replicas.iter().copied().filter(move |node| *node != me);
-        let turn = |sister: &NodeId| {
-            let until = self.shunned.get(sister).copied().unwrap_or_default().max(context.now);
+        let (me, spec) = (context.me, &topology.ranges.get(&replica.keys.start).1);
+        let peers = spec.replicas.iter().copied().filter(move |node| *node != me);
+        let turn = |peer: &NodeId| {
+            let until = self.shunned.get(peer).copied().unwrap_or_default().max(context.now);
             (until, context.random.random::<u32>())
         };
-        let Some(sister) = sisters.min_by_key(turn) else {
+        let Some(peer) = peers.min_by_key(turn) else {
             self.next_request = context.now + self.config.copy_patience;
             return;
         };
-        context.send(sister, message);
+        let id = context.random.random();
+        context.send(peer, want.message(id, store.applied()));
         let (missed, missed_bytes, delivery) = Default::default();
-        self.request = Some(Request { id, sister, keys, sent: context.now, missed, missed_bytes, delivery });
+        self.requests.push(Request { id, peer, want, sent: context.now, missed, missed_bytes, delivery });
     }
-}
 
-/// The next thing to ask for. Half of the pages are of the first range, so that ranges are finished one
-/// after another. The rest are of any, so that none waits long for a large one or a stuck one.
-fn next_want<E: Engine>(
-    store: &Store<E>,
-    id: u64,
-    snapshot: Epoch,
-    context: &mut Context,
-) -> Option<(KeyRange, Message)> {
-    let mut incomplete = store.replicas().iter().filter(|replica| !store.is_whole(replica));
-    let replica =
-        if context.random.random() { incomplete.next() } else { incomplete.choose(&mut context.random) }?;
-    Some(match store.held().first_gap(&replica.keys) {
-        Some(keys) => {
-            let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, ..Scan::whole(keys.clone()) });
-            (keys, Read { id, snapshot, lookup }.into())
-        }
-        None => {
-            let question = Question::Digest { keys: replica.keys.clone(), since: replica.since };
-            (replica.keys.clone(), Probe { id, snapshot, question }.into())
-        }
-    })
+    /// The next thing to ask for, and the range whose peers to ask. Half of the requests are about the first range
+    /// that has none, so that ranges are finished one after another. The rest are about any, so that none waits
+    /// long for a large one or a stuck one.
+    fn next_want<'a, E: Engine>(
+        &self,
+        store: &'a Store<E>,
+        context: &mut Context,
+    ) -> Option<(&'a Replica, Want)> {
+        let busy: KeySet = self.requests.iter().flat_map(|request| request.want.keys()).cloned().collect();
+        let is_wanted = |replica: &&Replica| !store.is_whole(replica) && !busy.overlaps(&replica.keys);
+        let mut wanted = store.replicas().iter().filter(is_wanted);
+        let replica =
+            if context.random.random() { wanted.next() } else { wanted.choose(&mut context.random) }?;
+        let Some(missing) = store.held().first_gap(&replica.keys) else {
+            return Some((replica, Want::Digest { keys: replica.keys.clone(), since: replica.since }));
+        };
+        // A gap is asked about as a whole, so that a peer reads its log once for all the ranges that it shares with us.
+        let want = match store.gaps().around(&missing.start) {
+            Some(gap) => Want::Changes(Gap { keys: gap.keys.without(&busy), ..gap.clone() }),
+            None => Want::Rows(store.gaps().keys().first_gap(&missing).expect("its first key is in no gap")),
+        };
+        Some((replica, want))
+    }
 }

@@ -8,9 +8,9 @@ pub mod memory;
 pub mod rocks;
 
 use bytes::Bytes;
-use protocol::KeyRange;
 use protocol::codec::Malformed;
 use protocol::message::read::Lookup;
+use protocol::{Epoch, Key, KeyRange};
 use std::ops::ControlFlow;
 
 /// Sorted by what storage does next.
@@ -22,6 +22,9 @@ pub enum Error {
     /// Stop the process.
     #[error("storage failed: {0}")]
     Failed(String),
+    /// Stop the process too, unless the row is known to be out of date.
+    #[error("storage failed: {0}")]
+    Misfit(String),
 }
 
 impl From<Malformed> for Error {
@@ -30,10 +33,25 @@ impl From<Malformed> for Error {
     }
 }
 
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        Error::Failed(error.to_string())
+    }
+}
+
+/// How the disk under an engine is used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+    /// What would be freed if no snapshot were saved.
+    pub saved_bytes: u64,
+}
+
 pub type Result<T> = std::result::Result<T, Error>;
 
-pub trait Engine {
-    type Snapshot: Snapshot;
+pub trait Engine: Sized + 'static {
+    type Snapshot: Snapshot + Send + Sync;
 
     /// Like the other writes, it takes effect at the next [`Self::commit`].
     fn put(&mut self, key: &[u8], value: &[u8]);
@@ -57,6 +75,19 @@ pub trait Engine {
     /// About how much disk these keys take.
     fn size_bytes(&self, keys: &KeyRange) -> u64;
 
+    /// `None` if it cannot be measured.
+    fn space(&self) -> Option<Space>;
+
+    /// Starts to save a snapshot under the name `epoch`. It forks what has been committed, which makes that durable,
+    /// and lets `rewind` change the fork. Only one is saved at a time.
+    fn start_saving(&mut self, epoch: Epoch, rewind: impl FnOnce(&mut Self) -> Result<()> + Send + 'static);
+    /// The saved snapshot, once it is durable.
+    fn poll_saving(&mut self) -> Option<Result<Self::Snapshot>>;
+    /// Every snapshot that was saved and not discarded. None of them may be open.
+    fn open_saved(&mut self) -> Vec<(Epoch, Self::Snapshot)>;
+    /// Removes what saving `epoch` has left, which must not be open.
+    fn discard_saved(&mut self, epoch: Epoch);
+
     /// What its own caches and write buffers hold.
     fn memory_bytes(&self) -> u64 {
         0
@@ -64,12 +95,13 @@ pub trait Engine {
 
     /// Returns keys that include all that `complaint`, from [`Error::Corrupt`], is about. It may fall
     /// back as in a crash. Every snapshot must have been dropped, and an excision or erasure must follow.
-    fn locate_damage(&mut self, complaint: &str) -> Result<KeyRange>;
+    /// `None` if the damage was in a saved snapshot. Those have then been discarded, and nothing need follow.
+    fn locate_damage(&mut self, complaint: &str) -> Result<Option<KeyRange>>;
 
     /// Gets rid of that damage, once its keys have been deleted. First it makes every commit durable.
     fn excise(&mut self, damage: &KeyRange) -> Result<()>;
 
-    /// Forgets everything. Every snapshot must have been dropped.
+    /// Forgets everything, saved snapshots too. Every snapshot must have been dropped.
     fn erase(&mut self) -> Result<()>;
 }
 
@@ -84,6 +116,16 @@ pub trait Snapshot {
         walk: Walk,
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()>;
+
+    /// The first of `keys` that have a value, up to `most` of them.
+    fn first_keys(&self, keys: &KeyRange, most: usize) -> Result<Vec<Key>> {
+        let mut found = Vec::new();
+        self.scan(keys, Walk { reverse: false, bulk: true }, |key, _| {
+            found.push(key.into());
+            if found.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(found)
+    }
 }
 
 #[derive(Clone, Copy, Default)]

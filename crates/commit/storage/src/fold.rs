@@ -2,9 +2,10 @@
 
 use crate::engine::{Error, Result};
 use bytes::Bytes;
-use protocol::{Changes, Key, Operation};
+use protocol::{Changes, Epoch, Key, KeyRange, Operation};
 use smallvec::{SmallVec, smallvec};
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 pub type Operations<'a> = SmallVec<[Operation<'a>; 2]>;
 
@@ -51,8 +52,35 @@ pub fn fold<'a>(
                 Outcome::Row(row) => delta.apply(&row).ok(),
             };
             // The checkers grant no such delta. Passing over it would lose a committed update.
-            let misfit = || Error::Failed(format!("{delta:?} does not fit the row at {:?}", Key::from(key)));
+            let misfit = || Error::Misfit(format!("{delta:?} does not fit the row at {:?}", Key::from(key)));
             Ok(Outcome::Row(sum.ok_or_else(misfit)?.into()))
         }
     })
+}
+
+/// Applies the `missed` epochs to `rows`, which are from just before them, for the keys that `is_wanted`.
+/// A row that is `None` or left out does not exist.
+pub fn bring_up_to_date(
+    rows: &mut BTreeMap<Key, Option<Bytes>>,
+    is_wanted: impl Fn(&[u8]) -> bool,
+    missed: &[(Epoch, Changes)],
+) -> Result<()> {
+    for (key, operations) in missed.iter().flat_map(|(_, changes)| by_key(changes)) {
+        if let Some(table) = emptied(key, &operations) {
+            rows.range_mut(table.start..table.end).for_each(|(_, row)| *row = None);
+        }
+        if is_wanted(key) {
+            match fold(key, operations, || Ok(rows.get(key).cloned().flatten()))? {
+                Outcome::Unchanged => {}
+                Outcome::Deleted => _ = rows.insert(key.into(), None),
+                Outcome::Row(row) => _ = rows.insert(key.into(), Some(row.into_owned().into())),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The rows that these operations on `key` delete all at once.
+pub fn emptied(key: &[u8], operations: &Operations) -> Option<KeyRange> {
+    KeyRange::emptied_by(key).filter(|_| operations.contains(&Operation::Delete))
 }

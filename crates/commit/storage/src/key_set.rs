@@ -11,6 +11,10 @@ impl KeySet {
         &self.0
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The longest run of keys in the set that includes `key`.
     pub fn around(&self, key: &[u8]) -> Option<&KeyRange> {
         self.0.get(self.0.partition_point(|range| &range.end[..] <= key)).filter(|range| range.contains(key))
@@ -32,6 +36,19 @@ impl KeySet {
 
     pub fn with(&self, keys: KeyRange) -> KeySet {
         self.0.iter().cloned().chain([keys]).collect()
+    }
+
+    pub fn union(&self, other: &KeySet) -> KeySet {
+        self.0.iter().chain(&other.0).cloned().collect()
+    }
+
+    pub fn overlaps(&self, keys: &KeyRange) -> bool {
+        self.0.iter().any(|run| run.start < keys.end && keys.start < run.end)
+    }
+
+    /// The part of the set that is within `keys`, if there are any.
+    pub fn within(&self, keys: Option<KeyRange>) -> KeySet {
+        keys.iter().flat_map(|keys| self.0.iter().filter_map(|run| run.intersection(keys))).collect()
     }
 
     pub fn intersection(&self, other: &KeySet) -> KeySet {

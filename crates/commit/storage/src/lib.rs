@@ -4,28 +4,32 @@
 //! that key up to that epoch. Otherwise it sends the reader elsewhere.
 //!
 //! A node has one subscription and one applied epoch, however many ranges it keeps. A split or a
-//! merge therefore moves no data. A move, a repair and a laggard's recovery are all one mechanism:
-//! the node copies whatever it is assigned and does not hold.
+//! merge therefore moves no data. A move and a repair are one mechanism: the node copies whatever it
+//! is assigned and does not hold. One that has only been away keeps its rows, and copies those that changed.
 //!
 //! ```text
-//! stream ──▶ Store ◀── Copier ──▶ sisters      Store = Cache over Engine
+//! stream ──▶ Store ◀── Copier ──▶ sisters      Store = Cache over Engine, with its ChangeLog and Holds
 //!            │  │
 //!      Flusher  Reader ◀── gateways, sisters, the Verifier
 //! ```
 
 mod barren;
 mod cache;
+mod change_log;
 mod copier;
 pub mod engine;
 mod flusher;
 mod fold;
+mod holds;
 mod key_set;
 mod load;
 mod node;
 mod reader;
+mod record;
 mod scan;
 mod store;
 mod verifier;
+mod version;
 
 pub use engine::memory;
 #[cfg(feature = "rocksdb")]
@@ -40,6 +44,14 @@ pub struct Config {
     pub subscriber: subscriber::Config,
     /// How far back a snapshot can be read.
     pub retention: Duration,
+    /// How far back a snapshot can be read while its reader holds it.
+    pub snapshot_lifetime: Duration,
+    /// A hold lapses if it is not renewed for this long.
+    pub hold_lease: Duration,
+    /// How long a peer may be away, and still fetch only what it has missed…
+    pub change_log_retention: Duration,
+    /// …unless remembering that takes more disk than this.
+    pub change_log_bytes: u64,
     /// About the most that is applied between two rounds of reads. An epoch is never divided.
     pub apply_bytes_per_turn: usize,
     /// For the newest rows, besides what the engine uses.
@@ -47,6 +59,9 @@ pub struct Config {
     pub cache_block_bytes: usize,
     /// Of a range that has moved away. Freeing all at once would keep readers waiting for tens of milliseconds.
     pub swept_blocks_per_turn: usize,
+    /// When a table is emptied, more rows than this go by a range deletion. Each of those slows reads a little
+    /// until it has been compacted away, and a test suite may drop thousands of tiny tables.
+    pub most_rows_deleted_singly: usize,
 
     /// How long changes may stay in memory only: what a restart replays, and journals must keep.
     pub flush_interval: Duration,
@@ -84,10 +99,15 @@ impl Default for Config {
         Config {
             subscriber: subscriber::Config::default(),
             retention: Duration::from_secs(300),
+            snapshot_lifetime: Duration::from_secs(24 * 3600),
+            hold_lease: Duration::from_secs(60),
+            change_log_retention: Duration::from_secs(6 * 3600),
+            change_log_bytes: 1 << 30,
             apply_bytes_per_turn: 16 << 10,
             cache_bytes: 64 << 20,
             cache_block_bytes: 1024,
             swept_blocks_per_turn: 128,
+            most_rows_deleted_singly: 64,
             flush_interval: Duration::from_secs(20),
             idle_flush_interval: Duration::from_secs(60),
             most_lag: Duration::from_millis(500),
@@ -99,7 +119,7 @@ impl Default for Config {
             page_rows: 2048,
             page_bytes: 256 << 10,
             least_barren_rows: 16,
-            copy_bytes_per_second: 64 << 20,
+            copy_bytes_per_second: 96 << 20,
             copy_patience: Duration::from_secs(1),
             copy_buffer_bytes: 16 << 20,
         }

@@ -2,7 +2,7 @@
 
 use crate::Config;
 use crate::copier::{Copier, Delivery};
-use crate::engine::{Engine, Error, Result};
+use crate::engine::{Engine, Error, Result, Space};
 use crate::flusher::Flusher;
 use crate::key_set::KeySet;
 use crate::load::{self, Meter};
@@ -22,8 +22,10 @@ use subscriber::{Event, Subscriber, SubscriptionId};
 const CONGESTION_POLL: Duration = Duration::from_millis(20);
 /// A node that has applied nothing new for this long does not call itself ready.
 const STALE: Duration = Duration::from_secs(2);
-/// See [`protocol::message::read::Hold`].
-const HOLD: Duration = Duration::from_secs(60);
+/// How often the disk's free space is measured.
+const SPACE_POLL: Duration = Duration::from_secs(5);
+/// Compaction needs room to work in: this much, and a tenth of what is stored.
+const LEAST_RESERVE_BYTES: u64 = 256 << 20;
 
 pub struct Storage<E: Engine> {
     config: Config,
@@ -31,6 +33,8 @@ pub struct Storage<E: Engine> {
     subscriber: Subscriber,
     /// To the assigned keys, after the applied epoch. `None` until the first turn.
     subscription: Option<(SubscriptionId, KeySet)>,
+    /// The journals no longer have the epochs after the applied one, so the subscription is to the present.
+    is_skipping: bool,
     /// What is left of the batch that is being applied, and the epoch at which it ends.
     batch: Option<(VecDeque<(Epoch, Changes)>, Epoch)>,
     store: Store<E>,
@@ -40,6 +44,8 @@ pub struct Storage<E: Engine> {
     meter: Meter,
     /// The engine's last word on whether it is congested, and when to ask again.
     congestion: (bool, Time),
+    space: Option<Space>,
+    next_space_poll: Time,
     /// The newest epoch that readers or the sequencer's topology have shown to exist.
     newest_known: Epoch,
     advanced_at: Option<Time>,
@@ -62,7 +68,10 @@ impl<E: Engine> Storage<E> {
             ),
             subscriber: Subscriber::new(seed, config.subscriber.clone()),
             subscription: None,
+            is_skipping: false,
             batch: None,
+            space: None,
+            next_space_poll: Time::ZERO,
             reader: Reader::new(config.clone()),
             copier: Copier::new(config.clone()),
             flusher: Flusher::new(config.clone()),
@@ -95,6 +104,7 @@ impl<E: Engine> Storage<E> {
         let reads = self.reader.tick(&self.store, context)?;
         self.store.learn_from_reads()?;
         self.store.sweep(self.config.swept_blocks_per_turn);
+        self.tend_disk(context.now);
         self.take_stock(context.now);
         Ok(writes.min(reads))
     }
@@ -118,6 +128,7 @@ impl<E: Engine> Storage<E> {
         let topology = self.subscriber.topology().clone();
         if self.store.load()? {
             self.store.assign(&topology)?;
+            self.store.holds.load(&mut self.store.engine)?;
         } else if topology.ranges.values().any(|range| range.replicas.contains(&self.me)) {
             self.store.begin(Epoch(0), &topology)?;
         }
@@ -141,7 +152,7 @@ impl<E: Engine> Storage<E> {
     }
 
     fn start_over(&mut self) {
-        self.batch = None;
+        (self.batch, self.is_skipping) = (None, false);
         self.flusher.start_from(&self.store);
         self.copier.reconsider();
         self.next_report = Time::ZERO;
@@ -154,12 +165,12 @@ impl<E: Engine> Storage<E> {
         }
     }
 
-    /// A store that has not begun will do so wherever its stream does, which is at the present.
+    /// A store that has not begun, or is skipping, goes on from wherever its stream begins, which is at the present.
     fn subscribe(&mut self) {
-        let keys = self.store.assigned();
+        let keys = self.store.followed();
         if self.subscription.as_ref().is_none_or(|(_, subscribed)| *subscribed != keys) {
             self.unsubscribe();
-            let after = self.store.has_begun().then(|| self.store.applied());
+            let after = (self.store.has_begun() && !self.is_skipping).then(|| self.store.applied());
             self.subscription = Some((self.subscriber.subscribe(keys.ranges().to_vec(), after), keys));
         }
     }
@@ -187,6 +198,7 @@ impl<E: Engine> Storage<E> {
 
     fn handle(&mut self, event: Event, context: &mut Context) -> Result<()> {
         match event {
+            Event::Batch { through, .. } if self.is_skipping => self.skip_to(through)?,
             Event::Batch { after, through, epochs, .. } if self.store.has_begun() => {
                 assert_eq!(after, self.store.applied(), "the stream has a gap");
                 self.batch = Some((epochs.into(), through));
@@ -202,16 +214,58 @@ impl<E: Engine> Storage<E> {
                     self.reassigned();
                 }
             }
-            Event::Trimmed { .. } => {
-                tracing::warn!(applied = %self.store.applied(), "behind the journals' start, so copying afresh");
-                self.overtaken_by_trimming += 1;
+            // A store that has applied nothing has no rows worth keeping.
+            Event::Trimmed { .. } if self.store.applied() == Epoch(0) => {
                 self.store.erase()?;
                 self.start_over();
+                self.subscribe();
+            }
+            Event::Trimmed { .. } => {
+                tracing::warn!(applied = %self.store.applied(), "behind the journals' start, so catching up from peers");
+                self.overtaken_by_trimming += 1;
+                self.is_skipping = true;
+                self.unsubscribe();
                 self.subscribe();
             }
             Event::Snapshot { .. } => {}
         }
         Ok(())
+    }
+
+    fn skip_to(&mut self, present: Epoch) -> Result<()> {
+        self.is_skipping = false;
+        if present > self.store.applied() {
+            self.store.skip_to(present)?;
+        } else {
+            // That router is itself behind us, so its stream is of no use.
+            self.unsubscribe();
+        }
+        self.reassigned();
+        Ok(())
+    }
+
+    /// Bounds what the past takes of the disk.
+    fn tend_disk(&mut self, now: Time) {
+        let (applied, Store { engine, holds, log, .. }) = (self.store.applied(), &mut self.store);
+        holds.tick(applied, engine, now);
+        log.trim(applied, self.config.change_log_retention, self.config.change_log_bytes, engine);
+        if now >= self.next_space_poll {
+            (self.space, self.next_space_poll) = (engine.space(), now + SPACE_POLL);
+            if self.room_bytes() == Some(0) {
+                self.store.holds.evict_oldest(&mut self.store.engine);
+            }
+        }
+    }
+
+    /// How much more it may store before the disk is down to its reserve.
+    fn room_bytes(&self) -> Option<u64> {
+        let free_bytes = self.space?.free_bytes;
+        Some(free_bytes.saturating_sub(LEAST_RESERVE_BYTES + self.stored_bytes() / 10))
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        let keys = self.store.held().union(self.store.gaps().keys());
+        keys.ranges().iter().map(|keys| self.store.engine.size_bytes(keys)).sum()
     }
 
     fn reassigned(&mut self) {
@@ -252,7 +306,15 @@ impl<E: Engine> Storage<E> {
             KeptRange { keys: keys.clone(), size_bytes, middle }
         };
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
-        Load { applied, durable, ranges: self.safe_ranges().map(kept).collect(), reads_per_second, reads }
+        Load {
+            applied,
+            durable,
+            ranges: self.safe_ranges().map(kept).collect(),
+            reads_per_second,
+            reads,
+            room_bytes: self.room_bytes(),
+            holds_snapshots: self.store.holds.count() > 0,
+        }
     }
 
     fn receive_read(&mut self, node: NodeId, Read { id, snapshot, lookup }: Read, context: &mut Context) {
@@ -270,7 +332,7 @@ impl<E: Engine> Node for Storage<E> {
         match message {
             Message::Read(read) => self.receive_read(from, read, context),
             Message::FromRouter(message) => self.subscriber.receive(from, message, context),
-            Message::Hold(hold) => self.store.pin(hold.snapshot, self.store.applied().after(HOLD)),
+            Message::Hold(hold) => self.store.hold(hold.snapshot, context.now),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology().version => {
                 context.send(from, FromRouter::Topology(self.topology()));
             }
@@ -284,7 +346,7 @@ impl<E: Engine> Node for Storage<E> {
             }
             Message::ReadReply(refusal) => self.copier.receive(refusal.id, None, context.now),
             Message::ProbeReply(reply) => {
-                self.copier.receive(reply.id, reply.finding.and_then(Delivery::from_finding), context.now);
+                self.copier.receive(reply.id, reply.finding.map(Delivery::Finding), context.now);
             }
             _ => {}
         }
@@ -315,10 +377,11 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_ranges_copying", (store.replicas().len() - whole) as u64),
             ("storage_versions", store.version_count() as u64),
             ("storage_durable_epoch", self.flusher.durable.epoch.0),
-            (
-                "storage_disk_bytes",
-                store.held().ranges().iter().map(|keys| store.engine.size_bytes(keys)).sum(),
-            ),
+            ("storage_disk_bytes", self.stored_bytes()),
+            ("storage_change_log_bytes", store.log.size_bytes(&store.engine)),
+            ("storage_snapshots_held", store.holds.count() as u64),
+            ("storage_snapshots_saved", store.holds.saved() as u64),
+            ("storage_oldest_snapshot_seconds", store.holds.oldest_age(store.applied()).as_secs()),
             ("storage_cache_bytes", store.cache.used_bytes() as u64),
             ("storage_engine_bytes", store.engine.memory_bytes()),
             ("storage_cache_misses_total", store.cache.misses.get()),
@@ -332,15 +395,24 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_long_scans_total", counters.long_scans),
             ("storage_copied_pages_total", self.copier.copied_pages),
             ("storage_copied_bytes_total", self.copier.copied_bytes),
+            ("storage_caught_up_bytes_total", self.copier.caught_up_bytes),
             ("storage_corruptions_total", self.corruptions),
             ("storage_overtaken_by_trimming_total", self.overtaken_by_trimming),
         ];
-        let metrics = metrics.map(|(name, value)| (name.into(), value));
+        let disk = self.space.zip(self.room_bytes()).into_iter().flat_map(|(space, room_bytes)| {
+            [
+                ("storage_disk_total_bytes", space.total_bytes),
+                ("storage_disk_free_bytes", space.free_bytes),
+                ("storage_disk_room_bytes", room_bytes),
+                ("storage_saved_snapshot_bytes", space.saved_bytes),
+            ]
+        });
+        let metrics = metrics.into_iter().chain(disk).map(|(name, value)| (name.into(), value));
         Report {
             ready: self.is_ready,
             leader: false,
             epoch: Some(store.applied()),
-            metrics: metrics.into_iter().chain(self.subscriber.metrics()).collect(),
+            metrics: metrics.chain(self.subscriber.metrics()).collect(),
         }
     }
 }

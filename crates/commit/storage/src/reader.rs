@@ -7,7 +7,7 @@
 use crate::Config;
 use crate::engine::{Engine, Result, Snapshot};
 use crate::scan::{Cursor, Sink};
-use crate::store::Store;
+use crate::store::{Gap, PageLimit, Store};
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
 use protocol::{Context, Epoch, Key, NodeId, Time};
@@ -179,6 +179,12 @@ impl Reader {
             }
             (Subject::Probe(Question::Digest { keys, since }), Some(version)) => {
                 asker.tell(version.digest(&keys, since)?.map(Finding::Digest), context);
+            }
+            (Subject::Probe(Question::Changes { keys, from, through }), Some(_)) => {
+                let gap = Gap { keys: keys.into_iter().collect(), from, through };
+                let limit =
+                    PageLimit { rows: self.config.long_scan_rows_per_turn, bytes: self.config.page_bytes };
+                asker.tell(store.changes_in(gap, asker.snapshot, limit)?, context);
             }
             (Subject::Probe(_), None) => asker.tell(None, context),
         }

@@ -1,53 +1,35 @@
 //! The rows that one node keeps, at every recent epoch.
 //!
 //! Invariants:
-//! - The engine has rows only for the keys that are *held*, and has those as of `applied`.
+//! - The engine has the rows of the keys that are *held* as of `applied`. It has no others but those of [`gaps`].
 //! - Each commit to the engine carries the bookkeeping that describes it, so whichever commit a
 //!   crash falls back to, the stream can resume from there.
 //!
 //! The engine keeps one plain value for each key. Older versions are the engine's own snapshots,
 //! one for each epoch that changed anything, so they need no encoding and no garbage collector.
 
+mod gaps;
+
+pub use gaps::{Gap, PageLimit};
+
 use crate::Config;
 use crate::barren::Barren;
 use crate::cache::{Cache, Cached};
+use crate::change_log::ChangeLog;
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
-use crate::fold::{Outcome, by_key, fold};
+use crate::fold::{Operations, Outcome, bring_up_to_date, by_key, emptied, fold};
+use crate::holds::Holds;
 use crate::key_set::KeySet;
+use crate::record::Record;
+use crate::version::Version;
 use bytes::Bytes;
-use protocol::{Changes, Epoch, Key, KeyRange, NodeId, Topology, codec};
-use serde::de::DeserializeOwned;
+use gaps::Gaps;
+use protocol::{Changes, Epoch, Key, KeyRange, NodeId, TableId, Time, Topology, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-const MOST_PINNED: usize = 16;
-
-/// Bookkeeping is stored after the last key that a row can have.
-#[derive(Clone, Copy)]
-enum Record {
-    Owner,
-    Applied,
-    Held,
-    TopologyVersion,
-    /// One for each range, under its first key.
-    Replica,
-}
-
-impl Record {
-    fn key(self, suffix: &[u8]) -> Key {
-        let mut key = Key::end();
-        key.extend(&[self as u8]);
-        key.extend(suffix);
-        key
-    }
-
-    fn all(self) -> KeyRange {
-        KeyRange::with_prefix(self.key(&[]))
-    }
-}
 
 /// Whose disk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,26 +60,15 @@ impl Replica {
     }
 
     fn save(&self, engine: &mut impl Engine) {
-        engine.put(&Record::Replica.key(&self.keys.start), &codec::encode(self));
+        Record::Replica.write(&self.keys.start, self, engine);
     }
-}
-
-/// The store from one epoch until the next version's.
-pub struct Version<S> {
-    pub epoch: Epoch,
-    pub rows: S,
-    pub held: Arc<KeySet>,
 }
 
 impl<S: Snapshot> Version<S> {
     pub fn digest(&self, keys: &KeyRange, since: Epoch) -> Result<Option<u64>> {
-        let replica: Option<Replica> = read(&self.rows, &Record::Replica.key(&keys.start))?;
+        let replica: Option<Replica> = Record::Replica.read(&keys.start, &self.rows)?;
         Ok(replica.filter(|replica| replica.keys == *keys && replica.since == since).and_then(|it| it.digest))
     }
-}
-
-fn read<T: DeserializeOwned>(snapshot: &impl Snapshot, key: &[u8]) -> Result<Option<T>> {
-    Ok(snapshot.get(key)?.map(|bytes| codec::decode(&bytes)).transpose()?)
 }
 
 type Shared<E> = Arc<Version<<E as Engine>::Snapshot>>;
@@ -106,9 +77,12 @@ pub struct Store<E: Engine> {
     pub engine: E,
     pub cache: Cache,
     pub barren: Barren,
+    pub holds: Holds<E>,
+    pub log: ChangeLog,
     owner: Owner,
     applied: Epoch,
     held: Arc<KeySet>,
+    gaps: Gaps,
     /// Keys that have moved away, and may still take room in the cache.
     unswept: KeySet,
     /// In key order.
@@ -116,14 +90,13 @@ pub struct Store<E: Engine> {
     topology_version: Option<u64>,
     /// Oldest first. Empty only until the store is loaded. At most one for each epoch of the retention.
     versions: VecDeque<Shared<E>>,
-    /// Snapshots that outlast the retention, each until some epoch. Beyond the most, none is added.
-    pinned: BTreeMap<Epoch, (Shared<E>, Epoch)>,
     commits: u64,
+    most_rows_deleted_singly: usize,
 }
 
 impl<E: Engine> Store<E> {
     pub fn new(engine: E, config: &Config, owner: Owner) -> Store<E> {
-        let (held, unswept, replicas, versions, pinned) = Default::default();
+        let (held, unswept, replicas, versions, gaps, log) = Default::default();
         Store {
             engine,
             cache: Cache::new(config.cache_bytes, config.cache_block_bytes),
@@ -135,24 +108,29 @@ impl<E: Engine> Store<E> {
             replicas,
             topology_version: None,
             versions,
-            pinned,
+            gaps,
+            log,
+            holds: Holds::new(config.clone()),
             commits: 0,
+            most_rows_deleted_singly: config.most_rows_deleted_singly,
         }
     }
 
     /// Resumes from what the engine has. Returns false if it has nothing.
     pub fn load(&mut self) -> Result<bool> {
         let rows = self.engine.commit()?;
-        match read::<Owner>(&rows, &Record::Owner.key(&[]))? {
+        match Record::Owner.read::<Owner>(&[], &rows)? {
             None => return Ok(false),
             Some(owner) if owner == self.owner => {}
             Some(other) => {
                 return Err(Error::Failed(format!("the disk is {other:?}'s, not {:?}'s", self.owner)));
             }
         }
-        self.applied = read(&rows, &Record::Applied.key(&[]))?.unwrap_or_default();
-        self.held = read(&rows, &Record::Held.key(&[]))?.unwrap_or_default();
-        self.topology_version = read(&rows, &Record::TopologyVersion.key(&[]))?;
+        self.applied = Record::Applied.read(&[], &rows)?.unwrap_or_default();
+        self.held = Record::Held.read(&[], &rows)?.unwrap_or_default();
+        self.gaps = Gaps::new(Record::Gaps.read(&[], &rows)?.unwrap_or_default());
+        self.log = ChangeLog::load(&rows)?;
+        self.topology_version = Record::TopologyVersion.read(&[], &rows)?;
         let mut replicas = Vec::new();
         rows.scan(&Record::Replica.all(), Walk::default(), |_, value| {
             replicas.push(codec::decode(value));
@@ -173,11 +151,15 @@ impl<E: Engine> Store<E> {
     /// the damage cannot be cut out.
     pub fn salvage(&mut self, complaint: &str) -> Result<()> {
         self.unload();
-        let damage = self.engine.locate_damage(complaint)?;
-        if damage.end > Key::end() || !self.load()? {
+        let Some(damage) = self.engine.locate_damage(complaint)? else { return Ok(()) };
+        if damage.intersection(&Record::all_but_log()).is_some() || !self.load()? {
             return Err(Error::Corrupt("its bookkeeping may be damaged".into()));
         }
         self.set_held(self.held.without(&KeySet::from_iter([damage.clone()])));
+        self.set_gaps(self.gaps.without(&KeySet::from_iter([damage.clone()])));
+        if damage.end > Key::end() {
+            self.log.forget_through(self.applied, &mut self.engine);
+        }
         self.engine.delete_range(&damage);
         self.commit()?;
         self.unload();
@@ -185,7 +167,9 @@ impl<E: Engine> Store<E> {
     }
 
     fn unload(&mut self) {
-        (self.held, self.replicas, self.versions, self.pinned, self.topology_version) = Default::default();
+        (self.held, self.replicas, self.versions, self.topology_version) = Default::default();
+        (self.gaps, self.log) = Default::default();
+        self.holds.unload();
         self.applied = Epoch(0);
         self.cache.forget(&KeyRange::all());
         self.barren.forget_all();
@@ -195,7 +179,7 @@ impl<E: Engine> Store<E> {
     pub fn begin(&mut self, epoch: Epoch, topology: &Topology) -> Result<()> {
         assert!(!self.has_begun(), "only an empty store can begin");
         self.applied = epoch;
-        self.engine.put(&Record::Owner.key(&[]), &codec::encode(&self.owner));
+        Record::Owner.write(&[], &self.owner, &mut self.engine);
         self.stage_assignment(topology);
         if epoch == Epoch(0) {
             self.set_held(self.assigned());
@@ -221,6 +205,14 @@ impl<E: Engine> Store<E> {
 
     pub fn assigned(&self) -> KeySet {
         self.replicas.iter().map(|replica| replica.keys.clone()).collect()
+    }
+
+    /// The keys whose changes it needs: the assigned ones, and those that empty the tables of their buckets.
+    pub fn followed(&self) -> KeySet {
+        let assigned = self.assigned();
+        let buckets = assigned.ranges().iter().map(|keys| keys.start.bucket());
+        assigned
+            .union(&buckets.map(|it| KeyRange::with_prefix(Key::new(it, TableId::EMPTIED, &[]))).collect())
     }
 
     /// Whether it has both its rows and its digest.
@@ -253,7 +245,7 @@ impl<E: Engine> Store<E> {
         // Nearly every read is of one of the last few epochs.
         let recent = self.versions.iter().rev().take(8).find(|version| version.epoch <= epoch);
         recent.or_else(|| match self.versions.partition_point(|version| version.epoch <= epoch) {
-            0 => self.pinned.get(&epoch).map(|(version, _)| version),
+            0 => self.holds.get(epoch),
             later => self.versions.get(later - 1),
         })
     }
@@ -288,10 +280,9 @@ impl<E: Engine> Store<E> {
         }
     }
 
-    pub fn pin(&mut self, epoch: Epoch, until: Epoch) {
-        let has_room = self.pinned.len() < MOST_PINNED || self.pinned.contains_key(&epoch);
-        if let Some(version) = self.at(epoch).filter(|_| has_room) {
-            self.pinned.insert(epoch, (version.clone(), until));
+    pub fn hold(&mut self, epoch: Epoch, now: Time) {
+        if let Some(version) = self.at(epoch).cloned() {
+            self.holds.renew(epoch, version, now);
         }
     }
 
@@ -303,7 +294,7 @@ impl<E: Engine> Store<E> {
         }
         let before = self.replicas.clone();
         self.stage_assignment(topology);
-        let dropped = self.held.without(&self.assigned());
+        let dropped = self.held.union(self.gaps.keys()).without(&self.assigned());
         dropped.ranges().iter().for_each(|keys| self.engine.delete_range(keys));
         let unswept: KeySet = dropped.ranges().iter().chain(self.unswept.ranges()).cloned().collect();
         self.unswept = unswept.without(&self.assigned());
@@ -311,6 +302,7 @@ impl<E: Engine> Store<E> {
             self.barren.forget_all();
         }
         self.set_held(self.held.without(&dropped));
+        self.set_gaps(self.gaps.without(&dropped));
         self.publish_between_epochs()?;
         Ok(before != self.replicas)
     }
@@ -328,29 +320,22 @@ impl<E: Engine> Store<E> {
             }
         }
         self.topology_version = Some(topology.version);
-        self.engine.put(&Record::TopologyVersion.key(&[]), &codec::encode(&topology.version));
+        Record::TopologyVersion.write(&[], &topology.version, &mut self.engine);
+        self.log.follow(&self.assigned(), self.applied, &mut self.engine);
     }
 
     /// Applies all of one epoch's changes to the assigned keys, or none. Returns how many rows changed.
     pub fn apply(&mut self, epoch: Epoch, changes: &Changes) -> Result<u64> {
         assert!(self.applied < epoch, "{epoch} came after {}", self.applied);
-        let newest = &self.versions.back().expect("a store is loaded before it is used").rows;
         let mut written = 0;
-        for (key, operations) in by_key(changes).filter(|(key, _)| self.held.around(key).is_some()) {
-            match fold(key, operations, || self.cache.over(newest, epoch).get(key))? {
-                Outcome::Unchanged => continue,
-                Outcome::Deleted => {
-                    self.engine.delete(key);
-                    self.cache.write(key, None, epoch);
-                }
-                Outcome::Row(row) => {
-                    self.engine.put(key, &row);
-                    self.cache.write(key, Some(&row), epoch);
-                    self.barren.write(key, &row);
-                }
+        for (key, operations) in by_key(changes) {
+            if let Some(table) = emptied(key, &operations) {
+                let stored = self.held.union(self.gaps.keys()).within(Some(table));
+                stored.ranges().iter().try_for_each(|keys| self.empty(keys, epoch))?;
             }
-            written += 1;
+            written += u64::from(self.write(key, operations, epoch)?);
         }
+        self.log.append(epoch, changes, &mut self.engine);
         let mut slice = changes.slicer();
         for replica in &mut self.replicas {
             if replica.absorb(epoch, &slice(&replica.keys)) {
@@ -361,12 +346,53 @@ impl<E: Engine> Store<E> {
         self.publish(epoch).map(|()| written)
     }
 
+    fn newest(&self) -> &E::Snapshot {
+        &self.versions.back().expect("a store is loaded before it is used").rows
+    }
+
+    /// Returns whether a row changed.
+    fn write(&mut self, key: &[u8], operations: Operations, epoch: Epoch) -> Result<bool> {
+        let is_held = self.held.around(key).is_some();
+        if !is_held && self.gaps.keys().around(key).is_none() {
+            return Ok(false);
+        }
+        match fold(key, operations, || self.cache.over(self.newest(), epoch).get(key)) {
+            Ok(Outcome::Unchanged) => return Ok(false),
+            Ok(Outcome::Deleted) => self.delete(key, epoch),
+            Ok(Outcome::Row(row)) => {
+                self.engine.put(key, &row);
+                self.cache.write(key, Some(&row), epoch);
+                self.barren.write(key, &row);
+            }
+            // A delta that does not fit shows that the row changed in a gap, so a peer's will take its place.
+            Err(Error::Misfit(_)) if !is_held => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    fn delete(&mut self, key: &[u8], epoch: Epoch) {
+        self.engine.delete(key);
+        self.cache.write(key, None, epoch);
+    }
+
+    /// Deletes the rows that `keys` had at the last commit, in a time that does not depend on how many are on disk.
+    fn empty(&mut self, keys: &KeyRange, epoch: Epoch) -> Result<()> {
+        let rows = self.newest().first_keys(keys, self.most_rows_deleted_singly + 1)?;
+        if rows.len() <= self.most_rows_deleted_singly {
+            rows.iter().for_each(|key| self.delete(key, epoch));
+        } else {
+            self.engine.delete_range(keys);
+            self.cache.forget(keys);
+        }
+        Ok(())
+    }
+
     /// Notes that nothing changed up to `epoch`, and lets go of the versions before `oldest`.
     pub fn advance(&mut self, epoch: Epoch, oldest: Epoch) {
         assert!(self.applied <= epoch, "{epoch} came after {}", self.applied);
         self.applied = epoch;
         self.barren.forget_unused(epoch);
-        self.pinned.retain(|_, (_, until)| epoch <= *until);
         while self.versions.get(1).is_some_and(|next| next.epoch <= oldest) {
             self.versions.pop_front();
         }
@@ -382,21 +408,16 @@ impl<E: Engine> Store<E> {
         if keys.is_empty() {
             return Ok(());
         }
-        let mut rows: BTreeMap<_, _> = rows.into_iter().collect();
-        for (_, changes) in missed {
-            for (key, operations) in by_key(&changes.slice(&keys)) {
-                match fold(key, operations, || Ok(rows.get(key).cloned()))? {
-                    Outcome::Unchanged => {}
-                    Outcome::Deleted => _ = rows.remove(key),
-                    Outcome::Row(row) => _ = rows.insert(key.into(), row.into_owned().into()),
-                }
-            }
-        }
+        let mut rows: BTreeMap<_, _> = rows.into_iter().map(|(key, row)| (key, Some(row))).collect();
+        bring_up_to_date(&mut rows, |key| keys.contains(key), missed)?;
         let rows = rows.range::<Key, _>(&keys.start..&keys.end);
+        let rows = rows.filter_map(|(key, row)| Some((key, row.as_ref()?)));
         rows.clone().for_each(|(key, row)| self.engine.put(key, row));
         // Blocks may be left from an earlier stay.
         self.cache.forget(&keys);
-        self.cache.cover(keys.clone(), rows, self.applied);
+        if !self.cache.is_full() {
+            self.cache.cover(keys.clone(), rows, self.applied);
+        }
         self.set_held(self.held.with(keys));
         self.publish_between_epochs()
     }
@@ -425,12 +446,12 @@ impl<E: Engine> Store<E> {
     }
 
     fn set_held(&mut self, held: KeySet) {
-        self.engine.put(&Record::Held.key(&[]), &codec::encode(&held));
+        Record::Held.write(&[], &held, &mut self.engine);
         self.held = Arc::new(held);
     }
 
     fn commit(&mut self) -> Result<E::Snapshot> {
-        self.engine.put(&Record::Applied.key(&[]), &codec::encode(&self.applied));
+        Record::Applied.write(&[], &self.applied, &mut self.engine);
         self.engine.commit()
     }
 

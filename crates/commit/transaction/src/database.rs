@@ -11,6 +11,7 @@ use crate::locks::checkers::Checkers;
 use crate::locks::intention::Contested;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
+use crate::read::holds::{Holds, InUse};
 use crate::read::lookups::Reads;
 use crate::state::precision::FilteredTables;
 use crate::stream::{SchemaLog, Stream};
@@ -64,6 +65,10 @@ pub struct Config {
     pub renew_claims_every: Duration,
     /// A transaction that does nothing for this long loses its claims.
     pub idle_claims_lapse_after: Duration,
+    /// Storage is asked to hold a snapshot that is still in use at this age. Must be well under storage's retention.
+    pub hold_after: Duration,
+    /// Must be well under storage's lease.
+    pub renew_holds_every: Duration,
 }
 
 impl Default for Config {
@@ -85,6 +90,8 @@ impl Default for Config {
             row_piece_bytes: 128 << 10,
             renew_claims_every: Duration::from_millis(100),
             idle_claims_lapse_after: Duration::from_secs(5),
+            hold_after: Duration::from_secs(20),
+            renew_holds_every: Duration::from_secs(5),
         }
     }
 }
@@ -103,6 +110,7 @@ struct Parts {
     admission: Admission,
     stream: Stream,
     reads: Reads,
+    holds: Holds,
     checkers: Checkers,
     contested: Contested,
     attempts: Attempts,
@@ -163,6 +171,7 @@ impl Database {
             admission: Admission::default(),
             stream: Stream::new(me, seed, &config),
             reads: Reads::default(),
+            holds: Holds::default(),
             checkers: Checkers::default(),
             contested: Contested::default(),
             attempts: Attempts::default(),
@@ -290,6 +299,10 @@ impl Database {
         self.request(|parts, sender| parts.reads.start(snapshot, lookup, patience, sender))
     }
 
+    pub(crate) fn use_snapshot(&self, snapshot: Epoch) -> InUse {
+        self.parts().holds.track(snapshot)
+    }
+
     pub(crate) fn checkers<T>(&self, change: impl FnOnce(&mut Checkers) -> T) -> T {
         change(&mut self.parts_to_send().checkers)
     }
@@ -414,11 +427,14 @@ impl Node for Database {
         parts.stream.advance(&mut parts.attempts, context);
         let present = parts.stream.present(context.now).unwrap_or_default();
         let early_deadline = parts.attempts.early_deadline(present, config);
+        if let Some(present) = parts.stream.position() {
+            parts.holds.tick(present, parts.stream.topology(), config, context);
+        }
         let next = [
             parts.admission.tick(&config.admission, context.now),
             parts.checkers.tick(parts.stream.topology().generation, early_deadline, config, context),
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
-            parts.reads.tick(parts.stream.topology(), config, context),
+            parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.wake_sleepers(),
             parts.stream.tick(config, context),
             parts.scout.tick(parts.stream.topology(), context),

@@ -19,6 +19,7 @@ use crate::locks::intention::Intentions;
 use crate::locks::positions::Places;
 use crate::predict::Predictor;
 use crate::read::lookups::STORAGE_IS_SLOW;
+use crate::read::holds::InUse;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::precision::Selection;
@@ -68,6 +69,7 @@ pub(crate) struct State {
     pub tentative: Option<Tentative>,
     /// The attempt about which checkers have been asked before COMMIT.
     pub early_attempt: Option<AttemptId>,
+    in_use: Option<InUse>,
     /// Set with the first snapshot, which gives the transaction its age.
     pub id: TransactionId,
     /// Others use this snapshot too, so it must not move.
@@ -108,6 +110,7 @@ impl State {
 
     pub fn move_snapshot(&mut self, to: Epoch) {
         self.snapshot = Some(to);
+        self.in_use.iter().for_each(|in_use| in_use.move_to(to));
         self.nearby.clear();
         self.tentative.iter_mut().for_each(|tentative| tentative.read.clear());
     }
@@ -183,6 +186,7 @@ impl Transaction {
         state.trace.note(format_args!("the snapshot {epoch} has come"));
         if state.snapshot.is_none() {
             (state.id, state.waited) = (self.database.transaction_id(epoch), waited);
+            state.in_use = Some(self.database.use_snapshot(epoch));
         }
         Ok(*state.snapshot.get_or_insert(epoch))
     }

@@ -4,64 +4,52 @@
 use crate::archive::{Archive, Manifest, Part, Rows, Store};
 use crate::cluster::{Cluster, persist};
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
-use protocol::message::read::{Hold, Scan};
-use protocol::{Epoch, Key, KeyRange, Node, Role, TableId};
-use runtime::Call;
-use std::time::Duration;
+use protocol::message::read::Scan;
+use protocol::{Epoch, Key, KeyRange, TableId};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
-use transaction::{Database, Error, Isolation, Reading};
+use transaction::{Database, Error, Isolation, Reading, Transaction};
 
 /// A part is restored by one transaction, which should not hold up the stream for long.
 const PART_BYTES: usize = 1 << 20;
 const PAGE_ROWS: u32 = 4096;
-const HOLD_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn take(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
-    let epoch = cluster.visit(async |database| {
-        archive.create()?.ensure_unused().await?;
-        choose_epoch(database).await
-    })?;
-    let buckets: Vec<u8> = (0..=u8::MAX).collect();
-    let progress = crate::progress("backing up", buckets.len());
-    let parts = std::thread::scope(|scope| {
-        let (_copying, copied) = oneshot::channel();
-        scope.spawn(|| cluster.visit(async |database| hold(cluster, database, epoch, copied).await));
-        cluster.for_each(archive, progress, &buckets, async |database, store, bucket| {
+    let (chosen, choice) = std::sync::mpsc::channel();
+    let (epoch, parts) = std::thread::scope(|scope| {
+        let (_copying, copied) = oneshot::channel::<()>();
+        // The transaction that chose the snapshot stays open, so storage holds it however long the copying takes.
+        let holder = scope.spawn(move || {
+            cluster.visit(async move |database| {
+                archive.create()?.ensure_unused().await?;
+                let transaction = choose_snapshot(database).await?;
+                chosen.send(transaction.snapshot().await?)?;
+                _ = copied.await;
+                Ok(())
+            })
+        });
+        let Ok(epoch) = choice.recv() else {
+            return Err(holder.join().expect("choosing does not panic").expect_err("it chose no snapshot"));
+        };
+        let buckets: Vec<u8> = (0..=u8::MAX).collect();
+        let progress = crate::progress("backing up", buckets.len());
+        let parts = cluster.for_each(archive, progress, &buckets, async |database, store, bucket| {
             copy_bucket(database, store, epoch, *bucket).await
-        })
+        })?;
+        Ok((epoch, parts))
     })?;
     let manifest = Manifest::new(epoch, parts.into_iter().flatten().collect());
     runtime::block_on(async { archive.open()?.put_manifest(&manifest).await })?;
     Ok(manifest)
 }
 
-/// A fresh snapshot of a cluster that is not halfway through a restore.
-async fn choose_epoch(database: &Database) -> Result<Epoch> {
+/// A transaction at a fresh snapshot of a cluster that is not halfway through a restore.
+async fn choose_snapshot(database: &Database) -> Result<Transaction> {
     let look = async || {
         let transaction = database.begin(Isolation::Snapshot);
         let marker = transaction.get(&[Key::unfinished_restore()], Reading::Untracked).await?.remove(0);
-        Ok(Some(transaction.snapshot().await?).filter(|_| marker.is_none()))
+        Ok(marker.is_none().then_some(transaction))
     };
     persist(database, look).await?.context("the cluster is being restored, so it holds only part of its data")
-}
-
-/// Has storage keep the versions of `snapshot`, however old it gets, until `done`.
-async fn hold(
-    cluster: &Cluster,
-    database: &Database,
-    snapshot: Epoch,
-    mut done: oneshot::Receiver<()>,
-) -> Result<()> {
-    while timeout(HOLD_INTERVAL, &mut done).await.is_err() {
-        let topology = database.topology();
-        let tell =
-            async |node| Call::dial(&topology, node, &cluster.access).await?.send(Hold { snapshot }).await;
-        // A node that misses one is told again next time.
-        let _ = timeout(HOLD_INTERVAL, join_all(topology.nodes_in(Role::Storage).map(tell))).await;
-    }
-    Ok(())
 }
 
 /// All of SQL's rows in `bucket`. The keys before them are about this cluster's own transactions.

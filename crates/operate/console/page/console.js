@@ -112,7 +112,7 @@ function waits(means) {
 }
 
 // Why the cluster is slow, worst first.
-function findings({ problems, starved, processes }, { hottest_rows: [hottest] }) {
+function findings({ problems, starved, warnings: notices, processes }, { hottest_rows: [hottest] }) {
   const ready = processes.filter((process) => process.ready);
   const worst = (score, limit, say) => {
     const [first, ...others] = ready.filter((it) => score(it) > limit).sort((a, b) => score(b) - score(a));
@@ -123,6 +123,7 @@ function findings({ problems, starved, processes }, { hottest_rows: [hottest] })
     ...worst(load, SATURATED, () => "has no processor time to spare"),
     ...worst(queueing, QUEUED, (it) => `waits for a processor ${Math.round(100 * Math.min(1, queueing(it)))}% of the time`),
     ...starved,
+    ...notices,
   ];
   const turnedAway = ready.reduce((sum, it) => sum + (it.rates.gateway_admission_refusals_total ?? 0), 0);
   if (turnedAway > 0) warnings.unshift(`The cluster is overloaded: gateways turn away ${show(turnedAway)} transactions a second`);

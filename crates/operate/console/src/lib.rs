@@ -4,6 +4,7 @@ mod activity;
 mod monitor;
 mod server;
 mod status;
+mod warnings;
 
 pub use monitor::{Monitor, Scope};
 pub use server::{Guard, serve};

@@ -2,6 +2,7 @@
 
 use crate::Monitor;
 use crate::monitor::{State, Word};
+use crate::warnings::warnings;
 use protocol::{Epoch, NodeId, REPLICAS, Report, Role, Topology};
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -19,6 +20,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// The machines that their hosts starve, the worst first. They are slow, but not unhealthy.
     pub starved: Vec<String>,
+    /// Disks that are filling up, long snapshots and machines under maintenance.
+    pub warnings: Vec<String>,
     pub console: Option<String>,
     pub topology_version: u64,
     pub epoch: Option<Epoch>,
@@ -113,14 +116,17 @@ impl Monitor {
             unwell.entry((process.role, process.state)).or_default().push(process);
         }
         problems.extend(unwell.values().map(|alike| describe(alike)));
+        let processes: Vec<_> = processes.into_values().collect();
+        let epoch = processes.iter().filter_map(|process| process.epoch).max();
         Status {
             healthy: problems.is_empty(),
             problems,
             starved: starved(&state),
+            warnings: warnings(topology, epoch.unwrap_or_default(), &processes),
             console: None,
             topology_version: topology.version,
-            epoch: processes.values().filter_map(|process| process.epoch).max(),
-            processes: processes.into_values().collect(),
+            epoch,
+            processes,
         }
     }
 }

@@ -57,6 +57,15 @@ pub struct Tuning {
     /// The most memory that each gateway may use. By default they share half of the machine's
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(256..))]
     pub gateway_memory: Option<u32>,
+    /// The memory that each storage process uses for caches and write buffers. By default they share a third of the machine's
+    #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(32..))]
+    pub storage_memory: Option<u32>,
+    /// How fast each storage process may copy ranges from others, in MB a second
+    #[arg(long, value_name = "MB", default_value_t = Tuning::default().copy_rate, value_parser = clap::value_parser!(u32).range(1..))]
+    pub copy_rate: u32,
+    /// How old a snapshot that is in use may get, such as that of a pg_dump or a backup
+    #[arg(long, value_name = "MINUTES", default_value_t = Tuning::default().snapshot_lifetime, value_parser = clap::value_parser!(u32).range(5..))]
+    pub snapshot_lifetime: u32,
     /// The most sessions that each gateway keeps. The last three are for superusers
     #[arg(long, value_name = "N", default_value_t = Tuning::default().max_connections, value_parser = clap::value_parser!(u16).range(1..=i64::from(gateway::MOST_SESSIONS)))]
     pub max_connections: u16,
@@ -65,7 +74,16 @@ pub struct Tuning {
 impl Default for Tuning {
     /// For a small virtual machine.
     fn default() -> Tuning {
-        Tuning { packets: 42_000, pin: false, gateway_memory: None, max_connections: 30_000 }
+        let storage = storage::Config::default();
+        Tuning {
+            storage_memory: None,
+            copy_rate: (storage.copy_bytes_per_second >> 20) as u32,
+            snapshot_lifetime: (storage.snapshot_lifetime.as_secs() / 60) as u32,
+            packets: 42_000,
+            pin: false,
+            gateway_memory: None,
+            max_connections: 30_000,
+        }
     }
 }
 

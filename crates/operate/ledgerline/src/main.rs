@@ -6,6 +6,7 @@ mod credentials;
 mod demo;
 mod directory;
 mod machine;
+mod maintenance;
 mod node;
 mod plan;
 mod ports;
@@ -45,6 +46,8 @@ enum Command {
     Scale(scale::Arguments),
     /// Restart every process, one at a time, while the cluster goes on serving
     Restart(restart::Restart),
+    /// Say that a machine will be down on purpose, so that nothing of it is rebuilt elsewhere
+    Maintenance(maintenance::Arguments),
     /// Let a restarted replica vote although a peer is gone for good. Read docs/runbook.md first
     ForceRejoin(restart::ForceRejoin),
     /// Copy all the data, at one epoch, to a directory or an S3-compatible store
@@ -90,6 +93,7 @@ fn main() -> ExitCode {
         Command::Verify(directory) => verify::run(&directory),
         Command::Scale(arguments) => scale::run(arguments),
         Command::Restart(arguments) => restart::restart(arguments),
+        Command::Maintenance(arguments) => maintenance::run(arguments),
         Command::ForceRejoin(arguments) => restart::force_rejoin(arguments),
         Command::Backup(arguments) => backups::backup(arguments),
         Command::Restore(arguments) => backups::restore(arguments),

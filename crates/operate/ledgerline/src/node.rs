@@ -9,6 +9,7 @@ use runtime::{Access, Endpoint, Route};
 use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -98,17 +99,18 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
         }
         Role::Router => drive(router::Router::new(me, seed, Default::default()), endpoint),
         Role::Storage => {
-            let cache_bytes = share.storage_memory_bytes / 2;
-            let engine = storage::rocks::Rocks::open(&data, share.storage_memory_bytes - cache_bytes)?;
-            drive(
-                storage::Storage::new(
-                    me,
-                    seed,
-                    engine,
-                    storage::Config { cache_bytes, ..Default::default() },
-                ),
-                endpoint,
-            )
+            let tuning = &site.tuning;
+            let memory_bytes = tuning
+                .storage_memory
+                .map_or(share.storage_memory_bytes, |megabytes| (megabytes as usize) << 20);
+            let config = storage::Config {
+                cache_bytes: memory_bytes / 2,
+                copy_bytes_per_second: u64::from(tuning.copy_rate) << 20,
+                snapshot_lifetime: Duration::from_secs(60 * u64::from(tuning.snapshot_lifetime)),
+                ..Default::default()
+            };
+            let engine = storage::rocks::Rocks::open(&data, memory_bytes - config.cache_bytes)?;
+            drive(storage::Storage::new(me, seed, engine, config), endpoint)
         }
     })
 }
@@ -154,7 +156,7 @@ impl Share {
         Share {
             gateway_workers: (gateway_cores / count(Role::Gateway)).max(1),
             gateway_memory_bytes: (memory_bytes() / 2 / count(Role::Gateway)).max(512 << 20),
-            storage_memory_bytes: (memory_bytes() / 3 / count(Role::Storage)).clamp(32 << 20, 4 << 30),
+            storage_memory_bytes: (memory_bytes() / 3 / count(Role::Storage)).max(32 << 20),
         }
     }
 }

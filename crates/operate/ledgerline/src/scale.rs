@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// The cluster is given up on if it takes no proposal in this time. Moving data may take any time.
-const PROPOSAL_TIME: Duration = Duration::from_secs(60);
+pub const PROPOSAL_TIME: Duration = Duration::from_secs(60);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -105,7 +105,7 @@ async fn change(
     }
 }
 
-async fn propose(current: &Topology, next: Topology, access: &Access) -> Result<()> {
+pub async fn propose(current: &Topology, next: Topology, access: &Access) -> Result<()> {
     let router = *current.shards.values().flatten().choose(&mut rand::rng()).context("there is no router")?;
     let proposal = ToRouter::Propose(Arc::new(Topology { version: current.version + 1, ..next }));
     // Whether it arrived shows in the next topology.

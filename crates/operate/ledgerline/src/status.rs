@@ -95,7 +95,7 @@ fn summary(status: &Status) -> Vec<String> {
     if status.problems.len() > MAX_PROBLEMS_SHOWN {
         lines.push(format!("  ! and {} more", status.problems.len() - MAX_PROBLEMS_SHOWN));
     }
-    lines.extend(status.starved.iter().map(|line| format!("  ~ {line}")));
+    lines.extend(status.starved.iter().chain(&status.warnings).map(|line| format!("  ~ {line}")));
     if status.healthy {
         let absent = status.processes.iter().filter(|process| process.pid.is_none());
         let machines: BTreeSet<_> = absent.map(|process| &process.machine).collect();

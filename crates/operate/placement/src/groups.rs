@@ -75,8 +75,12 @@ impl Planner<'_> {
                 && !members.iter().all(|member| self.survey.is_ready(*member));
             // One round lets the news reach everyone who might still turn to it.
             let grace = if role == Role::Gateway { config.rounds_of_grace } else { 1 };
-            let is_drained =
-                |node: &NodeId| self.survey.draining_rounds(*node) > grace && !members.contains(node);
+            // A long reader finds the past of a range that has moved only where the range was.
+            let is_drained = |node: &NodeId| {
+                self.survey.draining_rounds(*node) > grace
+                    && !members.contains(node)
+                    && !self.survey.holds_snapshots(*node)
+            };
             for node in
                 self.topology.nodes_in(role).filter(|node| !is_needed && is_drained(node)).collect::<Vec<_>>()
             {

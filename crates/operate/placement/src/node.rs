@@ -82,6 +82,7 @@ impl Placement {
             return;
         }
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());
+        next.maintenance.retain(|_, until| survey.epoch < *until);
         groups::plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
         match self.starvation.plan(&mut next, self.host, survey, &self.config) {

@@ -24,6 +24,8 @@ struct Contact {
     /// crashing dies too, and one that comes back has to prove itself before it is given work.
     suspicion: u32,
     draining_rounds: u32,
+    /// Its silence is planned, so it does not count.
+    is_in_maintenance: bool,
 }
 
 pub struct Survey {
@@ -43,6 +45,7 @@ impl Survey {
         self.contacts.retain(|node, _| topology.nodes.contains_key(node));
         for (node, spec) in &topology.nodes {
             let contact = self.contacts.entry(*node).or_default();
+            contact.is_in_maintenance = topology.maintenance.contains_key(&spec.machine);
             contact.draining_rounds =
                 if spec.draining { contact.draining_rounds.saturating_add(1) } else { 0 };
         }
@@ -77,9 +80,10 @@ impl Survey {
             return false;
         }
         self.epoch = epoch;
-        for Contact { word, suspicion, .. } in self.contacts.values_mut() {
+        for Contact { word, suspicion, is_in_maintenance, .. } in self.contacts.values_mut() {
             *suspicion = match word {
                 Some(_) => suspicion.saturating_sub(2),
+                None if *is_in_maintenance => 0,
                 None => self.rounds_until_dead.min(*suspicion + 1),
             };
         }
@@ -110,6 +114,10 @@ impl Survey {
     pub fn lateness(&self, node: NodeId) -> Option<Duration> {
         let Some(Word::Report { lateness, .. }) = self.word(node) else { return None };
         *lateness
+    }
+
+    pub fn holds_snapshots(&self, node: NodeId) -> bool {
+        matches!(self.word(node), Some(Word::Load(Load { holds_snapshots: true, .. })))
     }
 
     pub fn draining_rounds(&self, node: NodeId) -> u32 {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the transaction that stops using some storage also lists it here, and it stays listed
 //! until it is empty. Nothing can write it any more, and older snapshots still see it, so any gateway
-//! may do the work at any time.
+//! may do the work at any time. That is one small commit, however many rows there are: see [`Key::to_empty`].
 
 use std::time::Duration;
 
@@ -13,7 +13,6 @@ use protocol::row::Cell;
 use protocol::{Key, KeyRange, TableId};
 use transaction::{LockMode, Reading};
 
-use crate::execute::TableReader;
 use crate::failure::Outcome;
 use crate::services::Services;
 
@@ -52,30 +51,16 @@ impl Services {
         Ok(false)
     }
 
+    /// Returns false if another engine is at it.
     async fn empty(&self, listing: Key, storage: TableId) -> Outcome<bool> {
-        let mut reader = TableReader::of_storage(storage, Reading::Untracked);
-        while !reader.position().is_empty() {
-            let (start, started) = (reader.position().clone(), self.database.now());
-            let batch = self.patiently(async |transaction| {
-                if transaction.lock_some(std::slice::from_ref(&listing), 1, LockMode::Write).await?.is_empty()
-                {
-                    return Ok(false);
-                }
-                reader.position().clone_from(&start);
-                for (key, _) in reader.next_stored(transaction).await?.unwrap_or_default() {
-                    transaction.delete(key)?;
-                }
-                if reader.position().is_empty() {
-                    transaction.delete(listing.clone())?;
-                }
-                Ok(true)
-            });
-            if !batch.await? {
+        self.patiently(async |transaction| {
+            if transaction.lock_some(std::slice::from_ref(&listing), 1, LockMode::Write).await?.is_empty() {
                 return Ok(false);
             }
-            // Clients come first.
-            self.database.sleep(self.database.now() - started).await;
-        }
-        Ok(true)
+            (0..=u8::MAX).try_for_each(|bucket| transaction.delete(Key::to_empty(bucket, storage)))?;
+            transaction.delete(listing.clone())?;
+            Ok(true)
+        })
+        .await
     }
 }

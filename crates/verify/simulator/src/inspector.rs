@@ -2,12 +2,14 @@
 
 use crate::dice::Dice;
 use crate::oracle::Oracle;
-use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
+use protocol::message::read::{Answer, Hold, Lookup, Read, ReadReply, Scan};
 use protocol::{Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, Report, Role, Time, Topology};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
+
+const QUESTIONS_PER_HOLD: u64 = 5;
 
 pub struct Inspector {
     oracle: Rc<RefCell<Oracle>>,
@@ -16,6 +18,8 @@ pub struct Inspector {
     unread: Option<Vec<(NodeId, KeyRange)>>,
     /// A question about `unread` that has no answer yet. It is repeated as it is, so a slow answer counts.
     open: Option<(NodeId, Read)>,
+    /// A snapshot that it has every storage node hold, and often asks about.
+    held: Option<Epoch>,
     asked: u64,
     ask_at: Time,
 }
@@ -23,7 +27,7 @@ pub struct Inspector {
 impl Inspector {
     /// Asks any storage node about any keys at any epoch, kept or not, cut or not.
     pub fn idle(oracle: Rc<RefCell<Oracle>>, dice: Dice) -> Inspector {
-        Inspector { oracle, dice, unread: None, open: None, asked: 0, ask_at: Time::ZERO }
+        Inspector { oracle, dice, unread: None, open: None, held: None, asked: 0, ask_at: Time::ZERO }
     }
 
     /// Reads all of every replica, and is then ready.
@@ -44,7 +48,19 @@ impl Inspector {
         let node = dice.pick(&topology.nodes_in(Role::Storage).collect::<Vec<_>>());
         let range = if dice.percent(20) { KeyRange::all() } else { dice.pick(topology.ranges.pieces()).0 };
         let epoch = Epoch((newest.0 + 8).saturating_sub(dice.spread(1..=4_000)));
+        let epoch = self.held.filter(|_| dice.percent(50)).unwrap_or(epoch);
         Some((node, epoch, scan(range, dice.percent(50), dice.between(1..=20))))
+    }
+
+    /// Keeps one snapshot for a few seconds, and then takes a recent one.
+    fn renew_hold(&mut self, context: &mut Context) {
+        if self.held.is_none() || self.dice.percent(10) {
+            let newest = self.oracle.borrow().newest_epoch();
+            self.held = Some(newest.before(self.dice.millis(0..=1_000)));
+        }
+        for (node, snapshot) in self.topology().nodes_in(Role::Storage).zip(self.held.into_iter().cycle()) {
+            context.send(node, Hold { snapshot });
+        }
     }
 }
 
@@ -63,6 +79,9 @@ impl Node for Inspector {
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         if context.now >= self.ask_at {
+            if self.unread.is_none() && self.asked.is_multiple_of(QUESTIONS_PER_HOLD) {
+                self.renew_hold(context);
+            }
             let question = self.open.take().or_else(|| {
                 let (node, snapshot, scan) = self.question()?;
                 self.asked += 1;

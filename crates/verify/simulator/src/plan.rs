@@ -306,10 +306,16 @@ impl Shrinker {
             cache_block_bytes,
             // With none, a range that comes back meets what is left of its last stay.
             swept_blocks_per_turn: self.dice.between(0..=1) as usize,
+            most_rows_deleted_singly: self.dice.between(0..=4) as usize,
+            // A node is not removed while it holds a snapshot.
+            hold_lease: self.dice.millis(500..=3_000),
             ..Default::default()
         };
         shrink! { self, brisk;
             retention: millis 300..=2_000,
+            snapshot_lifetime: millis 1_000..=8_000,
+            change_log_retention: millis 200..=5_000,
+            change_log_bytes: count 256..=16_384,
             apply_bytes_per_turn: count 1..=256,
             cache_bytes: count 1..=8_192,
             most_lag: millis 20..=200,
@@ -365,6 +371,8 @@ impl Shrinker {
             commit_patience: millis 200..=1_000,
             large_commit_bytes: count 40..=400,
             idle_claims_lapse_after: millis 20..=500,
+            hold_after: millis 20..=500,
+            renew_holds_every: millis 50..=300,
         }
     }
 }

@@ -19,6 +19,10 @@ pub struct Load {
     pub reads_per_second: u64,
     /// What was asked for. Each stands for an equal share of the reads.
     pub reads: Vec<KeyRange>,
+    /// How much more it may store before its disk is down to its reserve. `None` if that is not known.
+    pub room_bytes: Option<u64>,
+    /// Some long reader depends on it, perhaps for ranges that have since moved away.
+    pub holds_snapshots: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

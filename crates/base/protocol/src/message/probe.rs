@@ -1,6 +1,7 @@
 //! Between a storage replica and whoever compares or copies replicas.
 
-use crate::{Epoch, KeyRange};
+use crate::{Epoch, Key, KeyRange};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Held, like a read, by a replica that is a little behind `snapshot`.
@@ -17,6 +18,21 @@ pub enum Question {
     Digest { keys: KeyRange, since: Epoch },
     /// The checksum of these rows, or of the first of them.
     Contents(KeyRange),
+    /// The rows of these keys that changed between `from` and the end of epoch `through`, or the first of them.
+    Changes { keys: Vec<KeyRange>, from: LogPosition, through: Epoch },
+}
+
+/// A place in the order of all changes, which is by epoch and then by key. It means the same to every replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub epoch: Epoch,
+    pub key: Key,
+}
+
+impl LogPosition {
+    pub fn start_of(epoch: Epoch) -> LogPosition {
+        LogPosition { epoch, key: Key::start() }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +45,26 @@ pub struct ProbeReply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Finding {
     Digest(u64),
-    Contents { contents: Contents, rest: Option<KeyRange> },
+    Contents {
+        contents: Contents,
+        rest: Option<KeyRange>,
+    },
+    Changed(Changed),
+    /// This replica has these keys, but cannot tell what changed in them so long ago.
+    Forgotten(Vec<KeyRange>),
+}
+
+/// What some changes were to, and what is there at the probe's snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changed {
+    /// The part of the question's keys that this is about.
+    pub keys: Vec<KeyRange>,
+    /// Parts of tables that were emptied, and are empty still.
+    pub emptied: Vec<KeyRange>,
+    /// `None` for a row that is gone.
+    pub rows: Vec<(Key, Option<Bytes>)>,
+    /// Where the changes go on, if there are more.
+    pub rest: Option<LogPosition>,
 }
 
 /// Sums over rows, so that it does not matter where one answer ends and the next begins.

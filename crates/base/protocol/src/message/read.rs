@@ -65,7 +65,7 @@ pub enum Answer {
     AskAgain,
 }
 
-/// Keeps one snapshot readable beyond the retention, for a minute from each time that it is sent.
+/// Keeps one snapshot readable beyond the retention, and through restarts, for a minute from each time that it is sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hold {
     pub snapshot: Epoch,

@@ -1,8 +1,8 @@
 //! The engine in memory, with a disk's faults at the simulator's command.
 
-use super::{Engine, Error, Result, Snapshot, Walk};
+use super::{Engine, Error, Result, Snapshot, Space, Walk};
 use bytes::Bytes;
-use protocol::{Key, KeyRange};
+use protocol::{Epoch, Key, KeyRange};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,11 +23,14 @@ struct Platter {
     flushes_held: bool,
     full: bool,
     corrupt: BTreeSet<Key>,
+    space: Option<Space>,
+    /// Nothing writes to these, so copies of the disk can share them.
+    saved: BTreeMap<Epoch, Disk>,
 }
 
 impl Disk {
     pub fn open(&self) -> Memory {
-        Memory { disk: self.clone(), staged: Vec::new() }
+        Memory { disk: self.clone(), staged: Vec::new(), just_saved: None }
     }
 
     /// Another disk, with what this one would hold after a loss of power now.
@@ -61,6 +64,15 @@ impl Disk {
         self.lock().full = full;
     }
 
+    /// What the engine is to say of its disk, whatever it holds.
+    pub fn set_space(&self, space: Space) {
+        self.lock().space = Some(space);
+    }
+
+    fn newest(&self) -> MemorySnapshot {
+        MemorySnapshot { disk: self.clone(), commit: self.lock().commits }
+    }
+
     /// While flushes are held, none finishes.
     pub fn hold_flushes(&self, held: bool) {
         self.lock().flushes_held = held;
@@ -92,6 +104,7 @@ impl Platter {
 pub struct Memory {
     disk: Disk,
     staged: Vec<(Key, Option<Bytes>)>,
+    just_saved: Option<Result<MemorySnapshot>>,
 }
 
 impl Engine for Memory {
@@ -134,7 +147,7 @@ impl Engine for Memory {
             return Err(Error::Failed("no space left on device".into()));
         }
         if !platter.flushes_held {
-            platter.durable = platter.flushing.take().unwrap_or(platter.durable);
+            platter.durable = platter.flushing.take().unwrap_or_default().max(platter.durable);
         }
         Ok(platter.flushing.is_none())
     }
@@ -149,12 +162,41 @@ impl Engine for Memory {
         rows.filter_map(|(key, values)| Some((key.len() + values.last()?.1.as_ref()?.len()) as u64)).sum()
     }
 
-    fn locate_damage(&mut self, complaint: &str) -> Result<KeyRange> {
+    fn space(&self) -> Option<Space> {
+        self.disk.lock().space
+    }
+
+    fn start_saving(&mut self, epoch: Epoch, rewind: impl FnOnce(&mut Self) -> Result<()>) {
+        let fork = {
+            let mut platter = self.disk.lock();
+            platter.durable = platter.commits;
+            Platter { keys: platter.keys.clone(), commits: platter.commits, ..Platter::default() }
+        };
+        let fork = Disk(Arc::new(Mutex::new(fork)));
+        self.just_saved = Some(rewind(&mut fork.open()).map(|()| {
+            self.disk.lock().saved.insert(epoch, fork.clone());
+            fork.newest()
+        }));
+    }
+
+    fn poll_saving(&mut self) -> Option<Result<MemorySnapshot>> {
+        self.just_saved.take()
+    }
+
+    fn open_saved(&mut self) -> Vec<(Epoch, MemorySnapshot)> {
+        self.disk.lock().saved.iter().map(|(epoch, fork)| (*epoch, fork.newest())).collect()
+    }
+
+    fn discard_saved(&mut self, epoch: Epoch) {
+        self.disk.lock().saved.remove(&epoch);
+    }
+
+    fn locate_damage(&mut self, complaint: &str) -> Result<Option<KeyRange>> {
         self.staged.clear();
         let platter = self.disk.lock();
         let bounds = platter.corrupt.first().zip(platter.corrupt.last());
         let (first, last) = bounds.ok_or_else(|| Error::Corrupt(complaint.into()))?;
-        Ok(KeyRange { start: first.clone(), end: last.clone().successor() })
+        Ok(Some(KeyRange { start: first.clone(), end: last.clone().successor() }))
     }
 
     fn excise(&mut self, damage: &KeyRange) -> Result<()> {
@@ -170,6 +212,7 @@ impl Engine for Memory {
         let mut platter = self.disk.lock();
         platter.roll_back(0);
         platter.corrupt.clear();
+        platter.saved.clear();
         Ok(())
     }
 }

@@ -3,16 +3,19 @@
 //! The journals are the write-ahead log, so RocksDB's own is off. With a single column family, a
 //! flush takes whole write batches in order, which is the engine's invariant.
 
-use super::{Engine, Error, Result, Snapshot, Walk};
+mod saved;
+
+use super::{Engine, Error, Result, Snapshot, Space, Walk};
 use bytes::Bytes;
 use protocol::message::read::Lookup;
-use protocol::{Key, KeyRange};
+use protocol::{Epoch, Key, KeyRange};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, ErrorKind,
     FlushOptions, LiveFile, LogLevel, Options, ReadOptions, WriteBatch, WriteOptions, properties,
 };
+use saved::Saved;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,6 +29,11 @@ const CONGESTED_BYTES: u64 = 16 << 30;
 /// How many reads may wait for the disk at once.
 const PREFETCHERS: usize = 16;
 const PREFETCHED_ROWS: usize = 16;
+/// Scans have to step over deleted rows, so a file is compacted out of turn if nearly all of this many
+/// neighbouring keys in it are deleted.
+const DELETED_RUN_KEYS: usize = 16_384;
+/// Each one makes reads of its write buffer slower, so a buffer that has this many is flushed.
+const MOST_RANGE_DELETIONS: usize = 1024;
 
 pub struct Rocks {
     /// `None` only while it is being erased or opened again.
@@ -38,25 +46,14 @@ pub struct Rocks {
     memory_bytes: u64,
     /// Started once the store has outgrown its memory.
     prefetchers: Option<ThreadPool>,
+    saved: Saved,
 }
 
 impl Rocks {
     /// Opens or creates a store that uses about `memory_bytes`, and threads in proportion. One that
     /// is too damaged to open is erased.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Rocks> {
-        let mut unlogged = WriteOptions::new();
-        unlogged.disable_wal(true);
-        let (directory, options) = (directory.join("rows"), options(memory_bytes));
-        let mut rocks = Rocks {
-            database: None,
-            directory,
-            options,
-            unlogged,
-            staged: WriteBatch::new(),
-            is_congested: false,
-            memory_bytes: memory_bytes as u64,
-            prefetchers: None,
-        };
+        let mut rocks = Rocks::closed(directory.join("rows"), options(memory_bytes), memory_bytes);
         match rocks.open_database() {
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!(%error, "starting afresh");
@@ -67,6 +64,22 @@ impl Rocks {
         Ok(rocks)
     }
 
+    fn closed(directory: PathBuf, options: Options, memory_bytes: usize) -> Rocks {
+        let mut unlogged = WriteOptions::new();
+        unlogged.disable_wal(true);
+        Rocks {
+            database: None,
+            saved: Saved::new(directory.parent().unwrap_or(&directory), options.clone()),
+            directory,
+            options,
+            unlogged,
+            staged: WriteBatch::new(),
+            is_congested: false,
+            memory_bytes: memory_bytes as u64,
+            prefetchers: None,
+        }
+    }
+
     fn open_database(&mut self) -> Result<()> {
         self.database = Some(Arc::new(DB::open(&self.options, &self.directory)?));
         Ok(())
@@ -74,6 +87,7 @@ impl Rocks {
 
     fn close(&mut self) {
         self.staged.clear();
+        self.saved.wait();
         if let Some(database) = self.database.take() {
             drop(Arc::into_inner(database).expect("every snapshot has been dropped"));
         }
@@ -130,11 +144,14 @@ fn options(memory_bytes: usize) -> Options {
     table.set_partition_filters(true);
 
     // Or the blocks of the files that compaction deletes would stay until they had filled the cache.
-    let options = Options::default().get_options_from_string("uncache_aggressiveness=300");
-    let mut options = options.expect("RocksDB has this option");
+    let uncache = "uncache_aggressiveness=300";
+    let by_name = format!("{uncache};memtable_max_range_deletions={MOST_RANGE_DELETIONS}");
+    let options = Options::default().get_options_from_string(&by_name);
+    let mut options = options.expect("RocksDB has these options");
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table);
     options.set_compression_type(DBCompressionType::Lz4);
+    options.add_compact_on_deletion_collector_factory(DELETED_RUN_KEYS, DELETED_RUN_KEYS / 4 * 3, 0.0);
     options.set_write_buffer_size(write_buffer);
     options.set_max_write_buffer_number(WRITE_BUFFERS as i32);
     options.set_allow_concurrent_memtable_write(false);
@@ -226,6 +243,31 @@ impl Engine for Rocks {
         self.database().get_approximate_sizes(&[rocksdb::Range::new(&keys.start, &keys.end)])[0]
     }
 
+    fn space(&self) -> Option<Space> {
+        let disk = rustix::fs::statvfs(&self.directory).ok()?;
+        Some(Space {
+            total_bytes: disk.f_blocks * disk.f_frsize,
+            free_bytes: disk.f_bavail * disk.f_frsize,
+            saved_bytes: self.saved.own_bytes(&self.directory),
+        })
+    }
+
+    fn start_saving(&mut self, epoch: Epoch, rewind: impl FnOnce(&mut Self) -> Result<()> + Send + 'static) {
+        self.saved.start(self.database().clone(), epoch, rewind);
+    }
+
+    fn poll_saving(&mut self) -> Option<Result<RocksSnapshot>> {
+        self.saved.poll()
+    }
+
+    fn open_saved(&mut self) -> Vec<(Epoch, RocksSnapshot)> {
+        self.saved.open_all()
+    }
+
+    fn discard_saved(&mut self, epoch: Epoch) {
+        self.saved.discard(epoch);
+    }
+
     fn memory_bytes(&self) -> u64 {
         let parts = [properties::BLOCK_CACHE_USAGE, properties::SIZE_ALL_MEM_TABLES];
         parts.into_iter().filter_map(|part| self.property(part).ok()).sum()
@@ -233,14 +275,18 @@ impl Engine for Rocks {
 
     /// The keys of the file that the complaint names. A compaction that meets a bad block stops all
     /// writes until the store is opened again, so it is, with none allowed.
-    fn locate_damage(&mut self, complaint: &str) -> Result<KeyRange> {
+    fn locate_damage(&mut self, complaint: &str) -> Result<Option<KeyRange>> {
+        if complaint.contains(saved::DIRECTORY_NAME) {
+            self.saved.discard_all();
+            return Ok(None);
+        }
         self.close();
         let mut options = self.options.clone();
         options.set_disable_auto_compactions(true);
         self.database = Some(Arc::new(DB::open(&options, &self.directory)?));
         let files = self.database().live_files()?;
         let file = files.iter().find(|file| complaint.contains(&file.name));
-        file.and_then(keys_of).ok_or_else(|| Error::Corrupt(complaint.into()))
+        file.and_then(keys_of).map(Some).ok_or_else(|| Error::Corrupt(complaint.into()))
     }
 
     fn excise(&mut self, damage: &KeyRange) -> Result<()> {
@@ -261,6 +307,7 @@ impl Engine for Rocks {
 
     fn erase(&mut self) -> Result<()> {
         self.close();
+        self.saved.discard_all();
         // Moved aside first, so that a crash cannot leave half a store to be opened.
         let erased = self.directory.with_extension("erased");
         _ = std::fs::remove_dir_all(&erased);

@@ -1,15 +1,17 @@
 //! What a storage node promises, seen from its messages.
 
+mod absence;
+mod long_snapshots;
 mod world;
 
-use protocol::message::read::{Answer, Hold, Lookup, Read, Scan};
+use protocol::message::read::{Answer, Lookup, Read, Scan};
 use protocol::row::{Filter, Test};
 use protocol::{Epoch, KeyRange, Message};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use storage::memory::Disk;
-use world::Write::{Add, Delete, Put, Touch};
+use world::Write::{Add, Delete, Empty, Put, Touch};
 use world::{World, Write, key, row};
 
 /// Nodes 0 to 2 keep a hundred rows, and node 3 is spare.
@@ -71,16 +73,22 @@ fn versions_are_dropped_after_the_retention() {
 }
 
 #[test]
-fn a_held_snapshot_outlasts_the_retention_until_the_hold_lapses() {
-    let (mut world, _) = stocked();
-    let old = world.commit([(1, Put(1))]);
-    world.commit([(1, Put(2))]);
-    world.run_millis(20);
-    world.send(0, Hold { snapshot: old });
-    world.run_millis(59_000);
-    assert_eq!(world.get(0, old, 1), "1");
-    world.run_millis(2_000);
-    assert_eq!(world.get(0, old, 1), "TooOld");
+fn a_table_is_emptied_at_once_by_every_node_that_has_part_of_it() {
+    for rows in [10, 200] {
+        let mut world = World::new(&[(0, &[0], &[])]);
+        (0..2).for_each(|number| world.start(number, Disk::default().open()));
+        world.run_millis(50);
+        world.share_table_with(1, 5);
+        world.commit_to_table((0..rows).map(|number| (number, Put(1))));
+        world.run_millis(500);
+        let (still, after) = (world.epoch, world.commit([(0, Empty)]));
+        let count = |world: &mut World, epoch| {
+            let ranges = world.ranges();
+            let scans = (0..).zip(ranges).map(|(node, keys)| world.scan(node, epoch, Scan::whole(keys)));
+            scans.map(|rows| rows.unwrap().len()).sum::<usize>()
+        };
+        assert_eq!([count(&mut world, still), count(&mut world, after)], [usize::from(rows), 0]);
+    }
 }
 
 #[test]
@@ -172,7 +180,7 @@ fn an_empty_disk_is_not_mistaken_for_an_empty_range() {
 fn a_range_moves_while_it_is_written_and_the_copy_survives_a_crash() {
     let (mut world, disks) = stocked();
     let random = &mut SmallRng::seed_from_u64(1);
-    world.config.copy_bytes_per_second = 15_000;
+    world.config.copy_bytes_per_second = 7_500;
     world.start(3, disks[3].open());
     world.run_millis(50);
     world.rearrange(&[(0, &[0, 1, 2], &[3])]);
@@ -333,7 +341,7 @@ mod on_rocksdb {
     use std::path::Path;
     use storage::rocks::Rocks;
 
-    fn restart(world: &mut World, directory: &Path) {
+    pub fn restart(world: &mut World, directory: &Path) {
         world.stop(0);
         world.start(0, Rocks::open(directory, 32 << 20).unwrap());
     }

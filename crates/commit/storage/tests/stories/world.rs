@@ -15,6 +15,8 @@ use storage::{Config, Storage, Verdict, Verifier};
 
 const ROUTER: NodeId = NodeId(100);
 const CLIENT: NodeId = NodeId(1 << 63);
+/// Its keys lie between the first two of those that are only numbers.
+const TABLE: TableId = TableId::FIRST_FOR_SQL;
 const TURN: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
@@ -23,10 +25,16 @@ pub enum Write {
     Add(i64),
     Delete,
     Touch,
+    /// Deletes all of [`TABLE`], whatever key is named.
+    Empty,
 }
 
 pub fn key(number: u16) -> Key {
     Key::from(&number.to_be_bytes()[..])
+}
+
+fn table_key(number: u16) -> Key {
+    Key::new(0, TABLE, &number.to_be_bytes())
 }
 
 pub fn row(value: i64) -> Bytes {
@@ -103,6 +111,7 @@ impl World {
             version: 0,
             since: Epoch(0),
             generation: Generation(0),
+            maintenance: BTreeMap::new(),
             spent: Default::default(),
             nodes: [(ROUTER, router)].into(),
             sequencer: Vec::new(),
@@ -161,13 +170,42 @@ impl World {
             Arc::new(Topology { version: old.version + 1, since: self.epoch, ranges, ..(**old).clone() });
     }
 
+    /// Divides the only range in the middle of [`TABLE`], and has `node` join the upper part.
+    pub fn share_table_with(&mut self, node: u64, from_row: u16) {
+        self.epoch.0 += 1;
+        let lower = RangeSpec { since: self.epoch, ..self.topology.ranges.pieces()[0].1.clone() };
+        let joining = vec![Join { node: NodeId(node), replaces: None }];
+        let upper = RangeSpec { id: RangeId(1), joining, ..lower.clone() };
+        let pieces = vec![
+            (KeyRange { start: Key::start(), end: table_key(from_row) }, lower),
+            (KeyRange { start: table_key(from_row), end: Key::end() }, upper),
+        ];
+        let (old, ranges) = (&*self.topology, pieces.try_into().unwrap());
+        self.topology =
+            Arc::new(Topology { version: old.version + 1, since: self.epoch, ranges, ..old.clone() });
+    }
+
+    pub fn ranges(&self) -> Vec<KeyRange> {
+        self.topology.ranges.pieces().iter().map(|(keys, _)| keys.clone()).collect()
+    }
+
     /// Makes an epoch of these writes. A delta to a row that is not there is left out.
     pub fn commit(&mut self, writes: impl IntoIterator<Item = (u16, Write)>) -> Epoch {
-        let mut writes: Vec<_> = writes.into_iter().collect();
-        writes.sort_by_key(|(number, _)| *number);
+        self.commit_keys(writes.into_iter().map(|(number, write)| match write {
+            Write::Empty => (Key::to_empty(0, TABLE), write),
+            _ => (key(number), write),
+        }))
+    }
+
+    pub fn commit_to_table(&mut self, writes: impl IntoIterator<Item = (u16, Write)>) -> Epoch {
+        self.commit_keys(writes.into_iter().map(|(number, write)| (table_key(number), write)))
+    }
+
+    fn commit_keys(&mut self, writes: impl Iterator<Item = (Key, Write)>) -> Epoch {
+        let mut writes: Vec<_> = writes.collect();
+        writes.sort_by_key(|(key, _)| key.clone());
         let (mut changes, buffer) = (ChangesBuilder::default(), &mut Vec::new());
-        for (number, write) in writes {
-            let key = key(number);
+        for (key, write) in writes {
             let operation = match (write, self.rows.get_mut(&key)) {
                 (Write::Put(value), _) => {
                     self.rows.insert(key.clone(), row(value));
@@ -180,6 +218,10 @@ impl World {
                 }
                 (Write::Delete, _) => {
                     self.rows.remove(&key);
+                    Operation::Delete
+                }
+                (Write::Empty, _) => {
+                    self.rows.retain(|key, _| key.table() != Some(TABLE));
                     Operation::Delete
                 }
                 (Write::Touch | Write::Add(_), _) => Operation::Touch,

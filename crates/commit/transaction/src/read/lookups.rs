@@ -4,6 +4,7 @@
 //! request, and asking a second replica is always safe.
 
 use crate::oneshot::Sender;
+use crate::read::holds::Holds;
 use crate::read::homes::homes;
 use crate::read::suspects::Suspects;
 use crate::stopwatch::Stopwatch;
@@ -37,7 +38,7 @@ pub struct Reads {
     nodes: HashMap<NodeId, Load>,
     suspects: Suspects,
     homes: HashMap<RangeId, NodeId>,
-    /// Oldest first. Beyond the most, the oldest is forgotten.
+    /// Oldest first. Beyond the most, only those of the oldest snapshots in use are kept.
     topologies: VecDeque<Arc<Topology>>,
     last_id: u64,
     turn: u64,
@@ -175,8 +176,14 @@ impl Reads {
         }
     }
 
-    pub fn tick(&mut self, topology: &Arc<Topology>, config: &Config, context: &mut Context) -> Time {
-        self.remember(topology, config);
+    pub fn tick(
+        &mut self,
+        topology: &Arc<Topology>,
+        holds: &Holds,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
+        self.remember(topology, holds, config);
         self.turn += 1;
         let mut to_send = std::mem::take(&mut self.to_send);
         to_send.drain(..).for_each(|id| self.send(id, topology, config, context));
@@ -245,7 +252,7 @@ impl Reads {
         let read = &self.pending[&id];
         let began = read.began.unwrap_or(now);
         let range = range_for(&read.lookup, topology);
-        let replicas = self.replicas_for(read, range);
+        let replicas = self.replicas_for(read, range, topology);
         let ask_of = |node: NodeId| read.asks.iter().find(|ask| ask.node == node);
         if replicas.iter().all(|&node| ask_of(node).is_some_and(|ask| ask.state == AskState::TooOld)) {
             return self.finish(id, Err(Error::SnapshotTooOld));
@@ -285,22 +292,32 @@ impl Reads {
 
     /// A replica that joined after a snapshot cannot read it, and one that left after it still can.
     /// The former replicas are tried as soon as a present one has declined.
-    fn replicas_for(&self, read: &Pending, range: &RangeSpec) -> SmallVec<[NodeId; 8]> {
+    fn replicas_for(&self, read: &Pending, range: &RangeSpec, topology: &Topology) -> SmallVec<[NodeId; 8]> {
         let mut replicas = SmallVec::from_slice(&range.replicas);
-        if read.asks.iter().any(|ask| ask.state == AskState::Declined) {
+        if read.asks.iter().any(|ask| ask.state != AskState::Waiting) {
             let at_snapshot = self.topologies.iter().rfind(|topology| topology.since <= read.snapshot);
             let former =
                 at_snapshot.or(self.topologies.front()).map(|it| &range_for(&read.lookup, it).replicas);
-            replicas
-                .extend(former.into_iter().flatten().copied().filter(|node| !range.replicas.contains(node)));
+            let is_other =
+                |node: &NodeId| !range.replicas.contains(node) && topology.nodes.contains_key(node);
+            replicas.extend(former.into_iter().flatten().copied().filter(is_other));
         }
         replicas
     }
 
-    fn remember(&mut self, topology: &Arc<Topology>, config: &Config) {
+    fn remember(&mut self, topology: &Arc<Topology>, holds: &Holds, config: &Config) {
         if self.topologies.back().is_none_or(|last| last.version < topology.version) {
-            self.topologies.drain(..self.topologies.len().saturating_sub(MOST_TOPOLOGIES - 1));
             self.topologies.push_back(topology.clone());
+            let at = |snapshot| {
+                self.topologies.iter().rfind(|it| it.since <= snapshot).or(self.topologies.front())
+            };
+            let in_use: Vec<u64> =
+                holds.oldest().filter_map(|snapshot| Some(at(snapshot)?.version)).collect();
+            let mut newer = self.topologies.len();
+            self.topologies.retain(|topology| {
+                newer -= 1;
+                newer < MOST_TOPOLOGIES || in_use.contains(&topology.version)
+            });
             self.homes = config.machine.as_ref().map(|machine| homes(topology, machine)).unwrap_or_default();
         }
     }

@@ -67,6 +67,8 @@ pub struct Keeper {
     pub pieces: Vec<usize>,
     copies: usize,
     copying_bytes: f64,
+    /// How much more its disk can take.
+    room_bytes: f64,
 }
 
 pub struct Draft<'a> {
@@ -175,12 +177,18 @@ impl<'a> Draft<'a> {
         2 * self.keepers[&node].copying_bytes as u64 / self.config.most_range_bytes
     }
 
+    /// Whether its disk is down to its reserve, so that it is no use to wait for it.
+    pub fn is_full(&self, node: NodeId) -> bool {
+        self.keepers[&node].room_bytes == 0.0
+    }
+
     /// Whether `node` may take on one more copy now.
     pub fn has_room(&self, node: NodeId, size_bytes: f64) -> bool {
-        let Keeper { copies, copying_bytes, .. } = self.keepers[&node];
-        copies == 0
-            || (copies < MOST_COPIES
-                && copying_bytes + size_bytes <= MOST_LARGE_COPIES * self.config.most_range_bytes as f64)
+        let Keeper { copies, copying_bytes, room_bytes, .. } = self.keepers[&node];
+        let bytes = copying_bytes.max(0.0) + size_bytes;
+        let has_time =
+            copies < MOST_COPIES && bytes <= MOST_LARGE_COPIES * self.config.most_range_bytes as f64;
+        bytes < room_bytes && (copies == 0 || has_time)
     }
 
     /// Whether a replica may be moved for the sake of balance, which never outweighs safety.
@@ -267,6 +275,7 @@ fn keepers(topology: &Topology, survey: &Survey) -> HashMap<NodeId, Keeper> {
             pieces: Vec::new(),
             copies: 0,
             copying_bytes: 0.0,
+            room_bytes: survey.load(node).and_then(|it| it.room_bytes).map_or(f64::INFINITY, |it| it as f64),
         };
         (node, keeper)
     };

@@ -93,7 +93,7 @@ pub fn is_under_way(draft: &Draft) -> bool {
 /// The emptiest of the nodes that could start soonest, in the best zone that there is.
 fn best_join(draft: &Draft, index: usize, leaver: NodeId) -> Option<NodeId> {
     let crowding = |node: NodeId| draft.crowding(index, Join { node, replaces: Some(leaver) });
-    let others = draft.fit.iter().filter(|node| **node != leaver);
+    let others = draft.fit.iter().filter(|node| **node != leaver && !draft.is_full(**node));
     let candidates: Vec<_> = others.filter_map(|node| Some((crowding(*node)?, *node))).collect();
     let least = candidates.iter().min()?.0;
     let has_room = |node: NodeId| draft.has_room(node, draft.pieces[index].size_bytes);

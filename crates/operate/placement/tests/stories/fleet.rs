@@ -36,6 +36,10 @@ pub struct Fleet {
     pub hot_share: f64,
     pub silent: BTreeSet<String>,
     pub copied_bytes: f64,
+    /// Machines whose disks are down to their reserve.
+    pub full: BTreeSet<String>,
+    /// Whether a long reader has every storage node hold its snapshot.
+    pub holds_snapshots: bool,
     /// Nodes that answer, but not that they are ready.
     pub unready: Vec<NodeId>,
     /// The others all say that they lead.
@@ -284,7 +288,11 @@ impl Fleet {
 
     fn loads(&mut self) -> BTreeMap<NodeId, Load> {
         let (topology, epoch) = (self.topology().clone(), self.epoch());
-        let idle = |node| (node, Load { applied: epoch, durable: epoch, ..Load::default() });
+        let idle = |node| {
+            let room_bytes = self.full.contains(&topology.nodes[&node].machine).then_some(0);
+            let holds_snapshots = self.holds_snapshots;
+            (node, Load { applied: epoch, durable: epoch, room_bytes, holds_snapshots, ..Load::default() })
+        };
         let mut loads: BTreeMap<_, _> =
             topology.nodes_in(Role::Storage).filter(|it| self.answers(*it)).map(idle).collect();
         for (keys, range) in topology.ranges.pieces() {

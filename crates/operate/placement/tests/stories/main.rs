@@ -4,7 +4,7 @@ mod fleet;
 mod starvation;
 
 use fleet::{Fleet, spec};
-use protocol::{Join, JournalId, NodeId, NodeSpec, Role, Topology};
+use protocol::{Epoch, Join, JournalId, NodeId, NodeSpec, Role, Topology};
 use std::collections::BTreeSet;
 
 const GB: f64 = 1e9;
@@ -60,6 +60,45 @@ fn a_pause_moves_nothing_however_often_it_comes() {
         fleet.run(15);
     }
     assert_eq!(fleet.topology().version, 0, "{:?}", fleet.steps());
+}
+
+#[test]
+fn a_machine_under_maintenance_is_not_replaced_until_its_time_is_up() {
+    let mut fleet = selling(12, 0, GB);
+    fleet.edit(|topology| _ = topology.maintenance.insert("m4".into(), Epoch(300_000)));
+    fleet.silent.insert("m4".into());
+    fleet.run(290);
+    assert_eq!(fleet.steps(), []);
+    fleet.run(50);
+    fleet.settle(60);
+    assert!(!uses(&fleet, "m4") && fleet.topology().maintenance.is_empty());
+}
+
+#[test]
+fn a_full_disk_is_given_no_ranges() {
+    let mut fleet = selling(6, 0, 3.0 * GB);
+    fleet.full.insert("m6".into());
+    fleet.edit(|topology| (6..8).for_each(|machine| _ = topology.add_node(spec(Role::Storage, machine, 0))));
+    fleet.silent.insert("m4".into());
+    fleet.run(120);
+    let topology = fleet.topology();
+    let keepers = topology.ranges.values().flat_map(|range| range.keepers());
+    let machines: BTreeSet<_> = keepers.map(|node| &topology.nodes[&node].machine[..]).collect();
+    assert_eq!(Vec::from_iter(machines), ["m0", "m1", "m2", "m3", "m5", "m7"]);
+}
+
+#[test]
+fn a_drained_node_stays_while_a_long_reader_may_need_its_past() {
+    let mut fleet = selling(6, 0, GB);
+    let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
+    fleet.holds_snapshots = true;
+    fleet.edit(|topology| topology.drain(leaver));
+    fleet.run(60);
+    assert!(!members(fleet.topology()).flatten().any(|node| *node == leaver));
+    assert!(fleet.topology().nodes.contains_key(&leaver));
+    fleet.holds_snapshots = false;
+    fleet.run(3);
+    assert!(!fleet.topology().nodes.contains_key(&leaver));
 }
 
 #[test]

@@ -23,6 +23,11 @@ pub struct History {
 impl History {
     pub fn apply(&mut self, epoch: Epoch, changes: &Changes) {
         for change in changes.iter() {
+            if let (Operation::Delete, Some(table)) = (change.operation, KeyRange::emptied_by(change.key)) {
+                for (_, versions) in self.keys.range_mut(table.start..table.end) {
+                    versions.push(Version { epoch, is_delta: false, row: None });
+                }
+            }
             let before = self.row(change.key, NOW);
             let row = match change.operation {
                 Operation::Mark => continue,

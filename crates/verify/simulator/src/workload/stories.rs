@@ -15,6 +15,8 @@ use transaction::{Expected, Isolation, LockMode, Outcome, Reading, Result, Wait}
 /// Every row is a tag that no other write has, two numbers and some padding.
 const FIRST: u16 = 1;
 const SECOND: u16 = 2;
+/// This table and the next few are only for [`Story::Truncate`].
+const FIRST_TRUNCATED_TABLE: u32 = 1100;
 const OPENING_BALANCE: i64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub enum Story {
     Enquiry,
     /// Writes many wide rows.
     Bulk,
+    /// Writes to a table that no other story uses, or empties it at once.
+    Truncate,
     /// Any few statements, with savepoints.
     Improvise,
     /// Reads and writes rows of its own, all over the key space.
@@ -60,6 +64,7 @@ impl Story {
             Schema,
             Enquiry,
             Bulk,
+            Truncate,
             Improvise,
             Improvise,
         ]
@@ -110,6 +115,7 @@ impl Client {
             Story::Enquiry => self.enquiry(transaction).await?,
             Story::Everywhere => self.everywhere(transaction).await?,
             Story::Bulk => self.bulk(transaction)?,
+            Story::Truncate => self.truncate(transaction)?,
             Story::Improvise => self.improvise(transaction).await?,
         }
         self.dawdle().await;
@@ -156,6 +162,19 @@ impl Client {
         let own = |bucket| Key::new(bucket, CATALOG, &[self.gateway as u8, self.number as u8]);
         transaction.get(&own(self.dice().between(0..=15) * 17), Columns::ALL).await?;
         (0..=u8::MAX).step_by(17).try_for_each(|bucket| transaction.set(&own(bucket), self.row(0, 0)))
+    }
+
+    /// It reads nothing, since checkers do not see the rows that go when a table is emptied.
+    fn truncate(&self, transaction: &Audited<'_>) -> Result<()> {
+        let table = TableId(FIRST_TRUNCATED_TABLE + self.dice().between(0..=3));
+        let bucket = self.dice().pick(&[seat(0).bucket(), key(STOCK, 0).bucket()]);
+        // Every writer of the table meets the others here, as those of SQL do at its guard.
+        transaction.set(&Key::new(bucket, CATALOG, &table.0.to_be_bytes()), self.row(0, 0))?;
+        if self.percent(25) {
+            return transaction.set(&Key::to_empty(bucket, table), None);
+        }
+        let any_row = || Key::new(bucket, table, &[self.dice().between(0..=15)]);
+        (0..4).try_for_each(|_| transaction.set(&any_row(), self.row(0, 0)))
     }
 
     async fn transfer(&self, transaction: &Audited<'_>) -> Result<()> {

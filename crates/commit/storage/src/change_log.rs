@@ -1,0 +1,143 @@
+//! Remembers on disk which keys each epoch changed, for far longer than journals keep the changes.
+//!
+//! Invariant: the log names every change to a key in the epochs for which [`ChangeLog::covered`] has that key.
+//! An epoch's entries are committed with its rows, so this holds after a crash too.
+//!
+//! The log answers one question, "what may differ between then and now?", for two askers: a peer that was
+//! away, and the saving of a snapshot. It has no rows, so it costs one small sequential write for each epoch.
+
+use crate::engine::{Engine, Result, Snapshot, Walk};
+use crate::key_set::KeySet;
+use crate::record::Record;
+use protocol::codec::{Malformed, put_bytes, take_bytes};
+use protocol::message::probe::LogPosition;
+use protocol::{Changes, Epoch, Key, KeyRange, Operation};
+use serde::{Deserialize, Serialize};
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::time::Duration;
+
+/// A large epoch is divided into entries of about this size, so that a reader can begin in the middle of it.
+const ENTRY_BYTES: usize = 4 << 10;
+/// Each trimming is a range deletion, which the engine does not want many of. So the log is trimmed
+/// in steps of this fraction of its length.
+const TRIMMING_STEPS: u32 = 16;
+/// How often, at least, the log's size is looked at.
+const TRIMMING_POLL: Duration = Duration::from_secs(30);
+
+/// What the entries cover.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ChangeLog {
+    /// The epochs up to here have been trimmed, or were never seen.
+    start: Epoch,
+    /// The assigned keys, each part with the epoch after which the node has followed its stream without a break.
+    followed: Vec<(KeySet, Epoch)>,
+    #[serde(skip)]
+    next_trimming: Epoch,
+}
+
+impl ChangeLog {
+    pub fn load(rows: &impl Snapshot) -> Result<ChangeLog> {
+        Ok(Record::LogCoverage.read(&[], rows)?.unwrap_or_default())
+    }
+
+    pub fn start(&self) -> Epoch {
+        self.start
+    }
+
+    /// The keys whose changes are all in the log from `epoch` on.
+    pub fn covered(&self, epoch: Epoch) -> KeySet {
+        let parts = self.followed.iter().filter(|(_, since)| self.start.max(*since) < epoch);
+        parts.flat_map(|(keys, _)| keys.ranges()).cloned().collect()
+    }
+
+    /// From the epoch after `applied` on, the node follows the `assigned` keys and no others.
+    pub fn follow(&mut self, assigned: &KeySet, applied: Epoch, engine: &mut impl Engine) {
+        let mut new = assigned.clone();
+        for (keys, _) in &mut self.followed {
+            *keys = keys.intersection(assigned);
+            new = new.without(keys);
+        }
+        self.followed.push((new, applied));
+        self.followed.retain(|(keys, _)| !keys.is_empty());
+        Record::LogCoverage.write(&[], self, engine);
+    }
+
+    pub fn append(&self, epoch: Epoch, changes: &Changes, engine: &mut impl Engine) {
+        let writes = changes.iter().filter(|it| !matches!(it.operation, Operation::Touch | Operation::Mark));
+        let (mut keys, mut entry) = (writes.map(|change| change.key).peekable(), Vec::new());
+        while let Some(key) = keys.next() {
+            while keys.next_if_eq(&key).is_some() {}
+            put_bytes(&mut entry, key);
+            if entry.len() >= ENTRY_BYTES || keys.peek().is_none() {
+                engine.put(&entry_key(epoch, key), &entry);
+                entry.clear();
+            }
+        }
+    }
+
+    pub fn forget_through(&mut self, epoch: Epoch, engine: &mut impl Engine) {
+        self.start = self.start.max(epoch);
+        engine.delete_range(&KeyRange { start: Record::Log.key(&[]), end: end_of(self.start) });
+        Record::LogCoverage.write(&[], self, engine);
+    }
+
+    /// Keeps the log to about `retention` and `most_bytes`. It takes effect with the next commit.
+    pub fn trim(&mut self, applied: Epoch, retention: Duration, most_bytes: u64, engine: &mut impl Engine) {
+        if applied <= self.next_trimming {
+            return;
+        }
+        let length = applied.since(self.start).min(retention);
+        let step = length / TRIMMING_STEPS;
+        self.next_trimming = applied.after(step.min(TRIMMING_POLL));
+        if self.size_bytes(engine) > most_bytes {
+            self.forget_through(applied.before(length - 2 * step), engine);
+        } else if applied.since(self.start) > retention + step {
+            self.forget_through(applied.before(retention), engine);
+        }
+    }
+
+    pub fn size_bytes(&self, engine: &impl Engine) -> u64 {
+        engine.size_bytes(&KeyRange { start: end_of(self.start), ..Record::Log.all() })
+    }
+}
+
+/// An entry is filed under the last key that it names, so a search for any position finds the entry that has it.
+fn entry_key(epoch: Epoch, last: &[u8]) -> Key {
+    let mut key = Record::Log.key(&epoch.0.to_be_bytes());
+    key.extend(last);
+    key
+}
+
+fn end_of(epoch: Epoch) -> Key {
+    entry_key(epoch, &[]).prefix_end()
+}
+
+/// Shows `visit` each change from `from` to the end of epoch `through`, in order, until it breaks off.
+pub fn walk(
+    rows: &impl Snapshot,
+    from: &LogPosition,
+    through: Epoch,
+    mut visit: impl FnMut(Epoch, &[u8]) -> ControlFlow<()>,
+) -> Result<()> {
+    if from.epoch > through {
+        return Ok(());
+    }
+    let epoch_offset = Record::Log.key(&[]).len();
+    let mut visit_entry = |name: &[u8], mut entry: &[u8]| {
+        let epoch = Epoch(u64::from_be_bytes(*name[epoch_offset..].first_chunk().ok_or(Malformed)?));
+        while !entry.is_empty() {
+            let key = take_bytes(&mut entry)?;
+            if (epoch, key) >= (from.epoch, &from.key[..]) && visit(epoch, key).is_break() {
+                return Ok(Break(()));
+            }
+        }
+        Ok::<_, Malformed>(Continue(()))
+    };
+    let entries = KeyRange { start: entry_key(from.epoch, &from.key), end: end_of(through) };
+    let mut outcome = Ok(Continue(()));
+    rows.scan(&entries, Walk { reverse: false, bulk: true }, |name, entry| {
+        outcome = visit_entry(name, entry);
+        *outcome.as_ref().unwrap_or(&Break(()))
+    })?;
+    Ok(outcome.map(|_| ())?)
+}

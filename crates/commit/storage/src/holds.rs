@@ -1,0 +1,153 @@
+//! Keeps the snapshots that are in use readable beyond the retention, and through restarts.
+//!
+//! A reader renews a *hold* on its snapshot every few seconds. At first the hold only keeps the engine's snapshot
+//! open. Then the snapshot is *saved*: the engine forks the store, sharing its files, and the fork is rewound to
+//! the snapshot's epoch. From then on the live store does nothing for that reader, whatever it writes or drops.
+//!
+//! What holds can cost is bounded by their number, by their age, and by the disk's reserve.
+
+use crate::Config;
+use crate::engine::{Engine, Result};
+use crate::version::Version;
+use protocol::{Epoch, Time};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Beyond this many, the newest is let go, since the retention will cover it the longest.
+const MOST_HELD: usize = 1024;
+/// Each may come to keep its own copy of the rows. Further holds last as long as the process does.
+const MOST_SAVED: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    InMemory,
+    Saved,
+    /// Saving failed, and is not tried again.
+    Unsavable,
+}
+
+struct Hold<S> {
+    version: Arc<Version<S>>,
+    state: State,
+    /// `None` until the first turn after it was found on disk.
+    renewed: Option<Time>,
+}
+
+pub struct Holds<E: Engine> {
+    config: Config,
+    holds: BTreeMap<Epoch, Hold<E::Snapshot>>,
+    saving: Option<Epoch>,
+    /// Saving flushes the engine, so it is done no more often than flushing is.
+    next_saving: Time,
+    /// Snapshots up to here were let go to free the disk, and are not held again.
+    evicted: Option<Epoch>,
+}
+
+impl<E: Engine> Holds<E> {
+    pub fn new(config: Config) -> Holds<E> {
+        Holds { config, holds: BTreeMap::new(), saving: None, next_saving: Time::ZERO, evicted: None }
+    }
+
+    /// Takes up the snapshots that were saved before a restart. Their readers have one lease to renew them.
+    pub fn load(&mut self, engine: &mut E) -> Result<()> {
+        for (epoch, rows) in engine.open_saved() {
+            let version = Arc::new(Version::load(epoch, rows)?);
+            self.holds.insert(epoch, Hold { version, state: State::Saved, renewed: None });
+        }
+        Ok(())
+    }
+
+    /// Closes every snapshot. The saved ones stay on disk.
+    pub fn unload(&mut self) {
+        (self.holds, self.saving) = Default::default();
+    }
+
+    pub fn get(&self, epoch: Epoch) -> Option<&Arc<Version<E::Snapshot>>> {
+        self.holds.get(&epoch).map(|hold| &hold.version)
+    }
+
+    pub fn renew(&mut self, epoch: Epoch, version: Arc<Version<E::Snapshot>>, now: Time) {
+        if Some(epoch) <= self.evicted || version.held.is_empty() {
+            return;
+        }
+        let new = Hold { version, state: State::InMemory, renewed: None };
+        self.holds.entry(epoch).or_insert(new).renewed = Some(now);
+        if self.holds.len() > MOST_HELD {
+            let newest = self.holds.iter().rfind(|(_, hold)| hold.state != State::Saved);
+            self.holds.remove(&newest.map(|(epoch, _)| *epoch).expect("only a few are saved"));
+        }
+    }
+
+    /// Lets go of the holds that have lapsed, and saves the others, oldest first.
+    pub fn tick(&mut self, applied: Epoch, engine: &mut E, now: Time) {
+        self.finish_saving(engine);
+        let Config { hold_lease, snapshot_lifetime, .. } = self.config;
+        let lapsed = self.holds.iter_mut().filter_map(|(epoch, hold)| {
+            let is_abandoned = now - *hold.renewed.get_or_insert(now) > hold_lease;
+            (is_abandoned || applied.since(*epoch) > snapshot_lifetime).then_some(*epoch)
+        });
+        lapsed.collect::<Vec<_>>().into_iter().for_each(|epoch| self.release(epoch, engine));
+
+        if self.saving.is_none()
+            && now >= self.next_saving
+            && self.saved() < MOST_SAVED
+            && let Some((&epoch, hold)) = self.holds.iter().find(|(_, hold)| hold.state == State::InMemory)
+        {
+            let version = hold.version.clone();
+            engine.start_saving(epoch, move |fork| version.rewind(epoch, fork));
+            (self.saving, self.next_saving) = (Some(epoch), now + self.config.flush_interval / 2);
+        }
+    }
+
+    fn finish_saving(&mut self, engine: &mut E) {
+        let Some(epoch) = self.saving else { return };
+        let Some(outcome) = engine.poll_saving() else { return };
+        self.saving = None;
+        match (outcome.and_then(|rows| Version::load(epoch, rows)), self.holds.get_mut(&epoch)) {
+            (Ok(version), Some(hold)) => {
+                tracing::info!(%epoch, "saved a snapshot that is in use");
+                (hold.version, hold.state) = (Arc::new(version), State::Saved);
+            }
+            (Err(error), Some(hold)) => {
+                tracing::warn!(%epoch, %error, "cannot save a snapshot, so a restart would lose it");
+                hold.state = State::Unsavable;
+                engine.discard_saved(epoch);
+            }
+            (unwanted, None) => {
+                drop(unwanted);
+                engine.discard_saved(epoch);
+            }
+        }
+    }
+
+    /// Lets go of the snapshot that is likely to keep the most disk. Its reader will be told that it is too old.
+    pub fn evict_oldest(&mut self, engine: &mut E) {
+        let Some(epoch) = self.oldest() else { return };
+        tracing::warn!(%epoch, "letting go of a snapshot that is in use, because the disk is nearly full");
+        self.evicted = Some(epoch);
+        self.release(epoch, engine);
+    }
+
+    fn release(&mut self, epoch: Epoch, engine: &mut E) {
+        if self.holds.remove(&epoch).map(|hold| hold.state) == Some(State::Saved) {
+            engine.discard_saved(epoch);
+        }
+    }
+
+    pub fn oldest(&self) -> Option<Epoch> {
+        self.holds.keys().next().copied()
+    }
+
+    pub fn oldest_age(&self, applied: Epoch) -> Duration {
+        self.oldest().map_or(Duration::ZERO, |oldest| applied.since(oldest))
+    }
+
+    pub fn count(&self) -> usize {
+        self.holds.len()
+    }
+
+    pub fn saved(&self) -> usize {
+        self.holds.values().filter(|hold| hold.state == State::Saved).count()
+    }
+}

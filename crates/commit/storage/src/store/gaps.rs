@@ -1,0 +1,193 @@
+//! Lets a node that has fallen behind the journals keep its rows, and fetch only those that changed meanwhile.
+//!
+//! The node skips to the present, which leaves a *gap* in its stream. It applies the live stream to its old rows,
+//! but answers no read from them. Meanwhile it walks a peer's change log through the gap, and takes the peer's
+//! present row for each key that is named there.
+//!
+//! Invariant: a row in a gap's keys is right, unless the change log names its key between the gap's `from` and
+//! `through`. So when `from` passes `through`, they all are, and the keys are held again.
+
+use super::Store;
+use crate::change_log;
+use crate::engine::{Engine, Result, Snapshot};
+use crate::fold::bring_up_to_date;
+use crate::key_set::KeySet;
+use crate::record::Record;
+use protocol::message::probe::{Changed, Finding, LogPosition};
+use protocol::message::read::Lookup;
+use protocol::{Changes, Epoch, HashSet, Key, KeyRange};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+/// Looking at a key in the log costs about this many times less than fetching its row.
+const LOG_KEYS_PER_ROW: usize = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gap {
+    pub keys: KeySet,
+    pub from: LogPosition,
+    pub through: Epoch,
+}
+
+/// They share no key with each other, nor with what is held.
+#[derive(Default)]
+pub struct Gaps {
+    all: Vec<Gap>,
+    keys: KeySet,
+}
+
+impl Gaps {
+    pub fn new(mut all: Vec<Gap>) -> Gaps {
+        all.retain(|gap| !gap.keys.is_empty());
+        Gaps { keys: all.iter().flat_map(|gap| gap.keys.ranges()).cloned().collect(), all }
+    }
+
+    pub fn keys(&self) -> &KeySet {
+        &self.keys
+    }
+
+    pub fn around(&self, key: &[u8]) -> Option<&Gap> {
+        self.all.iter().find(|gap| gap.keys.around(key).is_some())
+    }
+
+    pub(super) fn without(&self, keys: &KeySet) -> Vec<Gap> {
+        self.all.iter().map(|gap| Gap { keys: gap.keys.without(keys), ..gap.clone() }).collect()
+    }
+}
+
+impl<E: Engine> Store<E> {
+    pub fn gaps(&self) -> &Gaps {
+        &self.gaps
+    }
+
+    pub(super) fn set_gaps(&mut self, gaps: Vec<Gap>) {
+        self.gaps = Gaps::new(gaps);
+        Record::Gaps.write(&[], &self.gaps.all, &mut self.engine);
+    }
+
+    /// Goes on from `present` without having seen the epochs up to it.
+    pub fn skip_to(&mut self, present: Epoch) -> Result<()> {
+        assert!(self.applied < present, "a store at {} cannot skip to {present}", self.applied);
+        let first_missed = Epoch(self.applied.0 + 1);
+        let mut gaps = self.gaps.all.clone();
+        gaps.iter_mut().for_each(|earlier| earlier.through = present);
+        let keys = KeySet::clone(&self.held);
+        gaps.push(Gap { keys, from: LogPosition::start_of(first_missed), through: present });
+        self.set_gaps(gaps);
+        self.set_held(KeySet::default());
+        for replica in &mut self.replicas {
+            replica.digest = (present <= replica.since).then_some(0);
+            replica.save(&mut self.engine);
+        }
+        self.log.forget_through(present, &mut self.engine);
+        self.cache.forget(&KeyRange::all());
+        self.barren.forget_all();
+        self.applied = present;
+        // Or the last version before the gap would pass for those within it.
+        self.publish(first_missed)
+    }
+
+    /// Takes in a peer's answer about `gap`, given all that was applied after the epoch of that answer.
+    pub fn narrow_gap(&mut self, gap: Gap, changed: Changed, missed: &[(Epoch, Changes)]) -> Result<()> {
+        let keys = KeySet::from_iter(changed.keys).intersection(&gap.keys);
+        let emptied = KeySet::from_iter(changed.emptied).intersection(&keys);
+        let named: HashSet<Key> = changed.rows.iter().map(|(key, _)| key.clone()).collect();
+        let is_answered =
+            |key: &[u8]| keys.around(key).is_some() && (named.contains(key) || emptied.around(key).is_some());
+        let mut rows: BTreeMap<_, _> = changed.rows.into_iter().collect();
+        bring_up_to_date(&mut rows, is_answered, missed)?;
+        emptied.ranges().iter().try_for_each(|keys| self.empty(keys, self.applied))?;
+        for (key, row) in rows.iter().filter(|(key, _)| is_answered(key)) {
+            match row {
+                Some(row) => self.engine.put(key, row),
+                None => self.engine.delete(key),
+            }
+        }
+        let mut gaps = self.gaps.without(&keys);
+        match changed.rest {
+            Some(from) => gaps.push(Gap { keys, from, through: gap.through }),
+            None => self.set_held(self.held.union(&keys)),
+        }
+        self.set_gaps(gaps);
+        self.publish_between_epochs()
+    }
+
+    /// Throws away the rows of these keys of a gap, which leaves them to be copied in full.
+    pub fn abandon_gap(&mut self, keys: &KeySet) -> Result<()> {
+        let abandoned = keys.intersection(self.gaps.keys());
+        abandoned.ranges().iter().for_each(|keys| self.engine.delete_range(keys));
+        self.set_gaps(self.gaps.without(&abandoned));
+        self.publish_between_epochs()
+    }
+
+    /// Answers a peer that has `gap`, with the rows as of `snapshot`. `None` if this node cannot say just now.
+    pub fn changes_in(&self, gap: Gap, snapshot: Epoch, limit: PageLimit) -> Result<Option<Finding>> {
+        let (Some(version), Some(newest)) = (self.at(snapshot), self.versions.back()) else {
+            return Ok(None);
+        };
+        let held = gap.keys.intersection(&version.held);
+        if held.is_empty() || snapshot < gap.through {
+            return Ok(None);
+        }
+        let keys = held.intersection(&self.log.covered(gap.from.epoch));
+        if keys.is_empty() {
+            return Ok(Some(Finding::Forgotten(held.ranges().to_vec())));
+        }
+        let (named, rest) = named_in_log(&newest.rows, &gap, &keys, limit.rows)?;
+        let lookups: Vec<_> = named.iter().map(|position| Lookup::Key(position.key.clone())).collect();
+        self.engine.prefetch(lookups.iter());
+
+        let mut changed = Changed { keys: keys.ranges().to_vec(), rest, ..Changed::default() };
+        let mut bytes = 0;
+        for position in named {
+            if bytes >= limit.bytes {
+                changed.rest = Some(position);
+                break;
+            }
+            for table in keys.within(KeyRange::emptied_by(&position.key)).ranges() {
+                // A table that has been written since it was emptied is beyond this way of catching up.
+                if !version.rows.first_keys(table, 1)?.is_empty() {
+                    return Ok(Some(Finding::Forgotten(vec![table.clone()])));
+                }
+                changed.emptied.push(table.clone());
+            }
+            if keys.around(&position.key).is_some() {
+                let row = version.rows.get(&position.key)?;
+                bytes += position.key.len() + row.as_ref().map_or(0, |row| row.len());
+                changed.rows.push((position.key, row));
+            }
+        }
+        Ok(Some(Finding::Changed(changed)))
+    }
+}
+
+/// An answer ends once it has reached either.
+#[derive(Clone, Copy)]
+pub struct PageLimit {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
+/// Where in the gap the log first names each of up to `most` keys that matter to `keys`, and where to go on.
+fn named_in_log(
+    log: &impl Snapshot,
+    gap: &Gap,
+    keys: &KeySet,
+    most: usize,
+) -> Result<(Vec<LogPosition>, Option<LogPosition>)> {
+    let (mut named, mut distinct, mut seen, mut rest) = (Vec::new(), HashSet::<Key>::default(), 0, None);
+    change_log::walk(log, &gap.from, gap.through, |epoch, key| {
+        if named.len() >= most || seen >= most * LOG_KEYS_PER_ROW {
+            rest = Some(LogPosition { epoch, key: key.into() });
+            return ControlFlow::Break(());
+        }
+        seen += 1;
+        let matters = keys.around(key).is_some() || KeyRange::emptied_by(key).is_some();
+        if matters && distinct.insert(key.into()) {
+            named.push(LogPosition { epoch, key: key.into() });
+        }
+        ControlFlow::Continue(())
+    })?;
+    Ok((named, rest))
+}

@@ -1,0 +1,87 @@
+//! The store as of one epoch, and how a later copy of the store is taken back to it.
+
+use crate::change_log::{self, ChangeLog};
+use crate::engine::{Engine, Error, Result, Snapshot, Walk};
+use crate::key_set::KeySet;
+use crate::record::Record;
+use protocol::message::probe::LogPosition;
+use protocol::{Epoch, Key, KeyRange};
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
+
+/// Rewinding commits after about this much, which bounds its memory.
+const REWOUND_KEYS_PER_COMMIT: usize = 256;
+const REWOUND_BYTES_PER_COMMIT: usize = 1 << 20;
+
+/// The store from one epoch until the next version's.
+pub struct Version<S> {
+    pub epoch: Epoch,
+    pub rows: S,
+    pub held: Arc<KeySet>,
+}
+
+impl<S: Snapshot> Version<S> {
+    /// The version that `rows` are, by their own bookkeeping.
+    pub fn load(epoch: Epoch, rows: S) -> Result<Version<S>> {
+        Ok(Version { epoch, held: Record::Held.read(&[], &rows)?.unwrap_or_default(), rows })
+    }
+
+    /// Makes `fork`, which is a copy of the store at some later time, the same as this version for every key
+    /// that this version holds. The work is in proportion to what has changed since `epoch`.
+    pub fn rewind(&self, epoch: Epoch, fork: &mut impl Engine) -> Result<()> {
+        let later = fork.commit()?;
+        let log = ChangeLog::load(&later)?;
+        if log.start() >= epoch {
+            return Err(Error::Failed(format!("the change log no longer reaches back to {epoch}")));
+        }
+        // The log does not tell of the deletion of a range that has moved away.
+        let moved = self.held.without(&log.covered(epoch));
+        moved.ranges().iter().try_for_each(|keys| self.restore(keys, fork))?;
+
+        let mut next = Some(LogPosition::start_of(Epoch(epoch.0 + 1)));
+        while let Some(from) = next.take() {
+            let mut changed = Vec::new();
+            change_log::walk(&later, &from, Epoch(u64::MAX), |epoch, key| {
+                if changed.len() == REWOUND_KEYS_PER_COMMIT {
+                    next = Some(LogPosition { epoch, key: key.into() });
+                    return Break(());
+                }
+                changed.push(Key::from(key));
+                Continue(())
+            })?;
+            for key in changed {
+                for table in self.held.within(KeyRange::emptied_by(&key)).ranges() {
+                    self.restore(table, fork)?;
+                }
+                match self.rows.get(&key)? {
+                    Some(row) => fork.put(&key, &row),
+                    None => fork.delete(&key),
+                }
+            }
+            fork.commit()?;
+        }
+        self.restore(&Record::all_but_log(), fork)
+    }
+
+    /// Gives `fork` this version's rows for `keys`, in place of its own.
+    fn restore(&self, keys: &KeyRange, fork: &mut impl Engine) -> Result<()> {
+        if !fork.commit()?.first_keys(keys, 1)?.is_empty() {
+            fork.delete_range(keys);
+        }
+        let mut next = Some(keys.start.clone());
+        while let Some(start) = next.take() {
+            let (rest, mut bytes) = (KeyRange { start, end: keys.end.clone() }, 0);
+            self.rows.scan(&rest, Walk { reverse: false, bulk: true }, |key, row| {
+                if bytes >= REWOUND_BYTES_PER_COMMIT {
+                    next = Some(key.into());
+                    return Break(());
+                }
+                bytes += key.len() + row.len();
+                fork.put(key, row);
+                Continue(())
+            })?;
+            fork.commit()?;
+        }
+        Ok(())
+    }
+}

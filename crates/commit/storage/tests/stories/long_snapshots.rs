@@ -1,0 +1,97 @@
+//! Snapshots that their readers hold beyond the retention.
+
+use crate::stocked;
+use crate::world::World;
+use crate::world::Write::{Delete, Empty, Put};
+use protocol::message::read::{Hold, Scan};
+use protocol::{Epoch, KeyRange};
+use std::time::Duration;
+use storage::engine::Space;
+
+/// Renews the hold at node 0 every second.
+fn hold_for(world: &mut World, snapshot: Epoch, seconds: u64) {
+    for _ in 0..seconds {
+        world.send(0, Hold { snapshot });
+        world.run_millis(1_000);
+    }
+}
+
+#[test]
+fn a_held_snapshot_outlasts_the_retention_until_the_hold_lapses() {
+    let (mut world, _) = stocked();
+    let old = world.commit([(1, Put(1))]);
+    world.commit([(1, Put(2))]);
+    world.run_millis(20);
+    world.send(0, Hold { snapshot: old });
+    world.run_millis(59_000);
+    assert_eq!(world.get(0, old, 1), "1");
+    world.run_millis(2_000);
+    assert_eq!(world.get(0, old, 1), "TooOld");
+    assert_eq!(world.metric(0, "storage_snapshots_saved"), 0);
+}
+
+/// Between the snapshot and its hold, rows are written, a table is emptied and a range moves away.
+fn survives(mut world: World, restart: impl Fn(&mut World)) {
+    restart(&mut world);
+    let old = world.commit_to_table((0..100).map(|number| (number, Put(1))));
+    let rows = Some(world.rows.clone().into_iter().collect());
+    world.commit([(0, Empty), (1, Put(2)), (2, Delete), (20_000, Put(3))]);
+    world.run_millis(50);
+    world.rearrange(&[(0, &[0, 1, 2], &[]), (50, &[1, 2], &[]), (60, &[0, 1, 2], &[])]);
+    world.run_millis(50);
+    while world.metric(0, "storage_snapshots_saved") == 0 {
+        world.send(0, Hold { snapshot: old });
+        world.run_millis(5);
+        // Saving may take real time, in which the world's must not run away.
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    world.commit((0..50).map(|number| (number, Put(4))));
+    hold_for(&mut world, old, 12);
+    restart(&mut world);
+    hold_for(&mut world, old, 1);
+    assert_eq!(world.scan(0, old, Scan::whole(KeyRange::all())), rows);
+    assert_eq!(world.get(0, world.epoch, 1), "4");
+
+    world.run_millis(61_000);
+    restart(&mut world);
+    assert_eq!(world.get(0, old, 1), "TooOld", "a lapsed hold leaves nothing on disk");
+}
+
+#[test]
+fn a_held_snapshot_survives_a_move_and_a_restart() {
+    let (world, disks) = stocked();
+    survives(world, |world| world.start(0, disks[0].open()));
+}
+
+#[cfg(feature = "rocksdb")]
+#[test]
+fn a_held_snapshot_survives_on_rocksdb() {
+    let directory = tempfile::tempdir().unwrap();
+    survives(stocked().0, |world| crate::on_rocksdb::restart(world, directory.path()));
+}
+
+#[test]
+fn a_hold_ends_at_the_lifetime_however_often_it_is_renewed() {
+    let (mut world, disks) = stocked();
+    world.config.snapshot_lifetime = Duration::from_secs(15);
+    world.start(0, disks[0].open());
+    let old = world.commit([(1, Put(1))]);
+    world.commit([(1, Put(2))]);
+    hold_for(&mut world, old, 14);
+    assert_eq!(world.get(0, old, 1), "1");
+    hold_for(&mut world, old, 2);
+    assert_eq!(world.get(0, old, 1), "TooOld");
+}
+
+#[test]
+fn a_hold_ends_before_it_fills_the_disk() {
+    let (mut world, disks) = stocked();
+    let old = world.commit([(1, Put(1))]);
+    world.commit([(1, Put(2))]);
+    hold_for(&mut world, old, 12);
+    assert!(world.load(0, 0).holds_snapshots);
+    disks[0].set_space(Space { total_bytes: 1 << 40, free_bytes: 1 << 20, saved_bytes: 1 << 39 });
+    hold_for(&mut world, old, 6);
+    assert_eq!(world.get(0, old, 1), "TooOld");
+    assert_eq!(world.load(0, 0).room_bytes, Some(0));
+}

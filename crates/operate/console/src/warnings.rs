@@ -1,0 +1,44 @@
+//! What an operator should know about a cluster that may be healthy all the same.
+
+use crate::Process;
+use protocol::{Epoch, Topology};
+use std::collections::BTreeMap;
+
+/// A disk is warned of once less than this share of it is free.
+const LOW_DISK_PERCENT: u64 = 10;
+/// A snapshot is warned of once it has outlasted what storage keeps anyway.
+const OLD_SNAPSHOT_SECONDS: u64 = 300;
+
+pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec<String> {
+    let maintenance = topology.maintenance.iter().map(|(machine, until)| {
+        let minutes = until.since(epoch).as_secs().div_ceil(60);
+        format!("{machine} is under maintenance, and will not be replaced for another {minutes} min")
+    });
+    let disks: BTreeMap<_, _> =
+        processes.iter().filter_map(|it| Some((&it.machine, low_disk(it)?))).collect();
+    maintenance.chain(disks.into_values()).chain(old_snapshot(processes)).collect()
+}
+
+fn low_disk(process: &Process) -> Option<String> {
+    let metric = |name| process.metrics.get(name).copied();
+    let (free, total) = (metric("storage_disk_free_bytes")?, metric("storage_disk_total_bytes")?);
+    let line = format!("{} has only {} of {} free", process.machine, gigabytes(free), gigabytes(total));
+    match metric("storage_disk_room_bytes")? {
+        0 => Some(format!("{line}, so it is given no more ranges, and ends long snapshots")),
+        _ => (free < total / 100 * LOW_DISK_PERCENT).then_some(line),
+    }
+}
+
+fn old_snapshot(processes: &[Process]) -> Option<String> {
+    let all = |name| processes.iter().filter_map(move |process| process.metrics.get(name).copied());
+    let seconds = all("storage_oldest_snapshot_seconds").max().filter(|age| *age >= OLD_SNAPSHOT_SECONDS)?;
+    let kept = gigabytes(all("storage_saved_snapshot_bytes").sum());
+    Some(format!(
+        "a snapshot has been in use for {} min, and long snapshots keep {kept} of disk",
+        seconds / 60
+    ))
+}
+
+fn gigabytes(bytes: u64) -> String {
+    format!("{:.1} GB", bytes as f64 / 1e9)
+}
