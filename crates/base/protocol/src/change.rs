@@ -26,6 +26,11 @@ pub enum Operation<'a> {
 }
 
 impl<'a> Operation<'a> {
+    /// Whether it changes what storage keeps.
+    pub fn is_stored(self) -> bool {
+        !matches!(self, Operation::Touch | Operation::Mark)
+    }
+
     /// The operations that put `row` in place, none of which carries more than `piece_bytes` of it.
     pub fn put_in_pieces(row: &'a [u8], piece_bytes: usize) -> impl Iterator<Item = Operation<'a>> {
         let (first, rest) = row.split_at(row.len().min(piece_bytes));

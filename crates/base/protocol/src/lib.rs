@@ -13,6 +13,7 @@ pub mod message;
 mod node;
 mod range_map;
 pub mod row;
+mod throttled;
 mod topology;
 
 pub use access::{LockMode, Reading};
@@ -23,6 +24,7 @@ pub use key::{BUCKETS, Key, KeyRange, TableId};
 pub use message::Message;
 pub use node::{Context, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
+pub use throttled::Throttled;
 pub use topology::{
     CheckerSeat, Join, JournalSpec, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeSpec, Role, Topology,
 };

@@ -359,7 +359,7 @@ impl World {
             through,
             epochs: vec![(through, entries.iter().flat_map(Changes::iter).collect())],
             topology_version: 1,
-            throttled: false,
+            throttled: Default::default(),
             exhausted: false,
         })
     }

@@ -4,7 +4,7 @@
 
 use protocol::message::cut::Cut;
 use protocol::message::stream::Batch;
-use protocol::{Change, Changes, ChangesBuilder, Epoch, KeyRange};
+use protocol::{Change, Changes, ChangesBuilder, Epoch, KeyRange, Throttled};
 use std::collections::VecDeque;
 
 pub struct Merged {
@@ -12,7 +12,7 @@ pub struct Merged {
     changes: Changes,
     /// Where each change starts.
     offsets: Vec<usize>,
-    throttled: bool,
+    throttled: Throttled,
 }
 
 impl Merged {
@@ -25,7 +25,7 @@ impl Merged {
             offsets.push(builder.offset());
             builder.push(change);
         }
-        Merged { epoch: cut.epoch, changes: builder.finish(), offsets, throttled: cut.throttled }
+        Merged { epoch: cut.epoch, changes: builder.finish(), offsets, throttled: cut.throttled.clone() }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -116,7 +116,7 @@ impl Run {
             if !changes.is_empty() {
                 batch.epochs.push((merged.epoch, changes));
             }
-            batch.throttled = merged.throttled;
+            batch.throttled = merged.throttled.clone();
             if is_all {
                 batch.through = merged.epoch;
             }

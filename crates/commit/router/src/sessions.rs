@@ -133,7 +133,7 @@ impl Sessions {
                     skipped_bytes: cursor.place.bytes,
                     epochs: Vec::new(),
                     topology_version: topology.version,
-                    throttled: false,
+                    throttled: Default::default(),
                     exhausted: false,
                 };
                 run.fill(&mut batch, &cursor.ranges, cursor.limit_bytes - cursor.sent_bytes);

@@ -15,7 +15,7 @@ pub struct Config {
     pub checker_patience: Duration,
     /// How long such a checker must do well before it gets seats back.
     pub checker_probation: Duration,
-    /// Commits are throttled while the second fastest replica of a range is further behind.
+    /// Writes to a range are throttled while its second fastest replica is further behind.
     pub most_storage_lag: Duration,
     /// History is kept this long even if no storage wants it, for checkers and gateways that pause.
     pub least_retention: Duration,

@@ -53,7 +53,7 @@ impl Leader {
         for &reporter in state.topology.shards.values().chain(journals).flatten() {
             context.send(reporter, FromSequencer::Leader { leader: context.me, term });
         }
-        let Cut { epoch, throttled, unwanted, .. } = *state.cut;
+        let Cut { epoch, unwanted, .. } = *state.cut;
         Leader {
             term,
             config: config.clone(),
@@ -66,7 +66,7 @@ impl Leader {
             watermark: Watermark::new(&state.topology, config.router_patience),
             seating: Seating::new(&state.topology, config),
             retention: Retention::new(epoch),
-            verdict: Verdict { throttled, unwanted, unneeded: unwanted },
+            verdict: Verdict { throttled: state.cut.throttled.clone(), unwanted, unneeded: unwanted },
             next_topology: None,
             review_at: Time::ZERO,
             notify_at: Time::ZERO,
@@ -161,6 +161,9 @@ impl Leader {
         self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
         let verdict = self.retention.judge(topology, &self.config, cut.epoch);
         // What was once durable stays trimmable, even if a replica has since lost its disk.
+        if verdict.throttled != self.verdict.throttled {
+            tracing::info!(keys = ?verdict.throttled.spans(), "holding back writes wherever two replicas are behind");
+        }
         let unwanted = verdict.unwanted.max(self.verdict.unwanted);
         self.verdict = Verdict { unwanted, unneeded: verdict.unneeded.max(unwanted), ..verdict };
         if self.watermark.streamed(topology, now).is_none() {
@@ -232,7 +235,7 @@ impl Leader {
             Arc::new(next)
         });
         let generation = topology.as_ref().unwrap_or(current).generation;
-        let Verdict { throttled, unwanted, .. } = self.verdict;
+        let Verdict { throttled, unwanted, .. } = self.verdict.clone();
         let cut = Cut {
             previous: last.epoch,
             epoch,

@@ -48,7 +48,7 @@ pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<()
         positions: topology.journals.keys().map(|journal| (*journal, Position::default())).collect(),
         schema_changed: topology.since,
         topology: Some(Arc::new(topology.clone())),
-        throttled: false,
+        throttled: Default::default(),
         unwanted: Epoch(0),
     };
     consensus::format(disk, topology.cluster, me, &topology.sequencer, codec::encode(&genesis).into())
@@ -256,7 +256,7 @@ impl Node for Sequencer {
             ("sequencer_cuts_total", self.cuts),
             ("sequencer_generations_total", self.generations),
             ("sequencer_kept_cuts", self.history.as_ref().map_or(0, History::len) as u64),
-            ("sequencer_throttled", newest.is_some_and(|cut| cut.throttled).into()),
+            ("sequencer_throttled", newest.is_some_and(|cut| !cut.throttled.is_empty()).into()),
             ("sequencer_unwanted_epoch", newest.map_or(0, |cut| cut.unwanted.0)),
         ];
         let metrics = metrics.into_iter().map(|(name, value)| (name.to_owned(), value));

@@ -5,14 +5,14 @@
 
 use crate::Config;
 use protocol::message::stream::RangeReport;
-use protocol::{Epoch, KeyRange, NodeId, Topology};
+use protocol::{Epoch, KeyRange, NodeId, Throttled, Topology};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verdict {
-    pub throttled: bool,
+    pub throttled: Throttled,
     pub unwanted: Epoch,
     pub unneeded: Epoch,
 }
@@ -41,7 +41,7 @@ impl Retention {
     }
 
     pub fn judge(&self, topology: &Topology, config: &Config, now: Epoch) -> Verdict {
-        let (mut worst_lag, mut unneeded, mut slowest) = (Duration::ZERO, now, now);
+        let (mut lagging, mut unneeded, mut slowest) = (Vec::new(), now, now);
         for (keys, spec) in topology.ranges.pieces().iter().filter(|(_, spec)| !spec.replicas.is_empty()) {
             let replica = |node: &NodeId| {
                 let replica = self.replica(*node, keys, config, now);
@@ -54,13 +54,15 @@ impl Retention {
             let last = replicas.len() - 1;
             replicas.sort_by_key(|replica| replica.lag);
             // Of only two replicas, the second best is the lone laggard.
-            worst_lag = worst_lag.max(replicas[(last / 2).min(1)].lag);
+            if replicas[(last / 2).min(1)].lag > config.most_storage_lag {
+                lagging.push(keys.clone());
+            }
             replicas.sort_by_key(|replica| Reverse(replica.durable));
             unneeded = unneeded.min(replicas[last.min(1)].durable);
             slowest = slowest.min(replicas[last].durable);
         }
         let wanted = slowest.max(now.before(config.most_retention)).min(now.before(config.least_retention));
-        Verdict { throttled: worst_lag > config.most_storage_lag, unwanted: wanted.min(unneeded), unneeded }
+        Verdict { throttled: Throttled::new(lagging), unwanted: wanted.min(unneeded), unneeded }
     }
 
     /// A joiner that has not reported the range may have finished its copy a moment ago.

@@ -11,7 +11,7 @@ use crate::key_set::KeySet;
 use crate::record::Record;
 use protocol::codec::{Malformed, put_bytes, take_bytes};
 use protocol::message::probe::LogPosition;
-use protocol::{Changes, Epoch, Key, KeyRange, Operation};
+use protocol::{Changes, Epoch, Key, KeyRange};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
@@ -63,7 +63,7 @@ impl ChangeLog {
     }
 
     pub fn append(&self, epoch: Epoch, changes: &Changes, engine: &mut impl Engine) {
-        let writes = changes.iter().filter(|it| !matches!(it.operation, Operation::Touch | Operation::Mark));
+        let writes = changes.iter().filter(|change| change.operation.is_stored());
         let (mut keys, mut entry) = (writes.map(|change| change.key).peekable(), Vec::new());
         while let Some(key) = keys.next() {
             while keys.next_if_eq(&key).is_some() {}

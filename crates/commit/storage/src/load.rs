@@ -1,13 +1,16 @@
-//! Tells placement where the reads and the bytes are.
+//! Tells placement and clients where the reads and the bytes are.
 
-use crate::engine::Engine;
-use protocol::message::read::Lookup;
+use crate::engine::{Engine, Result, Snapshot, Walk};
+use protocol::message::read::{Lookup, Scan};
 use protocol::{Key, KeyRange, Time};
 use rand::Rng;
+use std::ops::ControlFlow;
 
 const MOST_SAMPLES: usize = 1024;
 const MOST_QUANTILES: usize = 128;
 const LONGEST_MIDDLE: usize = 256;
+/// The engine's estimate is in whole blocks of files, and so is of no use for less than this.
+const LEAST_ESTIMATED_BYTES: u64 = 4 << 10;
 
 /// Counts reads, and keeps an even sample of their keys. It knows nothing of ranges, so it is as
 /// good right after a split as before it.
@@ -43,8 +46,18 @@ impl Meter {
 fn span(lookup: &Lookup) -> KeyRange {
     match lookup {
         Lookup::Key(key) => KeyRange::only(key.clone()),
-        Lookup::Scan(scan) => scan.range.clone(),
+        Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => range.clone(),
     }
+}
+
+/// About how much disk `keys` take. A few rows are counted instead, at their size before compression.
+pub fn size_bytes(engine: &impl Engine, rows: &impl Snapshot, keys: &KeyRange) -> Result<u64> {
+    let mut counted = 0;
+    rows.scan(keys, Walk { reverse: false, bulk: true }, |key, row| {
+        counted += (key.len() + row.len()) as u64;
+        if counted < LEAST_ESTIMATED_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    Ok(if counted < LEAST_ESTIMATED_BYTES { counted } else { counted.max(engine.size_bytes(keys)) })
 }
 
 /// A key that divides a range's disk space about in half, found one byte at a time.

@@ -6,11 +6,12 @@
 
 use crate::Config;
 use crate::engine::{Engine, Result, Snapshot};
+use crate::load;
 use crate::scan::{Cursor, Sink};
 use crate::store::{Gap, PageLimit, Store};
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
-use protocol::{Context, Epoch, Key, NodeId, Time};
+use protocol::{Context, Epoch, Key, KeyRange, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -31,7 +32,7 @@ pub enum Subject {
 fn first_key(lookup: &Lookup) -> &Key {
     match lookup {
         Lookup::Key(key) => key,
-        Lookup::Scan(scan) => &scan.range.start,
+        Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => &range.start,
     }
 }
 
@@ -171,6 +172,14 @@ impl Reader {
             }
             (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
                 self.start_scan(asker, Cursor::new(scan, Sink::Rows(Vec::new())), store, context)?;
+            }
+            (Subject::Read(Lookup::Size(asked)), Some(version))
+                if let Some(keys) =
+                    version.held.around(&asked.start).and_then(|run| run.intersection(&asked)) =>
+            {
+                let bytes = load::size_bytes(&store.engine, &version.rows, &keys)?;
+                let rest = Some(KeyRange { start: keys.end, end: asked.end }).filter(|rest| !rest.is_empty());
+                asker.answer(Answer::Size { bytes, rest }, context);
             }
             (Subject::Read(_), _) => self.refuse(asker, store.applied(), context),
             (Subject::Probe(Question::Contents(keys)), Some(_)) => {

@@ -17,7 +17,7 @@ mod subscription;
 
 use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, ToRouter};
-use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Time, Topology};
+use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Throttled, Time, Topology};
 use rand::seq::IteratorRandom;
 use routers::Routers;
 use snapshots::Snapshots;
@@ -90,8 +90,8 @@ pub struct Subscriber {
     snapshots: Snapshots,
     /// At most one of each kind: a newer one takes the place of an older.
     events: VecDeque<Event>,
-    /// The newest epoch heard of, and whether commits were throttled then.
-    newest: (Epoch, bool),
+    /// The newest epoch heard of, and which keys were throttled then.
+    newest: (Epoch, Throttled),
     reporting: Reporting,
     next_report: Time,
     /// When to go looking for a topology, unless a router speaks first.
@@ -106,7 +106,7 @@ impl Subscriber {
             subscriptions: BTreeMap::new(),
             next_subscription: 0,
             events: VecDeque::new(),
-            newest: (Epoch(0), false),
+            newest: Default::default(),
             reporting: Reporting::Nothing,
             next_report: Time::ZERO,
             next_search: Time::ZERO,
@@ -118,8 +118,8 @@ impl Subscriber {
     }
 
     /// Whether new commits should be refused, because storage is falling behind.
-    pub fn throttled(&self) -> bool {
-        self.newest.1
+    pub fn throttled(&self) -> &Throttled {
+        &self.newest.1
     }
 
     /// `after` may be any number. `None` means a snapshot taken after this call. With no ranges,
@@ -223,7 +223,9 @@ impl Subscriber {
     fn receive_batch(&mut self, batch: Batch, context: &mut Context) {
         let mut feeds = self.subscriptions.values_mut().flat_map(Subscription::feeds);
         let Some(feed) = feeds.find(|feed| feed.has_session(batch.session)) else { return };
-        self.newest = self.newest.max((batch.through, batch.throttled));
+        if batch.through > self.newest.0 {
+            self.newest = (batch.through, batch.throttled.clone());
+        }
         self.next_search = context.now + self.routers.config.renew_interval;
         feed.receive(batch, &mut self.routers, context);
     }

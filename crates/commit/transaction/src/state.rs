@@ -18,8 +18,8 @@ use crate::admission::Pass;
 use crate::locks::intention::Intentions;
 use crate::locks::positions::Places;
 use crate::predict::Predictor;
-use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::holds::InUse;
+use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::precision::Selection;
@@ -108,9 +108,13 @@ impl State {
         self.reads.push(Read::new(target(), columns, required));
     }
 
-    pub fn move_snapshot(&mut self, to: Epoch) {
+    fn set_snapshot(&mut self, to: Epoch) {
         self.snapshot = Some(to);
         self.in_use.iter().for_each(|in_use| in_use.move_to(to));
+    }
+
+    pub fn move_snapshot(&mut self, to: Epoch) {
+        self.set_snapshot(to);
         self.nearby.clear();
         self.tentative.iter_mut().for_each(|tentative| tentative.read.clear());
     }
@@ -385,6 +389,21 @@ impl Transaction {
             }
         }
         Ok(pages)
+    }
+
+    /// About how much disk one replica of these keys takes. It does not count as a read.
+    pub async fn size_bytes(&self, mut ranges: Vec<KeyRange>) -> Result<u64> {
+        let mut total = 0;
+        while !ranges.is_empty() {
+            let asked = ranges.split_off(ranges.len().saturating_sub(LOOKUPS_AT_ONCE));
+            for answer in self.look_up(&asked, |_, keys| Some(Lookup::Size(keys.clone()))).await? {
+                if let Some(Answer::Size { bytes, rest }) = answer {
+                    total += bytes;
+                    ranges.extend(rest);
+                }
+            }
+        }
+        Ok(total)
     }
 
     /// Asks storage about all the items at once, but for those that need no lookup.

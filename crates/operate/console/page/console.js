@@ -127,9 +127,6 @@ function findings({ problems, starved, warnings: notices, processes }, { hottest
   ];
   const turnedAway = ready.reduce((sum, it) => sum + (it.rates.gateway_admission_refusals_total ?? 0), 0);
   if (turnedAway > 0) warnings.unshift(`The cluster is overloaded: gateways turn away ${show(turnedAway)} transactions a second`);
-  if (ready.some((it) => it.leader && it.metrics.sequencer_throttled)) {
-    warnings.unshift("Commits are held back, because two replicas of a range have fallen behind");
-  }
   if (hottest?.contentions_per_s > HOT_PER_S) {
     warnings.unshift(`${hottest.row} is hot: transactions wait or lose on it ${show(hottest.contentions_per_s)} times a second`);
   }

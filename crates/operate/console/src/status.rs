@@ -11,6 +11,8 @@ use std::fmt;
 
 /// A node further than this behind the sequencer has not caught up.
 const MAX_LAG_MS: u64 = 2000;
+/// The sequencer holds back writes to a range whose second best replica is this far behind.
+const THROTTLING_LAG_MS: u64 = 1000;
 const MAX_NAMED: usize = 4;
 
 #[derive(Serialize)]
@@ -108,6 +110,7 @@ impl Monitor {
                 problems.push(format!("{} has only {} replicas", range.id, range.replicas.len()));
             }
         }
+        problems.extend(throttled(topology, &processes));
         if topology.checkers.values().any(Option::is_none) {
             problems.push("some keys have no checker".to_owned());
         }
@@ -157,6 +160,22 @@ fn describe(alike: &[&Process]) -> String {
         count @ ..=MAX_NAMED => format!("{count} {role} processes are {state}: {names}"),
         count => format!("{count} {role} processes are {state}: {names}, …"),
     }
+}
+
+/// Names the ranges whose writes the sequencer holds back.
+fn throttled(topology: &Topology, processes: &BTreeMap<NodeId, Process>) -> Option<String> {
+    processes.values().find(|it| it.leader && it.metrics.get("sequencer_throttled") == Some(&1))?;
+    let keeps_up = |node: &&NodeId| {
+        processes.get(node).is_some_and(|it| it.ready && it.lag_ms < Some(THROTTLING_LAG_MS))
+    };
+    let behind = topology.ranges.values().filter(|range| range.replicas.iter().filter(keeps_up).count() < 2);
+    let names: Vec<_> = behind.map(|range| range.id.to_string()).collect();
+    let which = match names.len() {
+        0 => "a range".to_owned(),
+        1..=MAX_NAMED => names.join(", "),
+        count => format!("{count} ranges"),
+    };
+    Some(format!("writes to {which} wait, because two replicas have fallen behind"))
 }
 
 /// One line for each starved machine, with what it runs.

@@ -19,6 +19,7 @@ mod reader;
 mod rescan;
 mod scan;
 mod sequence;
+mod size;
 mod sort;
 mod subquery;
 mod window;

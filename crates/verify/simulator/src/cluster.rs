@@ -6,7 +6,7 @@ use crate::disk::Disk;
 use crate::fleet::Inspectable;
 use crate::gateway::Gateway;
 use crate::oracle::Oracle;
-use crate::plan::Plan;
+use crate::plan::{Plan, Settings};
 use crate::trace::Trace;
 use crate::world::{Device, World};
 use futures_util::future::LocalBoxFuture;
@@ -55,6 +55,20 @@ impl Cluster {
     /// An ordinary cluster, ready for work.
     pub fn start() -> Cluster {
         Cluster::start_with(Plan::ordinary())
+    }
+
+    /// An ordinary cluster with other settings.
+    pub fn start_adjusted(adjust: impl FnOnce(&mut Settings)) -> Cluster {
+        let mut plan = Plan::ordinary();
+        adjust(&mut plan.settings);
+        Cluster::start_with(plan)
+    }
+
+    /// A cluster whose four ranges have no storage node in common.
+    pub fn start_wide(adjust: impl FnOnce(&mut Settings)) -> Cluster {
+        let mut plan = Plan::wide(2, 50);
+        adjust(&mut plan.settings);
+        Cluster::start_with(plan)
     }
 
     pub(crate) fn start_with(plan: Plan) -> Cluster {

@@ -35,6 +35,7 @@ pub use clock::Clock;
 pub use cluster::Cluster;
 pub use mutants::Mutant;
 pub use network::{Disturbance, Effect};
+pub use plan::Settings;
 pub use run::{Scenario, Summary, simulate};
 pub use sessions::contention::Contention;
 pub use trace::Verbosity;

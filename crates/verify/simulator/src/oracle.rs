@@ -217,6 +217,8 @@ impl Oracle {
                 let truth = self.history.rows(&covered, at).map(|(key, row)| (key.clone(), row.clone()));
                 check_page(scan, page, truth.collect())
             }
+            // An estimate has no truth.
+            (Lookup::Size(_), _) => Ok(()),
             (Lookup::Scan(_), _) => Err("that is no page".into()),
         };
         verdict

@@ -103,7 +103,7 @@ fn a_write_waits_for_storage_longer_than_a_query_and_seldom_asks_again() {
 
 #[test]
 fn a_write_does_not_wait_on_for_a_dead_replica_once_the_others_have_let_its_snapshot_go() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_adjusted(|settings| settings.gateway.hold_after = Duration::MAX);
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
     let [first, second] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
     cluster.block_on(join(first.snapshot(), second.snapshot())).0.unwrap();

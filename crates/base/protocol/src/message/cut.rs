@@ -2,7 +2,7 @@
 
 use super::stream::Progress;
 use super::tail::Trim;
-use crate::{Epoch, Generation, JournalId, KeyRange, NodeId, Position, Topology};
+use crate::{Epoch, Generation, JournalId, KeyRange, NodeId, Position, Throttled, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,8 +20,7 @@ pub struct Cut {
     pub schema_changed: Epoch,
     /// The topology that comes into force with this cut, if any.
     pub topology: Option<Arc<Topology>>,
-    /// Storage is falling behind, so new commits should be refused.
-    pub throttled: bool,
+    pub throttled: Throttled,
     /// Nobody is expected to ask for the epochs up to here.
     pub unwanted: Epoch,
 }

@@ -17,6 +17,8 @@ pub struct Read {
 pub enum Lookup {
     Key(Key),
     Scan(Scan),
+    /// About how much disk these keys take. Replicas may differ about that.
+    Size(KeyRange),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,6 +65,11 @@ pub enum Answer {
     /// Ask again at once. This replica has just sent the same reader as many long rows as it may in one turn.
     /// This answer arrives behind them, so a reader is never sent rows faster than it takes them in.
     AskAgain,
+    /// Of the keys asked about, up to the `rest` that this replica does not keep.
+    Size {
+        bytes: u64,
+        rest: Option<KeyRange>,
+    },
 }
 
 /// Keeps one snapshot readable beyond the retention, and through restarts, for a minute from each time that it is sent.

@@ -1,7 +1,7 @@
 //! Between a subscriber and a router. The `subscriber` crate speaks this for every role.
 
 use super::cut::Snapshot;
-use crate::{Changes, Epoch, KeyRange, Topology};
+use crate::{Changes, Epoch, KeyRange, Throttled, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,8 +48,7 @@ pub struct Batch {
     pub epochs: Vec<(Epoch, Changes)>,
     /// At least the version that was in force at `through`.
     pub topology_version: u64,
-    /// Storage is falling behind, so new commits should be refused.
-    pub throttled: bool,
+    pub throttled: Throttled,
     /// The session has no credit left. A router may allow a smaller window than was asked for.
     pub exhausted: bool,
 }

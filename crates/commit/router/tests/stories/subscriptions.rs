@@ -31,7 +31,7 @@ fn a_laggard_falls_off_the_ring_and_is_replayed() {
     cluster.listener(STORAGE[0]).polls = false;
     cluster.sell_for(2000);
     assert!(cluster.metric(SHARDS[0][0], "router_ring_bytes") < MEMORY_BYTES / 3);
-    assert!(!cluster.listener(GATEWAY).subscriber.throttled());
+    assert!(cluster.listener(GATEWAY).subscriber.throttled().is_empty());
     cluster.listener(STORAGE[0]).polls = true;
     cluster.sell_for(200);
     wait_until_storage_agrees(&mut cluster, 2200);
@@ -93,10 +93,10 @@ fn with_two_replicas_behind_commits_are_throttled_and_nothing_is_trimmed() {
     cluster.frozen.extend(&STORAGE[..2]);
     cluster.sell_for(1000);
     cluster.run_for(15_000);
-    assert!(cluster.listener(GATEWAY).subscriber.throttled());
+    assert!(!cluster.listener(GATEWAY).subscriber.throttled().is_empty());
     cluster.frozen.clear();
     wait_until_storage_agrees(&mut cluster, 1000);
-    cluster.run_until(|cluster| !cluster.listener(GATEWAY).subscriber.throttled());
+    cluster.run_until(|cluster| cluster.listener(GATEWAY).subscriber.throttled().is_empty());
 }
 
 #[test]

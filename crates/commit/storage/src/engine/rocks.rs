@@ -224,6 +224,7 @@ impl Engine for Rocks {
         let (lookups, database) = (lookups.collect::<Vec<_>>(), self.database());
         let fetch = |lookup: &Lookup| match lookup {
             Lookup::Key(key) => _ = database.get_pinned(&key[..]),
+            Lookup::Size(_) => {}
             Lookup::Scan(scan) => {
                 let (mut rows, walk) = (
                     1..PREFETCHED_ROWS.min(scan.limit as usize),

@@ -312,7 +312,7 @@ impl World {
                 through,
                 epochs,
                 topology_version,
-                throttled: false,
+                throttled: Default::default(),
                 exhausted: false,
             }));
             cursor.after.epoch = through;

@@ -14,7 +14,8 @@ use protocol::message::append::Entry;
 use protocol::message::check::{Footprint, Grant, Refusal, ToChecker};
 use protocol::message::cut::Cut;
 use protocol::{
-    AttemptId, Changes, Context, Epoch, Generation, HashMap, JournalId, NodeId, Position, Time, TransactionId,
+    AttemptId, Changes, Context, Epoch, Generation, HashMap, JournalId, NodeId, Position, Throttled, Time,
+    TransactionId,
 };
 
 use std::collections::{BTreeMap, VecDeque};
@@ -48,8 +49,10 @@ pub enum Fate {
 pub struct Attempts {
     /// Those whose checkers have been asked before COMMIT, each with whoever waits for their next answer.
     early: HashMap<AttemptId, (Grants, Option<Sender<()>>)>,
-    /// Not yet begun. They wait here while commits are throttled.
+    /// Not yet begun. They wait here while a key that they write is throttled.
     submitted: VecDeque<(Attempt, Sender<Fate>, Option<Time>)>,
+    /// What was throttled when those that wait were last looked at.
+    throttled: Throttled,
     live: BTreeMap<AttemptId, Live>,
     /// Those with every grant, which wait for a journal.
     granted: VecDeque<AttemptId>,
@@ -284,14 +287,20 @@ impl Attempts {
         context: &mut Context,
     ) -> Time {
         let now = context.now;
-        match stream.present(now).filter(|_| !stream.subscriber.throttled()) {
-            Some(present) => {
-                while let Some((attempt, sender, _)) = self.submitted.pop_front() {
+        if let Some(present) = stream.present(now) {
+            let throttled = stream.subscriber.throttled();
+            let is_unchanged = *throttled == self.throttled && !throttled.is_empty();
+            self.throttled = throttled.clone();
+            for _ in 0..self.submitted.len() {
+                let (attempt, sender, since) = self.submitted.pop_front().expect("counted above");
+                if (is_unchanged && since.is_some()) || throttled.holds_back(&attempt.changes) {
+                    self.submitted.push_back((attempt, sender, since));
+                } else {
                     self.begin(attempt, sender, present, config, context);
                 }
             }
-            None => self.hold_back(now, config),
         }
+        self.hold_back(now, config);
         if self.live.is_empty() && self.submitted.is_empty() {
             self.granted.clear();
             self.placed.clear();

@@ -130,7 +130,7 @@ impl Reads {
             load.owes_since = None;
         }
         let Some(pending) = self.pending.get_mut(&id) else {
-            if let Answer::Row(_) | Answer::Page(_) = answer {
+            if let Answer::Row(_) | Answer::Page(_) | Answer::Size { .. } = answer {
                 self.suspects.answered(id, now);
             }
             return;
@@ -138,7 +138,9 @@ impl Reads {
         let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
         let (replica, load) = ((ask.range, from), self.nodes.entry(from).or_default());
         let state = match (&answer, &pending.lookup) {
-            (Answer::Row(_), Lookup::Key(_)) | (Answer::Page(_), Lookup::Scan(_)) => {
+            (Answer::Row(_), Lookup::Key(_))
+            | (Answer::Page(_), Lookup::Scan(_))
+            | (Answer::Size { .. }, Lookup::Size(_)) => {
                 (load.answered, load.latency) = (now, (7 * load.latency + (now - ask.sent)) / 8);
                 self.usual = (63 * self.usual + (now - ask.sent)) / 64;
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
@@ -239,7 +241,8 @@ impl Reads {
         let has_failed = |node: &NodeId| {
             read.asks.iter().any(|ask| ask.node == *node && (is_too_old(ask) || is_gone(node)))
         };
-        read.asks.iter().any(is_too_old) && range_for(&read.lookup, topology).replicas.iter().all(has_failed)
+        read.asks.iter().any(is_too_old)
+            && self.replicas_for(read, range_for(&read.lookup, topology), topology).iter().all(has_failed)
     }
 
     fn send(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
@@ -369,6 +372,7 @@ impl Reads {
 fn range_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a RangeSpec {
     match lookup {
         Lookup::Key(key) => &topology.ranges.get(key).1,
+        Lookup::Size(keys) => &topology.ranges.get(&keys.start).1,
         Lookup::Scan(scan) if !scan.reverse => &topology.ranges.get(&scan.range.start).1,
         Lookup::Scan(scan) => {
             let pieces = topology.ranges.pieces();

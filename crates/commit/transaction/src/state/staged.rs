@@ -42,6 +42,7 @@ impl Staged {
         let key = match lookup {
             Lookup::Key(key) => key,
             Lookup::Scan(scan) => &scan.range.start,
+            Lookup::Size(keys) => &keys.start,
         };
         self.epoch_of(key).unwrap_or(snapshot)
     }

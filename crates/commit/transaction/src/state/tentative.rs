@@ -99,7 +99,8 @@ impl Transaction {
         let is_proven = self.await_evidence(fresh).await == Evidence::Unchanged;
         let mut state = self.state();
         let Some(Tentative { read, .. }) = state.tentative.take() else { return Ok(()) };
-        state.snapshot = state.snapshot.max(Some(fresh));
+        let snapshot = state.snapshot.map_or(fresh, |snapshot| snapshot.max(fresh));
+        state.set_snapshot(snapshot);
         state.waited = state.waited.max(waited);
         let verdict = if is_proven { "confirms" } else { "may overtake" };
         state.trace.note(format_args!("the snapshot {fresh} has come, and {verdict} what was read"));

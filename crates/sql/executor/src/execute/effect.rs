@@ -92,6 +92,7 @@ impl Execution<'_> {
                 let locks = self.all_locks.get().map_or(&[][..], Vec::as_slice);
                 activity::blockers(arguments[0].int() as i32, locks).into_iter().collect()
             }
+            Effect::Size(what) => Box::pin(self.size(what, &arguments[0])).await?,
             Effect::RowId => services.row_id(),
         })
     }

@@ -31,10 +31,12 @@ impl Sight<'_> {
                 .into_iter()
                 .chain(self.searched_schemas())
                 .collect(),
-            _ if function.ends_with("_size") => {
+            "pg_tablespace_size" => {
                 if self.context.notices.borrow().is_empty() {
-                    self.context
-                        .warn(code::FEATURE_NOT_SUPPORTED, "sizes on disk are not known, and so are NULL");
+                    self.context.warn(
+                        code::FEATURE_NOT_SUPPORTED,
+                        "the size of a tablespace is not known, and so is NULL",
+                    );
                 }
                 Value::Null
             }

@@ -10,7 +10,7 @@ use super::operator::types_of;
 use super::query::sort_key;
 use super::scope::Allows;
 use super::typing::check_comparable;
-use crate::plan::expression::{AdvisoryRequest as Request, Effect, Expr, Op};
+use crate::plan::expression::{AdvisoryRequest as Request, Effect, Expr, Op, SizeOf};
 use crate::plan::{AggregateCall, SetCall};
 
 /// Each with its parameters, how many of them are required, and its result.
@@ -27,6 +27,10 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_cancel_backend", Effect::CancelBackend, &[Type::INT4], 1, Type::BOOL),
     ("pg_terminate_backend", Effect::TerminateBackend, &[Type::INT4, Type::INT8], 1, Type::BOOL),
     ("pg_blocking_pids", Effect::BlockingPids, &[Type::INT4], 1, Type::INT4),
+    ("pg_relation_size", Effect::Size(SizeOf::Relation), &[Type::REGCLASS], 1, Type::INT8),
+    ("pg_table_size", Effect::Size(SizeOf::Relation), &[Type::REGCLASS], 1, Type::INT8),
+    ("pg_indexes_size", Effect::Size(SizeOf::Indexes), &[Type::REGCLASS], 1, Type::INT8),
+    ("pg_total_relation_size", Effect::Size(SizeOf::RelationAndIndexes), &[Type::REGCLASS], 1, Type::INT8),
     ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
 ];
 
@@ -114,6 +118,12 @@ impl Binder<'_> {
             // No constant names an array type, so the table gives that of the elements.
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
             return Ok(Expr::new(Op::Effect(effect), arguments, result));
+        }
+        if name == "pg_database_size" && arguments.len() == 1 {
+            let database = arguments.remove(0);
+            let is_oid = [Type::OID, Type::INT4, Type::INT8].contains(&database.ty);
+            let database = self.pass(database, if is_oid { Type::OID } else { Type::NAME }, name)?;
+            return Ok(Expr::new(Op::Effect(Effect::Size(SizeOf::Database)), vec![database], Type::INT8));
         }
         if let Some(&(_, request, result)) = ADVISORY_LOCKS.iter().find(|function| function.0 == name)
             && arguments.len() <= 2

@@ -91,9 +91,19 @@ pub enum Effect {
     CancelBackend,
     TerminateBackend,
     BlockingPids,
+    Size(SizeOf),
     Advisory(AdvisoryRequest),
     /// The hidden key of a table that has no primary key.
     RowId,
+}
+
+/// What `pg_relation_size` or one of its relatives measures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SizeOf {
+    Relation,
+    Indexes,
+    RelationAndIndexes,
+    Database,
 }
 
 /// What a call of one of the advisory lock functions asks for.

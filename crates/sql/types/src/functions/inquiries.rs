@@ -117,8 +117,6 @@ const INQUIRIES: &[&str] = &[
     "pg_has_role(T, text) bool stable | name oid",
     "pg_has_role(name, T, text) bool stable | name oid",
     "pg_has_role(oid, T, text) bool stable | name oid",
-    "pg_table_size,pg_indexes_size,pg_relation_size,pg_total_relation_size(regclass) int8 stable",
-    "pg_database_size(T) int8 stable | name oid",
     "pg_tablespace_size(oid) int8 stable",
 ];
 

@@ -1,0 +1,45 @@
+//! The keys whose storage is falling behind, so that commits which write them should wait.
+
+use crate::{Changes, KeyRange};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// It travels with every cut and every batch. So beyond this many spans, neighbours are joined, and writes
+/// to the keys between them wait too.
+const MOST_SPANS: usize = 64;
+
+/// Spans in key order. Nearly always there are none, which costs one byte and no allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Throttled(Option<Arc<[KeyRange]>>);
+
+impl Throttled {
+    pub fn new(ranges: Vec<KeyRange>) -> Throttled {
+        let spans = KeyRange::coalesce(ranges);
+        if spans.is_empty() {
+            return Throttled(None);
+        }
+        let join =
+            |run: &[KeyRange]| KeyRange { start: run[0].start.clone(), end: run[run.len() - 1].end.clone() };
+        Throttled(Some(spans.chunks(spans.len().div_ceil(MOST_SPANS)).map(join).collect()))
+    }
+
+    pub fn spans(&self) -> &[KeyRange] {
+        self.0.as_deref().unwrap_or_default()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.spans().is_empty()
+    }
+
+    /// Whether `changes` would give that storage more to do. Receipts and locks store nothing.
+    pub fn holds_back(&self, changes: &Changes) -> bool {
+        let spans = self.spans();
+        let is_within = |key: &[u8]| {
+            spans
+                .get(spans.partition_point(|span| &span.end[..] <= key))
+                .is_some_and(|span| span.contains(key))
+        };
+        !spans.is_empty()
+            && changes.iter().any(|change| change.operation.is_stored() && is_within(change.key))
+    }
+}

@@ -1,0 +1,90 @@
+//! What transactions see of storage that lags, restarts or moves.
+
+use bytes::Bytes;
+use protocol::message::stream::ToRouter;
+use protocol::row::{self, Cell, Columns};
+use protocol::{Join, Key, Node, NodeId, Role, TableId, Topology};
+use simulator::Cluster;
+use std::sync::Arc;
+use std::time::Duration;
+use transaction::{Database, Isolation, Result};
+
+/// A wide cluster's first and last buckets are on different nodes.
+const FIRST: u8 = 0;
+const LAST: u8 = 255;
+
+fn key(bucket: u8) -> Key {
+    Key::new(bucket, TableId::FIRST_FOR_SQL, &[])
+}
+
+fn row(value: i64) -> Bytes {
+    row::from_cells([Cell::integer(value)])
+}
+
+fn put(cluster: &mut Cluster, database: &Database, bucket: u8, value: i64) -> Result<()> {
+    let transaction = database.begin(Isolation::Snapshot);
+    transaction.put(key(bucket), row(value))?;
+    cluster.block_on(transaction.commit()).map(drop)
+}
+
+fn pass_millis(cluster: &mut Cluster, millis: u64) {
+    let clock = cluster.clock();
+    cluster.block_on(clock.sleep(Duration::from_millis(millis)));
+}
+
+fn replicas(database: &Database, bucket: u8) -> Vec<NodeId> {
+    database.topology().ranges.get(&key(bucket)).1.replicas.clone()
+}
+
+fn propose(cluster: &mut Cluster, database: &Database, change: impl FnOnce(&mut Topology)) {
+    let mut next = Topology::clone(&database.topology());
+    change(&mut next);
+    next.version += 1;
+    let (version, router) = (next.version, next.nodes_in(Role::Router).next().unwrap());
+    cluster.world.inject(NodeId::visitor(1), router, &ToRouter::Propose(Arc::new(next)).into());
+    while database.topology().version < version {
+        pass_millis(cluster, 20);
+    }
+}
+
+#[test]
+fn two_slow_replicas_hold_back_only_the_writes_to_their_range() {
+    let mut cluster = Cluster::start_wide(|_| {});
+    let database = cluster.add_gateway();
+    let slow = &replicas(&database, FIRST)[..2];
+    slow.iter().for_each(|node| cluster.world.pause(*node, true));
+    pass_millis(&mut cluster, 4_000);
+    assert_eq!(put(&mut cluster, &database, LAST, 1), Ok(()));
+    assert!(put(&mut cluster, &database, FIRST, 1).is_err());
+
+    slow.iter().for_each(|node| cluster.world.pause(*node, false));
+    assert_eq!(put(&mut cluster, &database, FIRST, 1), Ok(()));
+}
+
+#[test]
+fn an_open_transaction_reads_on_after_its_range_has_moved_and_all_storage_has_restarted() {
+    let mut cluster = Cluster::start_wide(|settings| {
+        settings.storage.retention = Duration::from_secs(2);
+        settings.gateway.hold_after = Duration::from_millis(500);
+        settings.gateway.renew_holds_every = Duration::from_millis(500);
+    });
+    let database = cluster.add_gateway();
+    put(&mut cluster, &database, FIRST, 1).unwrap();
+    let reader = database.begin(Isolation::Snapshot);
+    cluster.block_on(reader.snapshot()).unwrap();
+    put(&mut cluster, &database, FIRST, 2).unwrap();
+
+    let heirs = replicas(&database, LAST);
+    let joining = heirs.iter().map(|node| Join { node: *node, replaces: None }).collect();
+    propose(&mut cluster, &database, |next| next.ranges.values_mut().next().unwrap().joining = joining);
+    pass_millis(&mut cluster, 3_000);
+    propose(&mut cluster, &database, |next| {
+        let range = next.ranges.values_mut().next().unwrap();
+        (range.replicas, range.joining) = (heirs, Vec::new());
+    });
+    // More changes than a gateway remembers for their own sake.
+    (0..40).for_each(|_| propose(&mut cluster, &database, |_| {}));
+    cluster.restart(Role::Storage);
+    pass_millis(&mut cluster, 1_000);
+    assert_eq!(cluster.block_on(reader.get(&[key(FIRST)], Columns::ALL)), Ok(vec![Some(row(1))]));
+}
