@@ -41,7 +41,15 @@ In our first version a fast `INSERT … SELECT` could empty the block meanwhile 
 
 The first column is counted from the code, and the second is held by tests in simulated time. The lookups are only started early: constraints are still judged one by one, so errors come in the same order.
 
+## Inserts in a loop
+
+Each insert waits one round trip to see that its key is free, even a key that a sequence has just made up.
+
+- **Skip the lookup, and let the commit find out.** A duplicate would be reported late, and as 40001. Applications that mix their own ids with a sequence's do meet 23505.
+- **Know the keys sooner.** A thread learns which inserts follow a transaction's first. That one sets their values aside for the session, and looks them up beside its own.
+  Values that go unused stay with the session, as under PostgreSQL's `CACHE`, so a lone session sees no gaps. We chose this.
+
 ## What is left
 
-Each insert still waits one round trip to see that its key is free, even a key that a sequence has just made up. To skip that would report a duplicate at the wrong statement.
+An insert with a second unique index still waits for that one, since its value is not known before.
 A pipeline's statements are still run one after another, with only what has been learned fetched ahead.

@@ -46,6 +46,7 @@ pub struct Context {
 
     /// For `currval`, with the most recently used sequence last.
     pub sequence_values: RefCell<Vec<(Oid, i64)>>,
+    pub(crate) serials: RefCell<crate::services::serials::Serials>,
     pub locks: Rc<Locks>,
     pub notices: RefCell<Vec<(&'static str, Error)>>,
 }
@@ -141,8 +142,14 @@ impl Context {
             deferred,
             is_ahead_of_client: Cell::new(false),
             sequence_values,
+            serials: RefCell::default(),
             notices,
         })
+    }
+
+    /// To be called as a transaction ends, however it does.
+    pub fn learn_from_inserts(&self) {
+        self.serials.borrow_mut().end_transaction(&mut self.services.sequels.borrow_mut());
     }
 
     pub fn catalog(&self) -> Rc<Catalog> {

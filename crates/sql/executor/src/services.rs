@@ -5,6 +5,7 @@ pub mod advisory;
 pub mod leases;
 mod oids;
 pub mod sequence_block;
+pub mod serials;
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -36,6 +37,7 @@ pub struct Services {
     pub database: Database,
     pub host: Rc<dyn Host>,
     pub(crate) sequences: SequenceBlocks,
+    pub(crate) sequels: RefCell<serials::Sequels>,
     pub(crate) bulk: BulkSizes,
     leases: Leases,
     /// The size of the plans made since the cache of statements was last emptied.
@@ -67,6 +69,7 @@ impl Services {
             leases: Leases::default(),
             host,
             sequences: SequenceBlocks::default(),
+            sequels: RefCell::default(),
             planned_bytes: Cell::new(0),
             unused_oids: Cell::default(),
             untidy: Signal::default(),

@@ -103,3 +103,41 @@ fn a_lock_costs_no_round_trip_of_its_own() {
     let insert = "INSERT INTO users VALUES (10#)";
     assert_eq!(round_trips(&[insert, "UPDATE users SET name = 'Ann' WHERE id = 10#"]), 0);
 }
+
+#[test]
+fn inserts_with_generated_keys_share_the_first_ones_round_trip() {
+    let mut world = World::new();
+    let mut gateway = world.set_up(
+        "CREATE TABLE carts (id serial PRIMARY KEY); CREATE TABLE lines (id serial PRIMARY KEY, cart int REFERENCES carts)",
+    );
+    let (clock, mut next_line) = (world.cluster.clock(), 1);
+    let (mut first_inserts, mut later_inserts) = (Duration::ZERO, Duration::ZERO);
+    for (cart, lines) in (1..=60).zip([3, 2, 3, 1, 2].into_iter().cycle()) {
+        world.ask(&mut gateway, "BEGIN; SELECT 1");
+        let began = clock.now();
+        world.ask(&mut gateway, "INSERT INTO carts DEFAULT VALUES");
+        let between = clock.now();
+        for _ in 0..lines {
+            let id =
+                world.ask(&mut gateway, &format!("INSERT INTO lines (cart) VALUES ({cart}) RETURNING id"));
+            assert_eq!(id, next_line.to_string(), "a wrong guess leaves no gap");
+            next_line += 1;
+        }
+        if cart > 30 {
+            first_inserts += between - began;
+            later_inserts += clock.now() - between;
+        }
+        world.ask(&mut gateway, "COMMIT");
+    }
+    assert!(
+        later_inserts < first_inserts,
+        "{later_inserts:?} for 66 lines, and {first_inserts:?} for 30 carts"
+    );
+
+    // A key that was looked up early is still found to be taken, by the statement that inserts it.
+    world.ask(&mut gateway, &format!("INSERT INTO lines VALUES ({next_line})"));
+    world.ask(&mut gateway, "BEGIN; INSERT INTO carts DEFAULT VALUES");
+    assert_eq!(world.ask(&mut gateway, "INSERT INTO lines DEFAULT VALUES"), "ERROR 23505");
+    world.ask(&mut gateway, "ROLLBACK; SELECT setval('lines_id_seq', 5000)");
+    assert_eq!(world.ask(&mut gateway, "INSERT INTO lines DEFAULT VALUES RETURNING id"), "5001");
+}

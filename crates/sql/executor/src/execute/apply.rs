@@ -13,7 +13,7 @@ use protocol::{HashSet, Key, TableId};
 use transaction::{Addition, LockMode, Reading, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
-use super::{foreign, pace};
+use super::{foreign, pace, sequence};
 use crate::context::Context;
 use crate::failure::{Outcome, show};
 use crate::report::with_values;
@@ -74,7 +74,8 @@ pub async fn apply(
     wait: Option<Wait>,
 ) -> Outcome<()> {
     let is_related = |changes: &Changes| !changes.layout.table.foreign_keys.is_empty();
-    if changes.len() > 1 || changes.iter().any(is_related) {
+    let uses_sequences = !context.sequence_values.borrow().is_empty();
+    if changes.len() > 1 || changes.iter().any(is_related) || uses_sequences {
         Box::pin(prefetch_probes(context, transaction, &changes)).await?;
     }
     let mut related = Vec::new();
@@ -106,11 +107,17 @@ async fn prefetch_probes(context: &Context, transaction: &Transaction, all: &[Ch
             }
         }
     }
+    keys.truncate(MOST_PREFETCHED);
+    if let [Changes { layout, rows }] = all
+        && let [Change::Row { old: None, new: Some(row) }] = &rows[..]
+    {
+        keys.extend(sequence::foresee_keys(context, transaction.schema_version().await?, layout, row));
+    }
     if !keys.is_empty() {
         // What is fetched at a tentative snapshot would be thrown away.
         transaction.confirm_snapshot().await?;
     }
-    keys.into_iter().take(MOST_PREFETCHED).for_each(|key| transaction.read_ahead(key));
+    keys.into_iter().for_each(|key| transaction.read_ahead(key));
     Ok(())
 }
 

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use catalog::{Object, Privileges, SEQUENCES, Sequence, corrupt};
 use futures_util::future::join_all;
 use planner::expression::Effect;
+use planner::plan::{IndexLayout, Layout};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, Key, TableId};
 use transaction::{LockMode, Transaction, Wait};
@@ -19,6 +20,7 @@ use crate::context::Context;
 use crate::failure::Outcome;
 use crate::services::Services;
 use crate::services::sequence_block::{Block, Pace, Stock};
+use crate::services::serials::Serial;
 
 /// Blocks shrink towards the end of a sequence, so that few values are left unused in them when it is reached.
 const LEAST_BLOCKS_LEFT: i128 = 256;
@@ -60,7 +62,10 @@ pub(super) async fn call(
     match effect {
         Effect::NextValue => {
             context.check_writable("nextval()")?;
-            let value = next(&context.services, version, &sequence, &stock).await?;
+            let value = match draw_set_aside(context, version, &sequence) {
+                Some(value) => value,
+                None => next(&context.services, version, &sequence, &stock).await?,
+            };
             remember(value);
             Ok(value.into())
         }
@@ -96,26 +101,75 @@ pub(super) async fn call(
     }
 }
 
-async fn next(services: &Services, version: Epoch, sequence: &Sequence, stock: &Rc<Stock>) -> Outcome<i64> {
-    let draw = || {
-        let (mut block, now) = (stock.block.get(), services.host.now_micros());
-        let has_changed = |id| services.database.may_have_changed(id, block.version, version);
-        if version > block.version && !has_changed(TableId(sequence.oid)) && !has_changed(SEQUENCES) {
-            block.version = version;
+fn draw(services: &Services, version: Epoch, sequence: &Sequence, block: &mut Block) -> Option<i64> {
+    let has_changed = |id| services.database.may_have_changed(id, block.version, version);
+    if version > block.version && !has_changed(TableId(sequence.oid)) && !has_changed(SEQUENCES) {
+        block.version = version;
+    }
+    block.draw(sequence.increment, version, services.host.now_micros())
+}
+
+/// The next value of the thread's block, unless that would have to be waited for.
+fn draw_from_stock(
+    services: &Services,
+    version: Epoch,
+    sequence: &Sequence,
+    stock: &Rc<Stock>,
+) -> Option<i64> {
+    let mut block = stock.block.get();
+    let value = draw(services, version, sequence, &mut block)?;
+    if block.runs_low(services.host.now_micros()) {
+        services.sequences.low.borrow_mut().push((sequence.clone(), stock.clone()));
+        services.sequences.has_low.raise();
+    }
+    stock.block.set(block);
+    Some(value)
+}
+
+/// The first value that the session has set aside and may still use.
+fn draw_set_aside(context: &Context, version: Epoch, sequence: &Sequence) -> Option<i64> {
+    let set_aside = &mut context.serials.borrow_mut().set_aside;
+    let mut own = set_aside.extract_if(.., |(incarnation, _)| *incarnation == sequence.incarnation);
+    own.find_map(|(_, mut block)| draw(&context.services, version, sequence, &mut block))
+}
+
+/// If `row` has a key that was just drawn from a sequence, returns the keys that the transaction's later inserts
+/// are expected to have. See [`crate::services::serials`].
+pub(super) fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, row: &[Value]) -> Vec<Key> {
+    let (services, mut keys, mut scratch) = (&context.services, Vec::new(), Vec::new());
+    let serial = match (context.sequence_values.borrow().last(), &layout.key[..]) {
+        (Some(&(sequence, drawn)), &[place]) if matches!(row[place], Value::Int(own) if own == drawn) => {
+            Serial { sequence, storage: layout.indexes[0].storage }
         }
-        let value = block.draw(sequence.increment, version, now)?;
-        if block.runs_low(now) {
-            services.sequences.low.borrow_mut().push((sequence.clone(), stock.clone()));
-            services.sequences.has_low.raise();
-        }
-        stock.block.set(block);
-        Some(value)
+        _ => return keys,
     };
-    if let Some(value) = draw() {
+    let (catalog, serials) = (context.catalog(), &mut *context.serials.borrow_mut());
+    for (Serial { sequence, storage }, count) in serials.note_insert(serial, &services.sequels.borrow()) {
+        let Some(Object::Sequence(sequence)) = catalog.get(sequence) else { continue };
+        let Some(stock) = services.sequences.stocks.borrow().get(&sequence.incarnation).cloned() else {
+            continue;
+        };
+        let own = serials.set_aside.iter().filter(|(incarnation, _)| *incarnation == sequence.incarnation);
+        let mut values: Vec<i64> = own.filter_map(|(_, block)| Some(block.range?.1)).take(count).collect();
+        while values.len() < count
+            && let Some(value) = draw_from_stock(services, version, sequence, &stock)
+        {
+            let range = Some((value - sequence.increment, value));
+            serials.set_aside.push((sequence.incarnation, Block { range, ..stock.block.get() }));
+            values.push(value);
+        }
+        let index = IndexLayout { storage, keys: Vec::new(), predicate: Vec::new() };
+        keys.extend(values.into_iter().map(|value| index.key([&Value::Int(value)], &mut scratch)));
+    }
+    keys
+}
+
+async fn next(services: &Services, version: Epoch, sequence: &Sequence, stock: &Rc<Stock>) -> Outcome<i64> {
+    if let Some(value) = draw_from_stock(services, version, sequence, stock) {
         return Ok(value);
     }
     let _replacing = stock.replacing.lock().await;
-    if let Some(value) = draw() {
+    if let Some(value) = draw_from_stock(services, version, sequence, stock) {
         return Ok(value);
     }
     let spent = stock.block.take();
@@ -225,6 +279,7 @@ async fn set(context: &Context, sequence: &Sequence, stock: &Stock, position: Po
     }
     let _replacing = stock.replacing.lock().await;
     stock.block.take();
+    context.serials.borrow_mut().set_aside.retain(|(incarnation, _)| *incarnation != sequence.incarnation);
     let set = context.services.aside(async |transaction| {
         if read(transaction, sequence).await?.lent {
             // This is how every thread hears that its block is void. To name the one sequence would fail
