@@ -42,6 +42,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Values without types](values-without-types.md): and how we know that they are PostgreSQL's
 - [The executor](operators-as-coroutines.md): coroutines over one frame
 - [The governor](the-governor.md): so that one client cannot hurt the others
+- [Routines](routines.md): a call is part of its statement, and a variable is a parameter
 - [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
 - [Changes of schema](changes-of-schema.md): guards in place of locks
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change

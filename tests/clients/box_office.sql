@@ -48,3 +48,28 @@ VALUES (E'Tabs\tand\nlines \\ größe', '2030-06-01', '19:30', '2:15', '{"a b",N
 INSERT INTO seats (event, number, tier, price, fan)
 SELECT id, n, 'the gods', 10 + n / 7.0, nullif(n % 500, 0) FROM events, generate_series(1, 1000) AS n;
 INSERT INTO log VALUES ('2030-01-01 10:00:00.125', 'info', '{"b": 1,  "a": 2}'), (NULL, NULL, NULL), (NULL, NULL, NULL);
+
+CREATE FUNCTION booking_fee(price numeric, kind tier DEFAULT 'stalls', OUT fee numeric) LANGUAGE sql
+    IMMUTABLE STRICT PARALLEL SAFE AS 'SELECT price / 10';
+CREATE FUNCTION seats_of(fan int) RETURNS SETOF seats LANGUAGE sql STABLE ROWS 4
+    SECURITY DEFINER SET search_path = box_office, pg_temp AS 'SELECT * FROM seats WHERE seats.fan = $1';
+CREATE FUNCTION best(events bigint[]) RETURNS TABLE (event bigint, price numeric) LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY SELECT s.event, max(s.price) FROM seats s WHERE s.event = ANY (events) GROUP BY 1;
+END $$;
+CREATE PROCEDURE forget(since timestamp, INOUT removed int) LANGUAGE plpgsql AS 'BEGIN DELETE FROM log; END';
+CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO box_office.log (level, line) VALUES (TG_ARGV[0], to_json(NEW));
+    RETURN NEW;
+END $$;
+CREATE TABLE refunds (id int PRIMARY KEY, amount numeric DEFAULT booking_fee(25.0), paid boolean);
+CREATE VIEW fees AS SELECT booking_fee(amount) AS fee FROM refunds;
+CREATE TRIGGER logged AFTER INSERT OR UPDATE OF amount ON refunds FOR EACH ROW WHEN (NEW.paid)
+    EXECUTE FUNCTION log_change('info');
+CREATE TRIGGER "Counted" BEFORE DELETE ON fans EXECUTE FUNCTION log_change();
+ALTER TABLE fans DISABLE TRIGGER "Counted";
+COMMENT ON FUNCTION best IS 'The dearest seat of each event';
+COMMENT ON TRIGGER logged ON refunds IS 'For the auditors';
+REVOKE EXECUTE ON FUNCTION seats_of FROM PUBLIC;
+INSERT INTO refunds (id, paid) VALUES (1, true);

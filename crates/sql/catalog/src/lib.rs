@@ -1,7 +1,7 @@
 //! The catalog: rows in ordinary keys, read whole and cached by schema version. The databases share
 //! those rows, and a [`Catalog`] leaves out what belongs to any but its own.
 //!
-//! It describes schemas, tables, views, sequences, roles and their privileges, and resolves names to
+//! It describes schemas, tables, views, sequences, routines, roles and their privileges, and resolves names to
 //! them. It must never know a plan, a session or a transaction: expressions are kept as text, which
 //! the planner binds, and the executor loads and saves the rows.
 //!
@@ -61,7 +61,7 @@ pub struct Catalog {
     pub oids: Oids,
     /// It shows changes that its transaction has yet to commit.
     pub is_private: bool,
-    /// By table: its bound expressions, whose type only the planner knows.
+    /// By oid: a table's bound expressions or a routine's parsed body, whose types only higher layers know.
     derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
 }
 
@@ -183,7 +183,7 @@ impl Catalog {
             Object::Table(table) if table.name != name.name => {
                 table.indexes.iter().find(|index| index.name == name.name).map(|index| index.oid)
             }
-            Object::Enum(_) => None,
+            Object::Enum(_) | Object::Routine(_) => None,
             object => Some(object.oid()),
         }
     }

@@ -1,6 +1,7 @@
 //! What the catalog stores. Expressions and queries are kept as SQL text.
 
 mod role;
+mod routine;
 
 use std::rc::Rc;
 
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use types::Type;
 
 pub use self::role::*;
+pub use self::routine::*;
 use super::DATABASES;
 
 /// Identifies an object. The ids of stored rows, `protocol::TableId`, come from the same counter.
@@ -22,6 +24,7 @@ pub enum Object {
     Enum(Rc<Enum>),
     Role(Rc<Role>),
     Database(Rc<Database>),
+    Routine(Rc<Routine>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,6 +56,8 @@ pub struct Table {
     pub indexes: Vec<Index>,
     pub checks: Vec<Check>,
     pub foreign_keys: Vec<ForeignKey>,
+    /// By name, which is the order in which they fire.
+    pub triggers: Vec<Trigger>,
     pub constraint_comments: std::collections::BTreeMap<Oid, Option<String>>,
     pub comment: Option<String>,
 }
@@ -241,9 +246,16 @@ impl Object {
             Object::View(view) => (view.oid, view.schema, &view.name),
             Object::Sequence(sequence) => (sequence.oid, sequence.schema, &sequence.name),
             Object::Enum(enumeration) => (enumeration.oid, enumeration.schema, &enumeration.name),
+            Object::Routine(routine) => (routine.oid, routine.schema, &routine.signature),
             Object::Role(role) => (role.oid, ROLES, &role.name),
             Object::Database(database) => (database.oid, DATABASES, &database.name),
         }
+    }
+
+    /// As a message names it, such as `table seats`.
+    pub fn description(&self) -> String {
+        let name = if let Object::Routine(routine) = self { &routine.name } else { self.identity().2 };
+        format!("{} {name}", self.kind())
     }
 
     /// Whether every database has it.
@@ -256,6 +268,9 @@ impl Object {
         match self {
             Object::Table(table) => Rc::make_mut(table).expressions_mut(),
             Object::View(view) => vec![&mut Rc::make_mut(view).query],
+            Object::Routine(routine) => {
+                Rc::make_mut(routine).parameters.iter_mut().flat_map(|it| &mut it.default).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -267,6 +282,7 @@ impl Object {
             Object::View(_) => "view",
             Object::Sequence(_) => "sequence",
             Object::Enum(_) => "type",
+            Object::Routine(routine) => routine.kind(),
             Object::Role(_) => "role",
             Object::Database(_) => "database",
         }
@@ -283,7 +299,7 @@ macro_rules! into_object {
     )*};
 }
 
-into_object!(Schema, Table, View, Sequence, Enum, Role, Database);
+into_object!(Schema, Table, View, Sequence, Enum, Role, Database, Routine);
 
 impl Schema {
     pub fn public(oid: Oid, database: Oid) -> Schema {
@@ -309,10 +325,11 @@ impl Table {
         self.columns[..=place].iter().filter(|column| column.state != ColumnState::RowId).count() as i16
     }
 
-    /// The text of every default, check, and index's key or predicate.
+    /// The text of every default, check, trigger's condition, and index's key or predicate.
     pub fn expressions_mut(&mut self) -> Vec<&mut String> {
         let mut texts: Vec<_> = self.checks.iter_mut().map(|check| &mut check.expression).collect();
         texts.extend(self.columns.iter_mut().flat_map(|column| &mut column.default));
+        texts.extend(self.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition));
         for index in &mut self.indexes {
             texts.extend(&mut index.predicate);
             texts.extend(index.keys.iter_mut().filter_map(|key| match &mut key.source {

@@ -1,6 +1,7 @@
 //! The part of a session that a running statement can see and change.
 
 mod activity;
+mod circumstances;
 mod rights;
 
 use std::cell::{Cell, Ref, RefCell};
@@ -8,14 +9,24 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
+use futures_util::future::LocalBoxFuture;
+use parser::Syntax;
+use planner::plan::Program;
+use transaction::Transaction;
 use types::{Error, Result, Value, code};
 
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
+pub use self::circumstances::Circumstances;
 pub use self::rights::Rights;
+use crate::failure::Outcome;
 use crate::services::Services;
 use crate::services::advisory::Locks;
 use crate::services::leases::Lease;
 use crate::settings::{self, Settings};
+
+/// Runs a statement that is not the planner's, and returns how many rows it wrote, if it tells.
+pub type RunUtility =
+    for<'a> fn(&'a Context, &'a Transaction, &'a Syntax) -> LocalBoxFuture<'a, Outcome<Option<u64>>>;
 
 pub struct Context {
     pub services: Rc<Services>,
@@ -49,6 +60,16 @@ pub struct Context {
     pub(crate) serials: RefCell<crate::services::serials::Serials>,
     pub locks: Rc<Locks>,
     pub notices: RefCell<Vec<(&'static str, Error)>>,
+    /// How a routine changes the schema or a setting. Those statements are built on queries, so the session supplies it.
+    pub run_utility: RunUtility,
+    /// The running statement would be planned afresh if it had to be run again.
+    pub routines_may_change_schema: Cell<bool>,
+}
+
+/// A session as it was before a statement that may have to be run again.
+pub struct Mark {
+    state: Revocable,
+    notices: usize,
 }
 
 /// What a rollback puts back.
@@ -108,7 +129,12 @@ impl Drop for AheadOfClient<'_> {
 }
 
 impl Context {
-    pub fn new(services: Rc<Services>, process_id: i32, startup: &[(String, String)]) -> Result<Context> {
+    pub fn new(
+        services: Rc<Services>,
+        process_id: i32,
+        startup: &[(String, String)],
+        run_utility: RunUtility,
+    ) -> Result<Context> {
         let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
         let user = given("user").unwrap_or_default();
         let settings = Rc::new(Settings::new(&user)?);
@@ -144,6 +170,8 @@ impl Context {
             sequence_values,
             serials: RefCell::default(),
             notices,
+            run_utility,
+            routines_may_change_schema: Cell::new(false),
         })
     }
 
@@ -154,6 +182,16 @@ impl Context {
 
     pub fn catalog(&self) -> Rc<Catalog> {
         self.state.borrow().catalog.clone()
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { state: self.state.borrow().clone(), notices: self.notices.borrow().len() }
+    }
+
+    /// Undoes what a statement has done to the session since `mark`.
+    pub fn go_back_to(&self, mark: &Mark) {
+        self.state.replace(mark.state.clone());
+        self.notices.borrow_mut().truncate(mark.notices);
     }
 
     pub fn settings(&self) -> Ref<'_, Rc<Settings>> {
@@ -222,6 +260,12 @@ impl Context {
         Ok(())
     }
 
+    /// Fails if a statement itself writes, and the transaction is read-only. Its routines' statements are asked in turn.
+    pub fn check_program(&self, program: &Program) -> Result<()> {
+        let writes = program.writes && !program.nesting.only_routines_write;
+        if writes { self.check_writable(program.tag.trim_end_matches(" 0")) } else { Ok(()) }
+    }
+
     /// Side effects are refused until the guard is dropped.
     pub fn get_ahead_of_client(&self) -> AheadOfClient<'_> {
         self.is_ahead_of_client.set(true);
@@ -240,8 +284,17 @@ impl Context {
     }
 
     pub fn notice(&self, message: String) {
-        if self.settings().shows_notices {
-            self.notices.borrow_mut().push(("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, message)));
+        self.report("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, message));
+    }
+
+    /// Sends a message that is not an error, unless `client_min_messages` is against it.
+    pub fn report(&self, severity: &'static str, message: Error) {
+        const RISING: [&str; 5] = ["DEBUG", "LOG", "NOTICE", "WARNING", "ERROR"];
+        let rank =
+            |level: &str| RISING.iter().position(|known| level.to_ascii_uppercase().starts_with(known));
+        let least = self.settings().get("client_min_messages").ok().and_then(rank);
+        if severity == "INFO" || rank(severity) >= least {
+            self.notices.borrow_mut().push((severity, message));
         }
     }
 

@@ -143,14 +143,22 @@ async fn copy_in(
             binder.default_value(table, column)
         }
     };
-    let defaults = Program::internal(
+    let mut defaults = Program::internal(
         Plan::default(),
         table.columns.iter().enumerate().map(default).collect::<Result<_, _>>()?,
         0,
     );
+    // The rows that routines must be shown go the way of an INSERT, and not that of a load.
+    if !table.triggers.is_empty() || binder.calls_volatile() {
+        defaults.writes = true;
+        defaults.nesting.is_interleaved = true;
+        // Its routines may lock rows. The data cannot be read twice, so a call to start again will fail the statement.
+        transaction.begin_statement();
+    }
     let defaults = Execution::new(context, transaction, &defaults, &[]);
-    let mut load =
-        Load::new(context, transaction, layout.clone(), Writing::InBatches, defaults.reservation());
+    let operation = defaults.begin_operation(&layout, catalog::Event::Insert, Vec::new).await?;
+    let mut load = Load::new(&defaults, layout.clone(), Writing::InBatches);
+    let mut memory = defaults.reservation();
     let mut decoder = Decoder::new(format, places.iter().map(|&place| &table.columns[place]).collect());
     let (mut fields, mut count) = (Vec::new(), 0);
     let _shown = context.show_progress(table.oid, Work::CopyFrom);
@@ -167,13 +175,20 @@ async fn copy_in(
             let mut row = Vec::with_capacity(layout.width());
             defaults.output(&mut row).await?;
             places.iter().zip(fields.drain(..)).for_each(|(&place, value)| row[place] = value);
+            if let Some(operation) = &operation {
+                memory.add_row(&row)?;
+                count += u64::from(Box::pin(defaults.copy_row(operation, row)).await?);
+                context.count_progress(1, 0);
+                continue;
+            }
             complete_row(&layout, &mut row, context).map_err(on_line(count))?;
             load.push(row).await?;
             context.count_progress(1, 0);
             count += 1;
         }
         if data.is_none() {
-            return load.finish().await.map(|()| count);
+            load.finish().await?;
+            return defaults.finish().await.map(|()| count);
         }
     }
 }

@@ -14,10 +14,12 @@ mod difference;
 mod drop;
 mod object;
 mod rename;
+mod routine;
 mod sequence;
 mod table;
 mod task;
 mod text;
+mod trigger;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -34,7 +36,7 @@ pub use self::task::Task;
 
 use self::difference::Difference;
 use crate::context::Context;
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 
 const LONGEST_NAME: usize = 63;
 /// What it takes to find, copy and put back a small object, in units of [`governor::work`].
@@ -50,6 +52,8 @@ struct Editor<'a> {
     tasks: Vec<Task>,
     /// The statement may leave one task until after its commit.
     online: bool,
+    /// The routine that the statement has defined, until its body has been checked.
+    unchecked_routine: Option<Oid>,
 }
 
 /// Returns the command's tag, and a task to finish after committing if the statement `is_alone`.
@@ -83,6 +87,9 @@ pub async fn run(
         Syntax::CreateSchemaStmt(create) => editor.create_schema(create)?,
         Syntax::CreateEnumStmt(create) => editor.create_enum(create)?,
         Syntax::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
+        Syntax::CreateFunctionStmt(create) => editor.create_routine(create)?,
+        Syntax::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
+        Syntax::CreateTrigStmt(create) => editor.create_trigger(create)?,
         Syntax::CommentStmt(comment) => editor.comment(comment)?,
         Syntax::CreatedbStmt(create) => editor.create_database(create, is_alone)?,
         Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,
@@ -105,6 +112,7 @@ pub async fn run(
     context.check_writable(tag)?;
     let unfinished = if editor.online { editor.tasks.pop() } else { None };
     editor.publish().await?;
+    editor.check_new_body()?;
     Ok((tag, unfinished))
 }
 
@@ -158,6 +166,7 @@ impl<'a> Editor<'a> {
             elsewhere: Difference::default(),
             tasks: Vec::new(),
             online: false,
+            unchecked_routine: None,
         }
     }
 
@@ -176,8 +185,13 @@ impl<'a> Editor<'a> {
         }
         self.authorize()?;
         self.settle_texts(&before)?;
+        self.check_stored_calls(&before)?;
         if let Some(needed) = self.catalog.oids.shortage() {
             self.context.services.reserve_oids(needed).await?;
+            // To start the whole of a routine again would use the new oids up before it came back to here.
+            if self.context.routines_may_change_schema.get() {
+                return Err(Failure::OidsReserved);
+            }
             return Err(self.transaction.restart_statement().into());
         }
         self.save(&before).await?;

@@ -5,7 +5,8 @@
 //! cost one allocation each rather than one for each row.
 //!
 //! Invariant: a statement reads the database as it was when the statement began. Its writes are
-//! gathered, and reach the transaction only in [`Execution::finish`].
+//! gathered, and reach the transaction only in [`Execution::finish`], unless one of its routines must see
+//! them sooner (see `nesting`).
 
 mod apply;
 mod effect;
@@ -14,14 +15,17 @@ mod group;
 mod join;
 mod lock;
 mod memory;
+mod nesting;
 mod operators;
 mod reader;
 mod rescan;
+mod routine;
 mod scan;
 mod sequence;
 mod size;
 mod sort;
 mod subquery;
+mod trigger;
 mod window;
 mod write;
 
@@ -44,6 +48,7 @@ pub use effect::parse_snapshot;
 pub use foreign::{Validation, check_deferred, verify};
 pub use memory::Reservation;
 pub use reader::TableReader;
+pub use routine::check_body;
 
 use crate::context::Context;
 use crate::failure::Outcome;
@@ -55,8 +60,8 @@ pub type Lookout<'a> = &'a dyn Fn(&[Value]);
 
 /// One run of one statement.
 pub struct Execution<'a> {
-    context: &'a Context,
-    transaction: &'a Transaction,
+    pub(crate) context: &'a Context,
+    pub(crate) transaction: &'a Transaction,
     program: &'a Program,
     parameters: &'a [Value],
     /// Never borrowed across an await.
@@ -81,6 +86,12 @@ pub struct Execution<'a> {
     has_found_a_row: Cell<bool>,
     /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
     pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
+    /// Present if this is a routine's statement.
+    caller: Option<nesting::Caller<'a>>,
+    interference: nesting::Interference,
+    agenda: trigger::Agenda,
+    /// One of its triggers is running.
+    is_in_trigger: Cell<bool>,
 }
 
 /// A running operator.
@@ -135,6 +146,10 @@ impl<'a> Execution<'a> {
             lookout: None,
             has_found_a_row: Cell::new(false),
             counts: None,
+            caller: None,
+            interference: Default::default(),
+            agenda: Default::default(),
+            is_in_trigger: Cell::new(false),
         }
     }
 
@@ -153,14 +168,11 @@ impl<'a> Execution<'a> {
             Box::pin(self.cte_rows(cte)).await?;
         }
         let changes = self.changes.take();
-        if !changes.is_empty() {
-            Box::pin(apply(
-                self.context,
-                self.transaction,
-                changes,
-                self.program.writes.then(|| self.lock_wait()),
-            ))
-            .await?;
+        if !changes.is_empty() || !self.interference.unchecked.borrow().is_empty() {
+            Box::pin(apply(self, changes, self.program.writes.then(|| self.lock_wait()))).await?;
+        }
+        if !self.agenda.is_empty() {
+            Box::pin(self.fire_after_triggers()).await?;
         }
         self.context.locks.settle(&self.lock_tally);
         Ok(())
@@ -223,7 +235,11 @@ impl<'a> Execution<'a> {
             Node::Lock(lock) => Box::pin(self.lock(lock, input())),
             Node::Write(write) => self.write(write, input()),
         };
-        let cursor = Cursor { operator: Some(operator), emitted: &self.emitted };
+        let mut cursor = Cursor { operator: Some(operator), emitted: &self.emitted };
+        if self.may_interfere(plan) {
+            cursor =
+                Cursor { operator: Some(Box::pin(self.keep_apart(plan, cursor))), emitted: &self.emitted };
+        }
         let Some(counts) = &self.counts else { return cursor };
         Cursor { operator: Some(Box::pin(self.count(cursor, plan, counts))), emitted: &self.emitted }
     }

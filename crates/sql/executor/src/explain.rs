@@ -224,6 +224,7 @@ impl<'a> Printer<'a> {
                 infix(call.name)
             }
             Op::Call(call) => format!("{}({})", call.name, self.list(&expr.arguments, ", ")),
+            Op::Routine(callee) => format!("{}({})", callee.routine.name, self.list(&expr.arguments, ", ")),
             Op::Cast(cast) => format!("{}::{}", self.expr(&expr.arguments[0]), cast.to),
             Op::Not => format!("NOT {}", self.expr(&expr.arguments[0])),
             Op::IsNull => format!("({} IS NULL)", self.expr(&expr.arguments[0])),

@@ -16,6 +16,8 @@ pub enum Failure {
     Transaction(Box<transaction::Error>),
     /// The value of a counter matters after all. Run the statement again without deltas.
     CounterMatters,
+    /// A routine's change of schema has had to wait for oids. Undo that change alone, and make it again.
+    OidsReserved,
 }
 
 impl From<Error> for Failure {
@@ -44,6 +46,10 @@ impl Failure {
     pub fn is_conflict(&self) -> bool {
         use transaction::Error::{Conflict, Deadlock, SchemaChanged};
         matches!(self, Failure::Transaction(error) if matches!(**error, Conflict(_) | Deadlock(_) | SchemaChanged))
+    }
+
+    pub fn is_lock_not_available(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if matches!(**error, transaction::Error::LockNotAvailable(_)))
     }
 
     pub fn is_timeout(&self) -> bool {

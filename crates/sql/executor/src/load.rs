@@ -40,6 +40,7 @@ pub enum Writing {
 
 /// New rows on their way into one table.
 pub struct Load<'a> {
+    statement: &'a Execution<'a>,
     context: &'a Context,
     transaction: &'a Transaction,
     layout: Rc<Layout>,
@@ -59,14 +60,18 @@ enum Route<'a> {
 }
 
 impl<'a> Load<'a> {
-    pub fn new(
-        context: &'a Context,
-        transaction: &'a Transaction,
-        layout: Rc<Layout>,
-        writing: Writing,
-        memory: Reservation<'a>,
-    ) -> Load<'a> {
-        Load { context, transaction, layout, writing, rows: Vec::new(), memory, route: Route::Undecided }
+    pub fn new(statement: &'a Execution<'a>, layout: Rc<Layout>, writing: Writing) -> Load<'a> {
+        let (Execution { context, transaction, .. }, memory) = (statement, statement.reservation());
+        Load {
+            statement,
+            context,
+            transaction,
+            layout,
+            writing,
+            rows: Vec::new(),
+            memory,
+            route: Route::Undecided,
+        }
     }
 
     /// Adds a row that has passed its checks.
@@ -125,7 +130,7 @@ impl<'a> Load<'a> {
         if !rows.is_empty() {
             let wait = if let Writing::AtTheEnd(wait) = self.writing { Some(wait) } else { None };
             let changes = vec![Changes { layout: self.layout.clone(), rows }];
-            Box::pin(apply(self.context, self.transaction, changes, wait)).await?;
+            Box::pin(apply(self.statement, changes, wait)).await?;
         }
         self.memory.clear();
         Ok(())
@@ -195,6 +200,8 @@ pub fn is_plain_insert_of_query(program: &Program) -> bool {
     matches!(write.action, Action::Insert { on_conflict: None, .. })
         && !matches!(program.plan.inputs[0].node, Node::Unit | Node::Values { .. })
         && program.columns.is_none()
+        && write.layout.table.triggers.is_empty()
+        && !program.nesting.is_interleaved
         && program.ctes.iter().all(|cte| !cte.writes)
 }
 
@@ -210,11 +217,11 @@ pub async fn insert_rows_of_query(
     let execution = Execution::new(context, transaction, program, parameters);
     execution.use_definitions(&write.layout);
     let writing = Writing::AtTheEnd(execution.lock_wait());
-    let mut load = Load::new(context, transaction, write.layout.clone(), writing, execution.reservation());
+    let mut load = Load::new(&execution, write.layout.clone(), writing);
     let (mut cursor, mut count) = (execution.open(&program.plan.inputs[0]), 0);
     while load.alongside(cursor.next()).await? {
-        let row = load.alongside(execution.proposed_row(&write.layout, values)).await?;
-        load.push(row).await?;
+        let row = load.alongside(execution.proposed_row(&write.layout, None, values)).await?;
+        load.push(row.expect("only a trigger skips a row")).await?;
         count += 1;
     }
     load.finish().await?;

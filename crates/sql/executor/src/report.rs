@@ -13,6 +13,7 @@ impl Failure {
         let cause = match self {
             Failure::Sql(error) => return error,
             Failure::Transaction(cause) => *cause,
+            Failure::OidsReserved => unreachable!("whoever runs a routine's change of schema runs it again"),
             Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
         };
         let (code, key) = match &cause {

@@ -147,7 +147,6 @@ pub struct Settings {
     pub statement_memory_bytes: usize,
     pub isolation: &'static str,
     pub read_only: bool,
-    pub shows_notices: bool,
 }
 
 impl Settings {
@@ -170,7 +169,6 @@ impl Settings {
             statement_memory_bytes: 1 << 30,
             isolation: "read committed",
             read_only: false,
-            shows_notices: true,
         };
         settings.set("search_path", "\"$user\", public")?;
         Ok(settings)
@@ -261,6 +259,9 @@ impl Settings {
         let name = name.to_ascii_lowercase();
         let is = |other: &&str| other.eq_ignore_ascii_case(value);
         let mut value = match definition(&name) {
+            None if name.starts_with("plpgsql.") && !value.is_empty() => {
+                return Err(Error::unsupported(format_args!("the setting {name}")));
+            }
             None if name.contains('.') && self.values.len() < MOST_SETTINGS => value.to_owned(),
             None => return Err(unrecognized(&name)),
             Some((.., Kind::ReadOnly)) if self.get(&name)? == value => return Ok(()),
@@ -304,7 +305,6 @@ impl Settings {
                 };
             }
             "intervalstyle" => self.has_iso_intervals = value == "iso_8601",
-            "client_min_messages" => self.shows_notices = !["warning", "error"].iter().any(is),
             "default_transaction_read_only" => self.read_only = value == "on",
             "default_transaction_isolation" => {
                 self.isolation = isolation_level(&value)?;

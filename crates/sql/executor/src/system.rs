@@ -12,6 +12,7 @@ mod outline;
 mod pg_catalog;
 mod privileges;
 mod roles;
+mod routines;
 
 use std::rc::Rc;
 

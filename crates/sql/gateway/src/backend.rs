@@ -112,6 +112,7 @@ impl Socket {
             (b'D', error.detail.as_deref()),
             (b'H', error.hint.as_deref()),
             (b'P', position.as_deref()),
+            (b'W', error.context.as_deref()),
             (b's', error.schema.as_deref()),
             (b't', error.table.as_deref()),
             (b'c', error.column.as_deref()),

@@ -5,6 +5,8 @@
 //!
 //! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`governor::STACK_BYTES`].
 
+pub mod plpgsql;
+
 use std::sync::Arc;
 
 use pg_query::protobuf::Token;
@@ -31,20 +33,32 @@ pub fn parse(text: &str) -> Result<Vec<Syntax>> {
     if text.len() <= OFFLOADED_BYTES {
         return parse_here(text);
     }
-    if rescanned_bytes(text) > MAX_RESCANNED_BYTES {
-        return Err(Error::new(
-            code::STATEMENT_TOO_COMPLEX,
-            "statement has too many operator characters in a row",
-        ));
-    }
-    let text: Arc<str> = text.into();
-    let (scanned, scanned_bytes) =
-        (text.clone(), 3 * text.len() + BYTES_TO_SCAN_A_TOKEN * most_tokens(&text));
+    let (scanned_bytes, text) = (bytes_to_scan(text)?, Arc::<str>::from(text));
+    let scanned = text.clone();
     let Size { tokens, depth } = governor::offload(scanned_bytes, move || measure(&scanned))?;
     if depth > MAX_DEPTH || tokens * depth > MAX_TOKENS_TIMES_DEPTH {
         return Err(Error::new(code::STATEMENT_TOO_COMPLEX, "statement is nested too deeply"));
     }
     governor::offload(3 * text.len() + BYTES_TO_PARSE_A_TOKEN * tokens, move || parse_here(&text))
+}
+
+/// The tokens of a text, with its comments.
+fn scan(text: &str) -> Result<Vec<ast::ScanToken>> {
+    governor::work(text.len());
+    if text.len() <= OFFLOADED_BYTES {
+        return pg_query::scan_tokens(text).map_err(from_parser);
+    }
+    let (bytes, text) = (bytes_to_scan(text)?, text.to_owned());
+    governor::offload(bytes, move || pg_query::scan_tokens(&text).map_err(from_parser))
+}
+
+/// The memory that the lexer may need. Fails if it would need too much time.
+fn bytes_to_scan(text: &str) -> Result<usize> {
+    if rescanned_bytes(text) > MAX_RESCANNED_BYTES {
+        let message = "statement has too many operator characters in a row";
+        return Err(Error::new(code::STATEMENT_TOO_COMPLEX, message));
+    }
+    Ok(3 * text.len() + BYTES_TO_SCAN_A_TOKEN * most_tokens(text))
 }
 
 /// At each `+` or `/*` in a run of operator characters, the lexer may read the whole run again.

@@ -9,9 +9,12 @@ mod expression;
 mod from;
 mod operator;
 mod query;
+mod routine;
 mod scope;
 mod stored;
+mod trigger;
 mod typing;
+mod variable;
 mod vector;
 mod window;
 mod write;
@@ -20,19 +23,21 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Oid, Privileges, ViewSource};
+use catalog::{Catalog, Oid, Privileges, Routine, ViewSource};
 use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
 pub use self::expression::check_collation;
 pub use self::query::{column_name, nulls_first};
+pub use self::routine::{language_named, result_columns, row_type};
+pub use self::variable::{Reference, Scope, Variable, compile_in};
 pub use self::write::check_distinct;
 
 use self::cte::CteName;
 use self::scope::Level;
 use crate::optimize;
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::{Cte, OutputColumn, Plan, Program};
+use crate::plan::{Cte, Layout, Nesting, OutputColumn, Plan, Program};
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
 const MAX_SIZE: usize = 1 << 18;
@@ -84,6 +89,18 @@ pub struct Binder<'a> {
     sources: Vec<(ViewSource, Vec<(usize, Slot)>)>,
     /// Collected only if wanted.
     moments: Option<&'a RefCell<Vec<Moment>>>,
+    /// Within a routine, its variables.
+    scope: Option<Scope<'a>>,
+    /// What each parameter stands for, if there is a `scope`.
+    references: Vec<Reference>,
+    /// How many uses of `TG_ARGV` have not been found to be in a place that allows for its first subscript.
+    unsettled_arrays: usize,
+    /// The routines that are called. The binders of defaults add to it too.
+    callees: Rc<RefCell<Vec<Rc<Routine>>>>,
+    is_in_default_argument: bool,
+    tables: Vec<Rc<Layout>>,
+    has_before_triggers: bool,
+    shows_updated_rows: bool,
 }
 
 /// A literal whose meaning depends on the time or its zone, and a form of it that does not.
@@ -112,27 +129,44 @@ pub struct Output {
     pub value: Expr,
 }
 
-/// Binds and optimizes a SELECT, INSERT, UPDATE or DELETE.
+/// Binds and optimizes a SELECT, INSERT, UPDATE, DELETE, CALL or DO.
 pub fn compile(statement: &Syntax, parameters: &[Type], context: &dyn BindContext) -> Result<Program> {
+    Ok(compile_with(statement, parameters, None, context)?.0)
+}
+
+fn compile_with(
+    statement: &Syntax,
+    parameters: &[Type],
+    scope: Option<Scope>,
+    context: &dyn BindContext,
+) -> Result<(Program, Vec<Reference>)> {
     let catalog = context.catalog();
     let compile = |allow_deltas| {
         let mut binder =
-            Binder { parameters: parameters.to_vec(), allow_deltas, ..Binder::new(context, &catalog) };
+            Binder { parameters: parameters.to_vec(), allow_deltas, scope, ..Binder::new(context, &catalog) };
         let query = binder.statement(statement)?;
-        let made_deltas = binder.made_deltas;
+        let references = binder.references.clone();
+        let (made_deltas, needs_rows) = (binder.made_deltas, binder.shows_updated_rows);
         let tag = match statement {
             Syntax::InsertStmt(_) => "INSERT 0",
             Syntax::UpdateStmt(_) => "UPDATE",
             Syntax::DeleteStmt(_) => "DELETE",
+            Syntax::CallStmt(_) => "CALL",
+            Syntax::DoStmt(_) => "DO",
             _ => "SELECT",
         };
-        Ok::<_, Error>((binder.finish(query, tag)?, made_deltas))
+        Ok::<_, Error>((binder.finish(query, tag)?, references, made_deltas, needs_rows))
     };
-    let (mut program, made_deltas) = compile(true)?;
+    let (mut program, references, made_deltas, needs_rows) = compile(true)?;
     if made_deltas {
-        program.without_deltas = Some(Box::new(compile(false)?.0));
+        let plain = compile(false)?.0;
+        // Giving up on deltas means starting again, which must come before any routine has had an effect.
+        if needs_rows || program.nesting.is_interleaved {
+            return Ok((plain, references));
+        }
+        program.without_deltas = Some(Box::new(plain));
     }
-    Ok(program)
+    Ok((program, references))
 }
 
 impl<'a> Binder<'a> {
@@ -160,6 +194,14 @@ impl<'a> Binder<'a> {
             view_sources: None,
             sources: Vec::new(),
             moments: None,
+            scope: None,
+            references: Vec::new(),
+            unsettled_arrays: 0,
+            callees: Rc::default(),
+            is_in_default_argument: false,
+            tables: Vec::new(),
+            has_before_triggers: false,
+            shows_updated_rows: false,
         }
     }
 
@@ -174,13 +216,25 @@ impl<'a> Binder<'a> {
             Syntax::InsertStmt(insert) => self.with(&insert.with_clause, |binder| binder.insert(insert)),
             Syntax::UpdateStmt(update) => self.with(&update.with_clause, |binder| binder.update(update)),
             Syntax::DeleteStmt(delete) => self.with(&delete.with_clause, |binder| binder.delete(delete)),
+            Syntax::CallStmt(call) => self.call_statement(call),
+            Syntax::DoStmt(block) => self.do_statement(block),
             other => Err(unsupported(other)),
         }
     }
 
     pub fn finish(mut self, mut query: Query, tag: &'static str) -> Result<Program> {
         self.settle_outputs(&mut query)?;
-        query.outputs.iter().try_for_each(|output| self.check_shown_type(output.value.ty))?;
+        if self.scope.is_none() {
+            query.outputs.iter().try_for_each(|output| self.check_shown_type(output.value.ty))?;
+        }
+        parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
+        let calls_volatile = self.calls_volatile();
+        let nesting = Nesting {
+            calls_volatile,
+            is_interleaved: calls_volatile || self.has_before_triggers,
+            only_routines_write: calls_volatile && !self.writes,
+            tables: if calls_volatile { std::mem::take(&mut self.tables) } else { Vec::new() },
+        };
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
         let columns =
             returns_rows.then(|| query.outputs.iter().map(|output| self.describe(output)).collect());
@@ -193,10 +247,11 @@ impl<'a> Binder<'a> {
             ctes: self.ctes,
             slot_names: self.slots.into_iter().map(|slot| slot.name).collect(),
             tag,
-            writes: self.writes,
+            writes: self.writes || calls_volatile,
             changes_rows: self.changes_rows,
             needs_literals: self.needs_literals,
             without_deltas: None,
+            nesting,
         };
         optimize::program(&mut program);
         Ok(program)

@@ -6,10 +6,12 @@
 pub mod expression;
 mod layout;
 mod parts;
+mod routine;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use catalog::Event;
 use catalog::system::SystemTable;
 use protocol::row::Columns;
 use protocol::{LockMode, Reading};
@@ -17,6 +19,7 @@ use types::{Function, Text, Type};
 
 use self::expression::{Comparison, Expr, Slot};
 pub use self::layout::{Entry, IndexLayout, Layout};
+pub use self::routine::{Callee, Nesting};
 
 pub type Slots = BTreeSet<Slot>;
 
@@ -31,6 +34,13 @@ pub struct OutputColumn {
     pub attribute: i16,
 }
 
+impl OutputColumn {
+    /// One that comes straight from no table.
+    pub fn new(name: impl Into<Text>, ty: Type, modifier: i32) -> OutputColumn {
+        OutputColumn { name: name.into(), ty, modifier, table: 0, attribute: 0 }
+    }
+}
+
 /// A whole statement, ready to run.
 #[derive(Debug)]
 pub struct Program {
@@ -43,7 +53,7 @@ pub struct Program {
     /// A name for each slot, for EXPLAIN.
     pub slot_names: Vec<Text>,
     pub tag: &'static str,
-    /// It writes or locks rows.
+    /// It writes or locks rows, or calls a routine that may.
     pub writes: bool,
     /// It has an INSERT, UPDATE or DELETE.
     pub changes_rows: bool,
@@ -51,6 +61,7 @@ pub struct Program {
     pub needs_literals: bool,
     /// The same statement without deltas, for when a counter's value turns out to matter.
     pub without_deltas: Option<Box<Program>>,
+    pub nesting: Nesting,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -406,7 +417,13 @@ impl Program {
             changes_rows: false,
             needs_literals: false,
             without_deltas,
+            nesting: Nesting::default(),
         }
+    }
+
+    /// Whether its completion says how many rows there were.
+    pub fn counts_rows(&self) -> bool {
+        !matches!(self.tag, "CALL" | "DO")
     }
 }
 
@@ -498,6 +515,25 @@ impl Scan {
 }
 
 impl Write {
+    /// The kinds of trigger that it fires. An upsert has two.
+    pub fn events(&self) -> impl Iterator<Item = Event> {
+        let first = match self.action {
+            Action::Insert { .. } => Some(Event::Insert),
+            Action::Update(_) => None,
+            Action::Delete => Some(Event::Delete),
+        };
+        first.into_iter().chain(self.update().map(|_| Event::Update))
+    }
+
+    /// The places of the columns that its update sets, with the generated columns that follow from those.
+    pub fn assigned(&self) -> Vec<usize> {
+        let mut places: Vec<_> = self.update().iter().flat_map(|it| &it.assignments).map(|it| it.0).collect();
+        for (place, value) in &self.layout.generated {
+            places.extend(value.reads(|slot| places.contains(&slot)).then_some(*place));
+        }
+        places
+    }
+
     pub fn update(&self) -> Option<&Update> {
         match &self.action {
             Action::Update(update) => Some(update),

@@ -11,6 +11,7 @@ mod login;
 mod portal;
 mod predict;
 mod rest;
+mod routines;
 mod run;
 mod sink;
 mod snapshot;
@@ -145,7 +146,8 @@ struct Call<'a> {
 impl Session {
     /// Of `startup`, this reads only the user and the database. See [`Self::enter_database`].
     pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
-        let context = Rc::new(Context::new(engine.services.clone(), process_id, startup)?);
+        let context =
+            Rc::new(Context::new(engine.services.clone(), process_id, startup, routines::run_utility)?);
         let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
         Ok(Session {
             governor: limits::new_governor(&engine.services, &canceller),

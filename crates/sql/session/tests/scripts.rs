@@ -18,7 +18,7 @@ fn mismatches(path: &Path) -> Vec<String> {
         if !line.starts_with("--") {
             statement = format!("{statement}\n{line}");
         }
-        if line.starts_with("--") || !line.ends_with(';') {
+        if line.starts_with("--") || !line.ends_with(';') || statement.matches("$$").count() % 2 == 1 {
             continue;
         }
         let recorded = std::iter::from_fn(|| lines.next_if(|(_, line)| line.starts_with("-->")));

@@ -102,6 +102,7 @@ builtins! {
     ANY 2276 0 "any" "\"any\"" 4 Pseudo;
     ANYARRAY 2277 0 "anyarray" "anyarray" -1 Pseudo;
     VOID 2278 0 "void" "void" 4 Pseudo;
+    TRIGGER 2279 0 "trigger" "trigger" 4 Pseudo;
     ANYELEMENT 2283 0 "anyelement" "anyelement" 4 Pseudo;
     ANYNONARRAY 2776 0 "anynonarray" "anynonarray" 4 Pseudo;
     UUID 2950 2951 "uuid" "uuid" 16 Other;

@@ -86,7 +86,7 @@ impl Class {
             Object::Table(_) | Object::View(_) => Some(Class::TablesAndViews),
             Object::Sequence(_) => Some(Class::Sequences),
             Object::Schema(_) => Some(Class::Schemas),
-            Object::Enum(_) | Object::Role(_) | Object::Database(_) => None,
+            Object::Enum(_) | Object::Routine(_) | Object::Role(_) | Object::Database(_) => None,
         }
     }
 
@@ -131,7 +131,7 @@ impl Role {
 pub struct Privileges(u16);
 
 /// By bit: the letter in an access list, and the word.
-const NAMES: [(char, &str); 11] = [
+const NAMES: [(char, &str); 12] = [
     ('a', "INSERT"),
     ('r', "SELECT"),
     ('w', "UPDATE"),
@@ -143,6 +143,7 @@ const NAMES: [(char, &str); 11] = [
     ('C', "CREATE"),
     ('T', "TEMPORARY"),
     ('c', "CONNECT"),
+    ('X', "EXECUTE"),
 ];
 
 impl Privileges {
@@ -157,6 +158,7 @@ impl Privileges {
     pub const CREATE: Privileges = Privileges(1 << 8);
     const TEMPORARY: Privileges = Privileges(1 << 9);
     pub const CONNECT: Privileges = Privileges(1 << 10);
+    pub const EXECUTE: Privileges = Privileges(1 << 11);
     /// What everyone has on a new database.
     pub const OPEN_DATABASE: Privileges = Privileges(Self::TEMPORARY.0 | Self::CONNECT.0);
     pub const ON_DATABASES: Privileges = Privileges(Self::OPEN_DATABASE.0 | Self::CREATE.0);
@@ -168,6 +170,7 @@ impl Privileges {
     pub fn on(object: &Object) -> Privileges {
         match object {
             Object::Database(_) => Self::ON_DATABASES,
+            Object::Routine(_) => Self::EXECUTE,
             _ => Class::of(object).map_or(Self::NONE, Class::privileges),
         }
     }
@@ -294,10 +297,9 @@ impl Catalog {
     /// As [`Self::require`] for an object of this catalog, but by the roles of another.
     pub fn require_under(&self, roles: &Catalog, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
         let Some(object) = self.get(oid) else { return Ok(()) };
-        let (_, schema, name) = object.identity();
-        self.require_under(roles, role, Privileges::USAGE, schema)?;
+        self.require_under(roles, role, Privileges::USAGE, object.identity().1)?;
         let held = roles.privileges(role, oid).contains(wanted);
-        held.then_some(()).ok_or_else(|| denied(format!("permission denied for {} {name}", object.kind())))
+        held.then_some(()).ok_or_else(|| denied(format!("permission denied for {}", object.description())))
     }
 
     /// As [`Self::loses_rights_in`], but only for the rights that `role` has.
@@ -332,8 +334,7 @@ impl Catalog {
     }
 
     pub fn require_ownership(&self, role: Oid, object: &Object) -> Result<()> {
-        let (oid, _, name) = object.identity();
-        let owns = self.acts_as(role, self.owner(oid));
-        owns.then_some(()).ok_or_else(|| denied(format!("must be owner of {} {name}", object.kind())))
+        let owns = self.acts_as(role, self.owner(object.oid()));
+        owns.then_some(()).ok_or_else(|| denied(format!("must be owner of {}", object.description())))
     }
 }

@@ -14,6 +14,7 @@ use types::{Environment, Error, Result, code};
 
 use super::database::parse_connection_limit;
 use super::drop::{missing, object_name};
+use super::routine::{alter_tag, is_of_kind, is_routine_kind};
 use super::{EDIT_COST, Editor};
 
 impl Editor<'_> {
@@ -166,6 +167,11 @@ impl Editor<'_> {
     }
 
     pub(super) fn alter_owner(&mut self, alter: &ast::AlterOwnerStmt) -> Result<&'static str> {
+        if is_routine_kind(alter.object_type()) {
+            let routine = self.own_routine(alter.object_type(), required(&alter.object)?)?;
+            self.change_owner(routine.into(), required(&alter.newowner)?)?;
+            return Ok(alter_tag(alter.object_type()));
+        }
         let parts = object_name(required(&alter.object)?)?;
         let (kind, name) = (alter.object_type(), Name::from_parts(&parts)?);
         self.change_owner(
@@ -331,6 +337,15 @@ impl Editor<'_> {
                         .filter(|object| object.identity().2 == relation.relname);
                     targets.push(found.ok_or_else(|| missing(kind, Name::of(relation)))?.clone());
                 }
+                (_, Syntax::ObjectWithArgs(written)) if is_routine_kind(kind) => {
+                    targets.push(Object::Routine(self.find_routine(kind, written)?));
+                }
+                (_, Syntax::String(name)) if is_routine_kind(kind) => {
+                    let schema = self.catalog.schema_oid(&name.sval)?;
+                    let meant =
+                        self.catalog.routines().filter(|it| it.schema == schema && is_of_kind(it, kind));
+                    targets.extend(meant.cloned().map(Object::Routine));
+                }
                 (ObjectDatabase, Syntax::String(name)) => targets.push(self.own_database(&name.sval)?.into()),
                 (ObjectSchema | ObjectTable | ObjectSequence, Syntax::String(name)) => {
                     let schema = self.catalog.schema_oid(&name.sval)?;
@@ -340,13 +355,13 @@ impl Editor<'_> {
                             kind == ObjectTable && object.identity().1 == schema
                         }
                         Object::Sequence(it) => kind == ObjectSequence && it.schema == schema,
-                        Object::Enum(_) | Object::Role(_) | Object::Database(_) => false,
+                        Object::Enum(_) | Object::Routine(_) | Object::Role(_) | Object::Database(_) => false,
                     };
                     targets.extend(governor::paced(self.catalog.objects()).filter(is_meant).cloned());
                 }
                 _ => {
                     return Err(Error::unsupported(
-                        "a privilege on anything but a table, view, sequence, schema or database",
+                        "a privilege on anything but a table, view, sequence, routine, schema or database",
                     ));
                 }
             }

@@ -142,6 +142,10 @@ impl Editor<'_> {
                     unpack!(definition()?, ColumnDef)?,
                 );
             }
+            AtEnableTrig | AtDisableTrig | AtEnableTrigAll | AtDisableTrigAll | AtEnableTrigUser
+            | AtDisableTrigUser => {
+                self.switch_triggers(table, command)?;
+            }
             AtColumnDefault | AtSetNotNull | AtDropNotNull | AtAddIdentity | AtSetIdentity
             | AtDropIdentity => {
                 self.alter_column(table, table.place_of(&command.name)?, command)?;
@@ -160,7 +164,8 @@ impl Editor<'_> {
     fn append_column(&mut self, table: &mut Table, definition: &ast::ColumnDef) -> Result<Rewrite> {
         let (place, constraints) = (table.columns.len(), self.add_column(table, definition)?);
         let default = self.binder().default_value(table, &table.columns[place])?;
-        let varies = default.is_volatile() || table.columns[place].generated == Generated::Stored;
+        let varies =
+            default.is_volatile() || default.waits() || table.columns[place].generated == Generated::Stored;
         let value = if varies { Value::Null } else { default.compute(&[], self.context)? };
         if !value.is_null() {
             table.columns[place].missing =

@@ -40,7 +40,7 @@ pub struct Difference {
     relied_on: BTreeSet<Key>,
     /// Relied on by stored SQL and default privileges. These are not locked, since anybody may mention a name.
     mentioned: BTreeSet<Key>,
-    /// The tables, enums and sequences whose users must notice.
+    /// The tables, enums, sequences and routines whose users must notice.
     redefined: BTreeSet<Oid>,
     retired: Vec<Oid>,
 }
@@ -77,7 +77,11 @@ impl Difference {
             Some(old) => {
                 self.altered.extend(key_of_name(before, oid));
                 self.redefined.extend(
-                    matches!(old, Object::Table(_) | Object::Enum(_) | Object::Sequence(_)).then_some(oid),
+                    matches!(
+                        old,
+                        Object::Table(_) | Object::Enum(_) | Object::Sequence(_) | Object::Routine(_)
+                    )
+                    .then_some(oid),
                 );
             }
         }
@@ -90,6 +94,7 @@ impl Difference {
             Object::Schema(schema) => foundations.extend([schema.database]),
             Object::Table(table) => {
                 foundations.extend(table.columns.iter().filter_map(Column::enumeration));
+                foundations.extend(table.triggers.iter().map(|trigger| trigger.function));
                 for key in &table.foreign_keys {
                     foundations.insert(key.parent);
                     // Those who write a parent must know of every key that refers to it.
@@ -104,6 +109,7 @@ impl Difference {
                 // Indirect sources count too, or two changes could close a cycle of views between them.
                 foundations.extend(all_sources(after, view.oid));
             }
+            Object::Routine(routine) => foundations.extend(routine.foundations()),
             Object::Sequence(sequence) => foundations.extend(sequence.owner.map(|(table, _)| table)),
             Object::Role(role) => {
                 let grantees = role.default_grants.keys().map(|grant| grant.grantee);
@@ -233,11 +239,15 @@ fn key_of_name(catalog: &Catalog, oid: Oid) -> Option<Key> {
     })
 }
 
-/// The keys for an object's own name, and for its indexes' names.
+/// The keys for an object's own name, for its indexes' names, and for the bare name that stored text calls a routine by.
 fn all_name_keys(catalog: &Catalog, oid: Oid) -> BTreeSet<Key> {
     let mut keys = BTreeSet::from_iter(key_of_name(catalog, oid));
-    if let Some(Object::Table(table)) = catalog.get(oid) {
-        keys.extend(table.index_names().map(|name| name_key(table.schema, name)));
+    match catalog.get(oid) {
+        Some(Object::Table(table)) => {
+            keys.extend(table.index_names().map(|name| name_key(table.schema, name)))
+        }
+        Some(Object::Routine(routine)) => keys.extend([name_key(routine.schema, &routine.name)]),
+        _ => {}
     }
     keys
 }

@@ -2,11 +2,14 @@
 
 use std::rc::Rc;
 
-use catalog::{Column, ColumnState, ForeignKey, Generated, Object, Oid, Sequence, Table};
+use catalog::{Column, ColumnState, ForeignKey, Generated, Object, Oid, Routine, Sequence, Table};
 use parser::{Name, Syntax, ast, required, strings, unpack, unsupported};
-use planner::expression::Expr;
+use planner::bind::Binder;
+use planner::expression::{Expr, Op};
 use types::{Error, Result, Type, Value, code};
 
+use super::routine::is_routine_kind;
+use super::trigger::drop_dependent_triggers;
 use super::{Editor, wrong_kind};
 
 /// The name in a statement that may be about any kind of object.
@@ -26,7 +29,7 @@ pub fn remove_part(table: &mut Table, oid: Oid) {
     table.foreign_keys.retain(|key| key.oid != oid);
 }
 
-fn depended_on(cascade: bool, what: &str, dependant: &str) -> Result<()> {
+pub fn depended_on(cascade: bool, what: &str, dependant: &str) -> Result<()> {
     let error = Error::new(
         code::DEPENDENT_OBJECTS_STILL_EXIST,
         format!("cannot drop {what} because other objects depend on it"),
@@ -69,6 +72,8 @@ impl Editor<'_> {
         use ast::ObjectType::*;
         let (kind, cascade) = (drop.remove_type(), drop.behavior() == ast::DropBehavior::DropCascade);
         let tag = match kind {
+            _ if is_routine_kind(kind) => return self.drop_routines(drop),
+            ObjectTrigger => return self.drop_triggers(drop),
             ObjectTable => "DROP TABLE",
             ObjectIndex => "DROP INDEX",
             ObjectView => "DROP VIEW",
@@ -98,13 +103,17 @@ impl Editor<'_> {
     }
 
     /// What is `doomed` anyway is no obstacle.
-    fn drop_object(&mut self, oid: Oid, cascade: bool, doomed: &[Oid]) -> Result<()> {
+    pub(super) fn drop_object(&mut self, oid: Oid, cascade: bool, doomed: &[Oid]) -> Result<()> {
         let Some(object) = self.catalog.get(oid).cloned() else { return Ok(()) };
-        let what = format!("{} {}", object.kind(), object.identity().2);
+        let what = object.description();
         let mut dependants = self.views_using(oid, None);
         let contents = governor::paced(self.catalog.objects()).filter(|other| other.identity().1 == oid);
         dependants.extend(contents.map(Object::oid));
+        let routines = governor::paced(self.catalog.routines())
+            .filter(|routine| routine.foundations().any(|it| it == oid));
+        dependants.extend(routines.map(|routine| routine.oid));
         match &object {
+            Object::Routine(routine) => dependants.extend(self.drop_calls(&what, routine, cascade, doomed)?),
             Object::Table(_) => {
                 self.drop_references(&what, |child, key| key.parent == oid && child != oid, cascade, doomed)?
             }
@@ -127,6 +136,36 @@ impl Editor<'_> {
         owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, doomed))
     }
 
+    /// Drops the triggers and defaults that call a routine. Returns the views and routines that do.
+    fn drop_calls(
+        &mut self,
+        what: &str,
+        routine: &Routine,
+        cascade: bool,
+        doomed: &[Oid],
+    ) -> Result<Vec<Oid>> {
+        let (callers, before) = (self.callers_of(routine), self.context.catalog());
+        let is_call =
+            &mut |expr: &Expr| matches!(&expr.op, Op::Routine(callee) if callee.routine.oid == routine.oid);
+        let is_affected = |table: &&Rc<Table>| {
+            table.triggers.iter().any(|trigger| trigger.function == routine.oid)
+                || callers.iter().any(|caller| caller.oid() == table.oid)
+        };
+        for table in self.catalog.tables().filter(is_affected).cloned().collect::<Vec<_>>() {
+            let (mut edited, cascade) = (Table::clone(&table), cascade || doomed.contains(&table.oid));
+            drop_dependent_triggers(&mut edited, what, cascade, |trigger| trigger.function == routine.oid)?;
+            for (place, column) in table.visible() {
+                let binder = Binder::new(self.context, &before).unrestricted();
+                if binder.default_value(&table, column)?.any(is_call) {
+                    depended_on(cascade, what, &format!("default value for column {}", column.name))?;
+                    edited.columns[place].default = None;
+                }
+            }
+            self.catalog.put(edited);
+        }
+        Ok(callers.iter().filter(|caller| !matches!(caller, Object::Table(_))).map(Object::oid).collect())
+    }
+
     fn drop_dependants(
         &mut self,
         what: &str,
@@ -136,11 +175,7 @@ impl Editor<'_> {
     ) -> Result<()> {
         for oid in dependants {
             let Some(dependant) = self.catalog.get(oid) else { continue };
-            depended_on(
-                cascade || doomed.contains(&oid),
-                what,
-                &format!("{} {}", dependant.kind(), dependant.identity().2),
-            )?;
+            depended_on(cascade || doomed.contains(&oid), what, &dependant.description())?;
             self.drop_object(oid, cascade, doomed)?;
         }
         Ok(())
@@ -271,6 +306,15 @@ impl Editor<'_> {
         let layout = self.binder().layout(&Rc::new(table.clone()))?;
         let reads = |expr: &Expr| expr.reads(|slot| slot == place);
         self.drop_dependants(&what, self.views_using(table.oid, Some(place)), cascade, &[])?;
+        let watching = layout.table.triggers.iter().zip(&layout.trigger_conditions);
+        let watching: Vec<_> = watching
+            .filter(|(trigger, condition)| {
+                trigger.columns.contains(&place)
+                    || condition.iter().any(|it| names_column(it, place, layout.width()))
+            })
+            .map(|(trigger, _)| trigger.oid)
+            .collect();
+        drop_dependent_triggers(table, &what, cascade, |trigger| watching.contains(&trigger.oid))?;
         for (generated, _) in layout.generated.iter().filter(|(_, value)| reads(value)) {
             depended_on(cascade, &what, &format!("column {}", table.columns[*generated].name))?;
             self.drop_column(table, *generated, cascade)?;
@@ -333,6 +377,14 @@ impl Editor<'_> {
         }
         Ok("TRUNCATE TABLE")
     }
+}
+
+/// Whether a trigger's condition names a column of the old or the new row, other than as part of the whole row.
+fn names_column(condition: &Expr, place: usize, width: usize) -> bool {
+    let is_whole_row =
+        matches!(&condition.op, Op::Record(names) if names.first().is_some_and(|name| name != "f1"));
+    condition.as_slot().is_some_and(|slot| slot % width == place)
+        || !is_whole_row && condition.arguments.iter().any(|part| names_column(part, place, width))
 }
 
 fn kind_name(kind: ast::ObjectType) -> String {

@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 
-use catalog::{Enum, Object, Schema, View};
+use catalog::{Enum, Object, Routine, Schema, View};
 use parser::{Name, ast, refuse, required, statement_text, strings, syntax_error};
 use types::{Error, Result, code};
 
 use super::Editor;
 use super::difference::may_name_label;
 use super::drop::{missing, object_name};
+use super::routine::is_routine_kind;
 
 /// The ranks of an enum's labels start this far apart, so that labels can be added between them.
 const RANK_GAP: i64 = 1 << 32;
@@ -143,7 +144,15 @@ impl Editor<'_> {
     }
 
     pub(super) fn comment(&mut self, statement: &ast::CommentStmt) -> Result<&'static str> {
-        let mut parts = object_name(required(&statement.object)?)?;
+        let (subject, text) =
+            (required(&statement.object)?, Some(statement.comment.clone()).filter(|it| !it.is_empty()));
+        if statement.objtype() == ast::ObjectType::ObjectTrigger {
+            return self.comment_on_trigger(subject, text).map(|()| "COMMENT");
+        } else if is_routine_kind(statement.objtype()) {
+            self.catalog.put(Routine { comment: text, ..self.own_routine(statement.objtype(), subject)? });
+            return Ok("COMMENT");
+        }
+        let mut parts = object_name(subject)?;
         let (kind, part) = match statement.objtype() {
             ast::ObjectType::ObjectColumn | ast::ObjectType::ObjectTabconstraint => {
                 (ast::ObjectType::ObjectTable, parts.pop())
@@ -181,9 +190,11 @@ impl Editor<'_> {
             Object::View(view) => &mut Rc::make_mut(view).comment,
             Object::Sequence(sequence) => &mut Rc::make_mut(sequence).comment,
             Object::Enum(enumeration) => &mut Rc::make_mut(enumeration).comment,
-            Object::Role(_) | Object::Database(_) => return Err(Error::unsupported("a comment on this")),
+            Object::Role(_) | Object::Database(_) | Object::Routine(_) => {
+                return Err(Error::unsupported("a comment on this"));
+            }
         };
-        *comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
+        *comment = text;
         self.catalog.put(object);
         Ok("COMMENT")
     }

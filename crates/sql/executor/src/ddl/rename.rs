@@ -11,6 +11,7 @@ use super::alter::constraint_oid;
 use super::constraint::check_constraint_is_new;
 use super::drop::{missing, object_name};
 use super::object::check_schema_name;
+use super::routine::{alter_tag, is_routine_kind};
 use super::table::check_column_is_new;
 
 fn tag(kind: ast::ObjectType) -> &'static str {
@@ -38,6 +39,13 @@ impl Editor<'_> {
 
     pub(super) fn rename(&mut self, rename: &ast::RenameStmt) -> Result<&'static str> {
         let (kind, new) = (rename.rename_type(), &rename.newname);
+        if kind == ast::ObjectType::ObjectTrigger {
+            return self.rename_trigger(rename);
+        } else if is_routine_kind(kind) {
+            let routine = self.own_routine(kind, required(&rename.object)?)?;
+            let schema = routine.schema;
+            return self.move_routine(routine, schema, new).map(|()| alter_tag(kind));
+        }
         let name = match (&rename.relation, &rename.object) {
             (Some(relation), _) => Name::of(relation),
             (_, Some(object)) => Name::from_parts(&object_name(object)?)?,
@@ -66,6 +74,14 @@ impl Editor<'_> {
     }
 
     pub(super) fn set_schema(&mut self, alter: &ast::AlterObjectSchemaStmt) -> Result<&'static str> {
+        if is_routine_kind(alter.object_type()) {
+            let routine = self.own_routine(alter.object_type(), required(&alter.object)?)?;
+            let (schema, name) = (self.catalog.schema_oid(&alter.newschema)?, routine.name.clone());
+            if schema != routine.schema {
+                self.move_routine(routine, schema, &name)?;
+            }
+            return Ok(alter_tag(alter.object_type()));
+        }
         let name = match &alter.relation {
             Some(relation) => Name::of(relation),
             None => Name::from_parts(&object_name(required(&alter.object)?)?)?,
@@ -90,7 +106,9 @@ impl Editor<'_> {
         let mut object = self.catalog.get(oid).expect("the caller found it").clone();
         let is_renamed_table = matches!(&object, Object::Table(table) if table.name != name);
         match &mut object {
-            Object::Role(_) | Object::Database(_) => return Err(Error::unsupported("renaming this")),
+            Object::Role(_) | Object::Database(_) | Object::Routine(_) => {
+                return Err(Error::unsupported("renaming this"));
+            }
             Object::Schema(own) => Rc::make_mut(own).name = check_schema_name(name).map(|()| name.into())?,
             Object::Table(table) => {
                 let mut moving = table.indexes.iter().filter(|_| schema != table.schema);

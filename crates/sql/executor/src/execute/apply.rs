@@ -13,7 +13,7 @@ use protocol::{HashSet, Key, TableId};
 use transaction::{Addition, LockMode, Reading, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
-use super::{foreign, pace, sequence};
+use super::{Execution, foreign, pace, sequence};
 use crate::context::Context;
 use crate::failure::{Outcome, show};
 use crate::report::with_values;
@@ -67,25 +67,22 @@ pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Re
 }
 
 /// With a `wait`, the caller must be ready to run the statement again.
-pub async fn apply(
-    context: &Context,
-    transaction: &Transaction,
-    changes: Vec<Changes>,
-    wait: Option<Wait>,
-) -> Outcome<()> {
+pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Option<Wait>) -> Outcome<()> {
+    let Execution { context, transaction, .. } = *statement;
     let is_related = |changes: &Changes| !changes.layout.table.foreign_keys.is_empty();
     let uses_sequences = !context.sequence_values.borrow().is_empty();
     if changes.len() > 1 || changes.iter().any(is_related) || uses_sequences {
         Box::pin(prefetch_probes(context, transaction, &changes)).await?;
     }
-    let mut related = Vec::new();
+    let mut related = statement.interference.unchecked.take();
     for changes in changes {
         write(context, transaction, &changes, wait).await?;
-        if changes.layout.is_referenced || !changes.layout.table.foreign_keys.is_empty() {
+        statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
+        if changes.layout.is_in_foreign_key() {
             related.push(changes);
         }
     }
-    if related.is_empty() { Ok(()) } else { Box::pin(foreign::enforce(context, transaction, related)).await }
+    if related.is_empty() { Ok(()) } else { Box::pin(foreign::enforce(statement, related)).await }
 }
 
 /// Each table's unique keys, and each foreign key's parents, are looked up in turn. This starts all of those

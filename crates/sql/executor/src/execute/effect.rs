@@ -68,9 +68,14 @@ impl Execution<'_> {
                     database: context.database,
                     lock_timeout,
                 };
-                let answer =
-                    Box::pin(advisory::call(&caller, self.transaction, request, arguments, &self.lock_tally))
-                        .await?;
+                let answer = Box::pin(advisory::call(
+                    &caller,
+                    self.transaction,
+                    request,
+                    arguments,
+                    &self.outermost().lock_tally,
+                ))
+                .await?;
                 if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {
                     context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
                 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, ForeignKey, Privileges, ReferentialAction, Table, Validity};
+use catalog::{Catalog, Event, ForeignKey, Privileges, ReferentialAction, Table, Validity};
 use planner::bind::Binder;
 use planner::expression::{Comparison, Expr, Op};
 use planner::optimize;
@@ -68,16 +68,13 @@ fn parents_without_nulls(context: &Context, key: &ForeignKey, mut keys: Keys) ->
 }
 
 /// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
-pub(super) async fn enforce(
-    context: &Context,
-    transaction: &Transaction,
-    mut changes: Vec<Changes>,
-) -> Outcome<()> {
+pub(super) async fn enforce(statement: &Execution<'_>, mut changes: Vec<Changes>) -> Outcome<()> {
+    let Execution { context, transaction, .. } = *statement;
     let catalog = context.catalog();
     let mut done = 0;
     while done < changes.len() {
         for (child, key) in catalog.references_to(changes[done].layout.table.oid) {
-            let cascaded = act(context, transaction, child, key, &changes[done]).await?;
+            let cascaded = act(statement, child, key, &changes[done]).await?;
             changes.extend(cascaded);
         }
         done += 1;
@@ -266,12 +263,12 @@ fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> types::Resul
 
 /// Changes the children of the parents in `changes` that were deleted or given another key.
 async fn act(
-    context: &Context,
-    transaction: &Transaction,
+    statement: &Execution<'_>,
     child: &Rc<Table>,
     key: &ForeignKey,
     changes: &Changes,
 ) -> Outcome<Option<Changes>> {
+    let Execution { context, transaction, .. } = *statement;
     let action = |new: &Option<Vec<Value>>| if new.is_some() { key.on_update } else { key.on_delete };
     let moved = moves(changes, &key.parent_columns).filter_map(|[old, new]| Some((old?, new)));
     let moved: BTreeMap<_, _> = moved
@@ -283,6 +280,13 @@ async fn act(
     let catalog = context.catalog();
     let (layout, found) =
         children(context, transaction, child, key, &moved.keys().cloned().collect()).await?;
+    if !child.triggers.is_empty() {
+        for new in moved.values().filter(|new| action(new) != ReferentialAction::Restrict) {
+            let deletes = new.is_none() && key.on_delete == ReferentialAction::Cascade;
+            let event = if deletes { Event::Delete } else { Event::Update };
+            statement.begin_operation(&layout, event, || key.columns.clone()).await?;
+        }
+    }
     let mut rows = Vec::new();
     for old in found {
         let old_key = key_of(&key.columns, &old);
@@ -315,11 +319,18 @@ async fn act(
         };
         let mut new = old.clone();
         key.columns.iter().zip(values).for_each(|(&place, value)| new[place] = value);
-        complete_row(&layout, &mut new, context)?;
+        if child.triggers.is_empty() {
+            complete_row(&layout, &mut new, context)?;
+        }
         rows.push(Change::Row { old: Some(old), new: Some(new) });
     }
-    let changes = Changes { layout, rows };
-    write(context, transaction, &changes, None).await?;
+    let mut changes = Changes { layout, rows };
+    if child.triggers.is_empty() {
+        write(context, transaction, &changes, None).await?;
+        statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
+    } else {
+        Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns)).await?;
+    }
     Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
 }
 

@@ -20,7 +20,7 @@ pub struct Reservation<'a> {
 
 impl Execution<'_> {
     pub fn reservation(&self) -> Reservation<'_> {
-        Reservation::new(&self.memory_bytes, self.context)
+        Reservation::new(&self.outermost().memory_bytes, self.context)
     }
 
     /// Somewhere to set aside the values of `slots`.

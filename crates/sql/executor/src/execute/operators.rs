@@ -51,6 +51,10 @@ impl Execution<'_> {
                     self.evaluate_all(&call.arguments, &mut arguments).await?;
                     function.rows(&arguments, self.context)?
                 }
+                Op::Routine(callee) => {
+                    self.evaluate_all(&call.arguments, &mut arguments).await?;
+                    Box::new(Box::pin(self.call_routine(callee, &arguments)).await?.into_iter().map(Ok))
+                }
                 _ => Box::new(std::iter::once(Ok(self.evaluate(call).await?))),
             };
             sets.push(set.fuse());

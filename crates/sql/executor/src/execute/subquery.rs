@@ -67,6 +67,9 @@ impl Execution<'_> {
             let answer = match &node.op {
                 Op::Subquery(subquery) => self.subquery(subquery, arguments).await?,
                 Op::Effect(effect) => self.effect(*effect, &arguments).await?,
+                Op::Routine(callee) => {
+                    Box::pin(self.call_routine(callee, &arguments)).await?.pop().unwrap_or_default()
+                }
                 other => unreachable!("{other:?} never waits"),
             };
             notes.push((node, answer));

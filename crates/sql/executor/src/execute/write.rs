@@ -1,8 +1,9 @@
 //! INSERT, UPDATE and DELETE: works out what changes, and leaves it for [`super::apply`].
 
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
-use catalog::{Column, corrupt};
+use catalog::{Column, Event, corrupt};
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Comparison, Expr, Op};
 use planner::plan::{Action, Counter, Layout, OnConflict, Plan, Update, Write};
@@ -12,11 +13,15 @@ use transaction::{Addition, LockMode};
 use types::{Error, Type, Value, code};
 
 use super::apply::{Change, Changes, complete_row};
+use super::trigger::Operation;
 use super::{Execution, pace};
 use crate::failure::{Failure, Outcome};
 
 /// Keeps sums of counters and their bounds far from overflow.
 const LARGEST_MANTISSA: i128 = 10i128.pow(36);
+
+/// Present if triggers or routines must be allowed for.
+type Watched<'a> = Option<&'a Rc<Operation>>;
 
 impl Execution<'_> {
     pub(super) fn write<'b>(&'b self, write: &'b Write, input: &'b Plan) -> LocalBoxFuture<'b, Outcome<()>> {
@@ -32,31 +37,51 @@ impl Execution<'_> {
     }
 
     /// Notes a change, and leaves the row for RETURNING in the frame.
-    fn record(&self, write: &Write, change: Change) {
+    fn record(&self, write: &Write, operation: Watched, change: Change) {
         if let Change::Row { new: Some(row), .. } | Change::Row { old: Some(row), .. } = &change {
             self.set_row(write.first, row);
         }
+        self.gather(&write.layout, operation, change);
+    }
+
+    pub(super) fn gather(&self, layout: &Rc<Layout>, operation: Watched, change: Change) {
+        operation.inspect(|operation| self.after_row(operation, &change));
         let mut all = self.changes.borrow_mut();
-        match all.iter_mut().find(|changes| changes.layout.table.oid == write.layout.table.oid) {
+        match all.iter_mut().find(|changes| changes.layout.table.oid == layout.table.oid) {
             Some(changes) => changes.rows.push(change),
-            None => all.push(Changes { layout: write.layout.clone(), rows: vec![change] }),
+            None => all.push(Changes { layout: layout.clone(), rows: vec![change] }),
         }
     }
 
-    pub(crate) async fn proposed_row(&self, layout: &Layout, values: &[Expr]) -> Outcome<Vec<Value>> {
+    /// `None` if a trigger skips it.
+    pub(crate) async fn proposed_row(
+        &self,
+        layout: &Layout,
+        operation: Watched<'_>,
+        values: &[Expr],
+    ) -> Outcome<Option<Vec<Value>>> {
         let mut row = Vec::new();
         self.evaluate_all(values, &mut row).await?;
-        complete_row(layout, &mut row, self.context)?;
-        Ok(row)
+        let Some(operation) = operation else {
+            complete_row(layout, &mut row, self.context)?;
+            return Ok(Some(row));
+        };
+        Ok(match Box::pin(self.before_row(operation, None, Some(row))).await? {
+            Some(Change::Row { new, .. }) => new,
+            _ => None,
+        })
     }
 
     async fn insert(&self, write: &Write, values: &[Expr], input: &Plan) -> Outcome<()> {
+        let operation = self.begin_operation(&write.layout, Event::Insert, Vec::new).await?;
         let (mut cursor, mut memory) = (self.open(input), self.reservation());
         while cursor.next().await? {
-            let row = self.proposed_row(&write.layout, values).await?;
+            let Some(row) = self.proposed_row(&write.layout, operation.as_ref(), values).await? else {
+                continue;
+            };
             memory.add_row(&row)?;
             self.show_first_row(&row);
-            self.record(write, Change::Row { old: None, new: Some(row) });
+            self.record(write, operation.as_ref(), Change::Row { old: None, new: Some(row) });
             self.emit().await;
         }
         Ok(())
@@ -64,6 +89,8 @@ impl Execution<'_> {
 
     async fn change_rows(&self, write: &Write, update: Option<&Update>, input: &Plan) -> Outcome<()> {
         let (layout, mut scratch) = (&write.layout, Vec::new());
+        let event = if update.is_some() { Event::Update } else { Event::Delete };
+        let operation = self.begin_operation(layout, event, || write.assigned()).await?;
         let (mut cursor, mut rows, mut keys) = (self.open(input), self.spool(&input.live), Vec::new());
         // A join may find a row twice, and two parts of a statement may. It is changed once.
         let may_repeat = !input.inputs.is_empty() || !self.program.ctes.is_empty();
@@ -81,12 +108,13 @@ impl Execution<'_> {
             pace(1);
             rows.restore(place);
             let old = self.frame.borrow()[layout.slots(write.first)].to_vec();
-            let change = match update {
-                Some(update) => self.updated(write, update, key, old).await?,
-                None => Some(Change::Row { old: Some(old), new: None }),
+            let change = match (update, &operation) {
+                (Some(update), _) => self.updated(write, operation.as_ref(), update, key, old).await?,
+                (None, Some(operation)) => Box::pin(self.before_row(operation, Some(old), None)).await?,
+                (None, None) => Some(Change::Row { old: Some(old), new: None }),
             };
             if let Some(change) = change {
-                self.record(write, change);
+                self.record(write, operation.as_ref(), change);
                 self.emit().await;
             }
         }
@@ -97,10 +125,12 @@ impl Execution<'_> {
     async fn updated(
         &self,
         write: &Write,
+        operation: Watched<'_>,
         update: &Update,
         key: Key,
         old: Vec<Value>,
     ) -> Outcome<Option<Change>> {
+        let operation = operation.filter(|_| update.counters.is_empty());
         let new = async {
             if !self.passes(&update.condition).await? {
                 return Ok(None);
@@ -109,10 +139,15 @@ impl Execution<'_> {
             for (place, value) in &update.assignments {
                 new[*place] = self.evaluate(value).await?;
             }
-            complete_row(&write.layout, &mut new, self.context)?;
+            if operation.is_none() {
+                complete_row(&write.layout, &mut new, self.context)?;
+            }
             Ok::<_, Failure>(Some(new))
         };
         let new = match (new.await, update.counters.is_empty()) {
+            (Ok(new @ Some(_)), _) if let Some(operation) = operation => {
+                return Box::pin(self.before_row(operation, Some(old), new)).await;
+            }
             (new, true) => return Ok(new?.map(|new| Change::Row { old: Some(old), new: Some(new) })),
             (Ok(Some(new)), false) => new,
             (Ok(None) | Err(Failure::Sql(_)), false) => return Err(Failure::CounterMatters),
@@ -183,52 +218,71 @@ impl Execution<'_> {
             }
             Ok(keys)
         };
-        let mut proposals = Vec::new();
-        while cursor.next().await? {
-            let row = self.proposed_row(layout, values).await?;
-            memory.add_row(&row)?;
-            proposals.push((arbiter_keys(&row)?, row));
-        }
-        let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
-        let mut found = self.find_conflicts(clause, &probes).await?.into_iter();
+        let inserting = self.begin_operation(layout, Event::Insert, Vec::new).await?;
+        let updating = match clause.update {
+            Some(_) => self.begin_operation(layout, Event::Update, || write.assigned()).await?,
+            None => None,
+        };
+        // A routine must see each row's outcome before the next row is made. Otherwise all are looked up at once.
+        let batch = if self.program.nesting.is_interleaved { 1 } else { usize::MAX };
         // The unique keys that this statement has written.
         let mut taken = HashSet::default();
-        for (keys, row) in proposals {
-            pace(1);
-            let existing: Vec<_> = found.by_ref().take(keys.len()).flatten().collect();
-            let existing = existing.into_iter().find(|(key, _)| !self.changed.borrow().contains(key));
-            let change = match (keys.iter().any(|(_, key)| taken.contains(key)), existing, &clause.update) {
-                (false, None, _) => {
-                    taken.extend(keys.into_iter().map(|(_, key)| key));
-                    Change::Row { old: None, new: Some(row) }
-                }
-                (_, _, None) => continue,
-                (true, _, Some(_)) => {
-                    let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
-                    return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
-                }
-                (false, Some((key, stored)), Some(update)) => {
-                    let old = layout.decode_all(&stored)?;
-                    self.set_row(write.first, &old);
-                    self.set_row(clause.excluded, &row);
-                    let Some(change) = self.updated(write, update, key.clone(), old).await? else { continue };
-                    // Its assignments may have run a WITH query that changed the row first.
-                    if !self.changed.borrow_mut().insert(key) {
-                        continue;
-                    }
-                    let keys = if let Change::Row { new: Some(new), .. } = &change {
-                        arbiter_keys(new)?
-                    } else {
-                        keys
+        loop {
+            let mut proposals = Vec::new();
+            while proposals.len() < batch && cursor.next().await? {
+                let Some(row) = self.proposed_row(layout, inserting.as_ref(), values).await? else {
+                    continue;
+                };
+                memory.add_row(&row)?;
+                proposals.push((arbiter_keys(&row)?, row));
+            }
+            let is_last = proposals.len() < batch;
+            let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
+            let mut found = self.find_conflicts(clause, &probes).await?.into_iter();
+            for (keys, row) in proposals {
+                pace(1);
+                let existing: Vec<_> = found.by_ref().take(keys.len()).flatten().collect();
+                let existing = existing.into_iter().find(|(key, _)| !self.changed.borrow().contains(key));
+                let (operation, change) =
+                    match (keys.iter().any(|(_, key)| taken.contains(key)), existing, &clause.update) {
+                        (false, None, _) => {
+                            taken.extend(keys.into_iter().map(|(_, key)| key));
+                            (&inserting, Change::Row { old: None, new: Some(row) })
+                        }
+                        (_, _, None) => continue,
+                        (true, _, Some(_)) => {
+                            let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+                            return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
+                        }
+                        (false, Some((key, stored)), Some(update)) => {
+                            let old = layout.decode_all(&stored)?;
+                            self.set_row(write.first, &old);
+                            self.set_row(clause.excluded, &row);
+                            let Some(change) =
+                                self.updated(write, updating.as_ref(), update, key.clone(), old).await?
+                            else {
+                                continue;
+                            };
+                            // Its assignments may have run a WITH query that changed the row first.
+                            if !self.changed.borrow_mut().insert(key) {
+                                continue;
+                            }
+                            let keys = if let Change::Row { new: Some(new), .. } = &change {
+                                arbiter_keys(new)?
+                            } else {
+                                keys
+                            };
+                            taken.extend(keys.into_iter().map(|(_, key)| key));
+                            (&updating, change)
+                        }
                     };
-                    taken.extend(keys.into_iter().map(|(_, key)| key));
-                    change
-                }
-            };
-            self.record(write, change);
-            self.emit().await;
+                self.record(write, operation.as_ref(), change);
+                self.emit().await;
+            }
+            if is_last {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// For each key in an index, the key and contents of the row that has it. Waits its turn for

@@ -9,7 +9,7 @@ use catalog::*;
 use parser::{Name, parse, split_identifiers};
 use pg_query::protobuf::Token;
 use serde_json::Value as Tree;
-use types::{Category, Error, NO_MODIFIER, Result, Type, quote_identifier, quote_literal};
+use types::{Category, Error, Function, NO_MODIFIER, Result, Type, quote_identifier, quote_literal};
 
 use super::outline::{Constraint, Rule, action_names};
 use super::{Sight, relation_oid};
@@ -23,6 +23,7 @@ pub struct Mentions {
     /// And whether it has an alias.
     relations: Vec<(usize, String, bool)>,
     types: Vec<(usize, Vec<String>)>,
+    functions: Vec<(usize, Vec<String>)>,
     /// CURRENT_TIMESTAMP and the like, which tools look for in capitals.
     keywords: Vec<usize>,
     /// Strings that name a relation, and whether they are cast to say so.
@@ -39,11 +40,11 @@ pub fn mentions(text: &str) -> Mentions {
     mentions
 }
 
-/// The types and the relations that stored text finds by name, each as the parts of its name.
+/// The types, functions and relations that stored text finds by name, each as the parts of its name.
 pub fn names_in(text: &str) -> Vec<Vec<String>> {
-    let Mentions { types, classes, .. } = mentions(text);
+    let Mentions { types, functions, classes, .. } = mentions(text);
     let classes = classes.into_iter().map(|(_, name, _)| split_identifiers(&name, '.'));
-    types.into_iter().map(|(_, parts)| parts).chain(classes).collect()
+    types.into_iter().chain(functions).map(|(_, parts)| parts).chain(classes).collect()
 }
 
 impl Mentions {
@@ -74,6 +75,7 @@ impl Mentions {
             self.types.push((start(ty), parts(&ty["names"])));
             self.classes.extend(class(&tree["arg"], true).filter(|_| ends_with(&ty["names"], &["regclass"])));
         }
+        self.functions.extend(tree.get("funcname").map(|name| (start(tree), parts(name))));
         if ends_with(&tree["funcname"], &["nextval", "currval", "setval"]) {
             self.classes.extend(class(&tree["args"][0], false));
         }
@@ -89,9 +91,9 @@ impl Mentions {
 /// Where names are looked up.
 pub type Namespace<'a> = (&'a Catalog, &'a [String]);
 
-/// Qualifies the types and sequences in `text` that would not mean in `to` what they do in `from`.
+/// Qualifies the types, functions and sequences in `text` that would not mean in `to` what they do in `from`.
 pub fn keep_meaning(text: &str, from: Namespace, to: Namespace) -> Result<String> {
-    let Mentions { types, classes, .. } = mentions(text);
+    let Mentions { types, functions, classes, .. } = mentions(text);
     let find_type = |(catalog, path): Namespace, parts: &[String]| {
         let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()).ok()?;
         catalog.find(name, path).filter(|found| matches!(found, Object::Enum(_))).map(Object::oid)
@@ -111,7 +113,24 @@ pub fn keep_meaning(text: &str, from: Namespace, to: Namespace) -> Result<String
         };
         edits.push((start, if is_string { quote_literal(&name) } else { name }));
     }
+    for (start, parts) in &functions {
+        let Some(meant) = called_routine(from, parts) else { continue };
+        let is_found = called_routine(to, parts).is_some_and(|found| found.schema == meant.schema);
+        if let Some(routine) = to.0.routine(meant.oid).filter(|_| !is_found) {
+            let schema = quote_identifier(to.0.schema_name(routine.schema));
+            edits.push((*start, format!("{schema}.{}", quote_identifier(&routine.name))));
+        }
+    }
     Ok(replace_names(text, edits))
+}
+
+/// One of the routines that a call with this name may mean, if they are all a user's and all in one schema.
+fn called_routine<'a>((catalog, path): Namespace<'a>, parts: &[String]) -> Option<&'a Routine> {
+    let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()).ok()?;
+    let overloads = catalog.overloads(name, path);
+    let first =
+        *overloads.first().filter(|_| name.schema.is_some() || Function::kind_of(name.name).is_none())?;
+    overloads.iter().all(|other| other.schema == first.schema).then_some(first)
 }
 
 fn replace_names(text: &str, mut edits: Vec<(usize, String)>) -> String {
@@ -130,7 +149,7 @@ fn span_at(text: &str, start: usize) -> Range<usize> {
     start..start + tokens.get(2 * dots).map_or(0, |last| last.end as usize)
 }
 
-fn column_list(table: &Table, places: &[usize]) -> String {
+pub(super) fn column_list(table: &Table, places: &[usize]) -> String {
     places.iter().map(|&place| quote_identifier(&table.columns[place].name)).collect::<Vec<_>>().join(", ")
 }
 
@@ -140,7 +159,7 @@ fn clause(text: &mut String, applies: bool, clause: &str) {
 
 impl Sight<'_> {
     pub(super) fn respell(&self, text: &str, schema: Oid, sources: &[ViewSource]) -> String {
-        let (Mentions { relations, types, classes, keywords, .. }, path) =
+        let (Mentions { relations, types, functions, classes, keywords, .. }, path) =
             (mentions(text), self.catalog.path_for_stored(schema));
         let relations = relations.iter().filter_map(|(start, written, aliased)| {
             let source = sources.iter().find(|source| source.written == *written)?;
@@ -155,8 +174,11 @@ impl Sight<'_> {
             let name = self.object_name(Type::REGCLASS, relation_oid(&self.catalog, &path, name).ok()?)?;
             Some((*start, quote_literal(&name) + if *is_cast { "" } else { "::regclass" }))
         });
+        let functions = functions.iter().filter_map(|(start, parts)| {
+            Some((*start, self.routine_name(called_routine((&self.catalog, &path), parts)?, false)))
+        });
         let keywords = keywords.iter().map(|&start| (start, text[span_at(text, start)].to_uppercase()));
-        replace_names(text, relations.chain(types).chain(classes).chain(keywords).collect())
+        replace_names(text, relations.chain(types).chain(functions).chain(classes).chain(keywords).collect())
     }
 
     /// What stands for a view's source now. If that has changed, a subquery makes it look as it did.
@@ -214,14 +236,19 @@ impl Sight<'_> {
             .default
             .as_ref()
             .filter(|_| column.state == ColumnState::Visible && !column.is_identity())?;
+        Some(self.value_definition(text, column.ty, table.schema))
+    }
+
+    /// The default of a column or a parameter.
+    pub(super) fn value_definition(&self, text: &str, ty: Type, schema: Oid) -> String {
         let is_lone_string = text.ends_with('\'') && span_at(text, 0).end == text.len();
-        Some(match column.ty {
-            _ if !is_lone_string => self.respell(text, table.schema, &[]),
+        match ty {
+            _ if !is_lone_string => self.respell(text, schema, &[]),
             ty if ty.category() == Category::Number && !text.contains(char::is_alphabetic) => {
                 text.replace('\'', "")
             }
             ty => format!("{text}::{}", self.name_for_cast(ty)),
-        })
+        }
     }
 
     pub(super) fn key_definition(&self, table: &Table, key: &IndexKey) -> String {

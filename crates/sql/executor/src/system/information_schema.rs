@@ -17,6 +17,8 @@ impl Sight<'_> {
                 let owner = self.role_name(self.catalog.owner(oid));
                 row!(rows; catalog_name: self.context.database_name.as_str(), schema_name: name, schema_owner: owner);
             }),
+            "routines" => self.catalog.routines().filter(|it| self.context.may(Privileges::EXECUTE, it.oid)).for_each(|it| self.describe_routine(it, rows)),
+            "triggers" => self.triggers().filter(|it| self.may_use(it.0.oid, Privileges::SELECT)).for_each(|(table, it)| self.describe_trigger(table, it, rows)),
             name if name.contains("constraint") || name == "key_column_usage" => {
                 let is_shown = |table: &Table| match name {
                     "check_constraints" | "constraint_column_usage" => self.owns(table.oid),

@@ -70,6 +70,10 @@ impl Sight<'_> {
                 Some(Relation::View(view)) => self.view_definition(view).into(),
                 _ => Value::Null,
             },
+            "pg_get_triggerdef" => self.trigger_definition(oid(), says_yes).into(),
+            _ if function.starts_with("pg_get_function") || function == "pg_function_is_visible" => {
+                self.inquire_about_routine(function, oid())
+            }
             "pg_get_serial_sequence" => {
                 self.serial_sequence(arguments[0].text(), arguments[1].text())?.into()
             }
@@ -166,8 +170,11 @@ impl Sight<'_> {
             "r" => Privileges::ON_TABLES,
             "s" => Privileges::ON_SEQUENCES,
             "n" => Privileges::ON_SCHEMAS,
-            "d" => {
-                let items = [(EVERYONE, Privileges::OPEN_DATABASE), (owner, Privileges::ON_DATABASES)];
+            "d" | "f" => {
+                let items = match kind {
+                    "d" => [(EVERYONE, Privileges::OPEN_DATABASE), (owner, Privileges::ON_DATABASES)],
+                    _ => [(EVERYONE, Privileges::EXECUTE), (owner, Privileges::EXECUTE)],
+                };
                 return items.into_iter().map(|(role, held)| self.access_item(role, held, owner)).collect();
             }
             _ => return Vec::<Value>::new().into(),

@@ -59,6 +59,9 @@ impl Sight<'_> {
                 self.schemas().find(|schema| schema.0 == oid).map(|schema| quote_identifier(schema.1))
             }
             Type::REGROLE => self.role_name(oid).map(|name| quote_identifier(&name)),
+            _ if let Some(routine) = self.catalog.routine(oid) => {
+                Some(self.routine_name(routine, kind == Type::REGPROCEDURE))
+            }
             _ => PROCEDURES.iter().find(|procedure| procedure.0 == oid).map(|procedure| procedure.1.into()),
         }
     }
@@ -78,6 +81,7 @@ impl Sight<'_> {
                 "schema",
             ),
             Type::REGROLE => (self.role_oid(&name), code::UNDEFINED_OBJECT, "role"),
+            _ if let Some(oid) = self.routine_oid(text)? => return Ok(oid),
             _ => (
                 PROCEDURES.iter().find(|it| name.split('(').next() == Some(it.1)).map(|it| it.0),
                 code::UNDEFINED_FUNCTION,

@@ -8,6 +8,7 @@ use types::{Category, Type, Value};
 use super::definitions::mentions;
 use super::names::PROCEDURES;
 use super::outline::{Relation, Rule, action_names, array_element};
+use super::routines::{PG_PROC, PG_TRIGGER, pg_language};
 use super::{PG_CATALOG, Rows, Sight, relation_oid, row};
 
 pub const PG_TYPE: Oid = 1247;
@@ -54,6 +55,12 @@ impl Sight<'_> {
             "pg_depend" => self.pg_depend(rows),
             "pg_enum" => self.pg_enum(rows),
             "pg_index" => self.indexes().for_each(|(table, index)| pg_index(table, index, rows)),
+            "pg_language" => pg_language(rows),
+            "pg_proc" => {
+                self.fixtures(rows);
+                self.catalog.routines().for_each(|routine| self.pg_proc(routine, rows));
+            }
+            "pg_trigger" => self.triggers().for_each(|(table, trigger)| self.pg_trigger(table, trigger, rows)),
             "pg_sequence" => self.catalog.sequences().for_each(|it| pg_sequence(it, rows)),
             "pg_type" => self.types().for_each(|ty| self.pg_type(ty, rows)),
             "pg_attrdef" => self.defaults().for_each(|(oid, table, place)| {
@@ -111,7 +118,7 @@ impl Sight<'_> {
                     !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
                 row!(rows + relam: HEAP, relfilenode: table.indexes[0].storage, relchecks: table.checks.len() as i64,
                     relhasindex: table.indexes.iter().any(|index| index.kind != IndexKind::RowId),
-                    relhastriggers: in_foreign_key, relreplident: "d");
+                    relhastriggers: in_foreign_key || !table.triggers.is_empty(), relreplident: "d");
             }
             Relation::Index(table, index) => {
                 row!(rows + relam: BTREE, relfilenode: index.storage, relowner: self.catalog.owner(table.oid));
@@ -194,6 +201,26 @@ impl Sight<'_> {
             let sources = BTreeSet::from_iter(view.sources.iter().map(|source| source.oid));
             sources.into_iter().for_each(|source| depend(PG_REWRITE, view.oid, source, 0, "n"));
         }
+        // pg_dump orders functions before all tables and views, and so needs to hear only of the exceptions.
+        for routine in self.catalog.routines() {
+            routine.row_of.into_iter().for_each(|relation| depend(PG_PROC, routine.oid, relation, 0, "n"));
+        }
+        self.depend_on_routines(rows);
+    }
+
+    /// What views, and the defaults of parameters, call.
+    fn depend_on_routines(&self, rows: &mut Rows) {
+        let binder = planner::bind::Binder::new(self.context, &self.catalog);
+        for object in self.catalog.objects().filter(|_| self.catalog.routines().next().is_some()) {
+            let class = match object {
+                Object::View(_) => PG_REWRITE,
+                Object::Routine(_) => PG_PROC,
+                _ => continue,
+            };
+            for called in BTreeSet::from_iter(binder.routines_called_by(object).unwrap_or_default()) {
+                row!(rows; classid: class, objid: object.oid(), refclassid: PG_PROC, refobjid: called, deptype: "n");
+            }
+        }
     }
 
     /// Each with its system table, object and column number.
@@ -202,6 +229,7 @@ impl Sight<'_> {
         for object in self.catalog.objects() {
             match object {
                 Object::Schema(schema) => all.push((PG_NAMESPACE, schema.oid, 0, &schema.comment)),
+                Object::Routine(routine) => all.push((PG_PROC, routine.oid, 0, &routine.comment)),
                 Object::Enum(enumeration) => {
                     all.push((PG_TYPE, enumeration.ty().oid(), 0, &enumeration.comment))
                 }
@@ -221,6 +249,7 @@ impl Sight<'_> {
                 Some((PG_CONSTRAINT, it.oid, 0, it.table.constraint_comments.get(&it.oid)?))
             }),
         );
+        all.extend(self.triggers().map(|(_, trigger)| (PG_TRIGGER, trigger.oid, 0, &trigger.comment)));
         all.extend(self.relations().map(|relation| (PG_CLASS, relation.oid(), 0, relation.comment())));
         all.into_iter()
             .filter_map(|(class, oid, number, text)| Some((class, oid, number, text.as_deref()?)))

@@ -61,6 +61,13 @@ impl Sight<'_> {
                 Ok(Some(wanted(list, OF_ROLES)?.iter().any(has)))
             }
             "has_database_privilege" => self.has_on_database(role, object, list),
+            "has_function_privilege" => {
+                let (oid, wanted) = (self.oid_of(Type::REGPROCEDURE, object)?, wanted(list, &["EXECUTE"])?);
+                self.catalog
+                    .routine(oid)
+                    .map(|_| self.holds_any(role, oid, Privileges::NONE, &wanted))
+                    .transpose()
+            }
             "has_schema_privilege" => {
                 let (schema, wanted) =
                     (self.oid_of_exact_name(Type::REGNAMESPACE, object)?, wanted(list, OF_SCHEMAS)?);

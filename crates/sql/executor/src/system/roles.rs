@@ -14,7 +14,7 @@ fn limit(limit: Option<u32>) -> i64 {
     limit.map_or(-1, i64::from)
 }
 
-fn config(defaults: &Defaults) -> Value {
+pub(super) fn config(defaults: &Defaults) -> Value {
     defaults.iter().map(|(name, value)| format!("{name}={value}")).collect()
 }
 

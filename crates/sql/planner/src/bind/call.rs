@@ -46,6 +46,18 @@ const ADVISORY_LOCKS: &[(&str, Request, Type)] = &[
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
+        let sets_before = self.level().sets.len();
+        if let Some(expr) = self.routine_call(call, false)? {
+            let Op::Routine(callee) = &expr.op else { unreachable!("it is a call of a routine") };
+            refuse([(callee.routine.result == Type::TRIGGER, "calling a trigger's function directly")])?;
+            self.uses_row_type |= callee.routine.row_of.is_some();
+            let name = callee.routine.name.clone();
+            return if callee.routine.returns_set {
+                self.set_call(&name, expr, sets_before)
+            } else {
+                Ok(expr)
+            };
+        }
         let name = function_name(call)?;
         if name == "count" && call.args.is_empty() && !call.agg_star {
             let message = "count(*) must be used to call a parameterless aggregate function";
@@ -61,15 +73,15 @@ impl Binder<'_> {
         if call.agg_star || call.agg_distinct || call.agg_filter.is_some() || !call.agg_order.is_empty() {
             return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is not an aggregate function")));
         }
-        let sets_before = self.level().sets.len();
         let arguments = self.positional_arguments(name, &call.args)?;
-        let nests_sets = self.level().sets.len() > sets_before;
         let expr = self.function(name, arguments)?;
-        if kind != Some(Kind::Set) {
-            return Ok(expr);
-        }
+        if kind == Some(Kind::Set) { self.set_call(name, expr, sets_before) } else { Ok(expr) }
+    }
+
+    /// A call in a select list that returns a set. The level had `sets_before` until its arguments were bound.
+    fn set_call(&mut self, name: &str, expr: Expr, sets_before: usize) -> Result<Expr> {
         let level = self.level();
-        refuse([(nests_sets, "a set-returning function within another")])?;
+        refuse([(level.sets.len() > sets_before, "a set-returning function within another")])?;
         if level.allows < Allows::Everything {
             return Err(Error::unsupported(format_args!("a set-returning function in {}", level.clause)));
         }

@@ -114,13 +114,16 @@ impl Binder<'_> {
 
     fn column_reference(&mut self, reference: &ast::ColumnRef) -> Result<Expr> {
         match star_qualifier(reference)? {
-            Some(Some(relation)) => self.whole_row(relation),
+            Some(Some(name)) => self.record_variable(name).map_or_else(|| self.whole_row(name), Ok),
             Some(None) => Err(syntax_error("* is not allowed here")),
-            None => self.column(&strings(&reference.fields)?),
+            None => self.column_or_variable(&strings(&reference.fields)?),
         }
     }
 
     fn parameter(&mut self, number: i32) -> Result<Expr> {
+        if self.scope.is_some() {
+            return self.numbered_variable(number);
+        }
         if !(1..=i32::from(u16::MAX)).contains(&number) {
             return Err(Error::new(code::UNDEFINED_PARAMETER, format!("there is no parameter ${number}")));
         }
@@ -273,7 +276,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn fields(&self, record: &Expr) -> Result<Vec<super::Output>> {
+        if let Some(fields) = self.variable_fields(record)? {
+            return Ok(fields);
+        }
         let known = match &record.op {
+            Op::Routine(callee) if let Some(columns) = &callee.columns => {
+                return Ok(super::variable::spread(record, columns));
+            }
             Op::Record(names) => {
                 let field = |(name, value): (&Text, &Expr)| super::Output {
                     name: name.clone(),
@@ -325,7 +334,7 @@ impl Binder<'_> {
             return Err(Error::new(code::DATATYPE_MISMATCH, message));
         };
         let (op, ty) = if is_slice { (Op::Slice, array_of(element)?) } else { (Op::Subscript, element) };
-        let is_renumbered = super::vector::renumber(&mut array);
+        let is_renumbered = super::vector::renumber(&mut array) || self.settle_first_subscript(&array);
         let mut arguments = vec![array];
         for step in steps {
             let bounds = [(&step.lidx, i32::MIN), (&step.uidx, i32::MAX)];

@@ -10,6 +10,7 @@ use types::{Error, Function, Kind, Result, Text, Type, code};
 use super::call::function_name;
 use super::expression::at;
 use super::query::column_name;
+use super::routine::named_results;
 use super::scope::{Allows, Relation, only_match, unqualified};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
@@ -146,6 +147,7 @@ impl Binder<'_> {
     /// Gives each of a table's columns a slot.
     pub(super) fn table_relation(&mut self, layout: Rc<Layout>, name: &str) -> Relation {
         let first = self.slots.len();
+        self.tables.push(layout.clone());
         let mut indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
         self.needs_literals |= indexed.any(|expr| expr.any(&mut |part| part.as_constant().is_some()));
         let columns = self.column_slots(&layout.table, name);
@@ -221,7 +223,9 @@ impl Binder<'_> {
         let mut relation = Relation { name: named[0].0.into(), is_constant: true, ..Relation::default() };
         let mut calls = Vec::new();
         for (name, call) in named {
+            let results = named_results(&call);
             let outputs = match &call.op {
+                _ if !results.is_empty() => results.iter().map(|(name, ty)| (name.as_str(), *ty)).collect(),
                 Op::Call(function) if !function.columns.is_empty() => function.columns.to_vec(),
                 _ if call.ty == Type::RECORD => {
                     return Err(Error::unsupported("a function in FROM that returns records"));
@@ -232,7 +236,7 @@ impl Binder<'_> {
             calls.push(SetCall { spread: call.ty == Type::RECORD, call, slots });
         }
         let ordinality = source.ordinality.then(|| self.add_column(&mut relation, "ordinality", Type::INT8));
-        relation.is_scalar = relation.columns.len() == 1;
+        relation.is_scalar = relation.columns.len() == 1 && !calls[0].spread;
         Ok((Plan::leaf(Node::Functions { calls, ordinality }), relation))
     }
 
@@ -244,6 +248,12 @@ impl Binder<'_> {
 
     /// One call, but for `unnest` of several arrays.
     fn source_calls(&mut self, function: &ast::Node) -> Result<Vec<Expr>> {
+        if let Some(Syntax::FuncCall(call)) = &function.node
+            && let Some(call) = self.routine_call(call, false)?
+        {
+            refuse([(call.ty == Type::TRIGGER, "calling a trigger's function directly")])?;
+            return Ok(vec![call]);
+        }
         if let Some(Syntax::FuncCall(call)) = &function.node
             && let name = function_name(call)?
             && Function::kind_of(name) == Some(Kind::Set)

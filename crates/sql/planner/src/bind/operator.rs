@@ -186,6 +186,7 @@ impl Binder<'_> {
             return Err(Error::unsupported("ANY or ALL with an operator on arrays"));
         }
         let value = self.coerce(value, function.arguments[0])?;
+        self.settle_first_subscript(&array);
         let mut array = self.coerce(array, array_of(function.arguments[1])?)?;
         super::vector::renumber(&mut array);
         let test = operator_op(function);

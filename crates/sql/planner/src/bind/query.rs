@@ -98,6 +98,9 @@ impl Binder<'_> {
     pub(super) fn star(&mut self, node: &ast::Node) -> Result<Option<Vec<Output>>> {
         Ok(match required(&node.node)? {
             Syntax::ColumnRef(reference) => match star_qualifier(reference)? {
+                Some(Some(name)) if let Some(record) = self.record_variable(name) => {
+                    Some(self.fields(&record)?)
+                }
                 Some(Some(relation)) => Some(self.relation(relation)?.columns.clone()),
                 Some(None) if self.level().relations.is_empty() => {
                     return Err(syntax_error("SELECT * with no tables specified is not valid"));

@@ -16,9 +16,15 @@ use crate::plan::expression::{Effect, Expr, Op};
 use crate::plan::{IndexLayout, Layout};
 
 impl Binder<'_> {
-    fn for_stored(&self, table: &Table) -> Self {
-        let search_path = self.catalog.path_for_stored(table.schema);
-        Binder { search_path, moments: self.moments, ..Binder::new(self.context, self.catalog) }
+    pub(super) fn for_stored(&self, schema: catalog::Oid) -> Self {
+        let (search_path, callees) = (self.catalog.path_for_stored(schema), self.callees.clone());
+        Binder {
+            search_path,
+            callees,
+            role: self.role.map(|_| self.context.role()),
+            moments: self.moments,
+            ..Binder::new(self.context, self.catalog)
+        }
     }
 
     /// Binds all the text of a table or a view, and returns its literals that depend on the time or its zone.
@@ -26,12 +32,16 @@ impl Binder<'_> {
         let moments = RefCell::default();
         let mut binder =
             Binder { moments: Some(&moments), ..Binder::new(self.context, self.catalog).unrestricted() };
+        binder.callees = self.callees.clone();
         match object {
             Object::Table(table) => {
                 binder.over_table(table).lay_out(table)?;
                 table.columns.iter().try_for_each(|column| binder.default_value(table, column).map(drop))?;
             }
             Object::View(view) => _ = binder.view(view)?,
+            Object::Routine(routine) => {
+                routine.inputs().try_for_each(|input| binder.default_argument(routine, input).map(drop))?;
+            }
             _ => {}
         }
         Ok(moments.take())
@@ -72,7 +82,7 @@ impl Binder<'_> {
 
     /// A binder that sees only the columns of `table`, each in the slot of its place.
     pub fn over_table(&self, table: &Table) -> Self {
-        let mut binder = self.for_stored(table);
+        let mut binder = self.for_stored(table.schema);
         let columns = binder.column_slots(table, &table.name);
         binder.levels.push(Default::default());
         binder.level().relations.push(Relation {
@@ -124,16 +134,30 @@ impl Binder<'_> {
             )])?;
             generated.push((place, value));
         }
+        let conditions = table.triggers.iter().map(|trigger| self.trigger_condition(table, trigger));
+        let trigger_conditions = conditions.collect::<Result<_>>()?;
         let key = table.indexes[0].columns().expect("a primary key is made of columns");
         let is_referenced = self.catalog.references_to(table.oid).next().is_some();
         let enumerations = table.columns.iter().filter_map(Column::enumeration);
         let definitions = [table.oid].into_iter().chain(enumerations).map(TableId).collect();
-        Ok(Layout { table: table.clone(), indexes, checks, generated, key, is_referenced, definitions })
+        Ok(Layout {
+            table: table.clone(),
+            indexes,
+            checks,
+            generated,
+            trigger_conditions,
+            key,
+            is_referenced,
+            definitions,
+        })
     }
 
     /// An expression that needs nothing but a row.
     pub fn row_expression(&mut self, clause: &'static str, node: &ast::Node) -> Result<Expr> {
         let value = self.scalar(clause, node).map_err(without_position)?;
+        if value.any(&mut |part| matches!(part.op, Op::Routine(_))) {
+            return Err(Error::unsupported(format_args!("a user's function in any {clause}")));
+        }
         if value.waits() || !self.parameters.is_empty() {
             return Err(Error::unsupported(format_args!("a subquery, sequence or parameter in a {clause}")));
         }
@@ -160,7 +184,7 @@ impl Binder<'_> {
             (Some(text), ColumnState::Visible) if column.generated != Generated::Stored => text,
             _ => return Ok(Expr::null(column.ty)),
         };
-        let mut binder = self.for_stored(table);
+        let mut binder = self.for_stored(table.schema);
         let node = parse_expression(text)?;
         let value =
             binder.within_level(|binder| binder.scalar("DEFAULT", &node)).map_err(without_position)?;

@@ -14,12 +14,17 @@ use crate::plan::expression::{Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
 const MISSING_TYPES: &str = "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon \
-    timetz tsquery tsvector xml jsonpath int4range int8range numrange tsrange tstzrange daterange tid pg_lsn";
+    timetz tsquery tsvector xml jsonpath int4range int8range numrange tsrange tstzrange daterange tid pg_lsn \
+    refcursor anyrange anymultirange anycompatiblerange anycompatiblemultirange anycompatiblenonarray cstring internal \
+    event_trigger";
 
 impl Binder<'_> {
     /// The type, and its modifier.
     pub fn type_name(&self, written: &ast::TypeName) -> Result<(Type, i32)> {
-        refuse([(written.setof, "SETOF"), (written.pct_type, "%TYPE")])?;
+        refuse([(written.setof, "SETOF")])?;
+        if written.pct_type {
+            return self.column_type(&parser::strings(&written.names)?);
+        }
         let name = Name::from_nodes(&written.names)?;
         let builtin = Type::from_name(name.name).filter(|_| matches!(name.schema, None | Some("pg_catalog")));
         let element = match (builtin, self.catalog.find(name, &self.search_path)) {

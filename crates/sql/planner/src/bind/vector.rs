@@ -37,6 +37,7 @@ impl Binder<'_> {
         if IGNORE_SUBSCRIPTS.contains(&name) {
             for argument in &mut call.arguments {
                 renumber(argument);
+                self.settle_first_subscript(argument);
             }
         } else if RETURN_A_SUBSCRIPT.contains(&name)
             && call.arguments.len() == 2

@@ -67,6 +67,7 @@ impl Binder<'_> {
                 binder.try_deltas(update, &mut Vec::new(), &layout, first, &outputs);
             }
             let write = Write { layout, first, action: Action::Insert { values, on_conflict } };
+            binder.note_triggers(&write);
             Ok(Query { plan: source.then(Node::Write(Box::new(write))), outputs })
         })
     }
@@ -99,10 +100,21 @@ impl Binder<'_> {
         let select = unpack!(select, SelectStmt)?;
         let is_limited =
             !select.sort_clause.is_empty() || select.limit_count.is_some() || select.limit_offset.is_some();
-        let Some(first_row) =
-            select.values_lists.first().filter(|_| !is_limited && select.with_clause.is_none())
+        let Some(first_row) = select
+            .values_lists
+            .first()
+            .filter(|row| !is_limited && select.with_clause.is_none() && !has_star(row))
         else {
-            let query = self.select(select)?;
+            let query = match &select.values_lists[..] {
+                // Its literals must stay untyped until they meet their columns.
+                [row] if has_star(row) && !is_limited && select.with_clause.is_none() => {
+                    let items = &unpack!(row, List)?.items;
+                    let values = self.within_clause("VALUES", Allows::Scalars, |binder| binder.row(items))?;
+                    let output = |value| Output { name: Default::default(), value };
+                    Query { plan: Plan::default(), outputs: values.into_iter().map(output).collect() }
+                }
+                _ => self.select(select)?,
+            };
             for (place, output) in places_for(query.outputs.len())?.into_iter().zip(query.outputs) {
                 check_assignable(&table.columns[place], overrides)?;
                 values[place] = self.assign(output.value, &table.columns[place])?;
@@ -301,6 +313,7 @@ impl Binder<'_> {
                 binder.try_deltas(&mut update, &mut filter, &layout, first, &outputs);
             }
             let write = Write { layout, first, action: Action::Update(update) };
+            binder.note_triggers(&write);
             Ok(Query { plan: rows.filter(filter).then(Node::Write(Box::new(write))), outputs })
         })
     }
@@ -328,12 +341,23 @@ impl Binder<'_> {
                 delete.where_clause.is_some() || !outputs.is_empty() || !delete.using_clause.is_empty(),
                 &layout,
             )?;
-            Ok(Query {
-                plan: rows.then(Node::Write(Box::new(Write { layout, first, action: Action::Delete }))),
-                outputs,
-            })
+            let write = Write { layout, first, action: Action::Delete };
+            binder.note_triggers(&write);
+            Ok(Query { plan: rows.then(Node::Write(Box::new(write))), outputs })
         })
     }
+}
+
+/// Whether a row of VALUES has something like `NEW.*`, which stands for several values.
+fn has_star(row: &ast::Node) -> bool {
+    let is_star = |item: &ast::Node| match &item.node {
+        Some(Syntax::ColumnRef(ast::ColumnRef { fields: path, .. })) => {
+            path.iter().any(|it| unpack!(it, AStar).is_ok())
+        }
+        Some(Syntax::AIndirection(path)) => path.indirection.iter().any(|it| unpack!(it, AStar).is_ok()),
+        _ => false,
+    };
+    unpack!(row, List).is_ok_and(|row| row.items.iter().any(is_star))
 }
 
 fn check_assignable(column: &Column, overrides: bool) -> Result<()> {

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use types::{Cast, Function, Text, Type, Value, Volatility};
 
 pub use self::evaluate::{Answers, Inputs, Notes, Suspended};
-use crate::plan::Plan;
+use crate::plan::{Callee, Plan};
 
 /// A place in the one frame of values that all operators of a statement share.
 pub type Slot = usize;
@@ -64,6 +64,8 @@ pub enum Op {
     },
     Subquery(Box<Subquery>),
     Effect(Effect),
+    /// A call of a user's function or procedure.
+    Routine(Rc<Callee>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -285,7 +287,7 @@ impl Expr {
 
     /// Whether evaluating it may have to wait.
     pub fn waits(&self) -> bool {
-        self.any(&mut |expr| matches!(expr.op, Op::Subquery(_) | Op::Effect(_)))
+        self.any(&mut |expr| matches!(expr.op, Op::Subquery(_) | Op::Effect(_) | Op::Routine(_)))
     }
 
     pub(crate) fn into_conjuncts(self) -> Vec<Expr> {
@@ -317,6 +319,8 @@ impl Op {
             Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Op::Subquery(_) | Op::Parameter(_) => Volatility::Stable,
             Op::Effect(_) => Volatility::Volatile,
+            // Even an immutable one needs a running statement, so it cannot be folded.
+            Op::Routine(callee) => callee.routine.volatility.max(Volatility::Stable),
             _ => Volatility::Immutable,
         }
     }

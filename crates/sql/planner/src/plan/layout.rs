@@ -27,6 +27,8 @@ pub struct Layout {
     /// In step with the table's.
     pub checks: Vec<Expr>,
     pub generated: Vec<(usize, Expr)>,
+    /// In step with the table's triggers. Their slots are those of the old row, followed by the new one's.
+    pub trigger_conditions: Vec<Option<Expr>>,
     /// The places of the primary key's columns.
     pub key: Vec<usize>,
     /// Whether any foreign key refers to this table.
@@ -64,6 +66,11 @@ impl IndexLayout {
 }
 
 impl Layout {
+    /// Whether it is the child or the parent of any foreign key.
+    pub fn is_in_foreign_key(&self) -> bool {
+        self.is_referenced || !self.table.foreign_keys.is_empty()
+    }
+
     pub fn width(&self) -> usize {
         self.table.columns.len()
     }

@@ -73,15 +73,13 @@ impl Session {
     ) -> Outcome<T> {
         let transaction = self.load_catalog().await?;
         transaction.begin_statement();
-        let notices = self.context.notices.borrow().len();
         let done = loop {
-            let catalog = self.context.catalog();
+            let mark = self.context.mark();
             match self.interruptible(edit(self, &transaction)).await {
                 Err(failure) if failure.is_rerun() => {}
                 done => break done,
             }
-            self.context.state.borrow_mut().catalog = catalog;
-            self.context.notices.borrow_mut().truncate(notices);
+            self.context.go_back_to(&mark);
             if let Err(failure) = self.load_catalog().await {
                 break Err(failure);
             }

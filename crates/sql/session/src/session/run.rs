@@ -61,7 +61,9 @@ impl Session {
                 Syntax::SelectStmt(_)
                 | Syntax::InsertStmt(_)
                 | Syntax::UpdateStmt(_)
-                | Syntax::DeleteStmt(_) => self.query(call, is_alone, sink).await?,
+                | Syntax::DeleteStmt(_)
+                | Syntax::CallStmt(_)
+                | Syntax::DoStmt(_) => self.query(call, is_alone, sink).await?,
                 _ => Box::pin(self.utility(call, is_alone, sink)).await?,
             };
             if call.is_last && self.status == Status::Idle {
@@ -72,6 +74,11 @@ impl Session {
         let done = done.await;
         match done {
             Ok(_) => sink.send_notices(&self.context),
+            // What a routine has said on its way to an error helps to explain that.
+            Err(Failure::Sql(_)) => {
+                sink.retract();
+                sink.send_notices(&self.context);
+            }
             Err(_) => drop(sink.retract()),
         }
         if done.is_ok() {
@@ -136,6 +143,7 @@ impl Session {
             Box::pin(self.run_portals_ahead()).await?;
         }
         let rows = Some(match sink.wanted {
+            _ if program.nesting.calls_volatile => Box::pin(self.query_with_routines(call, sink)).await?,
             Some(most) if !program.writes => {
                 Box::pin(self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
             }
@@ -148,8 +156,7 @@ impl Session {
                 .await?
             }
         });
-
-        Ok(Completion { tag: program.tag, rows })
+        Ok(Completion { tag: program.tag, rows: rows.filter(|_| program.counts_rows()) })
     }
 
     /// Calls `run` with the program, again whenever the snapshot moves on or deltas will not do.
@@ -160,11 +167,13 @@ impl Session {
         mut run: impl AsyncFnMut(&Program) -> Outcome<T>,
     ) -> Outcome<T> {
         if program.writes {
-            self.context.check_writable(program.tag.trim_end_matches(" 0"))?;
+            self.context.check_program(program)?;
         }
         if program.changes_rows {
             transaction.expect_writes();
         }
+        // Its triggers may raise notices, and change settings.
+        let mark = program.writes.then(|| self.context.mark());
         transaction.begin_statement();
         let done = self.interruptible(async {
             loop {
@@ -172,6 +181,9 @@ impl Session {
                 if !matches!(done, Err(Failure::Transaction(_))) {
                     // An error may rest on stale rows as much as a result may.
                     done = transaction.confirm_snapshot().await.map_err(Failure::from).and(done);
+                }
+                if let (Some(mark), Err(Failure::Transaction(_))) = (&mark, &done) {
+                    self.context.go_back_to(mark);
                 }
                 match (done, &program.without_deltas) {
                     (Err(Failure::CounterMatters), Some(plain)) => program = plain,
@@ -281,7 +293,7 @@ impl Session {
 }
 
 /// Sends a program's rows and makes its writes. Returns how many rows there were.
-async fn stream(
+pub(super) async fn stream(
     context: &Context,
     transaction: &Transaction,
     program: &Program,

@@ -45,7 +45,8 @@ impl Session {
         if open.transaction.has_snapshot() || !open.savepoints.is_empty() || open.has_started_afresh {
             return Ok(false);
         }
-        if statement.current_plan(types, context).is_some_and(|program| program.writes) {
+        // What a volatile routine does with stale rows might not be confined to its transaction.
+        if statement.current_plan(types, context).is_some_and(|it| it.writes && !it.nesting.calls_volatile) {
             count_preparation(self.preparation.take(), &open.transaction, context);
             open.transaction.begin_tentatively().await?;
         }
@@ -61,7 +62,7 @@ impl Session {
         let may_be_stale = match failure {
             Failure::Sql(error) => error.code != types::code::QUERY_CANCELED,
             Failure::Transaction(error) => **error == transaction::Error::SchemaChanged,
-            Failure::CounterMatters => false,
+            Failure::CounterMatters | Failure::OidsReserved => false,
         };
         if may_be_stale {
             open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));

@@ -5,7 +5,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
 use catalog::Catalog;
-use executor::context::Context;
+use executor::context::{Circumstances, Context};
 use executor::failure::stoppable;
 use parser::Syntax;
 use planner::bind;
@@ -32,10 +32,7 @@ pub(crate) struct Statement {
 }
 
 struct CachedPlan {
-    catalog: Weak<Catalog>,
-    settings: Rc<str>,
-    /// A plan is also a permission, and a role may be dropped and its name reused.
-    role: u32,
+    circumstances: Circumstances,
     declared: Vec<Type>,
     program: Rc<Program>,
 }
@@ -49,9 +46,12 @@ impl Statement {
     /// The query or write that this statement is, or is about.
     pub fn query(&self) -> Option<&Syntax> {
         match &self.syntax {
-            Syntax::SelectStmt(_) | Syntax::InsertStmt(_) | Syntax::UpdateStmt(_) | Syntax::DeleteStmt(_) => {
-                Some(&self.syntax)
-            }
+            Syntax::SelectStmt(_)
+            | Syntax::InsertStmt(_)
+            | Syntax::UpdateStmt(_)
+            | Syntax::DeleteStmt(_)
+            | Syntax::CallStmt(_)
+            | Syntax::DoStmt(_) => Some(&self.syntax),
             Syntax::ExplainStmt(explain) => explain.query.as_ref()?.node.as_ref(),
             Syntax::DeclareCursorStmt(declare) => declare.query.as_ref()?.node.as_ref(),
             Syntax::CreateTableAsStmt(create) => create.query.as_ref()?.node.as_ref(),
@@ -78,13 +78,9 @@ impl Statement {
         catalog: &Rc<Catalog>,
         context: &Context,
     ) -> Option<Rc<Program>> {
-        let settings = &context.settings().for_plans;
         let fits = |plan: &&CachedPlan| {
-            plan.catalog.as_ptr() == Rc::as_ptr(catalog)
+            plan.circumstances.hold(catalog, context)
                 && (plan.program.parameters == parameters || plan.declared == parameters)
-                && plan.settings == *settings
-                && plan.role == context.role()
-                && !context.rights.are_reduced()
         };
         self.plans.borrow().iter().rfind(fits).map(|plan| plan.program.clone())
     }
@@ -122,9 +118,7 @@ impl Statement {
             plans.remove(0);
         }
         plans.push(CachedPlan {
-            catalog: Rc::downgrade(&catalog),
-            settings: context.settings().for_plans.clone(),
-            role: context.role(),
+            circumstances: Circumstances::of(context),
             declared: parameters.to_vec(),
             program: program.clone(),
         });

@@ -24,13 +24,7 @@ const SCROLL: i32 = 0x2;
 const HOLD: i32 = 0x20;
 
 fn text_columns(names: &[&str]) -> Rc<[OutputColumn]> {
-    let column = |&name: &&str| OutputColumn {
-        name: name.into(),
-        ty: Type::TEXT,
-        modifier: NO_MODIFIER,
-        table: 0,
-        attribute: 0,
-    };
+    let column = |&name: &&str| OutputColumn::new(name, Type::TEXT, NO_MODIFIER);
     names.iter().map(column).collect()
 }
 

@@ -19,9 +19,9 @@ ALTER TABLE t ADD UNIQUE (id) DEFERRABLE;
 --> ERROR 0A000
 CREATE MATERIALIZED VIEW m AS TABLE t;
 --> ERROR 0A000
-CREATE TRIGGER x AFTER INSERT ON t EXECUTE FUNCTION f();
+CREATE TRIGGER x AFTER TRUNCATE ON t EXECUTE FUNCTION f();
 --> ERROR 0A000
-DO 'BEGIN END';
+DO 'BEGIN COMMIT; END';
 --> ERROR 0A000
 LISTEN sales;
 --> ERROR 0A000
@@ -107,3 +107,20 @@ ROLLBACK;
 -- As an array, a vector would count from 0.
 SELECT '1 2'::int2vector::int2[];
 --> ERROR 0A000
+-- A refusal cannot be caught, since the routine would then carry on as it never does in PostgreSQL.
+DO 'BEGIN PERFORM NULL::money; EXCEPTION WHEN OTHERS THEN NULL; END';
+--> ERROR 0A000
+-- PostgreSQL would count the rows that were there before the call.
+CREATE TABLE calls (n int);
+--> CREATE TABLE
+CREATE FUNCTION count_call() RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES (1) RETURNING n';
+--> CREATE FUNCTION
+SELECT count_call(), (SELECT count(*) FROM calls);
+--> ERROR 0A000
+-- A statement's limits hold within its routines, whatever their handlers say.
+SET statement_memory_limit = '4MB';
+--> SET
+DO 'DECLARE s text := ''x''; BEGIN LOOP BEGIN s := s || s; EXCEPTION WHEN OTHERS THEN NULL; END; END LOOP; END';
+--> ERROR 53200
+RESET statement_memory_limit;
+--> RESET

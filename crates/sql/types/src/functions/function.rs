@@ -66,6 +66,30 @@ impl Function {
         })
     }
 
+    /// Which of a user's functions a call means, given the types that each would take its arguments as.
+    /// `None` if it means a built-in function, or nothing at all.
+    pub fn choose(
+        name: &str,
+        with_builtins: bool,
+        signatures: &[Vec<Type>],
+        arguments: &[Type],
+    ) -> Result<Option<usize>> {
+        let stand_in = Body::Scalar(|_, _| unreachable!("a user's function has its body elsewhere"));
+        let own: Vec<_> =
+            signatures.iter().map(|it| Overload::new(it.clone(), Type::VOID, stand_in)).collect();
+        let builtins = TABLE.0.get(name).filter(|_| with_builtins).into_iter().flatten();
+        let mut candidates: Vec<_> = builtins.filter(|overload| overload.takes(arguments.len())).collect();
+        let is_hidden =
+            |own: &Overload| candidates.iter().any(|builtin| builtin.matches_exactly(&own.parameters));
+        let visible: Vec<_> = governor::paced(&own).filter(|own| !is_hidden(own)).collect();
+        candidates.extend(visible);
+        match best_match(candidates, arguments) {
+            Ok(chosen) => Ok(own.iter().position(|own| std::ptr::eq(own, chosen))),
+            Err(Failure::Missing) => Ok(None),
+            Err(failure) => Err(failure.error(String::new(), format!("function {name} is not unique"))),
+        }
+    }
+
     /// Takes one argument for a prefix operator, else two.
     pub fn operator(name: &str, arguments: &[Type]) -> Result<Function> {
         resolve(name, arguments, true).map_err(|failure| {
@@ -86,6 +110,11 @@ impl Function {
         overloads.flat_map(|(name, one)| {
             (one.required..=one.parameters.len()).map(move |count| (name, &one.parameters[..count]))
         })
+    }
+
+    /// Whether PostgreSQL has a function of this name, whether or not we do.
+    pub fn is_built_in(name: &str) -> bool {
+        TABLE.0.contains_key(name) || functions::is_missing(name)
     }
 
     /// What kind of function has this name, if any has.

@@ -52,7 +52,7 @@ pub(super) fn define(table: &mut Table) {
 }
 
 /// Any such object is built in.
-const ALWAYS_VISIBLE: &str = "pg_function_is_visible,pg_collation_is_visible,pg_conversion_is_visible,pg_opclass_is_visible,\
+const ALWAYS_VISIBLE: &str = "pg_collation_is_visible,pg_conversion_is_visible,pg_opclass_is_visible,\
     pg_opfamily_is_visible,pg_operator_is_visible,pg_statistics_obj_is_visible,pg_ts_config_is_visible,\
     pg_ts_dict_is_visible,pg_ts_parser_is_visible,pg_ts_template_is_visible(oid) bool stable";
 const UTF8_NUMBER: i64 = 6;
@@ -94,14 +94,18 @@ const INQUIRIES: &[&str] = &[
     "to_regclass(text) regclass stable",
     "to_regtype(text) regtype stable",
     "to_regnamespace(text) regnamespace stable",
+    "to_regproc(text) regproc stable",
+    "to_regprocedure(text) regprocedure stable",
     "to_regrole(text) regrole stable",
     "pg_get_userbyid(oid) name stable",
     "pg_get_expr(text, oid, bool?) text stable",
     "pg_get_indexdef(oid, int4?, bool?) text stable",
     "pg_get_constraintdef(oid, bool?) text stable",
     "pg_get_viewdef(T, bool?) text stable | oid text",
+    "pg_get_triggerdef(oid, bool?) text stable",
+    "pg_get_functiondef,pg_get_function_arguments,pg_get_function_identity_arguments,pg_get_function_result(oid) text stable",
     "pg_get_serial_sequence(text, text) text stable",
-    "pg_table_is_visible,pg_type_is_visible(oid) bool stable",
+    "pg_table_is_visible,pg_function_is_visible,pg_type_is_visible(oid) bool stable",
     "obj_description(oid, name?) text stable",
     "col_description(oid, int4) text stable",
     "acldefault(char, oid) _text stable",
@@ -109,8 +113,8 @@ const INQUIRIES: &[&str] = &[
     "has_column_privilege(T, int2, text) bool stable | text oid",
     "has_column_privilege(name, T, text, text) bool stable | text oid",
     "has_column_privilege(name, T, int2, text) bool stable | text oid",
-    "has_database_privilege(T, text) bool stable | text oid",
-    "has_database_privilege(name, T, text) bool stable | text oid",
+    "has_database_privilege,has_function_privilege(T, text) bool stable | text oid",
+    "has_database_privilege,has_function_privilege(name, T, text) bool stable | text oid",
     "has_table_privilege,has_sequence_privilege,has_schema_privilege(oid, T, text) bool stable | text oid",
     "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(T, text) bool stable | text oid",
     "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(name, T, text) bool stable | text oid",
@@ -122,9 +126,8 @@ const INQUIRIES: &[&str] = &[
 
 /// Tools ask these about kinds of object that we have none of.
 const UNANSWERED: &[&str] = &[
-    "pg_get_triggerdef,pg_get_ruledef(oid, bool?) text stable",
+    "pg_get_ruledef(oid, bool?) text stable",
     "pg_get_partkeydef,pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
     "pg_get_function_sqlbody(oid) text stable",
-    "pg_get_functiondef,pg_get_function_arguments,pg_get_function_identity_arguments,pg_get_function_result(oid) text stable",
     "shobj_description(oid, name) text stable",
 ];

@@ -51,10 +51,20 @@ pub type Suspended<'e> = Box<((&'e Expr, Vec<Value>), Notes<'e>)>;
 impl Expr {
     /// For an expression that has no parameters and never waits.
     pub fn compute(&self, row: &[Value], environment: &dyn Environment) -> Result<Value> {
+        self.compute_with(row, &[], environment)
+    }
+
+    /// For an expression that never waits.
+    pub fn compute_with(
+        &self,
+        row: &[Value],
+        parameters: &[Value],
+        environment: &dyn Environment,
+    ) -> Result<Value> {
         let mut evaluator = Evaluator {
             frame: row,
             environment,
-            parameters: &[],
+            parameters,
             answers: None,
             notes: Vec::new(),
             operand: Value::Null,
@@ -123,7 +133,7 @@ impl<'a, 'e> Evaluator<'a, 'e> {
         Ok(match &expr.op {
             Op::Constant(_) | Op::Parameter(_) | Op::Slot(_) => unreachable!("these are at hand"),
             Op::Call(function) if function.volatility == Volatility::Volatile => return self.noted(expr),
-            Op::Subquery(_) | Op::Effect(_) => return self.noted(expr),
+            Op::Subquery(_) | Op::Effect(_) | Op::Routine(_) => return self.noted(expr),
             Op::Call(function) => function.call(&self.values(arguments)?, self.environment)?,
             Op::Cast(cast) => cast.apply(self.value(&arguments[0])?, self.environment)?,
             Op::Compare(comparison) => {

@@ -1,0 +1,241 @@
+//! Functions and procedures, which SQL calls *routines*, and the triggers that call them.
+
+use std::rc::Rc;
+
+use parser::Name;
+use serde::{Deserialize, Serialize};
+use types::{Type, Volatility};
+
+use super::{Defaults, Object, Oid, type_as_oid};
+use crate::Catalog;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Routine {
+    /// Zero for the body of a `DO` statement.
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    /// The name that it takes up in its schema. See [`Self::signature_of`].
+    pub signature: String,
+    pub is_procedure: bool,
+    pub parameters: Vec<Parameter>,
+    #[serde(with = "type_as_oid")]
+    pub result: Type,
+    /// The table or view whose rows it returns. `result` is then `record`.
+    pub row_of: Option<Oid>,
+    pub returns_set: bool,
+    pub language: Language,
+    /// As in PostgreSQL, the names in it are looked up when it runs, so it depends on nothing that they name.
+    pub body: String,
+    #[serde(with = "StoredVolatility")]
+    pub volatility: Volatility,
+    /// Any NULL argument gives NULL, or no rows.
+    pub strict: bool,
+    /// It runs with its owner's rights.
+    pub security_definer: bool,
+    /// Those that are in force while it runs.
+    pub settings: Defaults,
+    pub hints: PlannerHints,
+    pub comment: Option<String>,
+}
+
+/// What only PostgreSQL's planner would use. It is kept for dumps.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlannerHints {
+    pub cost: Option<f64>,
+    pub rows: Option<f64>,
+    /// `safe` or `restricted`.
+    pub parallel: Option<String>,
+    pub leakproof: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Volatility")]
+enum StoredVolatility {
+    Immutable,
+    Stable,
+    Volatile,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Language {
+    Sql,
+    PlPgSql,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    /// Empty if it has none.
+    pub name: String,
+    #[serde(with = "type_as_oid")]
+    pub ty: Type,
+    pub mode: Mode,
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    In,
+    Out,
+    InOut,
+    /// A column of `RETURNS TABLE`.
+    Table,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trigger {
+    pub oid: Oid,
+    pub name: String,
+    pub function: Oid,
+    pub arguments: Vec<String>,
+    pub timing: Timing,
+    pub for_each_row: bool,
+    pub events: Vec<Event>,
+    /// From `UPDATE OF`. Empty if any update fires it.
+    pub columns: Vec<usize>,
+    /// From `WHEN`.
+    pub condition: Option<String>,
+    pub enabled: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Timing {
+    Before,
+    After,
+}
+
+/// The discriminant is the bit in `pg_trigger.tgtype`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    Insert = 4,
+    Delete = 8,
+    Update = 16,
+}
+
+impl Routine {
+    /// A volatile function without parameters that returns nothing.
+    pub fn new(name: &str, language: Language, body: String) -> Routine {
+        Routine {
+            oid: 0,
+            schema: 0,
+            name: name.into(),
+            signature: String::new(),
+            is_procedure: false,
+            parameters: Vec::new(),
+            result: Type::VOID,
+            row_of: None,
+            returns_set: false,
+            language,
+            body,
+            volatility: Volatility::Volatile,
+            strict: false,
+            security_definer: false,
+            settings: Defaults::new(),
+            hints: PlannerHints::default(),
+            comment: None,
+        }
+    }
+
+    /// Such as `refund(20,25)`. Routines may share a name with a table, and with one another if their inputs differ.
+    pub fn signature_of(name: &str, inputs: impl Iterator<Item = Type>) -> String {
+        format!("{name}({})", inputs.map(|ty| ty.oid().to_string()).collect::<Vec<_>>().join(","))
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.is_input())
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.mode != Mode::In)
+    }
+
+    /// Those that a call gives arguments for. A procedure's outputs take one too, which is ignored.
+    pub fn passed(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.is_input() || self.is_procedure)
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.volatility == Volatility::Volatile
+    }
+
+    pub fn kind(&self) -> &'static str {
+        if self.is_procedure { "procedure" } else { "function" }
+    }
+
+    /// The enums, and the table, that its parameters and result are made of.
+    pub fn foundations(&self) -> impl Iterator<Item = Oid> {
+        let types = self.parameters.iter().map(|parameter| parameter.ty).chain([self.result]);
+        types.filter_map(|ty| ty.element_or_self().enumeration_id()).chain(self.row_of)
+    }
+}
+
+impl Parameter {
+    pub fn is_input(&self) -> bool {
+        matches!(self.mode, Mode::In | Mode::InOut)
+    }
+}
+
+impl Language {
+    pub fn name(self) -> &'static str {
+        match self {
+            Language::Sql => "sql",
+            Language::PlPgSql => "plpgsql",
+        }
+    }
+}
+
+impl Event {
+    pub const ALL: [Event; 3] = [Event::Insert, Event::Delete, Event::Update];
+
+    pub fn word(self) -> &'static str {
+        match self {
+            Event::Insert => "INSERT",
+            Event::Delete => "DELETE",
+            Event::Update => "UPDATE",
+        }
+    }
+}
+
+impl Timing {
+    pub fn word(self) -> &'static str {
+        if self == Timing::Before { "BEFORE" } else { "AFTER" }
+    }
+}
+
+impl Trigger {
+    /// Whether a statement of this kind fires it. `assigned` has the places of the columns that an update sets.
+    pub fn fires_on(&self, event: Event, assigned: &[usize]) -> bool {
+        let minds_columns = event == Event::Update && !self.columns.is_empty();
+        self.enabled
+            && self.events.contains(&event)
+            && (!minds_columns || self.columns.iter().any(|place| assigned.contains(place)))
+    }
+}
+
+impl Catalog {
+    pub fn routines(&self) -> impl Iterator<Item = &Rc<Routine>> {
+        self.objects().filter_map(|object| if let Object::Routine(it) = object { Some(it) } else { None })
+    }
+
+    pub fn routine(&self, oid: Oid) -> Option<&Rc<Routine>> {
+        if let Object::Routine(routine) = self.get(oid)? { Some(routine) } else { None }
+    }
+
+    /// The routines that a name may mean. One hides those with the same inputs that are later in the `path`.
+    pub fn overloads(&self, name: Name, path: &[String]) -> Vec<&Rc<Routine>> {
+        let mut found: Vec<&Rc<Routine>> = Vec::new();
+        let path = path.iter().map(String::as_str).filter(|_| name.schema.is_none());
+        let schemas = name.schema.into_iter().filter(|_| self.is_home_of(name)).chain(path);
+        for names in schemas.filter_map(|schema| self.names.get(&self.named(0, schema)?.oid())) {
+            let signatures = names.range(format!("{}(", name.name)..format!("{})", name.name));
+            for routine in signatures.filter_map(|(_, &oid)| self.routine(oid)) {
+                if routine.name == name.name && found.iter().all(|known| known.signature != routine.signature)
+                {
+                    found.push(routine);
+                }
+            }
+        }
+        found
+    }
+}

@@ -1,0 +1,31 @@
+//! All that a plan depends on besides its statement.
+
+use std::rc::{Rc, Weak};
+
+use catalog::{Catalog, Oid};
+
+use super::Context;
+
+/// The circumstances in which a plan was made. It may be used by any session that is in the same.
+pub struct Circumstances {
+    catalog: Weak<Catalog>,
+    settings: Rc<str>,
+    /// A plan is also a permission, and a role may be dropped and its name reused.
+    role: Oid,
+}
+
+impl Circumstances {
+    pub fn of(context: &Context) -> Circumstances {
+        let settings = context.settings().for_plans.clone();
+        Circumstances { catalog: Rc::downgrade(&context.catalog()), settings, role: context.role() }
+    }
+
+    /// Whether they are those of this session, under `catalog`.
+    #[inline]
+    pub fn hold(&self, catalog: &Rc<Catalog>, context: &Context) -> bool {
+        self.catalog.as_ptr() == Rc::as_ptr(catalog)
+            && self.settings == context.settings().for_plans
+            && self.role == context.role()
+            && !context.rights.are_reduced()
+    }
+}

@@ -1,0 +1,152 @@
+//! Creating, changing and dropping triggers.
+//!
+//! A trigger is part of its table's definition. So a transaction that writes the table cannot commit across a
+//! change of its triggers, and no row slips past one.
+
+use catalog::{Event, Privileges, Table, Timing, Trigger};
+use parser::{Name, ast, refuse, required, strings};
+use planner::bind::check_distinct;
+use types::{Error, Result, Type, code};
+
+use super::Editor;
+use super::drop::{depended_on, object_name};
+
+/// Bits of `CreateTrigStmt::timing` and `CreateTrigStmt::events`.
+const BEFORE: i32 = 2;
+const TRUNCATE: i32 = 32;
+const INSTEAD: i32 = 64;
+
+impl Editor<'_> {
+    pub(super) fn create_trigger(&mut self, create: &ast::CreateTrigStmt) -> Result<&'static str> {
+        refuse([
+            (create.isconstraint, "a constraint trigger"),
+            (create.timing & INSTEAD != 0, "an INSTEAD OF trigger"),
+            (create.events & TRUNCATE != 0, "a trigger on TRUNCATE"),
+            (!create.transition_rels.is_empty(), "a trigger with transition tables"),
+        ])?;
+        let mut table = self.own_table(required(&create.relation)?)?;
+        let function = ast::ObjectWithArgs { objname: create.funcname.clone(), ..Default::default() };
+        let function = self.find_routine(ast::ObjectType::ObjectFunction, &function)?;
+        self.require(Privileges::EXECUTE, function.oid)?;
+        if function.result != Type::TRIGGER {
+            let message = format!("function {} must return type trigger", function.name);
+            return Err(Error::new(code::INVALID_OBJECT_DEFINITION, message));
+        }
+        let columns = strings(&create.columns)?.into_iter().map(|name| table.place_of(name));
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        check_distinct(&table, &columns)?;
+        let replaced =
+            table.triggers.extract_if(.., |old| create.replace && old.name == create.trigname).next();
+        let trigger = Trigger {
+            oid: replaced.as_ref().map_or_else(|| self.catalog.allocate_oid(), |old| old.oid),
+            name: create.trigname.clone(),
+            function: function.oid,
+            arguments: strings(&create.args)?.into_iter().map(String::from).collect(),
+            timing: if create.timing & BEFORE == 0 { Timing::After } else { Timing::Before },
+            for_each_row: create.row,
+            events: Event::ALL.into_iter().filter(|event| create.events & *event as i32 != 0).collect(),
+            columns,
+            condition: create
+                .when_clause
+                .as_ref()
+                .map(|it| self.store_expression(it, table.schema))
+                .transpose()?,
+            enabled: true,
+            comment: replaced.and_then(|old| old.comment),
+        };
+        self.add_trigger(table, trigger).map(|()| "CREATE TRIGGER")
+    }
+
+    fn add_trigger(&mut self, mut table: Table, trigger: Trigger) -> Result<()> {
+        let Err(place) = table.triggers.binary_search_by(|known| known.name.cmp(&trigger.name)) else {
+            let message =
+                format!("trigger \"{}\" for relation \"{}\" already exists", trigger.name, table.name);
+            return Err(Error::new(code::DUPLICATE_OBJECT, message));
+        };
+        table.triggers.insert(place, trigger);
+        self.catalog.put(table);
+        Ok(())
+    }
+
+    /// A copy of the table in `trigger ON table`, and the trigger's place in it.
+    fn table_and_trigger(&self, written: &ast::Node) -> Result<(Table, usize)> {
+        let mut parts = object_name(written)?;
+        let trigger = parts.pop().unwrap_or_default();
+        let name = Name::from_parts(&parts)?;
+        let relation = ast::RangeVar {
+            schemaname: name.schema.unwrap_or_default().into(),
+            relname: name.name.into(),
+            ..Default::default()
+        };
+        let table = self.own_table(&relation)?;
+        place_of_trigger(&table, trigger).map(|place| (table, place))
+    }
+
+    pub(super) fn drop_triggers(&mut self, drop: &ast::DropStmt) -> Result<&'static str> {
+        for written in &drop.objects {
+            match self.table_and_trigger(written) {
+                Err(error)
+                    if drop.missing_ok
+                        && [code::UNDEFINED_OBJECT, code::UNDEFINED_TABLE].contains(&error.code) =>
+                {
+                    self.context.notice(format!("{}, skipping", error.message));
+                }
+                found => {
+                    let (mut table, place) = found?;
+                    table.triggers.remove(place);
+                    self.catalog.put(table);
+                }
+            }
+        }
+        Ok("DROP TRIGGER")
+    }
+
+    pub(super) fn rename_trigger(&mut self, rename: &ast::RenameStmt) -> Result<&'static str> {
+        let mut table = self.own_table(required(&rename.relation)?)?;
+        let trigger = table.triggers.remove(place_of_trigger(&table, &rename.subname)?);
+        self.add_trigger(table, Trigger { name: rename.newname.clone(), ..trigger }).map(|()| "ALTER TRIGGER")
+    }
+
+    pub(super) fn comment_on_trigger(&mut self, written: &ast::Node, comment: Option<String>) -> Result<()> {
+        let (mut table, place) = self.table_and_trigger(written)?;
+        table.triggers[place].comment = comment;
+        self.catalog.put(table);
+        Ok(())
+    }
+
+    /// `ENABLE TRIGGER` and `DISABLE TRIGGER`.
+    pub(super) fn switch_triggers(&self, table: &mut Table, command: &ast::AlterTableCmd) -> Result<()> {
+        use ast::AlterTableType::*;
+        // In PostgreSQL, ALL includes the triggers that enforce foreign keys.
+        let has_keys =
+            !table.foreign_keys.is_empty() || self.catalog.references_to(table.oid).next().is_some();
+        refuse([(command.subtype() == AtDisableTrigAll && has_keys, "disabling foreign keys")])?;
+        let places = match command.subtype() {
+            AtEnableTrig | AtDisableTrig => place_of_trigger(table, &command.name).map(|it| it..it + 1)?,
+            _ => 0..table.triggers.len(),
+        };
+        let enabled = matches!(command.subtype(), AtEnableTrig | AtEnableTrigAll | AtEnableTrigUser);
+        table.triggers[places].iter_mut().for_each(|trigger| trigger.enabled = enabled);
+        Ok(())
+    }
+}
+
+/// Removes the triggers that depend on `what`, which is being dropped.
+pub fn drop_dependent_triggers(
+    table: &mut Table,
+    what: &str,
+    cascade: bool,
+    depends: impl Fn(&Trigger) -> bool,
+) -> Result<()> {
+    let mut dependants = table.triggers.extract_if(.., |trigger| depends(trigger));
+    dependants.try_for_each(|it| {
+        depended_on(cascade, what, &format!("trigger {} on table {}", it.name, table.name))
+    })
+}
+
+fn place_of_trigger(table: &Table, name: &str) -> Result<usize> {
+    table.triggers.iter().position(|trigger| trigger.name == name).ok_or_else(|| {
+        let message = format!("trigger \"{name}\" for table \"{}\" does not exist", table.name);
+        Error::new(code::UNDEFINED_OBJECT, message)
+    })
+}

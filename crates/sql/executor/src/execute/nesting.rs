@@ -1,0 +1,181 @@
+//! Statements that run in the middle of another, on behalf of its functions and triggers.
+//!
+//! In PostgreSQL the outer statement never sees what the inner ones write, while a volatile routine sees all that
+//! the outer one has written so far. Here they share one buffer of writes, and two rules give the same answers:
+//!
+//! - Before an inner statement touches a table, the changes that its callers have gathered for it are written.
+//! - An outer statement reads ahead of its routines. If it must read a table that has been written since it
+//!   began, it is refused. So it may fail, but never sees a row that it should not.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use catalog::Oid;
+use planner::expression::Expr;
+use planner::plan::{JoinMethod, Layout, Node, Plan, Scan};
+use protocol::row::Columns;
+use types::{Error, Result, Value, code};
+
+use super::apply::{self, Changes};
+use super::{Cursor, Execution};
+use crate::failure::Outcome;
+
+/// How far a scan under a LIMIT reads ahead of the routines that its rows are passed to.
+const ROWS_AHEAD_OF_A_LIMIT: usize = 1024;
+
+/// The statement on whose behalf another runs.
+#[derive(Clone, Copy)]
+pub(super) struct Caller<'a> {
+    pub execution: &'a Execution<'a>,
+    /// The routine between the two is volatile. Any other sees the database as its caller does.
+    pub is_volatile: bool,
+}
+
+/// What a statement's routines have done to it.
+#[derive(Default)]
+pub(super) struct Interference {
+    /// The tables that are no longer as they were when the statement began.
+    written: RefCell<BTreeSet<Oid>>,
+    /// Its own changes that had to be written early. Their foreign keys are checked at its end.
+    pub unchecked: RefCell<Vec<Changes>>,
+}
+
+impl<'a> Execution<'a> {
+    /// This statement and those that it runs for, innermost first.
+    pub(super) fn lineage(&self) -> impl Iterator<Item = &Execution<'a>> {
+        governor::paced(std::iter::successors(Some(self), |inner| Some(inner.caller?.execution)))
+    }
+
+    /// The statement that the client sent.
+    pub(super) fn outermost(&self) -> &Execution<'a> {
+        if self.caller.is_none() { self } else { self.lineage().last().unwrap_or(self) }
+    }
+
+    /// Whether the volatile routines that this statement calls may write.
+    pub(super) fn lets_routines_write(&self) -> bool {
+        self.lineage().all(|it| it.caller.map_or(it.program.writes, |caller| caller.is_volatile))
+    }
+
+    /// Writes what this statement and its callers have gathered for a table, or for all tables.
+    pub(super) async fn write_early(&self, table: Option<Oid>) -> Outcome<()> {
+        for execution in self.lineage() {
+            let is_due = |changes: &mut Changes| table.is_none_or(|oid| changes.layout.table.oid == oid);
+            let due: Vec<_> = execution.changes.borrow_mut().extract_if(.., is_due).collect();
+            for changes in due {
+                apply::write(self.context, self.transaction, &changes, Some(self.lock_wait())).await?;
+                execution.note_written(&changes.layout);
+                let mut unchecked = execution.interference.unchecked.borrow_mut();
+                match unchecked.iter_mut().find(|known| known.layout.table.oid == changes.layout.table.oid) {
+                    Some(known) => known.rows.extend(changes.rows),
+                    None => unchecked.extend(changes.layout.is_in_foreign_key().then_some(changes)),
+                }
+            }
+            if execution.caller.is_some_and(|caller| !caller.is_volatile) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_written(&self, layout: &Layout) {
+        for execution in self.lineage() {
+            execution.interference.written.borrow_mut().insert(layout.table.oid);
+        }
+    }
+
+    /// Whether a table differs from what this statement is meant to see.
+    fn is_disturbed(&self, layout: &Layout) -> bool {
+        self.interference.written.borrow().contains(&layout.table.oid)
+            || self.caller.is_some_and(|caller| !caller.is_volatile && caller.execution.is_disturbed(layout))
+    }
+
+    /// Applies this module's two rules to an operator.
+    pub(super) async fn keep_apart(&self, plan: &Plan, mut cursor: Cursor<'_>) -> Outcome<()> {
+        let (layout, scan) = match (&plan.node, plan.inputs.get(1).map(|right| &right.node)) {
+            (Node::Scan(scan), _) | (_, Some(Node::Scan(scan))) => (&scan.layout, Some(scan)),
+            (Node::Write(write), _) => (&write.layout, None),
+            (other, _) => unreachable!("{other:?} touches no table"),
+        };
+        if let Some(caller) = self.caller.filter(|caller| caller.is_volatile) {
+            let may_touch_others = scan.is_none() && layout.is_in_foreign_key();
+            caller.execution.write_early((!may_touch_others).then_some(layout.table.oid)).await?;
+        }
+        let batch = if let Node::Scan(scan) = &plan.node { self.rows_to_read_ahead(scan) } else { 1 };
+        let (mut rows, mut has_more) = (self.spool(if batch > 1 { &plan.live } else { &[] }), true);
+        while has_more {
+            while has_more && rows.len() < batch {
+                has_more = cursor.next().await?;
+                if has_more {
+                    rows.push()?;
+                }
+            }
+            if scan.is_some() && self.is_disturbed(layout) {
+                let name = &layout.table.name;
+                let what = format!("reading \"{name}\" after the statement's own routines have changed it");
+                return Err(Error::unsupported(what).into());
+            }
+            for place in 0..rows.len() {
+                rows.restore(place);
+                self.emit().await;
+            }
+            rows.clear();
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::keep_apart`] must watch over an operator.
+    #[inline]
+    pub(super) fn may_interfere(&self, plan: &Plan) -> bool {
+        (self.caller.is_some() || self.program.nesting.is_interleaved)
+            && match &plan.node {
+                Node::Join(join) => matches!(join.method, JoinMethod::Lookup),
+                node => matches!(node, Node::Scan(_) | Node::Write(_)),
+            }
+    }
+
+    fn rows_to_read_ahead(&self, scan: &Scan) -> usize {
+        let nesting = &self.program.nesting;
+        match scan.limit {
+            // A filter with side effects must not be tried on rows that nobody asks for.
+            _ if !nesting.is_interleaved || scan.filter.iter().any(Expr::is_volatile) => 1,
+            None => usize::MAX,
+            Some(_) if nesting.calls_volatile => ROWS_AHEAD_OF_A_LIMIT,
+            Some(_) => 1,
+        }
+    }
+
+    /// Fails if a routine has changed a row that this statement read and is about to change.
+    pub(super) async fn require_unchanged(&self, layout: &Layout, old: &[Value]) -> Outcome<()> {
+        if !self.is_disturbed(layout) {
+            return Ok(());
+        }
+        let key = layout.row_key(old, &mut Vec::new());
+        let stored = self.transaction.get(std::slice::from_ref(&key), Columns::ALL).await?.remove(0);
+        let now = stored.map(|stored| layout.decode_all(&stored)).transpose()?;
+        if now
+            .is_some_and(|now| layout.table.visible().all(|(place, _)| now[place].is_identical(&old[place])))
+        {
+            return Ok(());
+        }
+        let message =
+            "tuple to be changed was already modified by an operation triggered by the current command";
+        let hint =
+            "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.";
+        Err(Error::new(code::TRIGGERED_DATA_CHANGE_VIOLATION, message).with_hint(hint).into())
+    }
+
+    /// Fails if a routine has redefined a table that this statement or one of its callers uses.
+    pub(super) fn require_same_tables(&self) -> Result<()> {
+        let catalog = self.context.catalog();
+        for layout in self.lineage().flat_map(|execution| &execution.program.nesting.tables) {
+            let (oid, name) = (layout.table.oid, &layout.table.name);
+            let is_same =
+                matches!(catalog.get(oid), Some(catalog::Object::Table(now)) if *now == layout.table);
+            if !is_same || catalog.references_to(oid).next().is_some() != layout.is_referenced {
+                let message = format!("cannot change \"{name}\" because it is being used by active queries");
+                return Err(Error::new(code::OBJECT_IN_USE, message));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! Runs the functions and procedures that users have written.
+//!
+//! Invariant: to the transaction, a call is part of the client's statement. It has that statement's snapshot and
+//! limits, and when the statement is run again, so is the call, from its start.
+
+mod activation;
+mod code;
+mod exception;
+mod interpret;
+mod query;
+
+use std::rc::Rc;
+
+use catalog::{Object, Oid, Routine, Timing};
+use planner::bind::row_type;
+use planner::plan::{Callee, OutputColumn};
+use protocol::TableId;
+use types::{Error, Result, Type, Value, code as sql_state};
+
+use self::activation::{Activation, record};
+pub use self::code::check_body;
+use self::code::{Code, Source};
+use super::Execution;
+use super::trigger::Firing;
+use crate::context::Context;
+use crate::failure::Outcome;
+use crate::settings::{Identity, Settings};
+
+/// Of calls within calls. PostgreSQL's stack runs out at about as many.
+const MAX_CALL_DEPTH: usize = 1000;
+
+impl Execution<'_> {
+    /// The values that a call gives: one, unless the routine returns a set.
+    pub(super) async fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> Outcome<Vec<Value>> {
+        let Callee { routine, columns } = callee;
+        if routine.strict && arguments.iter().any(Value::is_null) {
+            return Ok(Vec::from_iter((!routine.returns_set).then_some(Value::Null)));
+        }
+        let code = Code::of(routine, routine.oid, &self.context.catalog())?;
+        if routine.oid != 0 {
+            self.transaction.use_schema(TableId(routine.oid));
+        }
+        let mut activation = Activation::new(self, &code, columns.clone());
+        activation.declare_parameters(arguments);
+        self.run_activation(activation).await
+    }
+
+    /// The visible columns of the row that a BEFORE trigger for each row returns, unless that is NULL.
+    pub(super) async fn call_trigger(&self, firing: Firing<'_>) -> Outcome<Option<Vec<Value>>> {
+        let (catalog, trigger, table) =
+            (self.context.catalog(), firing.trigger, &firing.operation.layout.table);
+        let routine = catalog.routine(trigger.function).expect("a trigger's function cannot be dropped");
+        // Once the function has been replaced, no row may commit that has passed through the old one.
+        self.transaction.guard_schema(TableId(routine.oid));
+        let code = Code::of(routine, trigger.oid, &catalog)?;
+        let fields =
+            code.row_type.get_or_init(|| row_type(&Object::Table(table.clone())).unwrap_or_default());
+        let decides = trigger.timing == Timing::Before && trigger.for_each_row;
+        let mut activation = Activation::new(self, &code, decides.then(|| fields.clone()));
+        declare_trigger_variables(&mut activation, firing, fields, catalog.schema_name(table.schema));
+        self.is_in_trigger.set(true);
+        let results = self.run_activation(activation).await;
+        self.is_in_trigger.set(false);
+        Ok(match results?.pop() {
+            Some(Value::Record(row)) => Some(row.iter().map(|field| field.value.clone()).collect()),
+            _ => None,
+        })
+    }
+
+    async fn run_activation(&self, mut activation: Activation<'_>) -> Outcome<Vec<Value>> {
+        if self.lineage().count() > MAX_CALL_DEPTH {
+            return Err(Error::new(sql_state::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded").into());
+        }
+        let code = activation.code;
+        let outer = impose_settings(self.context, &code.routine)?;
+        match &code.source {
+            Source::Sql(statements) => Box::pin(activation.run_statements(statements)).await?,
+            Source::PlPgSql(body) => Box::pin(activation.run_body(body)).await?,
+        }
+        // After a failure, whoever recovers from it puts all settings back.
+        if let Some(outer) = outer {
+            restore_settings(self.context, &code.routine, &outer)?;
+        }
+        Ok(activation.results)
+    }
+}
+
+/// The variables that every trigger function has. [`declare_trigger_variables`] gives their values.
+const TRIGGER_VARIABLES: [&str; 12] = [
+    "new",
+    "old",
+    "tg_name",
+    "tg_when",
+    "tg_level",
+    "tg_op",
+    "tg_relid",
+    "tg_relname",
+    "tg_table_name",
+    "tg_table_schema",
+    "tg_nargs",
+    "tg_argv",
+];
+
+fn declare_trigger_variables(
+    activation: &mut Activation,
+    firing: Firing,
+    fields: &Rc<[OutputColumn]>,
+    schema: &str,
+) {
+    let Firing { operation, trigger, old, new } = firing;
+    let table = &operation.layout.table;
+    let (rows, others) = TRIGGER_VARIABLES.split_at(2);
+    for (name, row) in rows.iter().zip([new, old]) {
+        let row = row.map(|row| record(fields, table.visible().map(|(place, _)| row[place].clone())));
+        activation.declare(name, Type::RECORD, row.into()).fields = Some(fields.clone());
+    }
+    let arguments: Value = trigger.arguments.iter().map(String::as_str).collect();
+    let values = [
+        (Type::NAME, trigger.name.as_str().into()),
+        (Type::TEXT, trigger.timing.word().into()),
+        (Type::TEXT, if trigger.for_each_row { "ROW" } else { "STATEMENT" }.into()),
+        (Type::TEXT, operation.event.word().into()),
+        (Type::OID, table.oid.into()),
+        (Type::NAME, table.name.as_str().into()),
+        (Type::NAME, table.name.as_str().into()),
+        (Type::NAME, schema.into()),
+        (Type::INT4, (trigger.arguments.len() as i64).into()),
+        (
+            Type::TEXT.array().unwrap_or(Type::TEXT),
+            (!trigger.arguments.is_empty()).then_some(arguments).into(),
+        ),
+    ];
+    for (name, (ty, value)) in others.iter().zip(values) {
+        activation.declare(name, ty, value).counts_from_zero = *name == "tg_argv";
+    }
+}
+
+/// Applies SECURITY DEFINER and a routine's SET clauses. Returns the settings from before, if it has any of those.
+fn impose_settings(context: &Context, routine: &Routine) -> Result<Option<Rc<Settings>>> {
+    if !routine.security_definer && routine.settings.is_empty() {
+        return Ok(None);
+    }
+    let outer = context.settings().clone();
+    let mut inner = Settings::clone(&outer);
+    if routine.security_definer {
+        let catalog = context.catalog();
+        let owner: Oid = catalog.owner(routine.oid);
+        let name =
+            catalog.role(owner).filter(|_| owner != context.login).map_or(&context.user, |role| &role.name);
+        let identity = Identity { current: owner, ..outer.identity };
+        inner.assume(identity, outer.session_user(), name, catalog.is_superuser(owner))?;
+    }
+    routine.settings.iter().try_for_each(|(name, value)| inner.set(name, value))?;
+    context.state.borrow_mut().settings = Rc::new(inner);
+    Ok(Some(outer))
+}
+
+/// Undoes [`impose_settings`], and keeps whatever else the routine has set.
+fn restore_settings(context: &Context, routine: &Routine, outer: &Settings) -> Result<()> {
+    let mut settings = Settings::clone(&context.settings());
+    for (name, _) in &routine.settings {
+        settings.impose(name, outer.get(name).unwrap_or_default())?;
+    }
+    if routine.security_definer {
+        settings.assume(
+            outer.identity,
+            outer.session_user(),
+            outer.role(),
+            outer.get("is_superuser")? == "on",
+        )?;
+    }
+    context.state.borrow_mut().settings = Rc::new(settings);
+    Ok(())
+}

@@ -1,0 +1,274 @@
+//! One call of a routine: its variables, and the results that it has given so far.
+//!
+//! Invariant: the variables are a stack that grows and shrinks with the blocks. So whenever a statement runs, each
+//! variable that it can see is at the same place, and its plan can refer to that place.
+
+use std::rc::Rc;
+
+use catalog::{Language, Object, undefined_relation};
+use parser::Name;
+use parser::plpgsql::{DeclaredType, Precedence, Target};
+use planner::bind::{Binder, Reference, Scope, Variable, row_type};
+use planner::plan::OutputColumn;
+use types::{Cast, Coercion, Environment, Error, Field, NO_MODIFIER, Result, Text, Type, Value, code};
+
+use super::code::{Code, Source};
+use crate::execute::{Execution, Reservation};
+
+pub struct Activation<'a> {
+    /// The statement that made the call.
+    pub caller: &'a Execution<'a>,
+    pub code: &'a Code,
+    pub variables: Vec<Variable>,
+    /// One for each variable.
+    pub values: Vec<Value>,
+    /// What the next variables are qualified by.
+    pub label: Text,
+    /// How many of the variables are parameters.
+    parameters: usize,
+    /// The shape that a result must have, if it is a record of a known shape.
+    pub result_fields: Option<Rc<[OutputColumn]>>,
+    pub results: Vec<Value>,
+    memory: Reservation<'a>,
+    /// Of the last statement of SQL.
+    pub row_count: u64,
+    /// The errors whose handlers are running, innermost last.
+    pub caught: Vec<Error>,
+}
+
+/// A value that has been computed, with its type.
+pub struct Typed {
+    pub value: Value,
+    pub ty: Type,
+}
+
+impl<'a> Activation<'a> {
+    pub fn new(caller: &'a Execution<'a>, code: &'a Code, result_fields: Option<Rc<[OutputColumn]>>) -> Self {
+        Activation {
+            caller,
+            code,
+            variables: Vec::new(),
+            values: Vec::new(),
+            label: code.routine.name.as_str().into(),
+            parameters: 0,
+            result_fields,
+            results: Vec::new(),
+            memory: caller.reservation(),
+            row_count: 0,
+            caught: Vec::new(),
+        }
+    }
+
+    /// `arguments` are those of [`catalog::Routine::passed`]. In SQL, an output is not a variable.
+    pub fn declare_parameters(&mut self, arguments: &[Value]) {
+        let (routine, mut arguments) = (&self.code.routine, arguments.iter());
+        for parameter in &routine.parameters {
+            let argument = (parameter.is_input() || routine.is_procedure).then(|| arguments.next()).flatten();
+            if parameter.is_input() || routine.language == Language::PlPgSql {
+                let value = argument.filter(|_| parameter.is_input()).cloned();
+                self.declare(&parameter.name, parameter.ty, value.into());
+            }
+        }
+        self.parameters = self.variables.len();
+    }
+
+    pub fn declare(&mut self, name: &str, ty: Type, value: Value) -> &mut Variable {
+        self.push(Variable::new(name, &self.label, ty), value)
+    }
+
+    pub fn push(&mut self, variable: Variable, value: Value) -> &mut Variable {
+        self.values.push(value);
+        self.variables.push(variable);
+        self.variables.last_mut().expect("one has just been added")
+    }
+
+    /// Forgets all but the first `count` variables.
+    pub fn forget_beyond(&mut self, count: usize) {
+        self.variables.truncate(count);
+        self.values.truncate(count);
+    }
+
+    pub fn scope(&self) -> Scope<'_> {
+        let precedence = match &self.code.source {
+            Source::Sql(_) => Precedence::Column,
+            Source::PlPgSql(body) => body.precedence,
+        };
+        Scope { variables: &self.variables, numbered: self.parameters, precedence }
+    }
+
+    pub fn find(&self, name: &Target) -> Result<Reference> {
+        let found = self.scope().resolve(&name.iter().map(String::as_str).collect::<Vec<_>>())?;
+        found.ok_or_else(|| parser::syntax_error(format!("\"{}\" is not a known variable", name.join("."))))
+    }
+
+    /// A variable of the type that a declaration names.
+    pub fn variable_of_type(&self, name: &str, declared: &DeclaredType) -> Result<Variable> {
+        let (context, plain) = (self.caller.context, Variable::new(name, &self.label, Type::RECORD));
+        let (catalog, path) = (context.catalog(), context.settings().search_path());
+        let binder = Binder::new(context, &catalog);
+        let (ty, modifier) = match declared {
+            DeclaredType::Named(written) => match binder.relation_as_type(written)?.and_then(row_type) {
+                None => binder.type_name(written)?,
+                fields => return Ok(Variable { fields, has_fixed_fields: true, ..plain }),
+            },
+            DeclaredType::RowOf(parts) => {
+                let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>())?;
+                let relation: Option<&Object> = catalog.find(name, &path);
+                let fields = Some(relation.and_then(row_type).ok_or_else(|| undefined_relation(name))?);
+                return Ok(Variable { fields, has_fixed_fields: true, ..plain });
+            }
+            DeclaredType::TypeOf(parts) => match self.find(parts) {
+                Ok(Reference { variable, field: None }) => {
+                    let Variable { name, qualifier, .. } = plain;
+                    return Ok(Variable {
+                        name,
+                        qualifier,
+                        not_null: false,
+                        ..self.variables[variable].clone()
+                    });
+                }
+                Ok(field) => self.scope().type_of(field),
+                Err(_) => binder.column_type(&parts.iter().map(String::as_str).collect::<Vec<_>>())?,
+            },
+        };
+        Ok(Variable { ty, modifier, ..plain })
+    }
+
+    pub fn get(&self, reference: Reference) -> Value {
+        match (&self.values[reference.variable], reference.field) {
+            (Value::Record(fields), Some(field)) => fields[field].value.clone(),
+            (value, _) => value.clone(),
+        }
+    }
+
+    pub fn assign(&mut self, reference: Reference, given: Typed) -> Result<()> {
+        let ((ty, modifier), context) = (self.scope().type_of(reference), self.caller.context);
+        let (variable, old) = (&mut self.variables[reference.variable], &self.values[reference.variable]);
+        let value = convert(given, ty, modifier, context)?;
+        let value = match (reference.field, &variable.fields, value) {
+            (Some(place), Some(fields), value) => {
+                let mut row = if old.is_null() { vec![Value::Null; fields.len()] } else { values_of(old) };
+                row[place] = value;
+                Value::new_record(record(fields, row).record().into())?
+            }
+            (None, Some(fields), Value::Record(given)) if variable.has_fixed_fields => {
+                reshape(&given, fields, context)?
+            }
+            (None, known, Value::Record(given)) => {
+                let is_same = |known: &[OutputColumn]| {
+                    known.iter().map(|it| (&it.name, it.ty)).eq(given.iter().map(|it| (&it.name, it.ty)))
+                };
+                if !known.as_deref().is_some_and(is_same) {
+                    let column = |field: &Field| OutputColumn::new(field.name.clone(), field.ty, NO_MODIFIER);
+                    variable.fields = Some(given.iter().map(column).collect());
+                }
+                Value::Record(given)
+            }
+            (.., value) => value,
+        };
+        if variable.not_null && value.is_null() {
+            let message =
+                format!("null value cannot be assigned to variable \"{}\" declared NOT NULL", variable.name);
+            return Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, message));
+        }
+        self.values[reference.variable] = value;
+        Ok(())
+    }
+
+    /// Gives a row to one record, or its columns to several targets. Those left over become NULL.
+    pub fn assign_row(
+        &mut self,
+        targets: &[Target],
+        columns: &[OutputColumn],
+        row: Vec<Value>,
+    ) -> Result<()> {
+        let mut values = row.into_iter().chain(std::iter::repeat(Value::Null));
+        for (place, target) in targets.iter().enumerate() {
+            let reference = self.find(target)?;
+            let given = if targets.len() == 1 && self.scope().type_of(reference).0 == Type::RECORD {
+                Typed { value: record(columns, values.by_ref()), ty: Type::RECORD }
+            } else {
+                let ty = columns.get(place).map_or(Type::UNKNOWN, |column| column.ty);
+                Typed { value: values.next().unwrap_or_default(), ty }
+            };
+            self.assign(reference, given)?;
+        }
+        Ok(())
+    }
+
+    /// Adds to what the routine returns.
+    pub fn give(&mut self, given: Typed) -> Result<()> {
+        let (context, result) = (self.caller.context, self.code.routine.result);
+        let value = match (result, &self.result_fields, given.value) {
+            (Type::VOID, ..) => "".into(),
+            (.., Value::Null) => Value::Null,
+            (_, Some(fields), Value::Record(row)) => reshape(&row, fields, context)?,
+            (Type::RECORD | Type::TRIGGER, None, row @ Value::Record(_)) => row,
+            (Type::RECORD | Type::TRIGGER, ..) => {
+                let message = "cannot return non-composite value from function returning composite type";
+                return Err(Error::new(code::DATATYPE_MISMATCH, message));
+            }
+            (.., value) => convert(Typed { value, ty: given.ty }, result, NO_MODIFIER, context)?,
+        };
+        self.memory.add(value.size_bytes())?;
+        self.results.push(value);
+        Ok(())
+    }
+
+    /// Adds a row of a query to what the routine returns.
+    pub fn give_row(&mut self, columns: &[OutputColumn], mut row: Vec<Value>) -> Result<()> {
+        match columns {
+            [only] if self.code.routine.result != Type::RECORD || only.ty == Type::RECORD => {
+                self.give(Typed { value: row.remove(0), ty: only.ty })
+            }
+            _ => self.give(Typed { value: record(columns, row), ty: Type::RECORD }),
+        }
+    }
+
+    /// Adds the present values of the output parameters to what the routine returns.
+    pub fn give_outputs(&mut self) -> Result<()> {
+        let parameters = self.code.routine.parameters.iter().zip(&self.values);
+        let mut outputs = parameters.filter(|it| it.0.mode != catalog::Mode::In).map(|it| it.1.clone());
+        let value = match &self.result_fields {
+            Some(fields) => record(fields, outputs),
+            None => outputs.next().unwrap_or_default(),
+        };
+        self.give(Typed { value, ty: self.code.routine.result })
+    }
+}
+
+pub fn record(fields: &[OutputColumn], values: impl IntoIterator<Item = Value>) -> Value {
+    let field =
+        |(field, value): (&OutputColumn, Value)| Field { name: field.name.clone(), ty: field.ty, value };
+    Value::Record(fields.iter().zip(values).map(field).collect())
+}
+
+fn values_of(record: &Value) -> Vec<Value> {
+    record.record().iter().map(|field| field.value.clone()).collect()
+}
+
+/// Converts a record's fields, by position, to those that are `wanted`. Those left over become NULL.
+fn reshape(given: &[Field], wanted: &[OutputColumn], environment: &dyn Environment) -> Result<Value> {
+    let value = |(place, field): (usize, &OutputColumn)| match given.get(place) {
+        Some(Field { value, ty, .. }) => {
+            convert(Typed { value: value.clone(), ty: *ty }, field.ty, field.modifier, environment)
+        }
+        None => Ok(Value::Null),
+    };
+    Ok(record(wanted, wanted.iter().enumerate().map(value).collect::<Result<Vec<_>>>()?))
+}
+
+/// Converts as an assignment would, or where none could, by writing the value out and reading it back.
+pub fn convert(given: Typed, to: Type, modifier: i32, environment: &dyn Environment) -> Result<Value> {
+    if given.value.is_null() || given.ty == to && modifier == NO_MODIFIER {
+        return Ok(given.value);
+    }
+    match Cast::find(given.ty, to, Coercion::Assignment) {
+        Some(cast) => cast.with_modifier(modifier).apply(given.value, environment),
+        None => {
+            let value =
+                types::parse_text(to, &types::to_text(&given.value, given.ty, environment)?, environment)?;
+            convert(Typed { value, ty: to }, to, modifier, environment)
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! The statements of SQL within a routine.
+
+use std::rc::Rc;
+
+use parser::plpgsql::{Precedence, Query, Sql};
+use parser::{Syntax, parse, syntax_error};
+use planner::bind::{Scope, Variable};
+use planner::plan::{Node, OutputColumn, Program};
+use types::{Error, NO_MODIFIER, Result, Type, Value, code};
+
+use super::activation::{Activation, Typed, convert};
+use super::code::{Planned, check_final_columns, is_planned};
+use crate::execute::Execution;
+use crate::execute::nesting::Caller;
+use crate::failure::{Failure, Outcome};
+
+/// What a statement gave.
+#[derive(Default)]
+pub struct Answer {
+    /// `None` unless it returns rows.
+    pub columns: Option<Rc<[OutputColumn]>>,
+    pub rows: Vec<Vec<Value>>,
+    /// How many rows it found or changed. `None` for a statement that is not about rows.
+    pub count: Option<u64>,
+}
+
+/// How many of a statement's rows are of use.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wanted {
+    All,
+    /// A query stops after so many. A write goes on to its end.
+    First(usize),
+    /// It runs to its end all the same.
+    None,
+}
+
+impl Activation<'_> {
+    /// Runs the body of a routine in SQL, whose result is that of its last statement.
+    pub async fn run_statements(&mut self, statements: &[Sql]) -> Outcome<()> {
+        let (routine, mut answer) = (&self.code.routine, Answer::default());
+        for (place, sql) in statements.iter().enumerate() {
+            let wanted =
+                match (place + 1 == statements.len() && routine.result != Type::VOID, routine.returns_set) {
+                    (false, _) => Wanted::None,
+                    (true, false) => Wanted::First(1),
+                    (true, true) => Wanted::All,
+                };
+            answer = self.run_sql(sql, wanted).await.map_err(|failure| self.locate(failure, place + 1))?;
+        }
+        check_final_columns(routine, self.result_fields.as_deref(), answer.columns.as_deref())?;
+        let columns = answer.columns.unwrap_or_default();
+        answer.rows.into_iter().try_for_each(|row| self.give_row(&columns, row))?;
+        if self.results.is_empty() && !routine.returns_set {
+            self.results.push(Value::Null);
+        }
+        Ok(())
+    }
+
+    pub async fn evaluate(&self, expression: &Sql) -> Outcome<Typed> {
+        let plan = self.code.plan(expression, self.scope(), self.caller.context)?;
+        let (program, parameters) = (&plan.program, self.parameters_of(&plan));
+        let [output] = &program.outputs[..] else {
+            return Err(syntax_error(format!("query returned {} columns", program.outputs.len())).into());
+        };
+        // Most expressions need no operators, and so no execution.
+        if matches!(program.plan.node, Node::Unit) && program.ctes.is_empty() && !output.waits() {
+            governor::work(1);
+            return Ok(Typed {
+                value: output.compute_with(&[], &parameters, self.caller.context)?,
+                ty: output.ty,
+            });
+        }
+        let mut rows = Box::pin(self.run_program(program, &parameters, Wanted::First(2))).await?.rows;
+        if rows.len() > 1 {
+            return Err(Error::new(code::CARDINALITY_VIOLATION, "query returned more than one row").into());
+        }
+        Ok(Typed { value: rows.pop().and_then(|mut row| row.pop()).unwrap_or_default(), ty: output.ty })
+    }
+
+    pub async fn evaluate_as(&self, expression: &Sql, ty: Type) -> Outcome<Value> {
+        Ok(convert(self.evaluate(expression).await?, ty, NO_MODIFIER, self.caller.context)?)
+    }
+
+    pub async fn holds(&self, condition: &Sql) -> Outcome<bool> {
+        Ok(matches!(self.evaluate_as(condition, Type::BOOL).await?, Value::Bool(true)))
+    }
+
+    /// The value as its type prints it, or `None` for NULL.
+    pub async fn print(&self, expression: &Sql) -> Outcome<Option<String>> {
+        let Typed { value, ty } = self.evaluate(expression).await?;
+        Ok(value.non_null().map(|value| types::to_text(value, ty, self.caller.context)).transpose()?)
+    }
+
+    pub async fn run_query(&self, query: &Query, wanted: Wanted) -> Outcome<Answer> {
+        match query {
+            Query::Static(sql) => self.run_sql(sql, wanted).await,
+            Query::Dynamic { text, arguments } => Box::pin(self.run_dynamic(text, arguments, wanted)).await,
+        }
+    }
+
+    pub async fn run_sql(&self, sql: &Sql, wanted: Wanted) -> Outcome<Answer> {
+        if !is_planned(&sql.syntax) {
+            return self.run_utility(&sql.syntax).await;
+        }
+        let plan = self.code.plan(sql, self.scope(), self.caller.context)?;
+        self.run_program(&plan.program, &self.parameters_of(&plan), wanted).await
+    }
+
+    /// `EXECUTE`. Its statements see their arguments, and none of the routine's variables.
+    async fn run_dynamic(&self, text: &Sql, arguments: &[Sql], wanted: Wanted) -> Outcome<Answer> {
+        let missing = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
+        let text = self.print(text).await?.ok_or_else(missing)?;
+        let (mut variables, mut values, mut answer) = (Vec::new(), Vec::new(), Answer::default());
+        for argument in arguments {
+            let Typed { value, ty } = self.evaluate(argument).await?;
+            let column = |it: &types::Field| OutputColumn::new(it.name.clone(), it.ty, NO_MODIFIER);
+            let fields =
+                matches!(value, Value::Record(_)).then(|| value.record().iter().map(column).collect());
+            variables.push(Variable { fields, ..Variable::new("", "", ty) });
+            values.push(value);
+        }
+        let scope =
+            Scope { variables: &variables, numbered: variables.len(), precedence: Precedence::Column };
+        for statement in parse(&text)? {
+            answer = if is_planned(&statement) {
+                let plan = Planned::new(&statement, scope, self.caller.context)?;
+                let parameters: Vec<_> = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
+                self.run_program(&plan.program, &parameters, wanted).await?
+            } else {
+                self.run_utility(&statement).await?
+            };
+        }
+        Ok(answer)
+    }
+
+    fn parameters_of(&self, plan: &Planned) -> Vec<Value> {
+        plan.inputs.iter().map(|(reference, _)| self.get(*reference)).collect()
+    }
+
+    fn require_volatile(&self, what: &str) -> Result<()> {
+        if self.code.routine.is_volatile() && self.caller.lets_routines_write() {
+            return self.caller.context.check_effect();
+        }
+        Err(Error::new(
+            code::FEATURE_NOT_SUPPORTED,
+            format!("{what} is not allowed in a non-volatile function"),
+        ))
+    }
+
+    async fn run_program(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
+        if program.writes && !program.nesting.only_routines_write {
+            let what = program.tag.trim_end_matches(" 0");
+            self.require_volatile(what)?;
+            self.caller.context.check_writable(what)?;
+        }
+        if program.changes_rows {
+            self.caller.transaction.expect_writes();
+        }
+        match (self.execute(program, parameters, wanted).await, &program.without_deltas) {
+            // It has written nothing yet, since a statement with deltas has no routines that run before its end.
+            (Err(Failure::CounterMatters), Some(plain)) => {
+                Box::pin(self.execute(plain, parameters, wanted)).await
+            }
+            (done, _) => done,
+        }
+    }
+
+    async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
+        let mut execution = Execution::new(self.caller.context, self.caller.transaction, program, parameters);
+        execution.caller =
+            Some(Caller { execution: self.caller, is_volatile: self.code.routine.is_volatile() });
+        let (mut cursor, mut memory) = (execution.start(), execution.reservation());
+        let (mut rows, mut count) = (Vec::new(), 0);
+        while !(program.tag == "SELECT" && wanted == Wanted::First(count)) && cursor.next().await? {
+            let mut row = Vec::new();
+            execution.output(&mut row).await?;
+            count += 1;
+            if wanted == Wanted::All || matches!(wanted, Wanted::First(most) if count <= most) {
+                memory.add_row(&row)?;
+                rows.push(row);
+            }
+        }
+        drop(cursor);
+        execution.finish().await?;
+        let count = program.counts_rows().then_some(count as u64);
+        Ok(Answer { columns: program.columns.clone(), rows, count })
+    }
+
+    /// A change of schema or of a setting, which is the session's to make.
+    async fn run_utility(&self, statement: &Syntax) -> Outcome<Answer> {
+        let Execution { context, transaction, .. } = *self.caller;
+        self.require_volatile("this statement")?;
+        let is_setting = matches!(statement, Syntax::VariableSetStmt(_));
+        let is_in_trigger = self.caller.lineage().any(|execution| execution.is_in_trigger.get());
+        parser::refuse([(
+            is_in_trigger && !is_setting,
+            "a statement other than a query, a write or SET in a trigger",
+        )])?;
+        self.caller.write_early(None).await?;
+        let count = (context.run_utility)(context, transaction, statement).await?;
+        self.caller.require_same_tables()?;
+        Ok(Answer { count, ..Answer::default() })
+    }
+
+    /// Says where in the routine an error arose: at which line, or in SQL at which statement.
+    pub fn locate(&self, failure: Failure, place: usize) -> Failure {
+        let Failure::Sql(mut error) = failure else { return failure };
+        let name = &self.code.routine.name;
+        error.position = None;
+        error.context.get_or_insert_with(|| match self.code.routine.language {
+            catalog::Language::Sql => format!("SQL function \"{name}\" statement {place}"),
+            catalog::Language::PlPgSql => format!("PL/pgSQL function {name} line {place}"),
+        });
+        error.into()
+    }
+}

@@ -1,0 +1,278 @@
+//! Routines and triggers, as the system tables and `pg_dump` see them.
+
+use catalog::{Event, FOUNDER, Language, Mode, Oid, Parameter, Privileges, Routine, Table, Timing, Trigger};
+use parser::{Name, Syntax, parse, split_identifiers, unpack};
+use planner::bind::Binder;
+use types::{Error, NO_MODIFIER, Result, Type, Value, Volatility, code, quote_identifier, quote_literal};
+
+use super::{Rows, Sight, row};
+
+pub const PG_PROC: Oid = 1255;
+pub const PG_TRIGGER: Oid = 2620;
+
+/// What PostgreSQL assumes of a function unless it is told.
+const USUAL_COST: f64 = 100.0;
+const USUAL_ROWS: f64 = 1000.0;
+
+const LANGUAGES: [(Oid, &str); 4] = [(12, "internal"), (13, "c"), (14, "sql"), (13_500, "plpgsql")];
+
+fn language_oid(language: Language) -> Oid {
+    LANGUAGES.iter().find(|known| known.1 == language.name()).map_or(0, |known| known.0)
+}
+
+pub(super) fn pg_language(rows: &mut Rows) {
+    for (oid, name) in LANGUAGES {
+        row!(rows; oid: oid, lanname: name, lanowner: FOUNDER, lanpltrusted: name.ends_with("sql"));
+    }
+}
+
+fn volatility_word(routine: &Routine) -> &'static str {
+    match routine.volatility {
+        Volatility::Immutable => "immutable",
+        Volatility::Stable => "stable",
+        Volatility::Volatile => "volatile",
+    }
+}
+
+fn mode_letter(parameter: &Parameter) -> &'static str {
+    match parameter.mode {
+        Mode::In => "i",
+        Mode::Out => "o",
+        Mode::InOut => "b",
+        Mode::Table => "t",
+    }
+}
+
+fn level(trigger: &Trigger) -> &'static str {
+    if trigger.for_each_row { "ROW" } else { "STATEMENT" }
+}
+
+impl Sight<'_> {
+    pub(super) fn triggers(&self) -> impl Iterator<Item = (&Table, &Trigger)> {
+        self.catalog.tables().flat_map(|table| table.triggers.iter().map(move |trigger| (&**table, trigger)))
+    }
+
+    pub(super) fn pg_proc(&self, routine: &Routine, rows: &mut Rows) {
+        let (all, hints) = (|| routine.parameters.iter(), &routine.hints);
+        let inputs: Value = routine.inputs().map(|it| it.ty.oid()).collect();
+        row!(rows; oid: routine.oid, proname: routine.name.as_str(), pronamespace: routine.schema,
+            proowner: self.catalog.owner(routine.oid), prolang: language_oid(routine.language),
+            procost: hints.cost.unwrap_or(USUAL_COST), prokind: &routine.kind()[..1],
+            prorows: hints.rows.unwrap_or(if routine.returns_set { USUAL_ROWS } else { 0.0 }),
+            prosecdef: routine.security_definer, proleakproof: hints.leakproof, proisstrict: routine.strict,
+            proretset: routine.returns_set, provolatile: &volatility_word(routine)[..1],
+            proparallel: hints.parallel.as_deref().map_or("u", |word| &word[..1]),
+            pronargs: routine.inputs().count() as i64, proargtypes: inputs, prorettype: routine.result.oid(),
+            pronargdefaults: all().filter(|it| it.default.is_some()).count() as i64,
+            prosrc: routine.body.as_str(), proacl: self.routine_access_list(routine.oid));
+        if routine.outputs().next().is_some() {
+            row!(rows + proallargtypes: Value::from_iter(all().map(|it| it.ty.oid())),
+                proargmodes: Value::from_iter(all().map(mode_letter)));
+        }
+        if all().any(|it| !it.name.is_empty()) {
+            row!(rows + proargnames: Value::from_iter(all().map(|it| it.name.as_str())));
+        }
+        if !routine.settings.is_empty() {
+            row!(rows + proconfig: super::roles::config(&routine.settings));
+        }
+    }
+
+    /// NULL while it is the default, by which everyone may execute it.
+    fn routine_access_list(&self, oid: Oid) -> Value {
+        let (owner, granted) =
+            (self.catalog.owner(oid), |role: &&catalog::Role| role.grants.contains_key(&oid));
+        let mut holders: Vec<_> = self.catalog.roles().filter(granted).map(|role| role.oid).collect();
+        if holders == [catalog::EVERYONE] {
+            return Value::Null;
+        }
+        holders.retain(|holder| *holder != owner);
+        holders.push(owner);
+        holders.sort_by_key(|&holder| (holder != catalog::EVERYONE, holder != owner));
+        holders.into_iter().map(|holder| self.access_item(holder, Privileges::EXECUTE, owner)).collect()
+    }
+
+    pub(super) fn pg_trigger(&self, table: &Table, trigger: &Trigger, rows: &mut Rows) {
+        let events: i32 = trigger.events.iter().map(|event| *event as i32).sum();
+        let kind = i32::from(trigger.for_each_row) + 2 * i32::from(trigger.timing == Timing::Before) + events;
+        let arguments: Vec<u8> = trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
+        row!(rows; oid: trigger.oid, tgrelid: table.oid, tgname: trigger.name.as_str(), tgfoid: trigger.function,
+            tgtype: kind, tgenabled: if trigger.enabled { "O" } else { "D" }, tgargs: arguments,
+            tgnargs: trigger.arguments.len() as i64, tgqual: trigger.condition.as_deref(),
+            tgattr: Value::from_iter(trigger.columns.iter().map(|&place| table.attribute_number(place))));
+    }
+
+    /// `information_schema.routines`.
+    pub(super) fn describe_routine(&self, routine: &Routine, rows: &mut Rows) {
+        let (database, schema) = (self.context.database_name.as_str(), self.schema_name(routine.schema));
+        let data_type = match routine.result {
+            ty if ty.element().is_some() => "ARRAY".into(),
+            ty if ty.enumeration_id().is_some() || routine.row_of.is_some() => "USER-DEFINED".into(),
+            ty => ty.to_string(),
+        };
+        row!(rows; specific_catalog: database, specific_schema: schema, routine_catalog: database,
+            specific_name: format!("{}_{}", routine.name, routine.oid), routine_schema: schema,
+            routine_name: routine.name.as_str(), routine_type: routine.kind().to_uppercase(),
+            data_type: (!routine.is_procedure).then_some(data_type), routine_definition: routine.body.as_str(),
+            external_language: routine.language.name().to_uppercase());
+    }
+
+    /// `information_schema.triggers`, which has a row for each event.
+    pub(super) fn describe_trigger(&self, table: &Table, trigger: &Trigger, rows: &mut Rows) {
+        let (database, schema) = (self.context.database_name.as_str(), self.schema_name(table.schema));
+        for event in &trigger.events {
+            let is_alike = |other: &&Trigger| {
+                (other.timing, other.for_each_row) == (trigger.timing, trigger.for_each_row)
+                    && other.events.contains(event)
+            };
+            let order =
+                table.triggers.iter().filter(is_alike).filter(|other| other.name <= trigger.name).count();
+            row!(rows; trigger_catalog: database, trigger_schema: schema, trigger_name: trigger.name.as_str(),
+                event_manipulation: event.word(), event_object_catalog: database, event_object_schema: schema,
+                event_object_table: table.name.as_str(), action_order: order as i64,
+                action_condition: self.trigger_condition(table, trigger),
+                action_statement: self.trigger_action(trigger), action_orientation: level(trigger),
+                action_timing: trigger.timing.word());
+        }
+    }
+
+    /// The functions that ask about one routine. NULL if there is none with that oid.
+    pub(super) fn inquire_about_routine(&self, function: &str, oid: Oid) -> Value {
+        let Some(routine) = self.catalog.routine(oid) else {
+            // Any other function is built in.
+            return (function == "pg_function_is_visible").then_some(true).into();
+        };
+        match function {
+            "pg_function_is_visible" => self.is_routine_visible(routine).into(),
+            "pg_get_function_arguments" => self.parameter_list(routine, true).into(),
+            "pg_get_function_identity_arguments" => self.parameter_list(routine, false).into(),
+            "pg_get_function_result" => self.result_definition(routine).into(),
+            _ => self.routine_definition(routine).into(),
+        }
+    }
+
+    fn is_routine_visible(&self, routine: &Routine) -> bool {
+        self.catalog.overloads(Name::bare(&routine.name), &self.path).iter().any(|it| it.oid == routine.oid)
+    }
+
+    /// What a `regproc` prints as, or `with_inputs` a `regprocedure`.
+    pub(super) fn routine_name(&self, routine: &Routine, with_inputs: bool) -> String {
+        let name = match self.is_routine_visible(routine) {
+            true => quote_identifier(&routine.name),
+            false => self.full_name(routine.schema, &routine.name),
+        };
+        let inputs: Vec<_> = routine.inputs().map(|it| self.format_type(it.ty, NO_MODIFIER)).collect();
+        if with_inputs { format!("{name}({})", inputs.join(",")) } else { name }
+    }
+
+    /// The inverse of [`Self::routine_name`]. `None` if no user's routine is meant.
+    pub(super) fn routine_oid(&self, text: &str) -> Result<Option<Oid>> {
+        let parts = split_identifiers(text.split('(').next().unwrap_or_default(), '.');
+        let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>())?;
+        let mut found = self.catalog.overloads(name, &self.path);
+        if !found.is_empty()
+            && let [Syntax::DropStmt(statement)] = &parse(&format!("DROP FUNCTION {text}"))?[..]
+            && let written = unpack!(statement.objects[0], ObjectWithArgs)?
+            && !written.args_unspecified
+        {
+            let binder = Binder::new(self.context, &self.catalog);
+            let types = written.objargs.iter().map(|node| Ok(binder.type_name(unpack!(node, TypeName)?)?.0));
+            let types = types.collect::<Result<Vec<Type>>>()?;
+            found.retain(|routine| routine.inputs().map(|it| it.ty).eq(types.iter().copied()));
+        }
+        let ambiguous =
+            || Error::new(code::AMBIGUOUS_FUNCTION, format!("more than one function named \"{name}\""));
+        if found.len() > 1 { Err(ambiguous()) } else { Ok(found.first().map(|routine| routine.oid)) }
+    }
+
+    fn parameter_definition(&self, routine: &Routine, parameter: &Parameter, with_default: bool) -> String {
+        let mode = match parameter.mode {
+            Mode::In if routine.is_procedure => "IN ",
+            Mode::In | Mode::Table => "",
+            Mode::Out => "OUT ",
+            Mode::InOut => "INOUT ",
+        };
+        let name =
+            if parameter.name.is_empty() { String::new() } else { quote_identifier(&parameter.name) + " " };
+        let default = parameter.default.as_ref().filter(|_| with_default);
+        let default =
+            default.map(|it| format!(" DEFAULT {}", self.value_definition(it, parameter.ty, routine.schema)));
+        format!("{mode}{name}{}{}", self.format_type(parameter.ty, NO_MODIFIER), default.unwrap_or_default())
+    }
+
+    fn parameter_list(&self, routine: &Routine, with_defaults: bool) -> String {
+        let listed = routine.parameters.iter().filter(|it| it.mode != Mode::Table);
+        listed.map(|it| self.parameter_definition(routine, it, with_defaults)).collect::<Vec<_>>().join(", ")
+    }
+
+    fn result_definition(&self, routine: &Routine) -> Option<String> {
+        let columns = routine.parameters.iter().filter(|it| it.mode == Mode::Table);
+        let columns: Vec<_> = columns.map(|it| self.parameter_definition(routine, it, false)).collect();
+        let relation = routine.row_of.and_then(|oid| self.object_name(Type::REGCLASS, oid));
+        let ty = relation.unwrap_or_else(|| self.format_type(routine.result, NO_MODIFIER));
+        (!routine.is_procedure).then(|| match (columns.is_empty(), routine.returns_set) {
+            (false, _) => format!("TABLE({})", columns.join(", ")),
+            (_, true) => format!("SETOF {ty}"),
+            _ => ty,
+        })
+    }
+
+    fn routine_definition(&self, routine: &Routine) -> String {
+        let (name, hints) = (self.full_name(routine.schema, &routine.name), &routine.hints);
+        let kind = routine.kind().to_uppercase();
+        let mut lines =
+            vec![format!("CREATE OR REPLACE {kind} {name}({})", self.parameter_list(routine, true))];
+        lines.extend(self.result_definition(routine).map(|result| format!(" RETURNS {result}")));
+        lines.push(format!(" LANGUAGE {}", routine.language.name()));
+        let attributes = [
+            (!routine.is_volatile()).then(|| volatility_word(routine).to_uppercase()),
+            hints.parallel.as_ref().map(|word| format!("PARALLEL {}", word.to_uppercase())),
+            routine.strict.then(|| "STRICT".into()),
+            routine.security_definer.then(|| "SECURITY DEFINER".into()),
+            hints.leakproof.then(|| "LEAKPROOF".into()),
+            hints.cost.filter(|cost| *cost != USUAL_COST).map(|cost| format!("COST {cost}")),
+            hints.rows.filter(|rows| *rows != USUAL_ROWS).map(|rows| format!("ROWS {rows}")),
+        ];
+        let attributes: String = attributes.into_iter().flatten().map(|word| format!(" {word}")).collect();
+        lines.extend((!attributes.is_empty()).then_some(attributes));
+        for (name, value) in &routine.settings {
+            let items =
+                if name == "search_path" { split_identifiers(value, ',') } else { vec![value.clone()] };
+            let items: Vec<_> = items.iter().map(|item| quote_literal(item)).collect();
+            lines.push(format!(" SET {name} TO {}", items.join(", ")));
+        }
+        let mut quote = format!("${}", routine.kind());
+        while routine.body.contains(&quote) {
+            quote.push('x');
+        }
+        format!("{}\nAS {quote}${}{quote}$\n", lines.join("\n"), routine.body)
+    }
+
+    fn trigger_condition(&self, table: &Table, trigger: &Trigger) -> Option<String> {
+        trigger.condition.as_ref().map(|text| format!("({})", self.respell(text, table.schema, &[])))
+    }
+
+    fn trigger_action(&self, trigger: &Trigger) -> String {
+        let function = self.catalog.routine(trigger.function).map(|it| self.routine_name(it, false));
+        let arguments: Vec<_> = trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
+        format!("EXECUTE FUNCTION {}({})", function.unwrap_or_default(), arguments.join(", "))
+    }
+
+    pub(super) fn trigger_definition(&self, oid: Oid, pretty: bool) -> Option<String> {
+        let (table, trigger) = self.triggers().find(|(_, trigger)| trigger.oid == oid)?;
+        let event = |event: &Event| match event {
+            Event::Update if !trigger.columns.is_empty() => {
+                format!("UPDATE OF {}", super::definitions::column_list(table, &trigger.columns))
+            }
+            event => event.word().into(),
+        };
+        let events = trigger.events.iter().map(event).collect::<Vec<_>>().join(" OR ");
+        let on = if pretty { Self::short_name } else { Self::full_name }(self, table.schema, &table.name);
+        let condition = self.trigger_condition(table, trigger).map(|text| match pretty {
+            true => format!("WHEN {text} "),
+            false => format!("WHEN ({text}) "),
+        });
+        let (name, timing, level) = (quote_identifier(&trigger.name), trigger.timing.word(), level(trigger));
+        let (condition, action) = (condition.unwrap_or_default(), self.trigger_action(trigger));
+        Some(format!("CREATE TRIGGER {name} {timing} {events} ON {on} FOR EACH {level} {condition}{action}"))
+    }
+}

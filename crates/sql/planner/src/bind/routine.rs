@@ -1,0 +1,250 @@
+//! Calls of the functions and procedures that users have written, and `DO`.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Column, ColumnState, Language, Object, Oid, Parameter, Privileges, Routine};
+use parser::{Name, ast, parse_expression, refuse, required, syntax_error, text_option, unpack};
+use types::{Error, Function, NO_MODIFIER, Result, Text, Type, code};
+
+use super::operator::types_of;
+use super::scope::Allows;
+use super::{Binder, Output, Query};
+use crate::plan::expression::{Expr, Op};
+use crate::plan::{Callee, Node, OutputColumn, Plan, SetCall};
+
+/// A routine that could take the arguments of a call.
+struct Candidate<'a> {
+    routine: &'a Rc<Routine>,
+    /// For each argument, the place of its parameter.
+    places: Vec<usize>,
+}
+
+impl Binder<'_> {
+    /// A call of a user's function or procedure. `None` if the call means a built-in function, or nothing.
+    pub(super) fn routine_call(&mut self, call: &ast::FuncCall, is_procedure: bool) -> Result<Option<Expr>> {
+        let name = Name::from_nodes(&call.funcname)?;
+        let overloads = self.catalog.overloads(name, &self.search_path);
+        if overloads.is_empty() || call.agg_star {
+            return Ok(None);
+        }
+        refuse([(call.func_variadic, "VARIADIC")])?;
+        let (names, arguments) = self.named_arguments(&call.args)?;
+        let candidates: Vec<_> = overloads.into_iter().filter_map(|it| Candidate::of(it, &names)).collect();
+        let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
+        let with_builtins = name.schema.is_none() && names.iter().all(Option::is_none);
+        let chosen = Function::choose(name.name, with_builtins, &signatures, &types_of(&arguments))?;
+        let Some(Candidate { routine, places }) = chosen.map(|place| &candidates[place]) else {
+            let missing =
+                Error::new(code::UNDEFINED_FUNCTION, format!("function {name} has no such parameters"));
+            return if names.iter().any(Option::is_some) { Err(missing) } else { Ok(None) };
+        };
+        let is_aggregate = call.over.is_some()
+            || call.agg_distinct
+            || call.agg_filter.is_some()
+            || !call.agg_order.is_empty();
+        if routine.is_procedure != is_procedure || is_aggregate {
+            return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is a {}", routine.kind())));
+        }
+        // Even within a view, it is the session's role that needs the right.
+        if self.role.is_some() {
+            self.context.require(self.catalog, self.context.role(), Privileges::EXECUTE, routine.oid)?;
+        }
+        let mut given = vec![None; routine.passed().count()];
+        places.iter().zip(arguments).for_each(|(&place, argument)| given[place] = Some(argument));
+        let argument = |(given, parameter): (Option<Expr>, &Parameter)| match given {
+            Some(given) if !parameter.is_input() => {
+                self.coerce(given, parameter.ty).map(|it| Expr::null(it.ty))
+            }
+            Some(given) => self.coerce(given, parameter.ty),
+            None => self.default_argument(routine, parameter),
+        };
+        let arguments = given.into_iter().zip(routine.passed()).map(argument).collect::<Result<_>>()?;
+        Ok(Some(self.invoke(Rc::clone(routine), arguments)))
+    }
+
+    fn invoke(&mut self, routine: Rc<Routine>, arguments: Vec<Expr>) -> Expr {
+        self.callees.borrow_mut().push(routine.clone());
+        let (ty, columns) = (routine.result, result_columns(self.catalog, &routine));
+        Expr::new(Op::Routine(Rc::new(Callee { routine, columns })), arguments, ty)
+    }
+
+    fn named_arguments<'n>(&mut self, written: &'n [ast::Node]) -> Result<(Vec<Option<&'n str>>, Vec<Expr>)> {
+        let (mut names, mut arguments) = (Vec::new(), Vec::new());
+        for node in written {
+            let named = unpack!(node, NamedArgExpr).ok();
+            let name = named.map(|named| named.name.as_str());
+            match name {
+                Some(own) if names.contains(&name) => {
+                    return Err(syntax_error(format!("argument name \"{own}\" used more than once")));
+                }
+                None if names.last().is_some_and(Option::is_some) => {
+                    return Err(syntax_error("positional argument cannot follow named argument"));
+                }
+                _ => names.push(name),
+            }
+            arguments.push(match named {
+                Some(named) => self.operand(&named.arg)?,
+                None => self.expression(node)?,
+            });
+        }
+        Ok((names, arguments))
+    }
+
+    pub(super) fn default_argument(&self, routine: &Routine, parameter: &Parameter) -> Result<Expr> {
+        let Some(text) = &parameter.default else { return Ok(Expr::null(parameter.ty)) };
+        let (mut binder, node) = (self.for_stored(routine.schema), parse_expression(text)?);
+        // One default could otherwise call for another without end.
+        binder.is_in_default_argument = true;
+        refuse([(self.is_in_default_argument, "a parameter's default that relies on another's")])?;
+        let value = binder.within_level(|binder| binder.scalar("DEFAULT", &node))?;
+        refuse([(
+            binder.subqueries > 0 || !binder.parameters.is_empty(),
+            "a subquery or parameter in DEFAULT",
+        )])?;
+        binder.coerce_argument(value, parameter.ty, "DEFAULT")
+    }
+
+    pub(super) fn call_statement(&mut self, statement: &ast::CallStmt) -> Result<Query> {
+        let written = required(&statement.funccall)?;
+        let call = self.within_level(|binder| {
+            binder.within_clause("CALL", Allows::Scalars, |binder| binder.routine_call(written, true))
+        })?;
+        let name = Name::from_nodes(&written.funcname)?;
+        let call = call.ok_or_else(|| match Function::kind_of(name.name) {
+            Some(_) => Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is not a procedure")),
+            None => Error::new(code::UNDEFINED_FUNCTION, format!("procedure {name} does not exist")),
+        })?;
+        refuse([
+            (self.subqueries > 0, "a subquery in an argument of CALL"),
+            (
+                self.scope.is_some() && call.ty != Type::VOID,
+                "calling a procedure that has outputs from a routine",
+            ),
+        ])?;
+        Ok(self.call_once(call))
+    }
+
+    pub(super) fn do_statement(&mut self, statement: &ast::DoStmt) -> Result<Query> {
+        let (mut language, mut body) = (Language::PlPgSql, None);
+        for option in &statement.args {
+            match unpack!(option, DefElem)? {
+                option if option.defname == "language" => language = language_named(&text_option(option)?)?,
+                option => body = Some(text_option(option)?),
+            }
+        }
+        refuse([(language == Language::Sql, "DO in the language sql")])?;
+        let body = body.ok_or_else(|| syntax_error("no inline code specified"))?;
+        let call = self.invoke(Rc::new(Routine::new("inline_code_block", language, body)), Vec::new());
+        Ok(self.call_once(call))
+    }
+
+    /// A query that makes a call, and whose outputs are the fields of the result, if it has any.
+    fn call_once(&mut self, call: Expr) -> Query {
+        let (mut slots, mut outputs) = (Vec::new(), Vec::new());
+        for (name, ty) in named_results(&call) {
+            slots.push(self.new_slot(name.clone()));
+            outputs.push(Output { name, value: Expr::slot(self.slots.len() - 1, ty) });
+        }
+        let spread = !slots.is_empty();
+        slots.extend((!spread).then(|| self.new_slot("")));
+        let calls = vec![SetCall { call, slots, spread }];
+        Query { plan: Plan::leaf(Node::Functions { calls, ordinality: None }), outputs }
+    }
+
+    /// The table or view that a type's name means, if it means one.
+    pub fn relation_as_type(&self, written: &ast::TypeName) -> Result<Option<&Object>> {
+        if written.pct_type || !written.array_bounds.is_empty() {
+            return Ok(None);
+        }
+        let name = Name::from_nodes(&written.names)?;
+        let is_builtin = name.schema.is_none() && Type::from_name(name.name).is_some();
+        let found = self.catalog.find(name, &self.search_path).filter(|it| it.identity().2 == name.name);
+        Ok(found.filter(|it| !is_builtin && matches!(it, Object::Table(_) | Object::View(_))))
+    }
+
+    /// What `relation.column%TYPE` means: a type, and its modifier.
+    pub fn column_type(&self, parts: &[&str]) -> Result<(Type, i32)> {
+        let improper = || syntax_error(format!("improper %TYPE reference: {}", parts.join(".")));
+        let (column, relation) = parts.split_last().filter(|_| parts.len() > 1).ok_or_else(improper)?;
+        let name = Name::from_parts(relation)?;
+        let fields = self.catalog.find(name, &self.search_path).and_then(row_type);
+        let fields = fields.ok_or_else(|| catalog::undefined_relation(name))?;
+        let missing = || Error::new(code::UNDEFINED_COLUMN, format!("column \"{column}\" does not exist"));
+        fields.iter().find(|field| field.name == *column).map(|it| (it.ty, it.modifier)).ok_or_else(missing)
+    }
+
+    /// Whether anything that has been bound so far calls a volatile routine.
+    pub fn calls_volatile(&self) -> bool {
+        self.callees.borrow().iter().any(|routine| routine.is_volatile())
+    }
+
+    /// The routines that the stored text of an object calls.
+    pub fn routines_called_by(&self, object: &Object) -> Result<Vec<Oid>> {
+        let binder = Binder::new(self.context, self.catalog).unrestricted();
+        binder.check_stored(object)?;
+        Ok(binder.callees.take().iter().map(|routine| routine.oid).collect())
+    }
+}
+
+impl<'a> Candidate<'a> {
+    /// `None` unless the routine has a parameter for each argument, and a default for each other parameter.
+    fn of(routine: &'a Rc<Routine>, names: &[Option<&str>]) -> Option<Candidate<'a>> {
+        let parameters: Vec<_> = routine.passed().collect();
+        let mut places = Vec::new();
+        for (position, name) in names.iter().enumerate() {
+            let place = name.map_or(Some(position), |name| parameters.iter().position(|it| it.name == name));
+            places.push(place.filter(|place| *place < parameters.len() && !places.contains(place))?);
+        }
+        let is_served = |place: usize| places.contains(&place) || parameters[place].default.is_some();
+        (0..parameters.len()).all(is_served).then_some(Candidate { routine, places })
+    }
+
+    fn types(&self) -> Vec<Type> {
+        self.places.iter().filter_map(|&place| Some(self.routine.passed().nth(place)?.ty)).collect()
+    }
+}
+
+pub fn language_named(name: &str) -> Result<Language> {
+    match name {
+        "sql" => Ok(Language::Sql),
+        "plpgsql" => Ok(Language::PlPgSql),
+        "c" | "internal" => Err(Error::unsupported(format_args!("the language {name}"))),
+        _ => Err(Error::new(code::UNDEFINED_OBJECT, format!("language \"{name}\" does not exist"))),
+    }
+}
+
+/// The fields of a routine's result, if that is a record of a known shape.
+pub fn result_columns(catalog: &Catalog, routine: &Routine) -> Option<Rc<[OutputColumn]>> {
+    if let Some(relation) = routine.row_of {
+        return row_type(catalog.get(relation)?);
+    }
+    let column = |(number, parameter): (usize, &Parameter)| match parameter.name.as_str() {
+        "" => OutputColumn::new(format!("column{number}"), parameter.ty, NO_MODIFIER),
+        name => OutputColumn::new(name, parameter.ty, NO_MODIFIER),
+    };
+    let has_fields = routine.outputs().count() > usize::from(!routine.is_procedure);
+    has_fields.then(|| (1..).zip(routine.outputs()).map(column).collect())
+}
+
+/// The fields of a row of a table or a view.
+pub fn row_type(relation: &Object) -> Option<Rc<[OutputColumn]>> {
+    let columns = match relation {
+        Object::Table(table) => &table.columns,
+        Object::View(view) => &view.columns,
+        _ => return None,
+    };
+    let field = |column: &Column| OutputColumn::new(column.name.as_str(), column.ty, column.modifier);
+    Some(columns.iter().filter(|column| column.state == ColumnState::Visible).map(field).collect())
+}
+
+/// The columns that a call of a user's routine gives in FROM, unless they are named after the call.
+pub fn named_results(call: &Expr) -> Vec<(Text, Type)> {
+    let Op::Routine(callee) = &call.op else { return Vec::new() };
+    match &callee.columns {
+        Some(columns) => columns.iter().map(|column| (column.name.clone(), column.ty)).collect(),
+        None => {
+            let named = callee.routine.outputs().filter(|output| !output.name.is_empty());
+            named.map(|output| (output.name.as_str().into(), output.ty)).collect()
+        }
+    }
+}

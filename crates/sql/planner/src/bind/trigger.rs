@@ -1,0 +1,48 @@
+//! What a table's triggers mean for the plans that write it.
+
+use catalog::{Event, Table, Timing, Trigger};
+use parser::parse_expression;
+use types::{Error, Result, Type, code};
+
+use super::Binder;
+use super::scope::Relation;
+use crate::plan::Write;
+use crate::plan::expression::Expr;
+
+impl Binder<'_> {
+    /// A trigger's WHEN, over the old row followed by the new one.
+    pub(super) fn trigger_condition(&self, table: &Table, trigger: &Trigger) -> Result<Option<Expr>> {
+        let Some(text) = &trigger.condition else { return Ok(None) };
+        let mut binder = self.for_stored(table.schema);
+        binder.levels.push(Default::default());
+        for name in ["old", "new"] {
+            let columns = binder.column_slots(table, name);
+            binder.add_relation(Relation { name: name.into(), columns, ..Relation::default() })?;
+        }
+        let condition = binder.row_expression("trigger's condition", &parse_expression(text)?)?;
+        let width = table.columns.len();
+        let is_absent = |slot: usize| {
+            let lacking = if slot < width { Event::Insert } else { Event::Delete };
+            let is_computed_later = slot >= width
+                && trigger.timing == Timing::Before
+                && table.columns[slot - width].generated == catalog::Generated::Stored;
+            !trigger.for_each_row || trigger.events.contains(&lacking) || is_computed_later
+        };
+        if condition.reads(is_absent) {
+            let message = "a trigger's WHEN condition cannot reference values that the trigger does not have";
+            return Err(Error::new(code::INVALID_OBJECT_DEFINITION, message));
+        }
+        binder.coerce_argument(condition, Type::BOOL, "WHEN").map(Some)
+    }
+
+    pub(super) fn note_triggers(&mut self, write: &Write) {
+        let assigned = write.assigned();
+        for event in write.events() {
+            for trigger in write.layout.table.triggers.iter().filter(|it| it.fires_on(event, &assigned)) {
+                self.has_before_triggers |= trigger.timing == Timing::Before;
+                // A delta never learns the row that it makes, and the trigger must be shown that.
+                self.shows_updated_rows |= trigger.for_each_row && event == Event::Update;
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! The variables of a routine, as its statements see them.
+//!
+//! Each variable, or field of one, becomes a parameter of the statement. So a statement in a routine is planned
+//! exactly as a client's prepared statement is, with the same indexes and the same deltas.
+
+use std::rc::Rc;
+
+use parser::Syntax;
+use parser::plpgsql::Precedence;
+use types::{Error, Result, Text, Type, code};
+
+use super::{BindContext, Binder, Output, compile_with};
+use crate::plan::expression::{Expr, Op};
+use crate::plan::{OutputColumn, Program};
+
+#[derive(Clone, Debug)]
+pub struct Variable {
+    pub name: Text,
+    /// The label of its block, or the name of its routine.
+    pub qualifier: Text,
+    pub ty: Type,
+    pub modifier: i32,
+    /// The shape of a record. It is known even while the value is NULL, once a row has been assigned.
+    pub fields: Option<Rc<[OutputColumn]>>,
+    /// The place of the variable that this is another name for.
+    pub alias_of: Option<usize>,
+    /// It is a row of a table, and so keeps its shape whatever is assigned to it.
+    pub has_fixed_fields: bool,
+    pub not_null: bool,
+    /// It is `TG_ARGV`. Its value counts from 1, as all our arrays do.
+    pub counts_from_zero: bool,
+}
+
+impl Variable {
+    pub fn new(name: &str, qualifier: &str, ty: Type) -> Variable {
+        Variable {
+            name: name.into(),
+            qualifier: qualifier.into(),
+            ty,
+            modifier: types::NO_MODIFIER,
+            fields: None,
+            alias_of: None,
+            has_fixed_fields: false,
+            not_null: false,
+            counts_from_zero: false,
+        }
+    }
+}
+
+/// The variables that a statement can see.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    /// Innermost last.
+    pub variables: &'a [Variable],
+    /// So many of the first are also called `$1`, `$2` and so on.
+    pub numbered: usize,
+    pub precedence: Precedence,
+}
+
+/// A variable, or one of its fields, by their places.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reference {
+    pub variable: usize,
+    pub field: Option<usize>,
+}
+
+/// Binds and optimizes a routine's statement. Also returns what each of its parameters stands for.
+pub fn compile_in(
+    scope: Scope,
+    statement: &Syntax,
+    context: &dyn BindContext,
+) -> Result<(Program, Vec<Reference>)> {
+    compile_with(statement, &[], Some(scope), context)
+}
+
+impl Scope<'_> {
+    /// What a dotted name means, if it starts with that of a variable.
+    pub fn resolve(&self, names: &[&str]) -> Result<Option<Reference>> {
+        let number = names[0].strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
+        let meaning = |(place, variable): (usize, &Variable)| {
+            let meant = variable.alias_of.unwrap_or(place);
+            let is_named = variable.name == names[0] || number == Some(place + 1) && place < self.numbered;
+            match *names {
+                [_] if is_named => Some((meant, None)),
+                [_, field] if is_named && self.variables[meant].ty == Type::RECORD => {
+                    Some((meant, Some(field)))
+                }
+                [label, name] if variable.qualifier == label && variable.name == name => Some((meant, None)),
+                [label, name, field] if variable.qualifier == label && variable.name == name => {
+                    Some((meant, Some(field)))
+                }
+                _ => None,
+            }
+        };
+        match governor::paced(self.variables.iter().enumerate().rev()).find_map(meaning) {
+            Some((variable, Some(name))) => {
+                let field = self.fields(variable)?.iter().position(|field| field.name == name);
+                let missing =
+                    || format!("record \"{}\" has no field \"{name}\"", self.variables[variable].name);
+                let field = field.ok_or_else(|| Error::new(code::UNDEFINED_COLUMN, missing()))?;
+                Ok(Some(Reference { variable, field: Some(field) }))
+            }
+            found => Ok(found.map(|(variable, _)| Reference { variable, field: None })),
+        }
+    }
+
+    fn fields(&self, variable: usize) -> Result<&[OutputColumn]> {
+        let Variable { name, fields, .. } = &self.variables[variable];
+        fields.as_deref().ok_or_else(|| {
+            Error::new(
+                code::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                format!("record \"{name}\" is not assigned yet"),
+            )
+        })
+    }
+
+    /// The type, and its modifier.
+    pub fn type_of(&self, reference: Reference) -> (Type, i32) {
+        let variable = &self.variables[reference.variable];
+        match (reference.field, &variable.fields) {
+            (Some(field), Some(fields)) => (fields[field].ty, fields[field].modifier),
+            _ => (variable.ty, variable.modifier),
+        }
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// A view's query sees no variables, wherever the view is used.
+    pub(super) fn variables(&self) -> Option<Scope<'a>> {
+        self.scope.filter(|_| self.view_sources.is_none())
+    }
+
+    /// What a name in an expression means: a column or a variable.
+    pub(super) fn column_or_variable(&mut self, names: &[&str]) -> Result<Expr> {
+        let Some(scope) = self.variables() else { return self.column(names) };
+        let (precedence, variable) = (scope.precedence, scope.resolve(names));
+        if let (Precedence::Variable, Ok(Some(reference))) = (precedence, &variable) {
+            return Ok(self.refer_to(*reference));
+        }
+        match (self.column(names), variable) {
+            (Ok(_), Ok(Some(_))) if precedence == Precedence::Neither => {
+                let message = format!("column reference \"{}\" is ambiguous", names.join("."));
+                Err(Error::new(code::AMBIGUOUS_COLUMN, message)
+                    .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
+            }
+            (Err(error), variable) if error.code != code::AMBIGUOUS_COLUMN => {
+                Ok(self.refer_to(variable?.ok_or(error)?))
+            }
+            (column, _) => column,
+        }
+    }
+
+    /// The record variable that `name.*` stands for, unless a relation has that name.
+    pub(super) fn record_variable(&mut self, name: &str) -> Option<Expr> {
+        let scope = self.variables().filter(|_| self.relation(name).is_err())?;
+        let reference = scope.resolve(&[name]).ok()?.filter(|it| scope.type_of(*it).0 == Type::RECORD)?;
+        Some(self.refer_to(reference))
+    }
+
+    pub(super) fn numbered_variable(&mut self, number: i32) -> Result<Expr> {
+        let name = format!("${number}");
+        let reference = self.variables().and_then(|scope| scope.resolve(&[&name]).ok()?);
+        let missing = || Error::new(code::UNDEFINED_PARAMETER, format!("there is no parameter {name}"));
+        Ok(self.refer_to(reference.ok_or_else(missing)?))
+    }
+
+    /// The fields of `record`, if it is a variable whose shape is known.
+    pub(super) fn variable_fields(&self, record: &Expr) -> Result<Option<Vec<Output>>> {
+        let (Op::Parameter(place), Some(scope)) = (&record.op, self.variables()) else { return Ok(None) };
+        let Reference { variable, field: None } = self.references[*place] else { return Ok(None) };
+        (record.ty == Type::RECORD).then(|| Ok(spread(record, scope.fields(variable)?))).transpose()
+    }
+
+    /// Whether `array` is a variable that counts from 0. The caller must then allow for that.
+    pub(super) fn settle_first_subscript(&mut self, array: &Expr) -> bool {
+        let counts_from_zero = self.counts_from_zero(array);
+        self.unsettled_arrays = self.unsettled_arrays.saturating_sub(counts_from_zero.into());
+        counts_from_zero
+    }
+
+    fn counts_from_zero(&self, array: &Expr) -> bool {
+        let (Op::Parameter(place), Some(scope)) = (&array.op, self.scope) else { return false };
+        scope.variables[self.references[*place].variable].counts_from_zero
+    }
+
+    fn refer_to(&mut self, reference: Reference) -> Expr {
+        let (ty, _) = self.scope.expect("a variable has been found").type_of(reference);
+        let known = governor::paced(&self.references).position(|known| *known == reference);
+        let place = known.unwrap_or(self.references.len());
+        if known.is_none() {
+            self.references.push(reference);
+            self.parameters.push(ty);
+        }
+        let parameter = Expr::new(Op::Parameter(place), Vec::new(), ty);
+        self.unsettled_arrays += usize::from(self.counts_from_zero(&parameter));
+        parameter
+    }
+}
+
+/// Each of the fields of a record.
+pub fn spread(record: &Expr, fields: &[OutputColumn]) -> Vec<Output> {
+    let output = |(place, field): (usize, &OutputColumn)| Output {
+        name: field.name.clone(),
+        value: Expr::new(Op::Field(place), vec![record.clone()], field.ty),
+    };
+    fields.iter().enumerate().map(output).collect()
+}

@@ -1,0 +1,28 @@
+//! What a plan knows of the functions and procedures that users have written.
+
+use std::rc::Rc;
+
+use catalog::Routine;
+
+use super::{Layout, OutputColumn};
+
+/// The routine of a call. The call's arguments are those of [`Routine::passed`], with defaults filled in.
+#[derive(Debug, PartialEq)]
+pub struct Callee {
+    pub routine: Rc<Routine>,
+    /// The fields of its result, if that is a record of a known shape.
+    pub columns: Option<Rc<[OutputColumn]>>,
+}
+
+/// How other statements may come to run in the middle of a statement.
+#[derive(Debug, Default)]
+pub struct Nesting {
+    /// It calls a volatile routine, which may do anything.
+    pub calls_volatile: bool,
+    /// Such a routine or a BEFORE trigger may write while the statement is still reading.
+    pub is_interleaved: bool,
+    /// [`super::Program::writes`] is set only on account of its routines.
+    pub only_routines_write: bool,
+    /// The tables that it uses, if it `calls_volatile`. Its routines must not redefine them.
+    pub tables: Vec<Rc<Layout>>,
+}

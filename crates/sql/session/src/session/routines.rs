@@ -1,0 +1,95 @@
+//! What the session does for a statement that calls volatile functions or procedures, or is a `DO`.
+//!
+//! Such a statement may change the schema and the settings, and raise notices. So before it is run again, all of that
+//! is put back, and it is planned afresh under the catalog that goes with its new snapshot.
+
+use executor::context::Context;
+use executor::failure::{Failure, Outcome};
+use executor::{ddl, settings};
+use futures_util::future::LocalBoxFuture;
+use parser::{Syntax, ast, refuse, required};
+use planner::bind;
+use transaction::Transaction;
+use types::{Error, code};
+
+use super::run::stream;
+use super::sink::Sink;
+use super::{Call, Session};
+
+impl Session {
+    /// Returns how many rows there were.
+    pub(super) async fn query_with_routines(&mut self, call: Call<'_>, sink: &mut Sink<'_>) -> Outcome<u64> {
+        self.context.routines_may_change_schema.set(true);
+        let run = async |session: &Session, transaction: &Transaction| {
+            let (context, program) = (&*session.context, session.program(call)?);
+            if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
+                prepared.check_columns(program.columns.as_ref())?;
+            }
+            context.check_program(&program)?;
+            if program.changes_rows {
+                transaction.expect_writes();
+            }
+            sink.retract();
+            // A newer catalog may have made the routines stable, and so have allowed deltas.
+            let program = program.without_deltas.as_deref().unwrap_or(&program);
+            stream(context, transaction, program, call.parameters, &|_| {}, sink).await
+        };
+        let rows = self.edit_catalog(run).await;
+        self.context.routines_may_change_schema.set(false);
+        rows
+    }
+}
+
+/// Runs a routine's statement that is neither a query nor a write. See [`Context::run_utility`].
+pub(super) fn run_utility<'a>(
+    context: &'a Context,
+    transaction: &'a Transaction,
+    statement: &'a Syntax,
+) -> LocalBoxFuture<'a, Outcome<Option<u64>>> {
+    Box::pin(async move {
+        if let Syntax::VariableSetStmt(set) = statement {
+            return Ok(set_variable(context, set).map(|()| None)?);
+        }
+        refuse([(
+            !context.routines_may_change_schema.get(),
+            "a change of schema by a routine that is called here",
+        )])?;
+        loop {
+            let (savepoint, mark) = (transaction.savepoint(), context.mark());
+            match change_schema(context, transaction, statement).await {
+                Err(Failure::OidsReserved) => transaction.rollback_to(savepoint),
+                done => return done,
+            }
+            context.go_back_to(&mark);
+        }
+    })
+}
+
+async fn change_schema(
+    context: &Context,
+    transaction: &Transaction,
+    statement: &Syntax,
+) -> Outcome<Option<u64>> {
+    match statement {
+        Syntax::CreateTableAsStmt(create) => {
+            let program = match bind::compile(required(&required(&create.query)?.node)?, &[], context) {
+                Ok(program) if program.parameters.is_empty() => program,
+                Err(error) if ![code::UNDEFINED_COLUMN, code::UNDEFINED_TABLE].contains(&error.code) => {
+                    return Err(error.into());
+                }
+                _ => return Err(Error::unsupported("a variable in CREATE TABLE AS").into()),
+            };
+            Ok(ddl::create_table_as(context, transaction, create, &program, &[]).await?.rows)
+        }
+        _ => ddl::run(context, transaction, statement, false).await.map(|_| None),
+    }
+}
+
+fn set_variable(context: &Context, set: &ast::VariableSetStmt) -> types::Result<()> {
+    use ast::VariableSetKind::*;
+    match set.kind() {
+        VarSetValue => context.set(&set.name, Some(&settings::written_value(set)?), set.is_local),
+        VarSetDefault | VarReset => context.set(&set.name, None, set.is_local),
+        _ => Err(Error::unsupported("this form of SET in a routine")),
+    }
+}
