@@ -16,6 +16,10 @@ use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
+/// A check that has queued gets a later deadline, but by no more than this. Should its gateway die, the row is
+/// closed to everybody until that deadline.
+const LONGEST_EXTENSION: Duration = Duration::from_millis(250);
+
 /// A deadlock of more than half as many transactions goes unnoticed.
 const LONGEST_CHAIN: usize = 128;
 
@@ -127,7 +131,8 @@ impl Claim {
     /// The check that came with the claim, as it is to be judged now that the turn has come.
     fn take_check(&mut self, history: &History) -> Option<Check> {
         let mut check = *self.check.take()?;
-        check.deadline = check.deadline.after(history.position().since(self.snapshot));
+        let waited = history.position().since(self.snapshot);
+        check.deadline = check.deadline.after(waited.min(LONGEST_EXTENSION));
         if self.slots.iter().any(|slot| self.changed(slot)) {
             check.footprint.snapshot = history.position();
         }
