@@ -100,9 +100,14 @@ impl Transaction {
 
     /// Fails with [`Error::Rerun`] if the schema has changed since the caller's catalog. The snapshot has then
     /// moved past the change, unless something that the transaction has seen keeps it where it is.
+    ///
+    /// A first statement that has waited long is moved on too. In a long queue for one name, each would
+    /// otherwise find its snapshot too old when its turn came, and none would ever commit.
     pub async fn catch_up_with_schema(&self) -> Result<()> {
         let (latest, _) = self.database.fresh_epoch(Duration::ZERO).await?;
-        if self.schema_version().await? == self.database.schema_log(|log| log.version(latest)) {
+        let age = latest.since(self.snapshot().await?);
+        let has_aged = self.state().is_first_statement() && age > self.database.config().ask_again_after;
+        if !has_aged && self.schema_version().await? == self.database.schema_log(|log| log.version(latest)) {
             return Ok(());
         }
         let rerun = self.restart_statement();
