@@ -61,6 +61,7 @@ impl Reporter {
         if committed.index <= self.examined {
             return Ok(());
         }
+        assert!(committed.term >= self.position.term, "{committed:?} is committed after {:?}", self.position);
         self.examined = committed.index;
         // An entry that has been trimmed away was covered by a cut, which fell on no piece.
         if !group.read(committed.index, 0)?.first().is_some_and(batch::is_continued) {

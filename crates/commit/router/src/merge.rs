@@ -123,6 +123,8 @@ impl Merger {
             return None;
         }
         let cut = self.cuts.pop_front()?;
+        assert_eq!(cut.previous, self.merged.epoch, "the cut of {} leaves a gap", cut.epoch);
+        assert!(cut.generation >= self.merged.generation, "the cut of {} has an old generation", cut.epoch);
         let (mut changes, mut bytes) = (Vec::new(), 0);
         for (journal, held) in &self.journals {
             for entry in held.unmerged_through(cut.position(*journal).index) {

@@ -101,6 +101,11 @@ impl Subscription {
             epochs.sort_by_key(|(epoch, _)| *epoch);
             epochs = epochs.chunk_by(|left, right| left.0 == right.0).map(join).collect();
         }
+        assert!(
+            epochs.is_sorted_by(|left, right| left.0 < right.0)
+                && epochs.iter().all(|(epoch, _)| after < *epoch && *epoch <= through),
+            "the epochs of a batch from {after} through {through} are out of order"
+        );
         self.state = State::Streaming { yielded: through };
         Some(Event::Batch { subscription, after, through, epochs })
     }
