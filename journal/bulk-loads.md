@@ -44,6 +44,8 @@ load that then commits. So a *lease* is a row that lists the hidden storage. Eve
 requires its parent, so renewals do not disturb it. The load's commit removes the row, and so does whoever finds it expired, who also retires the
 storage. The checkers let only one of them win. Time decides when a load is given up, and never whether rows are lost.
 
+An index or a constraint that is built beside writers has a lease too, written by the commit that adds it. Whoever reclaims that one removes the part if it is unfinished.
+
 ## Uniqueness without lookups
 
 Only the load writes its storage, so it can remember what it wrote. A key above the highest so far in its bucket is new, which covers a
@@ -57,7 +59,7 @@ fills at some tens of millions of unordered keys, and the load then slows toward
 
 | processor seconds for the `COPY` | storage | gateway | checkers | routers | journals | sequencer | ms for each MB |
 |---|--:|--:|--:|--:|--:|--:|--:|
-| Batches in the order of arrival | 53.0 | 18.6 | 10.8 | 6.3 | 5.9 | 4.6 | 444 |
+| Batches in the order of arrival (503ffe0) | 53.0 | 18.6 | 10.8 | 6.3 | 5.9 | 4.6 | 444 |
 | Batches from a few buckets each | 32.5 | 20.9 | 6.7 | 5.6 | 5.3 | 3.8 | 336 |
 | PostgreSQL 15, one copy | | | | | | | 40 |
 
@@ -84,5 +86,5 @@ through the buckets, and that search all but left the profile. A batch then also
   record every staged key. A mark on staged changes would let both be skipped, and sorted runs be ingested as files.
 - One thread of one gateway parses and encodes a load. Rows and plans cannot leave their thread.
 - A rewrite, and so `ADD PRIMARY KEY`, fails if its table is written meanwhile, and finds out only at the end. To run beside writers, they would have to write both forms of the table.
-- An index that is built beside writers is not staged, since they must maintain it. So it still looks up every unique key, and its gateway's death leaves it invalid.
+- An index that is built beside writers is not staged, since they must maintain it. So it still looks up every unique key.
 - A load of under 200 MiB into a table that others can see is still one large entry.

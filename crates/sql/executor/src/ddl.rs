@@ -37,6 +37,7 @@ pub use self::task::Task;
 use self::difference::Difference;
 use crate::context::Context;
 use crate::failure::{Failure, Outcome};
+use crate::services::leases::{Lease, Part};
 
 const LONGEST_NAME: usize = 63;
 /// What it takes to find, copy and put back a small object, in units of [`governor::work`].
@@ -56,13 +57,20 @@ struct Editor<'a> {
     unchecked_routine: Option<Oid>,
 }
 
+/// What a statement has still to do after its commit.
+pub struct Unfinished {
+    pub task: Task,
+    /// Has the task's new index or constraint removed, should the session or its gateway end first.
+    _lease: Option<Rc<Lease>>,
+}
+
 /// Returns the command's tag, and a task to finish after committing if the statement `is_alone`.
 pub async fn run(
     context: &Context,
     transaction: &Transaction,
     statement: &Syntax,
     is_alone: bool,
-) -> Outcome<(&'static str, Option<Task>)> {
+) -> Outcome<(&'static str, Option<Unfinished>)> {
     let mut editor = Editor::new(context, transaction);
     let tag = match statement {
         Syntax::VacuumStmt(vacuum) => {
@@ -113,7 +121,12 @@ pub async fn run(
     let unfinished = if editor.online { editor.tasks.pop() } else { None };
     editor.publish().await?;
     editor.check_new_body()?;
-    Ok((tag, unfinished))
+    let Some(task) = unfinished else { return Ok((tag, None)) };
+    let lease = match task.new_part(context.database) {
+        Some(part) => Some(context.services.lease_part(transaction, part).await?),
+        None => None,
+    };
+    Ok((tag, Some(Unfinished { task, _lease: lease })))
 }
 
 /// Publishes a `catalog` in which `table` has the storage that a load has just filled, and checks its foreign keys.
@@ -129,6 +142,21 @@ pub(crate) async fn adopt_loaded_table(
     difference.write(transaction)?;
     make_current(context, catalog);
     task::check_loaded_rows(context, transaction, table).await
+}
+
+/// Removes an index or a constraint from the `catalog` of the transaction's snapshot, if its build did not finish.
+pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog, part: Part) -> Outcome<()> {
+    let Some(Object::Table(table)) = catalog.get(part.table) else { return Ok(()) };
+    let mut table = Table::clone(table);
+    task::mark_done(&mut table, part.oid);
+    if table == **catalog.table(part.table) {
+        return Ok(());
+    }
+    drop::remove_part(&mut table, part.oid);
+    let (mut after, mut difference) = (catalog.clone(), Difference::default());
+    after.put(table);
+    difference.add(catalog, &after);
+    difference.write(transaction)
 }
 
 /// Every key of the catalog's rows and names that was written or touched on the way from `before` to `after`,

@@ -8,6 +8,7 @@
 //! This is the lowest layer of SQL that knows `transaction`. It must never know a prepared statement,
 //! a portal or a socket, nor decide when the client's transaction begins, ends or is run again.
 
+mod abandoned;
 pub mod activity;
 pub mod catalog_store;
 pub mod client;

@@ -39,7 +39,7 @@ pub struct Services {
     pub(crate) sequences: SequenceBlocks,
     pub(crate) sequels: RefCell<serials::Sequels>,
     pub(crate) bulk: BulkSizes,
-    leases: Leases,
+    pub(crate) leases: Leases,
     /// The size of the plans made since the cache of statements was last emptied.
     pub planned_bytes: Cell<usize>,
     pub(crate) unused_oids: Cell<std::ops::Range<Oid>>,

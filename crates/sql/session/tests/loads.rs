@@ -5,7 +5,7 @@ mod support;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{join, select};
+use futures_util::future::{Either, join, select};
 use protocol::message::read::Scan;
 use protocol::{KeyRange, Role};
 use session::BulkSizes;
@@ -144,6 +144,17 @@ fn a_load_undoes_nothing_that_others_did_to_its_table() {
     }
 }
 
+/// A parallel `pg_restore` may add a table's key while it is still loading the table.
+#[test]
+fn a_change_of_schema_waits_for_a_slow_load_of_a_truncated_table() {
+    let (mut world, mut loader, mut other) = start();
+    world.ask(&mut loader, "BEGIN; TRUNCATE t");
+    let slow_load = format!("{LOAD} WHERE pg_sleep(0.02 + 0 * n) IS NOT NULL; COMMIT");
+    let answers =
+        world.cluster.block_on(join(loader.ask(&slow_load), other.ask("ALTER TABLE t ADD more int")));
+    assert_eq!(answers, ("INSERT 0 1000; COMMIT".into(), "ALTER TABLE".into()));
+}
+
 #[test]
 fn loads_that_fit_in_a_transaction_share_an_empty_table() {
     let (mut world, mut loader, mut other) = start();
@@ -215,6 +226,36 @@ fn rewrites_and_new_keys_are_staged_too() {
 }
 
 #[test]
+fn a_build_whose_gateway_stops_at_any_moment_is_whole_or_leaves_nothing() {
+    let builds = ["CREATE UNIQUE INDEX ON t (id, sold)", "ALTER TABLE t ALTER code SET NOT NULL"];
+    let unfinished = "SELECT (SELECT count(*) FROM pg_index WHERE NOT indisvalid)
+        + (SELECT count(*) FROM pg_constraint WHERE NOT convalidated)";
+    let shape = "SELECT (SELECT count(*) FROM pg_index), (SELECT count(*) FROM pg_constraint),
+        (SELECT attnotnull FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'code')";
+    for build in builds {
+        let mut times_caught_halfway = 0;
+        for milliseconds in (0..).step_by(4) {
+            let (mut world, mut builder, mut other) = start();
+            let before = world.ask(&mut other, shape);
+            let mut building = Box::pin(builder.ask(build));
+            if let Either::Left(_) =
+                world.cluster.block_on(select(&mut building, pin!(other.wait(milliseconds))))
+            {
+                break;
+            }
+            world.cluster.block_on(other.wait(100));
+            times_caught_halfway += u32::from(world.ask(&mut other, unfinished) != "0");
+            tidy(&mut world, &[&other], 6);
+            assert_eq!(world.ask(&mut other, unfinished), "0");
+            // The gateway comes back, and must not report a build that has been removed.
+            let answer = world.cluster.block_on(building);
+            assert_eq!(world.ask(&mut other, shape) == before, answer == "ERROR 40001", "{build}: {answer}");
+        }
+        assert!(times_caught_halfway > 0, "{build}");
+    }
+}
+
+#[test]
 fn widening_a_column_rewrites_nothing() {
     let (mut world, mut loader, _) = start();
     let table = "CREATE TABLE w (n numeric(6, 2), v varchar(9), t timestamp(0));
@@ -254,7 +295,7 @@ fn not_null_is_set_beside_a_writer() {
     };
     let altering = loader.ask("ALTER TABLE t ALTER code SET NOT NULL");
     let first = world.cluster.block_on(async {
-        matches!(select(pin!(altering), pin!(writing)).await, futures_util::future::Either::Left((answer, _)) if answer == "ALTER TABLE")
+        matches!(select(pin!(altering), pin!(writing)).await, Either::Left((answer, _)) if answer == "ALTER TABLE")
     });
     assert!(first, "the change had to wait for the writer to stop");
     let checks = "SELECT count(*) FROM pg_constraint WHERE contype = 'c'";

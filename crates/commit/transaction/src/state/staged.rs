@@ -72,6 +72,7 @@ impl KnownChanges {
             return Err(changed.clone());
         }
         footprint.keys.retain(|(key, _)| !self.speaks_for(key));
+        footprint.images.retain(|(key, _)| !self.speaks_for(key));
         footprint.counters.retain(|(key, _)| !self.speaks_for(key));
         footprint.ranges.retain(|read| !self.speaks_for(&read.range.start));
         Ok(())
@@ -83,6 +84,11 @@ impl Transaction {
     pub fn adopt(&self, table: TableId, epoch: Epoch) {
         let adoption = Adoption { epoch, _reader: self.database.begin_reading_at(epoch) };
         self.state().staged.0.insert(table, adoption);
+    }
+
+    /// Says that others are working for this transaction, so that it does not lose its locks for being idle.
+    pub fn keep_locks(&self) {
+        self.state().places.note_activity();
     }
 
     /// The commit fails, at any isolation level, if any key of `table` is written first.

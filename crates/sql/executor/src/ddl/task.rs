@@ -25,6 +25,7 @@ use crate::execute::{
     Execution, TableReader, Validation, complete_row, duplicate_in_new_index, pace, unique_violation, verify,
 };
 use crate::failure::{Failure, Outcome};
+use crate::services::leases::Part;
 use crate::stage::Stage;
 use crate::survey::Work;
 
@@ -106,6 +107,12 @@ impl Task {
             Task::NotNull { stand_in, .. } => stand_in,
             Task::Rewrite { .. } => None,
         }
+    }
+
+    /// That part, unless it was there before the statement.
+    pub(super) fn new_part(&self, database: Oid) -> Option<Part> {
+        let oid = self.part().filter(|_| !matches!(self, Task::Validate { is_new: false, .. }))?;
+        Some(Part { database, table: self.table(), oid })
     }
 
     /// Lists the task in `pg_stat_progress_create_index`, if it belongs there.
@@ -222,9 +229,11 @@ impl Task {
             let mut editor = Editor::new(context, transaction);
             let Some(Object::Table(table)) = editor.catalog.get(self.table()) else { return Ok(()) };
             let mut table = Table::clone(table);
-            if let (true, &Task::NotNull { column, .. }) = (succeeded, self) {
-                // Without its stand-in, nulls may have come in since the scan.
+            if succeeded {
+                // It may have been removed since the last batch, and writers have then not upheld it.
                 self.premise(&editor.catalog).ok_or_else(given_up)?;
+            }
+            if let (true, &Task::NotNull { column, .. }) = (succeeded, self) {
                 table.columns[column].not_null = true;
                 super::drop::remove_part(&mut table, oid);
             } else if succeeded {

@@ -7,29 +7,27 @@
 //! Invariant: rows are committed to hidden storage, and the storage is published, only while its lease's row
 //! exists. So expiry may fail a load whose gateway was out of touch, but no timing can lose a published row or
 //! leave an unlisted one.
+//!
+//! A lease may instead name an index or a constraint that is being built beside writers. Whoever reclaims that
+//! lease removes the part, unless it has been finished.
 
 use std::cell::RefCell;
-use std::pin::pin;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
-use catalog::{FIRST_DATABASE, LEASES, Oid, corrupt};
-use futures_util::future::select;
-use protocol::message::read::Scan;
-use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key, KeyRange};
+use catalog::{LEASES, Oid, corrupt};
+use protocol::row::{self, Cell};
+use protocol::{Epoch, Key};
+use serde::{Deserialize, Serialize};
 use transaction::{Reading, Transaction};
 use types::{Error, code};
 
 use super::Services;
-use crate::catalog_store::retire;
 use crate::client::Signal;
 use crate::failure::{Failure, Outcome};
 
 /// So many renewals in a row must fail before a lease expires.
 const RENEWALS_PER_LEASE: u32 = 10;
-/// The most leases that one look for expired ones reads.
-const MOST_LEASES: u32 = 4096;
 
 /// The right to fill some storage. Once it is dropped, the storage is reclaimed unless it has been published.
 pub struct Lease {
@@ -43,36 +41,62 @@ pub struct Lease {
 #[derive(Default)]
 pub(crate) struct Leases {
     held: RefCell<Vec<(Key, Weak<Lease>)>>,
-    dropped: Rc<Signal>,
+    pub dropped: Rc<Signal>,
+}
+
+impl Leases {
+    /// Forgets the leases that have been dropped, and returns their keys.
+    pub fn take_dropped(&self) -> Vec<Key> {
+        self.dropped.lower();
+        self.held
+            .borrow_mut()
+            .extract_if(.., |(_, lease)| lease.strong_count() == 0)
+            .map(|(key, _)| key)
+            .collect()
+    }
 }
 
 /// What a lease's row holds.
-struct Terms {
-    expires: Epoch,
-    storages: Vec<Oid>,
+pub(crate) struct Terms {
+    pub expires: Epoch,
+    pub storages: Vec<Oid>,
+    pub part: Option<Part>,
+}
+
+/// An index or a constraint that is being built beside writers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub database: Oid,
+    pub table: Oid,
+    pub oid: Oid,
 }
 
 impl Terms {
     fn encode(&self) -> Bytes {
+        let part = postcard::to_stdvec(&self.part).expect("oids can be serialized");
         let storages = self.storages.iter().map(|&storage| Cell::integer(storage.into()));
-        row::from_cells(std::iter::once(Cell::integer(self.expires.0 as i64)).chain(storages))
+        row::from_cells(
+            [Cell::integer(self.expires.0 as i64), Cell::Bytes(&part)].into_iter().chain(storages),
+        )
     }
 
-    fn decode(row: &[u8]) -> types::Result<Terms> {
+    fn decode(row: &[u8]) -> Option<Terms> {
         let number = |cell| if let Ok(Cell::Number { mantissa, .. }) = cell { Some(mantissa) } else { None };
-        match row::cells(row).map(number).collect::<Option<Vec<_>>>().as_deref() {
-            Some([expires, storages @ ..]) => Ok(Terms {
-                expires: Epoch(*expires as u64),
-                storages: storages.iter().map(|&storage| storage as Oid).collect(),
-            }),
-            _ => Err(corrupt("a lease cannot be read")),
-        }
+        let mut cells = row::cells(row);
+        let expires = Epoch(number(cells.next()?)? as u64);
+        let Ok(Cell::Bytes(part)) = cells.next()? else { return None };
+        let storages = cells.map(|cell| Some(number(cell)? as Oid)).collect::<Option<_>>()?;
+        Some(Terms { expires, storages, part: postcard::from_bytes(part).ok()? })
     }
 
-    async fn read(transaction: &Transaction, key: &Key) -> Outcome<Option<Terms>> {
+    pub async fn read(transaction: &Transaction, key: &Key) -> Outcome<Option<Terms>> {
         let row = transaction.get(std::slice::from_ref(key), Reading::Untracked).await?.remove(0);
-        Ok(row.as_deref().map(Terms::decode).transpose()?)
+        Ok(row.map(|row| Terms::decode(&row).ok_or_else(|| corrupt("a lease cannot be read"))).transpose()?)
     }
+}
+
+fn key_of(oid: Oid) -> Key {
+    Key::new(0, LEASES, &oid.to_be_bytes())
 }
 
 impl Drop for Lease {
@@ -99,7 +123,7 @@ impl Lease {
     }
 }
 
-fn remove(transaction: &Transaction, key: &Key) -> Outcome<()> {
+pub(crate) fn remove(transaction: &Transaction, key: &Key) -> Outcome<()> {
     transaction.retire(key)?;
     Ok(transaction.delete(key.clone())?)
 }
@@ -111,7 +135,7 @@ fn expired() -> Failure {
 impl Services {
     /// Takes a lease on storage that nothing has used yet.
     pub(crate) async fn lease(&self, storages: Vec<Oid>) -> Outcome<Rc<Lease>> {
-        let (key, mut first_expiry) = (Key::new(0, LEASES, &storages[0].to_be_bytes()), None);
+        let (key, mut first_expiry) = (key_of(storages[0]), None);
         let take = async |transaction: &Transaction| {
             // Exported, so that the commit cannot move it past the test below.
             let now = transaction.export_snapshot().await?;
@@ -120,83 +144,43 @@ impl Services {
             if now >= expires {
                 return Err(expired());
             }
-            Ok(transaction.put(key.clone(), Terms { expires, storages: storages.clone() }.encode())?)
+            Ok(transaction
+                .put(key.clone(), Terms { expires, storages: storages.clone(), part: None }.encode())?)
         };
         self.patiently(take).await?;
-        let lease = Rc::new(Lease {
-            key: key.clone(),
-            storages,
-            is_renewed: true.into(),
-            dropped: self.leases.dropped.clone(),
-        });
-        self.leases.held.borrow_mut().push((key, Rc::downgrade(&lease)));
-        Ok(lease)
+        Ok(self.hold(key, storages))
     }
 
-    /// Renews this engine's leases, and reclaims those that it has dropped or that anybody has let expire.
-    /// Whatever fails is tried again, here or by expiry. Never returns.
-    pub async fn tend_leases(&self) {
-        let interval = self.bulk.lease / RENEWALS_PER_LEASE;
+    /// Takes a lease on a part that `transaction` adds to a table, and which is to be finished after its commit.
+    pub(crate) async fn lease_part(&self, transaction: &Transaction, part: Part) -> Outcome<Rc<Lease>> {
+        let (key, expires) = (key_of(part.oid), transaction.snapshot().await?.after(self.bulk.lease));
+        transaction.put(key.clone(), Terms { expires, storages: Vec::new(), part: Some(part) }.encode())?;
+        Ok(self.hold(key, Vec::new()))
+    }
+
+    fn hold(&self, key: Key, storages: Vec<Oid>) -> Rc<Lease> {
+        let dropped = self.leases.dropped.clone();
+        let lease = Rc::new(Lease { key: key.clone(), storages, is_renewed: true.into(), dropped });
+        self.leases.held.borrow_mut().push((key, Rc::downgrade(&lease)));
+        lease
+    }
+
+    /// Never returns. A renewal that fails is made up for by the next.
+    pub async fn renew_leases(&self) {
         loop {
-            let dropped = std::future::poll_fn(|task| self.leases.dropped.poll(task));
-            select(pin!(self.database.sleep(interval)), pin!(dropped)).await;
-            self.leases.dropped.lower();
+            self.database.sleep(self.bulk.lease / RENEWALS_PER_LEASE).await;
             let held = self.leases.held.borrow().clone();
             for (key, lease) in held {
-                match lease.upgrade().map(|lease| lease.is_renewed.get()) {
-                    Some(true) => _ = self.renew(&key).await,
-                    Some(false) => {}
-                    None => {
-                        _ = self.reclaim(&key, |_, _| true).await;
-                        self.leases.held.borrow_mut().retain(|(other, _)| *other != key);
-                    }
+                if lease.upgrade().is_some_and(|lease| lease.is_renewed.get()) {
+                    _ = self.aside(async |transaction| self.renew(transaction, &key).await).await;
                 }
             }
-            // About once in the life of a lease, and not at the same time as the other engines.
-            if self.host.random().is_multiple_of(RENEWALS_PER_LEASE.into()) {
-                _ = self.reclaim_expired().await;
-            }
         }
     }
 
-    async fn renew(&self, key: &Key) -> Outcome<()> {
-        self.aside(async |transaction| {
-            let Some(terms) = Terms::read(transaction, key).await? else { return Ok(()) };
-            let expires = transaction.snapshot().await?.after(self.bulk.lease);
-            Ok(transaction.put(key.clone(), Terms { expires, ..terms }.encode())?)
-        })
-        .await
-    }
-
-    /// Retires a lease's storage, if the lease is still there and `is_over` at the present epoch.
-    async fn reclaim(&self, key: &Key, is_over: impl Fn(&Terms, Epoch) -> bool) -> Outcome<()> {
-        let reclaim = async |transaction: &Transaction| {
-            let now = transaction.snapshot().await?;
-            let terms = Terms::read(transaction, key).await?.filter(|terms| is_over(terms, now));
-            let Some(terms) = terms else { return Ok(false) };
-            terms.storages.iter().try_for_each(|&storage| retire(transaction, storage))?;
-            remove(transaction, key).map(|()| true)
-        };
-        if self.aside(reclaim).await? {
-            self.untidy.raise();
-        }
-        Ok(())
-    }
-
-    async fn reclaim_expired(&self) -> Outcome<()> {
-        let listed = self.aside(async |transaction| {
-            let range = KeyRange::with_prefix(Key::new(0, LEASES, &[]));
-            let scan = Scan { limit: MOST_LEASES, ..Scan::whole(range) };
-            let leases = transaction.scan(&[scan], Columns::ALL).await?.remove(0).rows;
-            if !leases.is_empty() {
-                // This fails during a restore, which may have loaded a lease and not yet its rows.
-                self.catalog(transaction, FIRST_DATABASE).await?;
-            }
-            Ok(leases)
-        });
-        for (key, _) in listed.await? {
-            self.reclaim(&key, |terms, now| now >= terms.expires).await?;
-        }
-        Ok(())
+    async fn renew(&self, transaction: &Transaction, key: &Key) -> Outcome<()> {
+        let Some(terms) = Terms::read(transaction, key).await? else { return Ok(()) };
+        let expires = transaction.snapshot().await?.after(self.bulk.lease);
+        Ok(transaction.put(key.clone(), Terms { expires, ..terms }.encode())?)
     }
 }

@@ -9,6 +9,7 @@ use executor::client::Host;
 use executor::failure::stoppable;
 use executor::services::Services;
 use executor::survey::{Answer, Question};
+use futures_util::future::{join, join4};
 use parser::parse;
 use protocol::{HashMap, HashSet};
 use transaction::Database;
@@ -58,9 +59,8 @@ impl Engine {
     /// The work that belongs to no statement. It never returns: run it beside the sessions.
     pub async fn tidy(self: Rc<Self>) {
         let services = &self.services;
-        let (locks, leases) = (services.tend_locks(), services.tend_leases());
-        futures_util::future::join4(services.empty_retired(), locks, leases, services.restock_sequences())
-            .await;
+        let leases = join(services.renew_leases(), services.reclaim_leases());
+        join4(services.empty_retired(), services.tend_locks(), leases, services.restock_sequences()).await;
     }
 
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {

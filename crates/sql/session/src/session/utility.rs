@@ -144,7 +144,7 @@ impl Session {
         } else {
             self.edit_catalog(change).await?
         };
-        if let Some(task) = unfinished {
+        if let Some(ddl::Unfinished { task, .. }) = &unfinished {
             // What the first commit leaves half built must be finished or removed.
             let _building = self.context.defer_termination();
             self.commit().await?;

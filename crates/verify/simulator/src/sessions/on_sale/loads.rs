@@ -139,7 +139,7 @@ impl Buyer {
     }
 
     /// Checks that all storage which holds rows is in use, leased or retired, and that none is two of these.
-    /// Returns whether any is leased, unless the cluster did not answer.
+    /// Also that an unfinished index has a lease. Returns whether there are any leases, unless the cluster did not answer.
     pub(super) async fn audit_storage(&self) -> Option<bool> {
         let transaction = self.client.database.begin(Isolation::Snapshot);
         let catalog = executor::catalog_store::load(&transaction, FIRST_DATABASE).await.ok()?;
@@ -167,6 +167,8 @@ impl Buyer {
         let known = BTreeSet::from_iter(listed.iter().copied());
         assert!(known.len() == listed.len(), "broken books: some storage is listed twice in {listed:?}");
         assert!(filled.is_subset(&known), "leaked rows: in {:?}", filled.difference(&known));
+        let unready = catalog.tables().flat_map(|table| &table.indexes).find(|index| !index.ready);
+        assert!(has_leases || unready.is_none(), "leaked index: nobody is building {unready:?}");
         Some(has_leases)
     }
 }
