@@ -66,19 +66,23 @@ fills at some tens of millions of unordered keys, and the load then slows toward
 The profile of the first showed searches of RocksDB's skip list on top: 3,900 keys were spread over 768 places. So the gateway now gathers 32 MiB and sweeps
 through the buckets, and that search all but left the profile. A batch then also involves few checkers and ranges, however many there are.
 
+A later run, at a load of 176, took 329 ms for each MB, and went on as follows, with no other client. During another load of a million rows we killed every
+checker and then a journal, a router, a storage node and a sequencer. It committed, and the gateway's peak memory was 195 MiB.
+
 | on those rows, processor seconds | Ledgerline | PostgreSQL |
 |---|--:|--:|
-| `CREATE INDEX`, beside writers | 23 | 0.9 |
-| `CREATE UNIQUE INDEX`, beside writers (first variant) | 63 | 1.1 |
-| `SET NOT NULL`, beside writers | 5 | 0.2 |
-| `CREATE TABLE AS` (first variant) | 58 | 1.5 |
-| `ADD PRIMARY KEY`, which for us is a rewrite (first variant) | 58 | 0.8 |
+| `CREATE INDEX`, in its online form | 25 | 0.9 |
+| `CREATE UNIQUE INDEX`, likewise | 50 | 1.1 |
+| `SET NOT NULL`, likewise | 6 | 0.2 |
+| `CREATE TABLE AS` | 49 | 1.5 |
+| `ADD PRIMARY KEY`, which for us is a rewrite | 56 | 0.8 |
 
 ## What failed
 
 - We expected the lookups for uniqueness and the checkers' history to be most of the cost. Without any lookup the load cost as much as before, because storage was more than half of it.
 - The simulator found that a slow catch-up lost to the renewal of its own lease, every time. Renewals now stop when the commit begins.
 - Staged tables were first read at a fresh epoch after the last batch. The lease might have been reclaimed by then, and a transaction that was doomed anyway could have seen half of its rows.
+- A parallel `pg_restore` lost a table's rows to 40001. The loading transaction seemed idle, since others did its work, and idle locks lapse after five seconds. A load now counts as activity.
 
 ## What remains
 
