@@ -34,6 +34,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 - [Old versions](versions-as-snapshots.md): RocksDB's snapshots, behind an ordered cache
 - [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
+- [The change log](the-change-log.md): a replica that was away fetches only what changed, and a table is emptied by one commit
+- [Saved snapshots](saved-snapshots.md): a fork of the store, rewound, so that a long dump survives restarts
 - [Placement](placement.md): one stateless planner, and slivers before replicas
 - [Scaling in steps](scaling-in-steps.md): reaching the cluster file from whatever repairs have left
 

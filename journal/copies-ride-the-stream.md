@@ -2,6 +2,7 @@
 
 A replica that is new, wiped, corrupt or behind the journals' start has to get its ranges from a sister. The
 design called for a checkpoint: pin the sister's files at an epoch, ship them, then replay from that epoch.
+A replica that is only behind has since learned to [keep its rows](the-change-log.md).
 
 At 64 MiB/s, a node's 30 GB takes eight minutes. For all that time the journals could not be trimmed, the sister
 could not restart, and the newcomer would end up eight minutes behind. A checkpoint is also of a whole RocksDB,

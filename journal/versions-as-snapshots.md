@@ -27,6 +27,7 @@ keeps its past readable, which is what lets a long transaction outlive a move. A
 and not every version since.
 
 The price: a restarted replica has no versions from before its restart. Its sisters answer for those.
+A snapshot that stays in use is now [saved](saved-snapshots.md).
 
 ## The cache
 
