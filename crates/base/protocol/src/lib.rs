@@ -12,7 +12,9 @@ mod key;
 pub mod message;
 mod node;
 mod range_map;
+pub mod reduce;
 pub mod row;
+pub mod term;
 mod throttled;
 mod topology;
 

@@ -77,7 +77,7 @@ pub fn from_cells<'a>(cells: impl IntoIterator<Item = Cell<'a>>) -> Bytes {
 }
 
 /// A set of columns, by their place in the row. All from the 64th on count as one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Columns(u64);
 
 impl Columns {
@@ -95,6 +95,11 @@ impl Columns {
 
     pub fn includes(self, other: Columns) -> bool {
         self.union(other) == self
+    }
+
+    /// How many leading cells of a row it takes to include them all.
+    pub fn width(self) -> usize {
+        if self.0.leading_zeros() == 0 { usize::MAX } else { (u64::BITS - self.0.leading_zeros()) as usize }
     }
 
     pub fn overlaps(self, other: Columns) -> bool {

@@ -158,7 +158,7 @@ fn sell(subject: &mut Subject, arguments: &Arguments, random: &mut SmallRng) {
         let mut pick = |rows: u64| 2 * random.random_range(0..rows - 10);
         let ten = |first| {
             let range = KeyRange { start: key(first), end: key(first + 20) };
-            (Lookup::Scan(Scan { range, reverse: false, limit: 100, filters: Vec::new() }), 10)
+            (Lookup::Scan(Scan { limit: 100, ..Scan::whole(range) }), 10)
         };
         let gets = [(pick(rows), 1), (pick(rows) + 1, 0), (pick(HOT_ROWS), 1)]
             .map(|(at, found)| (Lookup::Key(key(at)), found));

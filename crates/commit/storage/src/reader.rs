@@ -24,6 +24,9 @@ const HUGE_ANSWER_BYTES: usize = 1 << 20;
 const HUGE_ANSWER_TRAVELS: Duration = Duration::from_secs(2);
 const MOST_HUGE_ANSWERS: usize = 64;
 
+/// A long scan that has been here for this long gets one more slice, and is then answered.
+const LONG_SCAN_WAIT: Duration = Duration::from_millis(100);
+
 pub enum Subject {
     Read(Lookup),
     Probe(Question),
@@ -57,10 +60,21 @@ impl Asker {
     fn finish(self, cursor: Cursor, context: &mut Context) {
         let rest = cursor.rest();
         match cursor.sink {
-            Sink::Rows(rows) => self.answer(Answer::Page(Page { rows, rest }), context),
+            Sink::Rows(rows) => self.answer(Answer::Page(Page { rows, groups: Vec::new(), rest }), context),
+            Sink::Reduced(reducer) => {
+                let (rows, groups) = reducer.finish();
+                self.answer(Answer::Page(Page { rows, groups, rest }), context);
+            }
             Sink::Checksum(contents) => self.tell(Some(Finding::Contents { contents, rest }), context),
         }
     }
+}
+
+struct LongScan {
+    asker: Asker,
+    cursor: Cursor,
+    /// From then on it is answered with what it has, before its reader takes this replica for dead.
+    due: Time,
 }
 
 struct Waiting {
@@ -85,7 +99,7 @@ pub struct Reader {
     waiting: BTreeMap<Epoch, Waiting>,
     waiting_count: usize,
     /// When there are too many, more are answered with their short beginning.
-    long_scans: VecDeque<(Asker, Cursor)>,
+    long_scans: VecDeque<LongScan>,
     /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
     rations_used: BTreeMap<(NodeId, Epoch), usize>,
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
@@ -171,7 +185,8 @@ impl Reader {
                 asker.answer(Answer::Row(row), context);
             }
             (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
-                self.start_scan(asker, Cursor::new(scan, Sink::Rows(Vec::new())), store, context)?;
+                let sink = Sink::of(&scan);
+                self.start_scan(asker, Cursor::new(scan, sink), store, context)?;
             }
             (Subject::Read(Lookup::Size(asked)), Some(version))
                 if let Some(keys) =
@@ -235,21 +250,22 @@ impl Reader {
         context: &mut Context,
     ) -> Result<()> {
         // A scan that is slow gets asked for again. Doing it twice would make the next one slower still.
-        if self.long_scans.iter().any(|(other, _)| *other == asker) {
+        if self.long_scans.iter().any(|other| other.asker == asker) {
             return Ok(());
         }
         let is_held =
             store.at(asker.snapshot).is_some_and(|version| cursor.next_keys(&version.held).is_some());
+        let has_room = self.long_scans.len() < self.config.most_long_scans;
         if !is_held && cursor.rest().is_some() {
             match cursor.sink {
-                Sink::Rows(_) => self.refuse(asker, store.applied(), context),
+                Sink::Rows(_) | Sink::Reduced(_) => self.refuse(asker, store.applied(), context),
                 Sink::Checksum(_) => asker.tell(None, context),
             }
-        } else if self.advance(asker, &mut cursor, self.config.short_scan_rows, store)?
-            && self.long_scans.len() < self.config.most_long_scans
+        } else if cursor.is_bulk() && has_room
+            || self.advance(asker, &mut cursor, self.config.short_scan_rows, store)? && has_room
         {
             self.counters.long_scans += 1;
-            self.long_scans.push_back((asker, cursor));
+            self.long_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });
         } else {
             self.charge(asker, cursor.seen_bytes, context.now);
             asker.finish(cursor, context);
@@ -258,11 +274,15 @@ impl Reader {
     }
 
     fn continue_long_scan<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
-        let Some((asker, mut cursor)) = self.long_scans.pop_front() else { return Ok(()) };
-        if self.advance(asker, &mut cursor, self.config.long_scan_rows_per_turn, store)? {
-            self.long_scans.push_front((asker, cursor));
+        let Some(mut scan) = self.long_scans.pop_front() else { return Ok(()) };
+        let (asker, is_due) = (scan.asker, context.now >= scan.due);
+        if self.advance(asker, &mut scan.cursor, self.config.long_scan_rows_per_turn, store)? && !is_due {
+            self.long_scans.push_front(scan);
+        } else if scan.cursor.has_moved() {
+            asker.finish(scan.cursor, context);
         } else {
-            asker.finish(cursor, context);
+            // Its version or its keys went away while it waited.
+            self.refuse(asker, store.applied(), context);
         }
         Ok(())
     }
@@ -281,7 +301,7 @@ impl Reader {
         let Some(keys) = cursor.next_keys(&version.held) else { return Ok(false) };
         let most_rows = page_rows.min(cursor.seen_rows + rows);
         match cursor.sink {
-            Sink::Rows(_) => cursor.advance(
+            Sink::Rows(_) | Sink::Reduced(_) => cursor.advance(
                 &store.rows(version, asker.snapshot),
                 &keys,
                 most_rows,

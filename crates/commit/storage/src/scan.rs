@@ -6,16 +6,21 @@ use crate::key_set::KeySet;
 use bytes::Bytes;
 use protocol::message::probe::Contents;
 use protocol::message::read::{Page, Scan};
+use protocol::reduce::{Fate, Reducer};
 use protocol::{Epoch, Key, KeyRange};
 use std::ops::ControlFlow;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A row that is filtered out is neither copied nor sent, so this many count as one.
 const FAILURES_PER_ROW: usize = 8;
+/// The same for a reduction's condition, which takes longer to test.
+const REJECTIONS_PER_ROW: usize = 2;
 
 /// What becomes of the rows.
 pub enum Sink {
     Rows(Vec<(Key, Bytes)>),
+    /// For a scan that has a reduction.
+    Reduced(Box<Reducer>),
     Checksum(Contents),
 }
 
@@ -25,9 +30,19 @@ pub struct Cursor {
     pub sink: Sink,
     pub seen_rows: usize,
     pub seen_bytes: usize,
+    has_moved: bool,
     failures: usize,
+    /// Rows that passed the filters, and failed the reduction's condition.
+    rejections: usize,
     /// How many rows had failed when the first of this slice passed.
     failures_before_pass: Option<usize>,
+}
+
+impl Sink {
+    /// Where the rows of a reader's scan go.
+    pub fn of(scan: &Scan) -> Sink {
+        if scan.reduction.is_some() { Sink::Reduced(Box::default()) } else { Sink::Rows(Vec::new()) }
+    }
 }
 
 impl Cursor {
@@ -37,9 +52,20 @@ impl Cursor {
             sink,
             seen_rows: 0,
             seen_bytes: 0,
+            has_moved: false,
             failures: 0,
+            rejections: 0,
             failures_before_pass: None,
         }
+    }
+
+    /// Whether any part of its range has been dealt with, as it must be before a page is sent.
+    pub fn has_moved(&self) -> bool {
+        self.has_moved
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.scan.bulk
     }
 
     pub fn rest(&self) -> Option<KeyRange> {
@@ -65,6 +91,7 @@ impl Cursor {
             .flatten()
         {
             self.scan.range.start = end.clone();
+            self.has_moved = true;
         }
     }
 
@@ -77,7 +104,7 @@ impl Cursor {
         most_bytes: usize,
         barren: &Barren,
     ) -> Result<()> {
-        let walk = Walk { reverse: self.scan.reverse, bulk: self.seen_rows > 0 };
+        let walk = Walk { reverse: self.scan.reverse, bulk: self.scan.bulk || self.seen_rows > 0 };
         let (mut last, failures_before) = (None, self.failures);
         self.failures_before_pass = None;
         rows.scan(keys, walk, |key, row| {
@@ -92,6 +119,7 @@ impl Cursor {
             let failures = self.failures_before_pass.unwrap_or(self.failures) - failures_before;
             barren.sight(keys, &self.scan.filters, failures);
         }
+        self.has_moved = true;
         if self.scan.reverse {
             self.scan.range.end = last.unwrap_or_else(|| keys.start.clone());
         } else {
@@ -108,17 +136,31 @@ impl Cursor {
             return;
         }
         self.failures_before_pass.get_or_insert(self.failures);
-        self.seen_rows += 1;
-        self.seen_bytes += key.len() + row.len();
         match &mut self.sink {
             Sink::Rows(rows) => {
                 rows.push((key.into(), Bytes::copy_from_slice(row)));
                 self.scan.limit -= 1;
             }
+            Sink::Reduced(reducer) => {
+                let reduction = self.scan.reduction.as_ref().expect("the sink was chosen for it");
+                match reducer.add(reduction, key, row) {
+                    Fate::Added => self.scan.limit -= 1,
+                    fate => {
+                        self.rejections += usize::from(fate == Fate::Rejected);
+                        let counts =
+                            fate == Fate::Absorbed || self.rejections.is_multiple_of(REJECTIONS_PER_ROW);
+                        self.seen_rows += usize::from(counts);
+                        self.seen_bytes += row.len() / FAILURES_PER_ROW;
+                        return;
+                    }
+                }
+            }
             Sink::Checksum(contents) => {
                 contents.add(Contents { rows: 1, checksum: xxh3_64_with_seed(row, xxh3_64(key)) });
             }
         }
+        self.seen_rows += 1;
+        self.seen_bytes += key.len() + row.len();
     }
 }
 

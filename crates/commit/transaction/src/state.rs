@@ -366,7 +366,10 @@ impl Transaction {
         for scans in scans.chunks(LOOKUPS_AT_ONCE) {
             let lookup = |writes: &Writes, scan: &Scan| {
                 let filters = if writes.adds_within(&scan.range) { Vec::new() } else { scan.filters.clone() };
-                let scan = Scan { range: scan.range.clone(), limit: scan.limit.max(1), filters, ..*scan };
+                // Our own writes can be laid only over whole rows.
+                let reduction = scan.reduction.clone().filter(|_| !writes.any_within(&scan.range));
+                let scan =
+                    Scan { range: scan.range.clone(), limit: scan.limit.max(1), filters, reduction, ..*scan };
                 (!scan.range.is_empty()).then_some(Lookup::Scan(scan))
             };
             let answers = self.look_up(scans, lookup).await?;

@@ -26,7 +26,7 @@ pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> 
     let mut rows = implied_rows();
     let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
     while let Some(range) = rest.take() {
-        let scan = Scan { range, reverse: false, limit: 4096, filters: Vec::new() };
+        let scan = Scan { limit: 4096, ..Scan::whole(range) };
         for page in transaction.scan(&[scan], Reading::Schema).await? {
             rows.extend(page.rows);
             rest = page.rest;

@@ -17,6 +17,7 @@ mod lock;
 mod memory;
 mod nesting;
 mod operators;
+mod pushdown;
 mod reader;
 mod rescan;
 mod routine;
@@ -25,6 +26,7 @@ mod sequence;
 mod size;
 mod sort;
 mod subquery;
+mod term;
 mod trigger;
 mod window;
 mod write;
@@ -206,7 +208,7 @@ impl<'a> Execution<'a> {
             }),
             Node::Values { rows, slots } => Box::pin(self.values(rows, slots)),
             Node::Scan(scan) if scan.repeats => Box::pin(self.rescan(scan)),
-            Node::Scan(scan) => Box::pin(self.scan(scan)),
+            Node::Scan(scan) => Box::pin(self.scan(scan, None)),
             Node::System { table, first } => Box::pin(self.system(table, *first)),
             Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),
             Node::With { cte, generation, .. } => Box::pin(self.with(*cte, *generation, input())),
@@ -215,7 +217,7 @@ impl<'a> Execution<'a> {
                 Box::pin(self.recursive(*work, *generation, *distinct, union, &plan.inputs))
             }
             Node::Filter(conjuncts) => Box::pin(self.filter(conjuncts, input())),
-            Node::Project(values) => Box::pin(self.project(values, input())),
+            Node::Project(values) => Box::pin(self.project(values, self.open(input()))),
             Node::Join(join) => match &join.method {
                 JoinMethod::Loop => Box::pin(self.loop_join(join, &plan.inputs)),
                 JoinMethod::Hash { left, right } => {
@@ -235,6 +237,11 @@ impl<'a> Execution<'a> {
             Node::Lock(lock) => Box::pin(self.lock(lock, input())),
             Node::Write(write) => self.write(write, input()),
         };
+        self.cursor(plan, operator)
+    }
+
+    /// A cursor over `operator`, which gives the rows of `plan`.
+    fn cursor<'b>(&'b self, plan: &'b Plan, operator: LocalBoxFuture<'b, Outcome<()>>) -> Cursor<'b> {
         let mut cursor = Cursor { operator: Some(operator), emitted: &self.emitted };
         if self.may_interfere(plan) {
             cursor =

@@ -38,7 +38,7 @@ impl Services {
             let range = KeyRange::with_prefix(Key::new(0, RETIRED, &[]));
             // This fails during a restore, which may have loaded a listing and not yet its rows.
             self.catalog(transaction, FIRST_DATABASE).await?;
-            let scan = Scan { range, reverse: false, limit: 16, filters: Vec::new() };
+            let scan = Scan { limit: 16, ..Scan::whole(range) };
             Ok(transaction.scan(&[scan], Reading::Untracked).await?.remove(0).rows)
         });
         for (key, stored) in listed.await? {

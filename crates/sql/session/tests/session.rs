@@ -261,8 +261,10 @@ fn the_rows_of_a_dropped_table_leave_storage() {
         let (transaction, mut count) = (reader.begin(Default::default()), 0);
         let mut rest = Some(protocol::KeyRange::all());
         while let Some(range) = rest {
-            let scan =
-                protocol::message::read::Scan { range, reverse: false, limit: 10_000, filters: Vec::new() };
+            let scan = protocol::message::read::Scan {
+                limit: 10_000,
+                ..protocol::message::read::Scan::whole(range)
+            };
             let page = transaction.scan(&[scan], transaction::Reading::Untracked).await.unwrap().remove(0);
             (count, rest) = (count + page.rows.len(), page.rest);
         }

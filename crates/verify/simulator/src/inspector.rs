@@ -40,7 +40,7 @@ impl Inspector {
 
     fn question(&mut self) -> Option<(NodeId, Epoch, Scan)> {
         let (topology, newest) = (self.topology(), self.oracle.borrow().newest_epoch());
-        let scan = |range, reverse, limit| Scan { range, reverse, limit, filters: Vec::new() };
+        let scan = |range, reverse, limit| Scan { reverse, limit, ..Scan::whole(range) };
         if let Some(unread) = &self.unread {
             return unread.last().map(|(node, range)| (*node, newest, scan(range.clone(), false, u32::MAX)));
         }

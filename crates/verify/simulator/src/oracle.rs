@@ -20,8 +20,9 @@ use history::{History, check_page, covered};
 use order::{Order, Ordered};
 use protocol::message::check::{Check, FromChecker, Question, ToChecker};
 use protocol::message::detour::Detour;
-use protocol::message::read::{Answer, Lookup, Read};
+use protocol::message::read::{Answer, Lookup, Page, Read, Scan};
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
+use protocol::reduce::{Reducer, Reduction};
 use protocol::{
     AttemptId, Changes, Epoch, HashMap, HashSet, JournalId, Key, KeyRange, Message, NodeId, Operation,
     Position, Topology, TransactionId,
@@ -215,7 +216,10 @@ impl Oracle {
             (Lookup::Scan(scan), Answer::Page(page)) => {
                 let covered = covered(scan, page);
                 let truth = self.history.rows(&covered, at).map(|(key, row)| (key.clone(), row.clone()));
-                check_page(scan, page, truth.collect())
+                match &scan.reduction {
+                    Some(reduction) => check_reduced_page(scan, reduction, page, truth),
+                    None => check_page(scan, page, truth.collect()),
+                }
             }
             // An estimate has no truth.
             (Lookup::Size(_), _) => Ok(()),
@@ -258,6 +262,30 @@ impl Oracle {
         assert!(!self.commits.contains_key(&id), "reported aborted, yet committed: {id:?}");
         self.aborted.insert(id);
     }
+}
+
+/// That a page is made from exactly the rows that it covers. The `twins` scenario checks what is made of them.
+fn check_reduced_page(
+    scan: &Scan,
+    reduction: &Reduction,
+    page: &Page,
+    truth: impl Iterator<Item = (Key, bytes::Bytes)>,
+) -> Result<(), String> {
+    if page.rest.as_ref() == Some(&scan.range) {
+        return Err("it makes no progress".into());
+    }
+    let mut rows: Vec<_> =
+        truth.filter(|(_, row)| scan.filters.iter().all(|filter| filter.may_pass(row))).collect();
+    if scan.reverse {
+        rows.reverse();
+    }
+    let mut reducer = Reducer::default();
+    rows.iter().for_each(|(key, row)| _ = reducer.add(reduction, key, row));
+    let (rows, groups) = reducer.finish();
+    if rows != page.rows || groups != page.groups {
+        return Err(format!("the truth is {rows:?} and {groups:?}"));
+    }
+    Ok(())
 }
 
 fn flatten<'a>((epoch, changes): (&'a Epoch, &'a Changes)) -> Vec<(Epoch, protocol::Change<'a>)> {

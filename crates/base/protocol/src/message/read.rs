@@ -1,9 +1,11 @@
 //! Between a gateway and storage.
 
+use crate::reduce::{Group, Reduction};
 use crate::row::Filter;
 use crate::{Epoch, Key, KeyRange};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// A replica that is a little behind `snapshot` holds the read until it gets there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,12 +31,16 @@ pub struct Scan {
     pub limit: u32,
     /// A row that fails any of these may be left out.
     pub filters: Vec<Filter>,
+    /// What storage may make of the rows that pass. A group counts against the limit as a row does.
+    pub reduction: Option<Arc<Reduction>>,
+    /// It continues a long statement, so it waits its turn behind short reads and leaves the caches alone.
+    pub bulk: bool,
 }
 
 impl Scan {
     /// Asks for every row of `range`, in order.
     pub fn whole(range: KeyRange) -> Scan {
-        Scan { range, reverse: false, limit: u32::MAX, filters: Vec::new() }
+        Scan { range, reverse: false, limit: u32::MAX, filters: Vec::new(), reduction: None, bulk: false }
     }
 }
 
@@ -43,6 +49,8 @@ impl Scan {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     pub rows: Vec<(Key, Bytes)>,
+    /// These stand for rows that a [`Scan::reduction`] has folded.
+    pub groups: Vec<Group>,
     /// What is still to be scanned. Always smaller than what was asked for.
     pub rest: Option<KeyRange>,
 }

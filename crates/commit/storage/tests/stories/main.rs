@@ -27,6 +27,8 @@ fn scan(start: u16, end: u16) -> Scan {
     Scan {
         range: KeyRange { start: key(start), end: key(end) },
         reverse: false,
+        reduction: None,
+        bulk: false,
         limit: 1000,
         filters: Vec::new(),
     }

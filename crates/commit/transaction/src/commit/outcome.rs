@@ -142,7 +142,7 @@ impl Database {
         let first_kept = transaction.snapshot().await?.before(RETENTION).0 << COUNTER_BITS;
         let bound = |id: u64| Key::new(bucket, TableId::OUTCOMES, &id.to_be_bytes());
         let range = KeyRange { start: bound(0), end: bound(first_kept) };
-        let scan = Scan { range, reverse: false, limit: 4 * SWEEP_EVERY as u32, filters: Vec::new() };
+        let scan = Scan { limit: 4 * SWEEP_EVERY as u32, ..Scan::whole(range) };
         for (key, _) in transaction.scan(&[scan], Columns::NONE).await?.remove(0).rows {
             transaction.delete(key)?;
         }

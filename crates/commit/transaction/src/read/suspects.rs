@@ -69,7 +69,9 @@ impl Suspects {
         (suspect.tried_at, suspect.due) = (context.now, context.now + patience);
         self.trials.insert(id, replica);
         let lookup = match lookup {
-            Lookup::Scan(scan) => Lookup::Scan(Scan { limit: 1, filters: Vec::new(), ..scan.clone() }),
+            Lookup::Scan(scan) => {
+                Lookup::Scan(Scan { limit: 1, reverse: scan.reverse, ..Scan::whole(scan.range.clone()) })
+            }
             key => key.clone(),
         };
         context.send(replica.1, Read { id, snapshot, lookup });

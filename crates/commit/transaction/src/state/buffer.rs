@@ -216,9 +216,13 @@ impl Writes {
         self.has_deltas() && self.within(range).any(|(_, write)| matches!(write, Write::Add { .. }))
     }
 
+    pub fn any_within(&self, range: &KeyRange) -> bool {
+        self.within(range).next().is_some()
+    }
+
     /// Lays this transaction's writes over a page that storage made of `covered`.
     pub fn over_page(&self, scan: &Scan, covered: &KeyRange, page: &mut Page) {
-        if self.within(covered).next().is_none() {
+        if !self.any_within(covered) {
             return;
         }
         let mut rows: BTreeMap<Key, Bytes> = page.rows.drain(..).collect();

@@ -44,8 +44,9 @@ impl Selection {
     pub fn of_page(scan: &Scan, page: &Page) -> Option<Rc<Selection>> {
         // Every field is named, since this is right only if each row that the reader depends on is in `rows`, with
         // the cells that the filters test. A page that accounts for rows in any other way must be read whole.
-        let (Scan { filters, range: _, reverse: _, limit: _ }, Page { rows, rest: _ }) = (scan, page);
-        Selection::of(filters, rows)
+        let Scan { filters, reduction, range: _, reverse: _, limit: _, bulk: _ } = scan;
+        let Page { rows, groups: _, rest: _ } = page;
+        Selection::of(filters, rows).filter(|_| reduction.is_none())
     }
 
     /// What `filters` select of `stored`. `None` if the read is better left whole.

@@ -8,7 +8,7 @@ use planner::plan::{Limit, Plan, SetCall, Union};
 use protocol::{HashMap, HashSet};
 use types::{Error, Kind, Value, code};
 
-use super::{Execution, pace};
+use super::{Cursor, Execution, pace};
 use crate::failure::Outcome;
 use crate::system;
 
@@ -153,13 +153,18 @@ impl Execution<'_> {
         Ok(())
     }
 
-    pub(super) async fn project(&self, values: &[(Slot, Expr)], input: &Plan) -> Outcome<()> {
-        let mut cursor = self.open(input);
-        while cursor.next().await? {
-            for (slot, value) in values {
-                self.set(*slot, self.evaluate(value).await?);
-            }
+    pub(super) async fn project(&self, values: &[(Slot, Expr)], mut input: Cursor<'_>) -> Outcome<()> {
+        while input.next().await? {
+            self.compute(values).await?;
             self.emit().await;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) async fn compute(&self, values: &[(Slot, Expr)]) -> Outcome<()> {
+        for (slot, value) in values {
+            self.set(*slot, self.evaluate(value).await?);
         }
         Ok(())
     }

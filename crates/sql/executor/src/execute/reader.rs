@@ -5,12 +5,15 @@
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use catalog::corrupt;
 use futures_util::future::try_join;
 use planner::plan::Layout;
 use protocol::message::read::Scan;
+use protocol::reduce::{Group, Reduction};
 use protocol::row::{Columns, Filter};
 use protocol::{Key, KeyRange};
 use smallvec::SmallVec;
@@ -25,6 +28,8 @@ const FIRST_WAVE_ROWS: usize = 8192;
 const PAGE_ROWS: usize = 4096;
 /// A statement that will lock no more rows than this claims them while it reads them.
 pub const MOST_CLAIMED_AHEAD: usize = 16;
+/// A wave after the first that asks for this many rows yields to short reads at storage.
+const BULK_WAVE_ROWS: usize = 16_384;
 
 pub struct Reader {
     pub points: SmallVec<[Key; 1]>,
@@ -32,10 +37,15 @@ pub struct Reader {
     pub ranges: Vec<KeyRange>,
     /// Of the rows. The transaction does not depend on a row that fails one.
     pub filters: Vec<Filter>,
+    pub reduction: Option<Arc<Reduction>>,
+    /// What storage has folded rows into, if the reduction asks for that.
+    pub groups: Vec<Group>,
     /// `Some(true)` for descending order.
     pub order: Option<bool>,
     /// What it reads are index entries, which lead to the rows.
     pub indirect: bool,
+    /// The table and the place of that index, if its entries can stand in for the rows.
+    pub covering: Option<(Rc<Layout>, usize)>,
     /// Of the rows.
     pub reading: Reading,
     /// How the statement is going to lock the rows, if it is worth asking for that early.
@@ -57,6 +67,9 @@ impl Reader {
             filters,
             order: None,
             indirect: false,
+            covering: None,
+            reduction: None,
+            groups: Vec::new(),
             reading,
             locks: None,
             page: 1,
@@ -81,21 +94,24 @@ impl Reader {
         self.ready.pop_front().map(|row| row.1)
     }
 
-    /// Makes more rows ready, if there are any.
+    /// Makes more rows or groups ready, if there are any.
     pub async fn advance(&mut self, transaction: &Transaction) -> Outcome<bool> {
         loop {
             self.release();
             if !self.ready.is_empty() {
                 if self.indirect && self.order.is_some() {
-                    Box::pin(follow(
-                        transaction,
-                        self.reading,
-                        self.locks,
-                        &self.filters,
-                        self.ready.iter_mut().collect(),
-                    ))
-                    .await?;
+                    let entries = self.ready.iter_mut().collect();
+                    match &self.covering {
+                        Some((layout, index)) => stand_in(layout, *index, entries)?,
+                        None => {
+                            Box::pin(follow(transaction, self.reading, self.locks, &self.filters, entries))
+                                .await?
+                        }
+                    }
                 }
+                return Ok(true);
+            }
+            if !self.groups.is_empty() {
                 return Ok(true);
             }
             if self.lookups() == 0 {
@@ -126,7 +142,7 @@ impl Reader {
         let is_settled =
             |(key, _): &(Key, Bytes)| frontier.is_none_or(|edge| (key.columns() < edge) != reverse);
         let mut settled = self.waiting.partition_point(is_settled);
-        if self.indirect {
+        if self.indirect && self.covering.is_none() {
             // Each costs a lookup, so take only as many as seem to be wanted.
             settled = settled.min(self.page);
             self.page = (self.page * 2).min(PAGE_ROWS);
@@ -147,11 +163,17 @@ impl Reader {
             horizon.is_none_or(|far| directed(edge(range, reverse), far, reverse).is_le())
         };
         let filters = if self.indirect { &[][..] } else { &self.filters };
+        // Whoever keeps coming back for full pages of many ranges is in no hurry over one of them.
+        let bulk = self.waves > 0 && self.ranges.len() * limit as usize >= BULK_WAVE_ROWS;
+        // A reduced page counts as read whole. If filters leave few rows, it is better to have them and depend on no others.
+        let reduction = self.reduction.as_ref().filter(|_| self.waves > 0 || filters.is_empty());
         self.ranges.extract_if(.., is_due).map(move |range| Scan {
             range,
             reverse,
             limit,
             filters: filters.to_vec(),
+            reduction: reduction.cloned(),
+            bulk,
         })
     }
 
@@ -205,6 +227,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             } else {
                 reader.waiting.append(&mut page.rows);
             }
+            reader.groups.append(&mut page.groups);
             reader.ranges.extend(page.rest);
         }
         reader.after_wave(points + scans);
@@ -214,8 +237,12 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         // The readers of a join may each compare with another value.
         let is_shared = |filter: &&Filter| readers.iter().all(|reader| reader.filters.contains(filter));
         let filters: Vec<Filter> = readers[0].filters.iter().filter(is_shared).cloned().collect();
+        let covering = readers[0].covering.clone();
         let entries = readers.iter_mut().flat_map(|reader| &mut reader.waiting).collect();
-        Box::pin(follow(transaction, reading, locks, &filters, entries)).await?;
+        match covering {
+            Some((layout, index)) => stand_in(&layout, index, entries)?,
+            None => Box::pin(follow(transaction, reading, locks, &filters, entries)).await?,
+        }
     }
     Ok(())
 }
@@ -225,6 +252,16 @@ pub fn claim_beside_read(transaction: &Transaction, keys: &[Key], locks: Option<
     if let Some(mode) = locks.filter(|_| keys.len() <= MOST_CLAIMED_AHEAD) {
         transaction.claim_ahead(keys, mode);
     }
+}
+
+/// Replaces index entries with as much of their rows as they themselves tell.
+fn stand_in(layout: &Layout, index: usize, entries: Vec<&mut (Key, Bytes)>) -> Outcome<()> {
+    let mut scratch = Vec::new();
+    for (key, entry) in entries {
+        super::pace(1);
+        *entry = layout.row_from_entry(index, key, entry, &mut scratch)?;
+    }
+    Ok(())
 }
 
 /// Replaces index entries with their rows.

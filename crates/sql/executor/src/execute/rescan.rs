@@ -40,7 +40,7 @@ impl Execution<'_> {
             Some(settled) => settled,
         };
         self.rescans.borrow_mut().insert(scan, state.clone());
-        let Rescan::Kept(table) = state else { return self.scan(scan).await };
+        let Rescan::Kept(table) = state else { return self.scan(scan, None).await };
         let mut key = Vec::new();
         for value in outer {
             key.push(self.evaluate(value).await?);

@@ -1,10 +1,12 @@
 //! Turns a scan's bounds into keys and ranges, and its stored rows into slots.
 
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use planner::expression::Comparison;
 use planner::plan::{KeyBounds, KeyValues, Layout, Pushed, Scan};
+use protocol::reduce::Reduction;
 use protocol::row::{Filter, Test};
 use protocol::{Key, KeyRange, TableId};
 use smallvec::SmallVec;
@@ -20,6 +22,8 @@ use crate::failure::Outcome;
 const MOST_ENUMERATED: i64 = 512;
 /// Lists for further columns are left to the filter once they would multiply to more keys than this.
 const MOST_PREFIXES: usize = 65_536;
+/// A scan of this many ranges is as a rule of every bucket.
+const WIDE_RANGES: usize = 64;
 
 /// Keys that so far have the same columns.
 struct Prefixes<'a> {
@@ -51,8 +55,12 @@ fn extended(key: &Key, column: &[u8]) -> Key {
 }
 
 impl Execution<'_> {
-    pub(super) async fn scan(&self, scan: &Scan) -> Outcome<()> {
+    /// The operator above may have a `reduction` that goes further than the scan's own.
+    pub(super) async fn scan(&self, scan: &Scan, reduction: Option<Arc<Reduction>>) -> Outcome<()> {
         let mut reader = self.reader(scan, 1).await?;
+        if reduction.is_some() {
+            reader.reduction = reduction;
+        }
         while self.next_match(scan, &mut reader).await? {
             self.emit().await;
         }
@@ -127,10 +135,29 @@ impl Execution<'_> {
                 reader.filters.extend(test.map(|test| Filter { column: *column, test }));
             }
         }
+        // For a few rows, a reduction costs more to make and to send than it saves.
+        let is_wide = reader.ranges.len() >= WIDE_RANGES;
+        let has_hard_filter =
+            sharing == 1 && !reader.ranges.is_empty() && scan.filter.len() > reader.filters.len();
+        if access.index == 0 && (is_wide || has_hard_filter) && scan.locks.is_none() {
+            reader.reduction = Some(self.reduction_to_rows(scan));
+        } else if self.is_index_only(scan) {
+            reader.covering = Some((scan.layout.clone(), access.index));
+        }
         let wanted = self.rows_wanted(&scan.limit).await?;
         let is_candidates = matches!(scan.reading, transaction::Reading::Untracked);
         reader.expect(if is_candidates { super::lock::candidates_for(wanted) } else { wanted }, sharing);
         Ok(reader)
+    }
+
+    /// Whether the index's entries say all that the scan needs. A change to any of that moves the entry, so it is
+    /// enough to have read the index. A statement that writes or locks wants the rows themselves.
+    pub(super) fn is_index_only(&self, scan: &Scan) -> bool {
+        let mut needed = (0..scan.decoded.len()).filter(|&place| scan.decoded[place]);
+        scan.access.index != 0
+            && !self.program.writes
+            && matches!(scan.reading, transaction::Reading::Columns(_))
+            && needed.all(|place| scan.layout.covers(scan.access.index, place))
     }
 
     async fn add_bounds(&self, scan: &Scan, bounds: &KeyBounds, reader: &mut Reader) -> Outcome<()> {

@@ -5,9 +5,10 @@ use std::cmp::Ordering;
 use planner::plan::{Limit, Plan, SortKey};
 use types::Value;
 
-use super::Execution;
 use super::memory::Spool;
 use super::pace;
+use super::pushdown::Source;
+use super::{Cursor, Execution};
 use crate::failure::Outcome;
 
 /// Under a LIMIT, no fewer rows than this are sorted at a time.
@@ -16,7 +17,7 @@ const RUN: usize = 4096;
 impl Execution<'_> {
     pub(super) async fn sort(&self, keys: &[SortKey], keep: &Option<Limit>, input: &Plan) -> Outcome<()> {
         let keep = self.rows_wanted(keep).await?;
-        let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
+        let (mut cursor, mut rows) = (self.open_for_top(input, keys, keep), self.spool(&input.live));
         let keys = in_spool(keys, &rows);
         while cursor.next().await? {
             rows.push()?;
@@ -30,6 +31,20 @@ impl Execution<'_> {
             self.emit().await;
         }
         Ok(())
+    }
+
+    /// Opens `input`, which may leave out any row that is not among the first `keep` in this order.
+    fn open_for_top<'b>(&'b self, input: &'b Plan, keys: &[SortKey], keep: usize) -> Cursor<'b> {
+        let Some(source) = (keep < usize::MAX).then(|| Source::of(input)).flatten() else {
+            return self.open(input);
+        };
+        let reduction = self.reduction_to_top(&source, keys, keep);
+        let scan = self.cursor(source.plan, Box::pin(self.scan(source.scan, reduction)));
+        if source.computed.is_empty() {
+            scan
+        } else {
+            self.cursor(input, Box::pin(self.project(source.computed, scan)))
+        }
     }
 }
 

@@ -47,7 +47,7 @@ impl Execution<'_> {
     }
 
     #[inline]
-    fn attempt<'e>(
+    pub(super) fn attempt<'e>(
         &self,
         expr: &'e Expr,
         notes: Notes<'e>,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use catalog::{ColumnState, Index, Table, corrupt};
 use protocol::row::Cell;
 use protocol::{Key, TableId};
-use types::{Environment, Error, Result, Value, code};
+use types::{Environment, Error, Result, Type, Value, code};
 
 use crate::plan::expression::{Expr, Slot};
 
@@ -125,6 +125,51 @@ impl Layout {
             Ok(Cell::Bytes(key)) => Ok(Key::from(key)),
             _ => Err(corrupt("an index entry cannot be read")),
         }
+    }
+
+    /// Whether a column can be had from the entries of `index`. A key keeps only enough of some types to order
+    /// them, so 1.0 and 1.00 look alike there.
+    pub fn covers(&self, index: usize, place: usize) -> bool {
+        let is_exact = matches!(
+            self.table.columns[place].ty,
+            Type::INT2
+                | Type::INT4
+                | Type::INT8
+                | Type::BOOL
+                | Type::TEXT
+                | Type::VARCHAR
+                | Type::UUID
+                | Type::DATE
+                | Type::TIMESTAMP
+                | Type::TIMESTAMPTZ
+        );
+        is_exact
+            && [0, index]
+                .iter()
+                .flat_map(|&index| &self.indexes[index].keys)
+                .any(|key| key.as_slot() == Some(place) && key.ty == self.table.columns[place].ty)
+    }
+
+    /// The row that an entry leads to, right only in the columns that the index [covers](Self::covers).
+    pub fn row_from_entry(
+        &self,
+        index: usize,
+        key: &Key,
+        entry: &[u8],
+        scratch: &mut Vec<u8>,
+    ) -> Result<Bytes> {
+        let mut row = smallvec::SmallVec::<[Value; 8]>::new();
+        for (index, key) in [(index, key), (0, &Layout::decode_entry(entry)?)] {
+            let mut columns = key.columns();
+            for part in &self.indexes[index].keys {
+                let value = types::key::decode(part.ty, &mut columns)?;
+                if let Some(place) = part.as_slot().filter(|&place| self.table.columns[place].ty == part.ty) {
+                    row.resize(row.len().max(place + 1), Value::Null);
+                    row[place] = value;
+                }
+            }
+        }
+        Ok(self.encode(&row, scratch))
     }
 
     pub fn encode(&self, row: &[Value], scratch: &mut Vec<u8>) -> Bytes {

@@ -97,6 +97,11 @@ fn fold(
     Ok(())
 }
 
+/// Adds to a state that consists of sums.
+pub(super) fn add_totals(state: &mut Vec<Value>, totals: &[Value]) -> Result<()> {
+    fold(state, totals, add)
+}
+
 fn bitwise(state: &mut Vec<Value>, row: &[Value], operation: fn(i64, i64) -> i64) -> Result<()> {
     fold(state, row, |old, new| Ok(operation(old.int(), new.int()).into()))
 }

@@ -185,6 +185,18 @@ impl Accumulator<'_> {
         self.body().0(&mut self.state, arguments, &Call { function: self.function, environment })
     }
 
+    /// Takes `count` values at once, which somebody else has folded into `folded`: their sum for `sum` and
+    /// `avg`, their extreme for `min` and `max`, and anything for `count`.
+    pub fn add_partial(&mut self, count: i64, folded: Value, environment: &dyn Environment) -> Result<()> {
+        match self.function.name {
+            _ if count == 0 => Ok(()),
+            "count" => super::aggregates::add_totals(&mut self.state, &[count.into()]),
+            "avg" => super::aggregates::add_totals(&mut self.state, &[folded, count.into()]),
+            "sum" | "min" | "max" => self.add(&[folded], environment),
+            other => panic!("{other} has no partial form"),
+        }
+    }
+
     /// The aggregate of the rows so far. More may be added afterwards, as a window grows.
     pub fn finish(&self, environment: &dyn Environment) -> Result<Value> {
         self.body().1(&self.state, &Call { function: self.function, environment })

@@ -56,6 +56,8 @@ struct Author {
     dice: Dice,
     /// The family of each column, which is the same in both tables so that they can be joined.
     families: Vec<&'static Family>,
+    /// The columns that hold floating-point numbers in either table.
+    inexact: Vec<usize>,
 }
 
 impl Author {
@@ -85,6 +87,9 @@ impl Author {
     fn table(&mut self, name: &str) -> String {
         let columns: Vec<_> =
             (0..COLUMNS).map(|at| format!("c{at} {}", self.one_of(self.families[at].types))).collect();
+        self.inexact.extend(
+            (0..COLUMNS).filter(|&at| columns[at].ends_with("float8") || columns[at].ends_with("real")),
+        );
         let key = self.some_columns(|_, column| format!("c{column}"));
         let key = if self.dice.percent(80) { format!(", PRIMARY KEY ({key})") } else { String::new() };
         let columns = columns.join(", ");
@@ -159,7 +164,8 @@ impl Author {
     fn query(&mut self) -> (String, bool) {
         let (at, only_a, both) = (self.column(), self.condition(&["a"]), self.condition(&TABLES));
         let (not, column) = (self.one_of("|NOT"), format!("a.c{at}"));
-        let query = match self.dice.between(0..=9) {
+        let query = match self.dice.between(0..=13) {
+            10..=13 => self.report(&only_a),
             0 | 1 => format!("SELECT * FROM a# a WHERE {{{only_a}}}"),
             2 => format!("SELECT {column} FROM a# a WHERE {{{only_a}}}"),
             3 | 4 => return (self.ordered(&only_a), true),
@@ -185,6 +191,39 @@ impl Author {
             ),
         };
         (query, false)
+    }
+
+    /// An aggregation, which storage begins for one twin and not for the other.
+    fn report(&mut self, condition: &str) -> String {
+        let (at, by) = (self.column(), self.column());
+        let (column, key) = (format!("a.c{at}"), format!("a.c{by}"));
+        let filter = if self.dice.percent(25) {
+            format!("FILTER (WHERE {})", self.comparison("a"))
+        } else {
+            String::new()
+        };
+        let measure = match self.dice.between(0..=4) {
+            0 | 1 if self.is_number(at) => {
+                let (function, rest) =
+                    (self.one_of("sum|sum|avg"), self.one_of("||* 2|* 1.5 - 1|+ 32000::smallint"));
+                // A sum of floating-point numbers depends on their order, so those are made exact first.
+                let cast = if self.inexact.contains(&at) { "::numeric" } else { "" };
+                format!("{function}({column}{cast} {rest}) {filter}")
+            }
+            2 if self.families[at].types != "bool" => {
+                let extreme = self.one_of("min|max");
+                self.canonical(at, &format!("({extreme}({column}) {filter})"))
+            }
+            3 => format!("count({} {column}) {filter}", self.one_of("|DISTINCT")),
+            _ => format!("count(*) {filter}"),
+        };
+        let condition = self.dice.pick(&[condition, "true"]);
+        let rest = format!("{measure} FROM a# a WHERE {{{condition}}}");
+        match self.dice.between(0..=2) {
+            0 => format!("SELECT {rest}"),
+            1 => format!("SELECT {key} IS NULL, count(*), {rest} GROUP BY 1"),
+            _ => format!("SELECT {}, count(*), {rest} GROUP BY {key}", self.canonical(by, &key)),
+        }
     }
 
     fn ordered(&mut self, condition: &str) -> String {
@@ -224,7 +263,7 @@ impl Run {
     pub fn question_twins(&mut self) {
         self.recover();
         let families = (0..COLUMNS).map(|_| &FAMILIES[self.dice.between(0..=FAMILIES.len() - 1)]).collect();
-        let mut author = Author { dice: self.dice.fork(), families };
+        let mut author = Author { dice: self.dice.fork(), families, inexact: Vec::new() };
         let engine = engine(&self.cluster.add_gateway(), self.cluster.clock(), self.dice.fork());
         let (mut connection, stage) = (Connection::open(engine), &*self.stage);
         self.cluster.block_on(async {

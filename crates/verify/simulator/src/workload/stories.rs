@@ -498,7 +498,7 @@ impl Client {
         let dice = &mut self.dice();
         let test = Test::Between { low: 0, high: dice.between(0..=3), scale: 0 };
         let filters = Vec::from_iter(dice.percent(30).then_some(Filter { column: FIRST, test }));
-        Scan { range, reverse: dice.percent(30), limit: dice.pick(&[1, 3, 100]), filters }
+        Scan { reverse: dice.percent(30), limit: dice.pick(&[1, 3, 100]), filters, ..Scan::whole(range) }
     }
 
     fn any_reading(&self) -> Reading {

@@ -1,0 +1,170 @@
+//! Works out how much of a scan, and of the operator above it, storage can do.
+//!
+//! It is decided as the scan opens, when parameters have values. The plan stays as it is, because storage may
+//! hand any row back untouched: the gateway tests, sorts or aggregates whatever arrives.
+
+use std::sync::Arc;
+
+use planner::expression::{Expr, Slot};
+use planner::plan::{AggregateCall, Node, Plan, Scan, Slots, SortKey};
+use protocol::reduce::{Fold, Goal, Measure, Rank, Reduction};
+use protocol::row::Columns;
+use protocol::term::{Form, Term};
+use types::Type;
+
+use super::Execution;
+use super::term::{Translator, bits_of, form_of};
+
+/// Storage ranks one page at a time, so keeping more rows than this would leave out too few.
+const MOST_RANKED: usize = 256;
+
+/// A scan, with the columns that are computed from its rows before the next operator sees them.
+pub struct Source<'a> {
+    pub plan: &'a Plan,
+    pub scan: &'a Scan,
+    pub computed: &'a [(Slot, Expr)],
+}
+
+/// An aggregation that storage can begin.
+pub struct Folding<'a> {
+    pub reduction: Arc<Reduction>,
+    /// The conditions that storage cannot test. They read only columns by which it groups.
+    pub residue: Vec<&'a Expr>,
+    /// For each call, whether it has a measure. The others read only columns by which storage groups.
+    pub measured: Vec<bool>,
+}
+
+impl<'a> Source<'a> {
+    /// `None` unless `input` is a scan of ranges that runs afresh each time.
+    pub fn of(input: &'a Plan) -> Option<Source<'a>> {
+        let (plan, computed) = match &input.node {
+            Node::Project(values) => (&input.inputs[0], &values[..]),
+            _ => (input, &[][..]),
+        };
+        let Node::Scan(scan) = &plan.node else { return None };
+        // These must be evaluated once for every row.
+        let is_volatile =
+            scan.filter.iter().chain(computed.iter().map(|value| &value.1)).any(Expr::is_volatile);
+        (!scan.repeats && !scan.access.ordered && !is_volatile).then_some(Source { plan, scan, computed })
+    }
+
+    fn translator(&self, execution: &'a Execution) -> Translator<'a> {
+        Translator::new(execution, self.scan, self.computed.iter().map(|value| value.0).collect())
+    }
+}
+
+impl Execution<'_> {
+    /// For a scan whose rows are all wanted: its conditions, and the columns that it needs.
+    pub(super) fn reduction_to_rows(&self, scan: &Scan) -> Arc<Reduction> {
+        let (condition, _) = split_filter(scan, &mut Translator::new(self, scan, Slots::new()));
+        Arc::new(Reduction { condition, columns: decoded(scan), goal: Goal::Rows })
+    }
+
+    /// For a scan of which only the first `count` rows in the order of `keys` are wanted.
+    pub(super) fn reduction_to_top(
+        &self,
+        source: &Source,
+        keys: &[SortKey],
+        count: usize,
+    ) -> Option<Arc<Reduction>> {
+        let (scan, mut translator) = (source.scan, source.translator(self));
+        let (condition, residue) = split_filter(scan, &mut translator);
+        if !residue.is_empty() || count > MOST_RANKED || scan.access.index != 0 {
+            return None;
+        }
+        let rank = |key: &SortKey| {
+            let term = match source.computed.iter().find(|value| value.0 == key.slot) {
+                Some((_, value)) => translator.term(value)?,
+                None => {
+                    let column = scan.layout.table.columns.get(key.slot.checked_sub(scan.first)?)?;
+                    translator.term(&Expr::slot(key.slot, column.ty))?
+                }
+            };
+            Some(Rank { term, descending: key.descending, nulls_first: key.nulls_first })
+        };
+        let goal = Goal::Top { order: keys.iter().map(rank).collect::<Option<_>>()?, count: count as u32 };
+        Some(Arc::new(Reduction { condition, columns: decoded(scan), goal }))
+    }
+
+    /// Whatever storage cannot evaluate, it groups by the columns of. The gateway then evaluates it once for each
+    /// group. So `GROUP BY lower(city)` and `count(DISTINCT city)` both become groups of `city`.
+    pub(super) fn folding<'a>(
+        &self,
+        source: &Source<'a>,
+        keys: &[Slot],
+        calls: &[AggregateCall],
+    ) -> Option<Folding<'a>> {
+        let (scan, mut translator) = (source.scan, source.translator(self));
+        let (condition, residue) = split_filter(scan, &mut translator);
+        let mut grouped: Slots = keys.iter().copied().collect();
+        let computed = source.computed.iter().map(|value| &value.1);
+        computed.chain(residue.iter().copied()).for_each(|expr| expr.add_slots_to(&mut grouped));
+        let (mut measures, mut measured) = (Vec::new(), Vec::new());
+        for call in calls {
+            let measure = measure(call, &mut translator);
+            if measure.is_none() {
+                let mut inputs = call.arguments.iter().chain(&call.filter);
+                if !ignores_repeats(call) || inputs.clone().any(Expr::is_volatile) {
+                    return None;
+                }
+                inputs.by_ref().for_each(|expr| expr.add_slots_to(&mut grouped));
+            }
+            measured.push(measure.is_some());
+            measures.extend(measure);
+        }
+        let is_grouped = |place: &usize| grouped.contains(&(scan.first + place));
+        let keys: Columns = grouped.range(scan.slots()).map(|slot| (slot - scan.first) as u16).collect();
+        let columns = match scan.access.index {
+            // Each group would be one row.
+            0 if scan.layout.key.iter().all(is_grouped) => return None,
+            0 => decoded(scan),
+            _ if keys == Columns::NONE && self.is_index_only(scan) => Columns::ALL,
+            _ => return None,
+        };
+        let reduction = Arc::new(Reduction { condition, columns, goal: Goal::Groups { keys, measures } });
+        Some(Folding { reduction, residue, measured })
+    }
+}
+
+fn decoded(scan: &Scan) -> Columns {
+    (0..scan.decoded.len()).filter(|&place| scan.decoded[place]).map(|place| place as u16).collect()
+}
+
+/// The part of a scan's filter that storage can test, and the rest.
+fn split_filter<'a>(scan: &'a Scan, translator: &mut Translator) -> (Term, Vec<&'a Expr>) {
+    let (mut terms, mut residue) = (Vec::new(), Vec::new());
+    for conjunct in &scan.filter {
+        match translator.term(conjunct) {
+            Some(term) => terms.push(term),
+            None => residue.push(conjunct),
+        }
+    }
+    (Term::And(terms), residue)
+}
+
+fn ignores_repeats(call: &AggregateCall) -> bool {
+    call.distinct || matches!(call.function.name, "min" | "max" | "bool_and" | "bool_or" | "every")
+}
+
+/// Sums of floating-point numbers depend on their order, and so stay at the gateway.
+fn measure(call: &AggregateCall, translator: &mut Translator) -> Option<Measure> {
+    if call.distinct || !call.order.is_empty() {
+        return None;
+    }
+    let has_extremes = |value: &Expr| form_of(value.ty).is_some_and(|form| form != Form::Padded);
+    let (fold, term) = match (call.function.name, &call.arguments[..]) {
+        ("count", []) => (Fold::Count, Term::Number { mantissa: 1, scale: 0 }),
+        ("count", [value]) => (Fold::Count, translator.presence(value)?),
+        ("sum" | "avg", [value]) if bits_of(value.ty).is_some() => (Fold::Sum, translator.term(value)?),
+        ("min", [value]) if has_extremes(value) => (Fold::Min, translator.term(value)?),
+        ("max", [value]) if has_extremes(value) => (Fold::Max, translator.term(value)?),
+        _ => return None,
+    };
+    let Some(filter) = &call.filter else { return Some(Measure { fold, term }) };
+    Some(Measure { fold, term: Term::Case(vec![translator.term(filter)?, term, Term::Null]) })
+}
+
+/// The type of what storage folds a call's values into. `None` if only their number matters.
+pub fn partial_type(call: &AggregateCall) -> Option<Type> {
+    (call.function.name != "count").then_some(call.function.result)
+}
