@@ -7,7 +7,7 @@ use crate::codec::{Malformed, put_bytes, put_varint, take_bytes, take_varint};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Cell<'a> {
     Null,
     /// `mantissa` × 10<sup>−`scale`</sup>.

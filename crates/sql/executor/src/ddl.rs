@@ -336,11 +336,12 @@ impl<'a> Editor<'a> {
         (0..).map(numbered).find(|name| !is_taken(name)).expect("some number is free")
     }
 
-    /// Storage tidies itself, and the planner keeps no statistics.
+    /// Storage tidies itself, and tables are sampled when a plan needs it, so it is enough to forget the samples.
     fn vacuum(&self, vacuum: &ast::VacuumStmt) -> Result<&'static str> {
         for relation in &vacuum.rels {
             self.table(required(&unpack!(relation, VacuumRelation)?.relation)?)?;
         }
+        self.context.services.samples.forget();
         Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
     }
 

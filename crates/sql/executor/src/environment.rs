@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Privileges};
 use planner::bind::BindContext;
+use planner::plan::{Layout, Statistics};
 use types::{Enumeration, Environment, Result, TimeZone, Type, Value};
 
 use crate::context::Context;
@@ -69,5 +70,9 @@ impl BindContext for Context {
 
     fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
         Context::require(self, catalog, role, wanted, object)
+    }
+
+    fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>> {
+        self.services.samples.get(layout)
     }
 }

@@ -1,11 +1,12 @@
-//! What the running statements of one thread share: the database, the clock, cached catalogs, blocks
-//! of sequence values and the upkeep of advisory locks.
+//! What the running statements of one thread share: the database, the clock, cached catalogs and statistics,
+//! blocks of sequence values and the upkeep of advisory locks.
 
 pub mod advisory;
 pub mod leases;
 mod oids;
 pub mod sequence_block;
 pub mod serials;
+pub mod statistics;
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -40,6 +41,7 @@ pub struct Services {
     pub(crate) sequels: RefCell<serials::Sequels>,
     pub(crate) bulk: BulkSizes,
     pub(crate) leases: Leases,
+    pub samples: statistics::Samples,
     /// The size of the plans made since the cache of statements was last emptied.
     pub planned_bytes: Cell<usize>,
     pub(crate) unused_oids: Cell<std::ops::Range<Oid>>,
@@ -70,6 +72,7 @@ impl Services {
             host,
             sequences: SequenceBlocks::default(),
             sequels: RefCell::default(),
+            samples: Default::default(),
             planned_bytes: Cell::new(0),
             unused_oids: Cell::default(),
             untidy: Signal::default(),

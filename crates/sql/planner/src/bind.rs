@@ -37,7 +37,7 @@ use self::cte::CteName;
 use self::scope::Level;
 use crate::optimize;
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::{Cte, Layout, Nesting, OutputColumn, Plan, Program};
+use crate::plan::{Cte, Layout, Nesting, OutputColumn, Plan, Program, Statistics};
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
 const MAX_SIZE: usize = 1 << 18;
@@ -56,6 +56,9 @@ pub trait BindContext: Environment {
 
     /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
     fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()>;
+
+    /// What is known of a table, if it has been sampled. A plan lists what it was told among its assumptions.
+    fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>>;
 }
 
 pub struct Binder<'a> {
@@ -252,8 +255,9 @@ impl<'a> Binder<'a> {
             needs_literals: self.needs_literals,
             without_deltas: None,
             nesting,
+            assumptions: Vec::new(),
         };
-        optimize::program(&mut program);
+        optimize::program_with(&mut program, &|layout| self.context.statistics(layout));
         Ok(program)
     }
 

@@ -1,18 +1,26 @@
 //! The optimizer: pushes conditions towards the tables, then picks indexes and the order of joins.
 //!
-//! There are no statistics. A plan is cached for any parameters and any size of table, so it goes by
-//! which keys a statement pins down, and prefers what stays cheap when tables are large.
+//! A statement is first planned by rules. They go by which keys it pins down and prefer what stays cheap when
+//! tables are large, so their plan holds for any parameters and never changes. Only if that plan joins a table
+//! that it reads whole is the statement planned again, by cost, from samples of its tables.
 
 mod access;
+mod disjunction;
+mod estimate;
 mod join;
 mod liveness;
+mod order;
+
+use std::rc::Rc;
 
 use types::{Type, Value};
 
 pub use liveness::looked_at;
 
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
-use crate::plan::{Cte, JoinKind, Limit, Node, Plan, Program, Slots, SortKey};
+use crate::plan::{
+    Assumption, Cte, Join, JoinKind, Layout, Limit, Node, Plan, Program, Slots, SortKey, Statistics,
+};
 
 /// What the operators above would like of a plan's rows.
 #[derive(Clone, Default)]
@@ -29,13 +37,57 @@ struct Optimized {
     rows: f64,
 }
 
-/// The size that every table is taken to have.
+/// The size that the rules take every table to have.
 const TABLE_ROWS: f64 = 100_000.0;
+/// One row means that there cannot be more, and then a join may simply loop. So no estimate is lower than this.
+const UNCERTAIN_ROWS: f64 = 2.0;
 /// A condition with more parts than this is not moved through computed columns.
 const LARGEST_CONDITION: usize = 10_000;
 
+/// Optimizes by rules alone.
 pub fn program(program: &mut Program) {
     liveness::prune(program);
+    reshape(program);
+    liveness::annotate(program);
+}
+
+/// Optimizes by cost if the plan calls for it, and if there are `statistics` for all of its tables.
+pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Option<Rc<Statistics>>) {
+    liveness::prune(program);
+    let mut may_join = false;
+    each_operator(program, &mut |plan| {
+        may_join |= match &plan.node {
+            Node::Filter(conjuncts) => conjuncts.iter().any(Expr::waits),
+            node => matches!(node, Node::Join(_)),
+        }
+    });
+    let bound = may_join.then(|| (program.plan.clone(), program.outputs.clone(), program.ctes.clone()));
+    reshape(program);
+    if let Some(bound) = bound.filter(|_| joins_a_whole_table(program)) {
+        let mut assumptions = Vec::<Assumption>::new();
+        each_operator(program, &mut |plan| {
+            let Node::Scan(scan) = &plan.node else { return };
+            if assumptions.iter().all(|known| known.layout.table.oid != scan.layout.table.oid) {
+                assumptions
+                    .push(Assumption { layout: scan.layout.clone(), statistics: statistics(&scan.layout) });
+            }
+        });
+        if assumptions.iter().all(|assumption| assumption.statistics.is_some()) {
+            (program.plan, program.outputs, program.ctes) = bound;
+            each_operator(program, &mut |plan| {
+                if let Node::Scan(scan) = &mut plan.node {
+                    scan.statistics = statistics(&scan.layout);
+                }
+            });
+            reshape(program);
+        }
+        // A condition can be tried on a sample only with its literals.
+        (program.assumptions, program.needs_literals) = (assumptions, true);
+    }
+    liveness::annotate(program);
+}
+
+fn reshape(program: &mut Program) {
     let bound = program.ctes.clone();
     query(&mut program.plan, &mut program.outputs, &bound);
     for cte in &mut program.ctes {
@@ -44,7 +96,28 @@ pub fn program(program: &mut Program) {
         }
         query(&mut cte.plan, &mut cte.outputs, &bound);
     }
-    liveness::annotate(program);
+}
+
+fn joins_a_whole_table(program: &mut Program) -> bool {
+    fn reads_a_whole_table(plan: &Plan) -> bool {
+        matches!(&plan.node, Node::Scan(scan) if scan.access.ranges.is_empty() && scan.limit.is_none())
+            || plan.inputs.iter().any(reads_a_whole_table)
+    }
+    let mut found = false;
+    each_operator(program, &mut |plan| {
+        found = found || matches!(plan.node, Node::Join(_)) && reads_a_whole_table(plan)
+    });
+    found
+}
+
+/// Visits every operator of a statement, those of its CTEs and subqueries included.
+fn each_operator(program: &mut Program, visit: &mut dyn FnMut(&mut Plan)) {
+    fn within(plan: &mut Plan, outputs: &mut [Expr], visit: &mut dyn FnMut(&mut Plan)) {
+        plan.walk(&mut |plan| visit(plan));
+        each_subquery(plan, outputs, &mut |plan, output| within(plan, output, visit));
+    }
+    within(&mut program.plan, &mut program.outputs, visit);
+    program.ctes.iter_mut().for_each(|cte| within(&mut cte.plan, &mut cte.outputs, visit));
 }
 
 fn is_inlined(cte: &Cte) -> bool {
@@ -70,7 +143,7 @@ fn each_subquery(plan: &mut Plan, outputs: &mut [Expr], visit: &mut dyn FnMut(&m
     });
 }
 
-/// Puts a CTE that is read once where it is read, and makes a correlated EXISTS into a join.
+/// Puts a CTE that is read once where it is read, makes a correlated EXISTS into a join, and factors each OR.
 fn unnest(plan: &mut Plan, ctes: &[Cte]) {
     match &mut plan.node {
         Node::CteScan { cte, slots, .. } if is_inlined(&ctes[*cte]) => {
@@ -83,6 +156,9 @@ fn unnest(plan: &mut Plan, ctes: &[Cte]) {
             false
         }),
         _ => {}
+    }
+    if let Node::Filter(conjuncts) | Node::Join(Join { condition: conjuncts, .. }) = &mut plan.node {
+        disjunction::factor(conjuncts);
     }
     plan.inputs.iter_mut().for_each(|input| unnest(input, ctes));
 }
@@ -243,7 +319,7 @@ fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
 
 /// A guess at how many rows are left by a condition, or by grouping.
 fn thinned(rows: f64) -> f64 {
-    (rows / 10.0).max(rows.min(2.0))
+    (rows / 10.0).max(rows.min(UNCERTAIN_ROWS))
 }
 
 fn guess_rows(node: &Node, input_rows: f64) -> f64 {

@@ -7,6 +7,7 @@ pub mod expression;
 mod layout;
 mod parts;
 mod routine;
+mod statistics;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -20,6 +21,7 @@ use types::{Function, Text, Type};
 use self::expression::{Comparison, Expr, Slot};
 pub use self::layout::{Entry, IndexLayout, Layout};
 pub use self::routine::{Callee, Nesting};
+pub use self::statistics::{Assumption, Statistics};
 
 pub type Slots = BTreeSet<Slot>;
 
@@ -62,6 +64,8 @@ pub struct Program {
     /// The same statement without deltas, for when a counter's value turns out to matter.
     pub without_deltas: Option<Box<Program>>,
     pub nesting: Nesting,
+    /// Empty if keys alone decide the plan, which then never changes.
+    pub assumptions: Vec<Assumption>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -194,6 +198,8 @@ pub struct Scan {
     pub repeats: bool,
     /// The rows that pass are locked next.
     pub locks: Option<LockMode>,
+    /// Present if the statement is planned by cost.
+    pub statistics: Option<Rc<Statistics>>,
 }
 
 #[derive(Clone, Debug)]
@@ -418,6 +424,7 @@ impl Program {
             needs_literals: false,
             without_deltas,
             nesting: Nesting::default(),
+            assumptions: Vec::new(),
         }
     }
 
@@ -449,6 +456,7 @@ impl Plan {
             pushed,
             repeats,
             locks,
+            statistics: None,
         };
         Plan::leaf(Node::Scan(Box::new(scan)))
     }

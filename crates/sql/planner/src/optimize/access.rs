@@ -2,7 +2,7 @@
 //!
 //! Invariant: the ranges hold every row that passes the filter. They may hold more.
 
-use super::{Optimized, TABLE_ROWS, Wish, thinned};
+use super::{Optimized, TABLE_ROWS, UNCERTAIN_ROWS, Wish, estimate, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::{Access, KeyBounds, KeyValues, Node, Plan, Pushed, Scan, SortKey};
 
@@ -18,7 +18,11 @@ pub struct Choice {
 
 pub fn scan(mut scan: Scan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     let Choice { access, rows, .. } = choose(&scan, &conjuncts, wish);
-    let (ordered, rows) = (access.ordered, passing(&access, rows, &conjuncts));
+    let rows = match &scan.statistics {
+        Some(statistics) if rows > 1.0 => estimate::rows(&scan, statistics, &conjuncts).max(UNCERTAIN_ROWS),
+        _ => passing(&access, rows, &conjuncts),
+    };
+    let ordered = access.ordered;
     conjuncts.retain(|conjunct| !is_ensured(&scan, &access, conjunct));
     scan.pushed = conjuncts.iter().filter_map(|conjunct| pushed(&scan, conjunct)).collect();
     scan.limit = wish.limit.clone().filter(|_| ordered || wish.order.is_empty());

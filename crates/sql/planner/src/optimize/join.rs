@@ -1,8 +1,9 @@
-//! Orders joins greedily, from the input that is pinned down best, and picks a method for each.
+//! Picks a method for each join. Without statistics it also orders them, greedily, from the input that is
+//! pinned down best.
 
-use super::{Optimized, Wish, access, optimize, thinned};
+use super::{Optimized, Wish, access, estimate, optimize, order, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
-use crate::plan::{Join, JoinKind, JoinMethod, Node, Plan, Slots};
+use crate::plan::{Join, JoinKind, JoinMethod, Node, Plan, Scan, Slots};
 
 /// For so few left rows, a round trip each is better than reading all of a table that may be large.
 const FEW_ROWS: f64 = 100.0;
@@ -33,7 +34,7 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
     attach(kind, optimize(left, below, wish), right, condition).filter(above).filter(volatile)
 }
 
-fn reads(expr: &Expr, slots: &Slots) -> bool {
+pub(super) fn reads(expr: &Expr, slots: &Slots) -> bool {
     expr.reads(|slot| slots.contains(&slot))
 }
 
@@ -42,9 +43,9 @@ fn rejects_nulls(conjunct: &Expr, slots: &Slots) -> bool {
     conjunct.as_comparison(|side| side.as_slot().is_some_and(|slot| slots.contains(&slot))).is_some()
 }
 
-struct Input {
-    plan: Plan,
-    writes: Slots,
+pub(super) struct Input {
+    pub plan: Plan,
+    pub writes: Slots,
     /// The slots that it needs from other inputs or from outer queries.
     needs: Slots,
 }
@@ -61,6 +62,9 @@ fn flatten(mut plan: Plan, inputs: &mut Vec<Input>, conjuncts: &mut Vec<Expr>) {
 fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     let volatile = conjuncts.extract_if(.., |conjunct| conjunct.is_volatile()).collect();
     let mut waiting: Slots = inputs.iter().flat_map(|input| &input.writes).copied().collect();
+    if is_for_costing(&mut inputs, &conjuncts, &waiting, wish) {
+        return order::by_cost(inputs, conjuncts).filter(volatile);
+    }
     let (mut joined, mut done) = (None::<Optimized>, Slots::new());
     while !inputs.is_empty() {
         let is_ready = |conjunct: &Expr, input: &Input| {
@@ -91,6 +95,37 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
     joined.expect("a join has inputs").filter(volatile)
 }
 
+/// Whether the joins can go in any order, and will be run to their end. The rules know better how to stop early.
+fn is_for_costing(inputs: &mut [Input], conjuncts: &[Expr], slots: &Slots, wish: &Wish) -> bool {
+    let comes_in_order = |input: &Input| match &input.plan.node {
+        Node::Scan(scan) => {
+            let is_own = |conjunct: &&Expr| {
+                !conjunct.reads(|slot| slots.contains(&slot) && !input.writes.contains(&slot))
+            };
+            access::choose(scan, &conjuncts.iter().filter(is_own).cloned().collect::<Vec<_>>(), wish)
+                .access
+                .ordered
+        }
+        _ => false,
+    };
+    inputs.len() <= order::MOST_INPUTS
+        && inputs.iter().any(|input| estimate::has_statistics(&input.plan))
+        && !(wish.limit.is_some() && inputs.iter().any(comes_in_order))
+        && inputs.iter_mut().all(|input| input.needs.is_disjoint(slots) && !input.plan.is_volatile())
+}
+
+/// How many rows an input gives, by optimizing a copy of it if it is small.
+pub(super) fn rows_on_trial(plan: &Plan, conjuncts: &[Expr]) -> f64 {
+    if size(plan) > LARGEST_TRIAL {
+        return guess(plan, conjuncts, &Wish::default(), false);
+    }
+    optimize(plan.clone(), conjuncts.to_vec(), &Wish::default()).rows
+}
+
+fn size(plan: &Plan) -> usize {
+    1 + plan.inputs.iter().map(size).sum::<usize>()
+}
+
 /// Roughly how many rows an input gives, without the cost of optimizing it.
 fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool) -> f64 {
     let narrowed = |rows: f64| if conjuncts.is_empty() { rows } else { thinned(rows) };
@@ -112,7 +147,12 @@ fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool) -> f64 {
 }
 
 /// Joins `right`, which has not been optimized, to `left`.
-fn attach(kind: JoinKind, mut left: Optimized, mut right: Plan, mut condition: Vec<Expr>) -> Optimized {
+pub(super) fn attach(
+    kind: JoinKind,
+    mut left: Optimized,
+    mut right: Plan,
+    mut condition: Vec<Expr>,
+) -> Optimized {
     while let Node::Filter(own) = &mut right.node {
         condition.append(own);
         right = right.inputs.remove(0);
@@ -124,10 +164,16 @@ fn attach(kind: JoinKind, mut left: Optimized, mut right: Plan, mut condition: V
         .partition(|conjunct| reads(conjunct, &left_slots) || conjunct.is_volatile());
     let method = match &right.node {
         Node::Scan(scan) => {
-            let mut keyed = access::choose(scan, &condition, &anything);
-            let mut keys = keyed.access.ranges.iter_mut().flat_map(|range| range.expressions());
-            let pays = left.rows * keyed.rows <= access::choose(scan, &local, &anything).rows.max(1000.0);
-            (keys.any(|key| reads(key, &left_slots)) && pays).then_some(JoinMethod::Lookup)
+            let pays = match &scan.statistics {
+                Some(statistics) => lookup_cost(scan, &condition, &left_slots).is_some_and(|each| {
+                    let hashing = estimate::hash_cost(left.rows, estimate::rows(scan, statistics, &local));
+                    each * left.rows <= estimate::table_cost(scan, statistics, &local) + hashing
+                }),
+                None => keyed_access(scan, &condition, &left_slots).is_some_and(|keyed| {
+                    left.rows * keyed.rows <= access::choose(scan, &local, &anything).rows.max(1000.0)
+                }),
+            };
+            pays.then_some(JoinMethod::Lookup)
         }
         _ => {
             let is_lateral = !right.free(&[]).is_disjoint(&left_slots);
@@ -142,11 +188,26 @@ fn attach(kind: JoinKind, mut left: Optimized, mut right: Plan, mut condition: V
     combine(Join { kind, condition: Vec::new(), method }, left, optimize(right, condition, &anything))
 }
 
+/// The best access to a table, if its keys come from the left row.
+fn keyed_access(scan: &Scan, condition: &[Expr], left_slots: &Slots) -> Option<access::Choice> {
+    let mut choice = access::choose(scan, condition, &Wish::default());
+    let is_keyed = choice
+        .access
+        .ranges
+        .iter_mut()
+        .flat_map(|range| range.expressions())
+        .any(|key| reads(key, left_slots));
+    is_keyed.then_some(choice)
+}
+
+/// What each left row costs a lookup join, if there can be one.
+pub(super) fn lookup_cost(scan: &Scan, condition: &[Expr], left_slots: &Slots) -> Option<f64> {
+    let access = keyed_access(scan, condition, left_slots)?.access;
+    Some(estimate::scan_cost(scan, scan.statistics.as_ref()?, &access, condition))
+}
+
 /// Whether, given one left row, a small plan would read only parts of its tables.
 fn is_keyed(right: &Plan, condition: &[Expr], left_slots: &Slots) -> bool {
-    fn size(plan: &Plan) -> usize {
-        1 + plan.inputs.iter().map(size).sum::<usize>()
-    }
     if size(right) > LARGEST_TRIAL || right.clone().is_volatile() {
         return false;
     }
@@ -165,7 +226,12 @@ fn is_keyed(right: &Plan, condition: &[Expr], left_slots: &Slots) -> bool {
     all_narrow && any_keyed
 }
 
-fn hash(kind: JoinKind, mut left: Optimized, mut right: Optimized, mut condition: Vec<Expr>) -> Optimized {
+pub(super) fn hash(
+    kind: JoinKind,
+    mut left: Optimized,
+    mut right: Optimized,
+    mut condition: Vec<Expr>,
+) -> Optimized {
     let (left_slots, right_slots) = (left.plan.written(), right.plan.written());
     let (mut left_keys, mut right_keys) = (Vec::new(), Vec::new());
     condition.retain(|conjunct| {

@@ -89,7 +89,27 @@ impl Session {
 
     pub(super) async fn plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
         let transaction = self.load_catalog().await?;
-        Ok((transaction, self.program(call)?))
+        let mut program = self.program(call)?;
+        if !program.assumptions.is_empty() {
+            program = Box::pin(self.plan_by_cost(call, &transaction)).await?;
+        }
+        Ok((transaction, program))
+    }
+
+    /// The plan, once any statistics that it depends on are fresh.
+    pub(super) async fn plan_by_cost(
+        &self,
+        call: Call<'_>,
+        transaction: &Transaction,
+    ) -> Outcome<Rc<Program>> {
+        let (services, program) = (&self.context.services, self.program(call)?);
+        self.interruptible(services.samples.refresh(
+            transaction,
+            &program.assumptions,
+            services.database.now(),
+        ))
+        .await?;
+        self.program(call)
     }
 
     /// The plan under the catalog that has been loaded.

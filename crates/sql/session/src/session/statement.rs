@@ -81,6 +81,7 @@ impl Statement {
         let fits = |plan: &&CachedPlan| {
             plan.circumstances.hold(catalog, context)
                 && (plan.program.parameters == parameters || plan.declared == parameters)
+                && context.services.samples.still_hold(&plan.program.assumptions)
         };
         self.plans.borrow().iter().rfind(fits).map(|plan| plan.program.clone())
     }
@@ -114,6 +115,7 @@ impl Statement {
             return Ok(program);
         }
         let mut plans = self.plans.borrow_mut();
+        plans.retain(|plan| context.services.samples.still_hold(&plan.program.assumptions));
         if plans.len() == PLANS_PER_STATEMENT {
             plans.remove(0);
         }

@@ -156,8 +156,8 @@ impl Session {
 
     async fn explain(&mut self, call: Call<'_>, statement: &ast::ExplainStmt) -> Outcome<Vec<String>> {
         if !explain::analyzes(statement)? {
-            self.preview_catalog().await?;
-            return Ok(explain::lines(&*self.program(call)?, None));
+            let transaction = self.preview_catalog().await?;
+            return Ok(explain::lines(&*self.plan_by_cost(call, &transaction).await?, None));
         }
         let (transaction, program) = self.plan(call).await?;
         self.run_portals_ahead().await?;
