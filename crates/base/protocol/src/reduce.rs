@@ -71,9 +71,9 @@ pub struct Group {
 }
 
 impl Group {
-    /// For each measure, how many values it has had, and their sum or extreme.
-    pub fn partials(&self) -> impl Iterator<Item = Result<(i64, Cell<'_>), Malformed>> {
-        let mut cells = row::cells(&self.partials);
+    /// Takes [`Self::partials`] apart, into a count and a value for each measure.
+    pub fn read_partials(partials: &[u8]) -> impl Iterator<Item = Result<(i64, Cell<'_>), Malformed>> {
+        let mut cells = row::cells(partials);
         std::iter::from_fn(move || {
             Some(match (cells.next()?, cells.next()) {
                 (Ok(Cell::Number { mantissa, .. }), Some(Ok(value))) => Ok((mantissa as i64, value)),

@@ -11,6 +11,7 @@ use planner::plan::OutputColumn;
 use types::{Environment, Error, Result, Value};
 
 use crate::survey::{Question, Survey};
+use crate::temporary::{InMemory, TemporaryFile};
 
 /// The thread that runs sessions.
 pub trait Host {
@@ -22,6 +23,11 @@ pub trait Host {
     /// Waits until the thread has looked for input and served it. `None` if a turn of the database's node does that.
     fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {
         None
+    }
+
+    /// A new, empty file for a statement that spills.
+    fn temporary_file(&self) -> std::io::Result<std::sync::Arc<dyn TemporaryFile>> {
+        Ok(std::sync::Arc::new(InMemory::default()))
     }
 
     /// Puts a question to every engine of the cluster, this one included. A host whose sessions never log in,

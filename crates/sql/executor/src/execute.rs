@@ -9,9 +9,11 @@
 //! them sooner (see `nesting`).
 
 mod apply;
+mod distinct;
 mod effect;
 mod foreign;
 mod group;
+mod hash_join;
 mod join;
 mod lock;
 mod memory;
@@ -25,6 +27,7 @@ mod scan;
 mod sequence;
 mod size;
 mod sort;
+mod sorter;
 mod subquery;
 mod term;
 mod trigger;
@@ -71,6 +74,8 @@ pub struct Execution<'a> {
     /// Tells a consumer that the operator it has just polled is suspended with a row, not waiting.
     emitted: Cell<bool>,
     memory_bytes: Cell<usize>,
+    /// What the statement now has in temporary files.
+    spilled_bytes: Cell<u64>,
     answers: Answers,
     ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
     /// Computed once, since tools read them again for each row of another.
@@ -136,6 +141,7 @@ impl<'a> Execution<'a> {
             frame: RefCell::new(vec![Value::Null; program.slot_names.len()]),
             emitted: Cell::new(false),
             memory_bytes: Cell::new(0),
+            spilled_bytes: Cell::new(0),
             answers: RefCell::default(),
             ctes: RefCell::default(),
             system_rows: RefCell::default(),
@@ -220,8 +226,8 @@ impl<'a> Execution<'a> {
             Node::Project(values) => Box::pin(self.project(values, self.open(input()))),
             Node::Join(join) => match &join.method {
                 JoinMethod::Loop => Box::pin(self.loop_join(join, &plan.inputs)),
-                JoinMethod::Hash { left, right } => {
-                    Box::pin(self.hash_join(join, [left, right], &plan.inputs))
+                JoinMethod::Hash { left, right, keeps_order } => {
+                    Box::pin(self.hash_join(join, [left, right], *keeps_order, &plan.inputs))
                 }
                 JoinMethod::Lookup => Box::pin(self.lookup_join(join, &plan.inputs)),
             },

@@ -126,7 +126,7 @@ impl<'a> Printer<'a> {
                 let method = match &join.method {
                     JoinMethod::Loop => "Nested Loop",
                     JoinMethod::Lookup => "Batched Lookup",
-                    JoinMethod::Hash { left, right } => {
+                    JoinMethod::Hash { left, right, .. } => {
                         let pairs =
                             left.iter().zip(right).map(|(left, right)| self.list([left, right], " = "));
                         details.push(("Hash Cond", pairs.collect::<Vec<_>>().join(" AND ")));

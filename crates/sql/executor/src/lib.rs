@@ -27,3 +27,4 @@ pub mod settings;
 mod stage;
 pub mod survey;
 mod system;
+pub mod temporary;

@@ -85,6 +85,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
         "on",
         Kind::OneOf(&["true", "false", "off", "local", "remote_write", "remote_apply"]),
     ),
+    ("temp_file_limit", "16GB", Kind::Text),
     ("TimeZone", "UTC", Kind::Text),
     ("transaction_timeout", "0", Kind::Only(&[])),
     ("work_mem", "4MB", Kind::Text),
@@ -145,6 +146,7 @@ pub struct Settings {
     pub idle_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub statement_memory_bytes: usize,
+    pub temporary_file_bytes: u64,
     pub isolation: &'static str,
     pub read_only: bool,
 }
@@ -167,6 +169,7 @@ impl Settings {
             lock_timeout: None,
             idle_timeout: None,
             statement_memory_bytes: 1 << 30,
+            temporary_file_bytes: 16 << 30,
             isolation: "read committed",
             read_only: false,
         };
@@ -296,6 +299,7 @@ impl Settings {
             "statement_memory_limit" => {
                 self.statement_memory_bytes = (quantity(&name, &mut value, KILOBYTES)? << 10) as usize
             }
+            "temp_file_limit" => self.temporary_file_bytes = quantity(&name, &mut value, KILOBYTES)? << 10,
             "work_mem" | "maintenance_work_mem" => _ = quantity(&name, &mut value, KILOBYTES)?,
             "timezone" => {
                 self.time_zone = calendar::time_zone(&value)?;
@@ -333,7 +337,9 @@ impl Settings {
 
 /// Whether only a superuser may change this setting, or its default.
 pub fn is_limit(name: &str) -> bool {
-    ["statement_memory_limit", "statement_time_limit"].iter().any(|limit| limit.eq_ignore_ascii_case(name))
+    ["statement_memory_limit", "statement_time_limit", "temp_file_limit"]
+        .iter()
+        .any(|limit| limit.eq_ignore_ascii_case(name))
 }
 
 pub(crate) fn not_allowed_to_set(name: &str) -> Error {

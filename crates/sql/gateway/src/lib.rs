@@ -12,6 +12,7 @@ mod metrics;
 mod scram;
 mod socket;
 mod startup;
+mod temporary;
 mod worker;
 
 use std::collections::BTreeMap;

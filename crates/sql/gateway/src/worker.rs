@@ -311,6 +311,10 @@ impl session::Host for Machine {
         Some(Box::pin(tokio::task::yield_now()))
     }
 
+    fn temporary_file(&self) -> std::io::Result<Arc<dyn session::TemporaryFile>> {
+        Ok(Arc::new(crate::temporary::OnDisk::new()?))
+    }
+
     fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
         let (crew, question) = (self.0.clone(), question.clone());
         Box::pin(async move { survey::ask_everyone(&crew, question).await })

@@ -268,7 +268,12 @@ pub enum JoinMethod {
     /// Runs the right input again for each left row.
     Loop,
     /// Keeps the right input in memory, by the values that must equal the left's.
-    Hash { left: Vec<Expr>, right: Vec<Expr> },
+    Hash {
+        left: Vec<Expr>,
+        right: Vec<Expr>,
+        /// The order of the left input matters, so it must be kept even if the join spills.
+        keeps_order: bool,
+    },
     /// The right input is a scan with keys from the left, and many are read at once.
     Lookup,
 }

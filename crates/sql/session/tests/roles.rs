@@ -376,7 +376,8 @@ fn only_a_superuser_changes_a_limit() {
         clerk+:  ALTER ROLE clerk RESET ALL                             => ALTER ROLE
         clerk++: RESET ALL; SET statement_timeout = '1h'                => RESET; SET
         clerk++: SELECT pg_sleep(2)                                     => ERROR 57014
-        clerk++: SELECT g FROM generate_series(1, 100000) g ORDER BY -g => ERROR 53200
+        clerk++: SELECT array_agg(g) FROM generate_series(1, 100000) g  => ERROR 53200
+        clerk++: SET temp_file_limit = '1TB'                            => denied
     ",
     );
 }

@@ -201,7 +201,12 @@ fn a_runaway_statement_is_stopped() {
     };
     assert_eq!(world.cluster.block_on(join(connection.ask(endless), cancel)).0, "ERROR 57014");
     world.ask(&mut connection, "SET statement_memory_limit = '1MB'");
-    assert_eq!(world.ask(&mut connection, &format!("{endless} n GROUP BY n")), "ERROR 53200");
+    assert_eq!(
+        world.ask(&mut connection, &format!("{endless} n HAVING array_agg(n) IS NULL")),
+        "ERROR 53200"
+    );
+    world.ask(&mut connection, "SET temp_file_limit = '1MB'");
+    assert_eq!(world.ask(&mut connection, &format!("{endless} n GROUP BY n")), "ERROR 53400");
     assert_eq!(
         world.ask(&mut connection, "SELECT n FROM generate_series(1, 200000) n ORDER BY -n LIMIT 1"),
         "200000"

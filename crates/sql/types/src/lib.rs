@@ -21,6 +21,7 @@ pub mod key;
 mod large;
 mod network;
 mod numeric;
+mod pack;
 mod text;
 mod types;
 mod value;

@@ -1,4 +1,6 @@
 //! Aggregation, by hashing. Groups come out in the order in which they were first seen.
+//!
+//! Once the groups fill their memory, the rows of any further group are sorted by key, and aggregated afterwards.
 
 use catalog::corrupt;
 use indexmap::IndexSet;
@@ -10,6 +12,7 @@ use types::{Accumulator, Result, Value};
 
 use super::pushdown::{Folding, Source, partial_type};
 use super::sort::compare_by;
+use super::sorter::Sorter;
 use super::{Execution, Reservation, pace};
 use crate::failure::Outcome;
 
@@ -33,15 +36,35 @@ struct Groups<'a> {
     current: usize,
     scratch: Vec<Value>,
     memory: Reservation<'a>,
+    /// The slots of the input that matter.
+    live: &'a [Slot],
+    /// Each row is a key, then storage's partial aggregates or NULL, then the values of `live`.
+    overflow: Option<Sorter<'a>>,
 }
 
 impl Groups<'_> {
-    /// Makes the group of the row in the frame the current one.
-    fn find(&mut self) -> Result<()> {
+    /// Makes the group of the row in the frame the current one. If it is new and there is no room for it, the row
+    /// is set aside with the `partials` that came with it, and the result is false.
+    fn find(&mut self, partials: Option<&[u8]>) -> Result<bool> {
         self.scratch.clear();
         self.execution.save(self.slots, &mut self.scratch);
         if self.keys.get_index(self.current).is_some_and(|last| last[..] == self.scratch[..]) {
-            return Ok(());
+            return Ok(true);
+        }
+        if self.overflow.is_some() || self.memory.is_full() {
+            let Some(known) = self.keys.get_index_of(&self.scratch[..]) else {
+                let width = self.slots.len() + 1 + self.live.len();
+                let rows = self
+                    .overflow
+                    .get_or_insert_with(|| self.execution.sorter_by_first(self.slots.len(), width));
+                rows.push(
+                    self.scratch.drain(..).chain([partials.map_or(Value::Null, Value::from)]),
+                    self.live,
+                )?;
+                return Ok(false);
+            };
+            self.current = known;
+            return Ok(true);
         }
         let added;
         (self.current, added) = self.keys.insert_full(self.scratch.iter().cloned().collect());
@@ -54,13 +77,14 @@ impl Groups<'_> {
                 .map(|call| State { accumulator: call.function.accumulator(), held: Vec::new() });
             self.states.extend(fresh);
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn add_row(&mut self) -> Outcome<()> {
-        self.find()?;
-        for place in 0..self.calls.len() {
-            self.feed(place).await?;
+        if self.find(None)? {
+            for place in 0..self.calls.len() {
+                self.feed(place).await?;
+            }
         }
         Ok(())
     }
@@ -95,8 +119,15 @@ impl Groups<'_> {
             }
         }
         execution.compute(source.computed).await?;
-        self.find()?;
-        let mut partials = group.partials();
+        self.add_partials(folding, &group.partials).await
+    }
+
+    /// The frame has the row that stands for those that were folded.
+    async fn add_partials(&mut self, folding: &Folding<'_>, partials: &[u8]) -> Outcome<()> {
+        if !self.find(Some(partials))? {
+            return Ok(());
+        }
+        let (execution, mut partials) = (self.execution, Group::read_partials(partials));
         for (place, call) in self.calls.iter().enumerate() {
             if !folding.measured[place] {
                 self.feed(place).await?;
@@ -141,6 +172,38 @@ impl Groups<'_> {
         }
         Ok(())
     }
+
+    /// Emits the groups that are in memory, and forgets them.
+    async fn emit(&mut self) -> Outcome<()> {
+        let mut states = self.states.drain(..);
+        for key in self.keys.drain(..) {
+            for (call, state) in self.calls.iter().zip(&mut states) {
+                self.execution.set(call.slot, self.execution.conclude(call, state)?);
+            }
+            self.execution.emit_row(self.slots, &key).await;
+        }
+        self.memory.clear();
+        Ok(())
+    }
+
+    /// Aggregates and emits the rows that were set aside, one group at a time.
+    async fn emit_overflow(&mut self, rows: Sorter<'_>, folding: Option<&Folding<'_>>) -> Outcome<()> {
+        (self.keys, self.states, self.current) = Default::default();
+        let mut rows = rows.finish()?;
+        while let Some((key, rest)) = rows.row().map(|row| row.split_at(self.slots.len())) {
+            if self.keys.first().is_some_and(|last| last[..] != *key) {
+                self.emit().await?;
+            }
+            self.execution.restore(self.live, &rest[1..]);
+            match (&rest[0], folding) {
+                (Value::Bytes(partials), Some(folding)) => self.add_partials(folding, partials).await?,
+                _ => self.add_row().await?,
+            }
+            rows.advance()?;
+        }
+        assert!(self.overflow.is_none(), "a group that is alone in memory has spilled");
+        self.emit().await
+    }
 }
 
 impl Execution<'_> {
@@ -150,7 +213,8 @@ impl Execution<'_> {
         calls: &[AggregateCall],
         input: &Plan,
     ) -> Outcome<()> {
-        let (keys, states, scratch) = Default::default();
+        let (keys, states, scratch, overflow) = Default::default();
+        let (live, memory) = (&input.live, self.reservation());
         let mut groups = Groups {
             execution: self,
             slots,
@@ -159,29 +223,26 @@ impl Execution<'_> {
             states,
             current: 0,
             scratch,
-            memory: self.reservation(),
+            memory,
+            live,
+            overflow,
         };
         if slots.is_empty() {
-            groups.find()?;
+            groups.find(None)?;
         }
-        if let Some(source) = Source::of(input)
-            && let Some(folding) = self.folding(&source, slots, calls)
-        {
-            Box::pin(groups.add_folded(&source, &folding)).await?;
+        let source = Source::of(input);
+        let folding = source.as_ref().and_then(|source| self.folding(source, slots, calls));
+        if let (Some(source), Some(folding)) = (&source, &folding) {
+            Box::pin(groups.add_folded(source, folding)).await?;
         } else {
             let mut cursor = self.open(input);
             while cursor.next().await? {
                 groups.add_row().await?;
             }
         }
-        let mut states = groups.states.into_iter();
-        for key in groups.keys {
-            for (call, state) in calls.iter().zip(&mut states) {
-                self.set(call.slot, self.conclude(call, state)?);
-            }
-            self.emit_row(slots, &key).await;
-        }
-        Ok(())
+        groups.emit().await?;
+        let Some(rows) = groups.overflow.take() else { return Ok(()) };
+        Box::pin(groups.emit_overflow(rows, folding.as_ref())).await
     }
 
     fn conclude(&self, call: &AggregateCall, State { mut accumulator, mut held }: State) -> Result<Value> {

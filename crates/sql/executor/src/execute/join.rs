@@ -1,13 +1,9 @@
-//! Joins.
+//! Joins that read their right input for each left row.
 
-use planner::expression::Expr;
 use planner::plan::{Join, JoinKind, Node, Plan};
-use protocol::HashMap;
-use smallvec::SmallVec;
-use types::Value;
 
 use super::Execution;
-use super::pace;
+
 use super::reader::fetch;
 use crate::failure::Outcome;
 
@@ -16,14 +12,14 @@ const MOST_LOOKUPS: usize = 2048;
 
 impl Execution<'_> {
     /// Deals with a matching pair. Returns whether further matches of this left row matter.
-    async fn matched(&self, kind: JoinKind) -> bool {
+    pub(super) async fn matched(&self, kind: JoinKind) -> bool {
         if kind != JoinKind::Anti {
             self.emit().await;
         }
         !matches!(kind, JoinKind::Semi | JoinKind::Anti)
     }
 
-    async fn unmatched(&self, kind: JoinKind, right: &Plan) {
+    pub(super) async fn unmatched(&self, kind: JoinKind, right: &Plan) {
         if matches!(kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti) {
             self.clear(&right.live);
             self.emit().await;
@@ -75,48 +71,5 @@ impl Execution<'_> {
             rows.clear();
             batch = (batch * 4).min(MOST_LOOKUPS);
         }
-    }
-
-    pub(super) async fn hash_join(&self, join: &Join, keys: [&Vec<Expr>; 2], inputs: &[Plan]) -> Outcome<()> {
-        let mut left = self.open(&inputs[0]);
-        let mut has_left = left.next().await?;
-        if !has_left && join.kind != JoinKind::Full {
-            return Ok(());
-        }
-        let (mut right, mut rows) = (self.open(&inputs[1]), self.spool(&inputs[1].live));
-        let mut table = HashMap::<SmallVec<[Value; 1]>, SmallVec<[usize; 2]>>::default();
-        let (mut key, mut memory) = (Vec::new(), self.reservation());
-        while right.next().await? {
-            self.evaluate_all(keys[1], &mut key).await?;
-            if !key.iter().any(Value::is_null) {
-                memory.add_row(&key)?;
-                table.entry(key.drain(..).collect()).or_default().push(rows.len());
-            }
-            rows.push()?;
-        }
-        let mut paired = vec![false; rows.len()];
-        while has_left {
-            self.evaluate_all(keys[0], &mut key).await?;
-            let mut any = false;
-            for &place in table.get(&key[..]).into_iter().flatten() {
-                pace(1);
-                rows.restore(place);
-                if self.passes(&join.condition).await? {
-                    (any, paired[place]) = (true, true);
-                    if !self.matched(join.kind).await {
-                        break;
-                    }
-                }
-            }
-            if !any {
-                self.unmatched(join.kind, &inputs[1]).await;
-            }
-            has_left = left.next().await?;
-        }
-        for place in (0..rows.len()).filter(|&place| join.kind == JoinKind::Full && !paired[place]) {
-            self.clear(&inputs[0].live);
-            self.emit_row(&inputs[1].live, rows.row(place)).await;
-        }
-        Ok(())
     }
 }

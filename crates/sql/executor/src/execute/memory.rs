@@ -1,4 +1,5 @@
-//! Counts the rows that a statement's operators hold. Past its limit the statement fails with 53200.
+//! Counts the rows that a statement's operators hold. Those that can spill do so well before the statement's
+//! limit, past which it fails with 53200.
 //!
 //! The governor counts all that a statement allocates. But rows from storage are allocated while the statement
 //! waits, so it cannot tell whose they are.
@@ -10,6 +11,12 @@ use types::{Result, Value};
 
 use super::Execution;
 use crate::context::Context;
+
+/// An operator spills once it holds this part of the limit, which leaves room for others and for what is not counted.
+const OPERATOR_SHARE: usize = 8;
+/// Once all operators together hold the first of these parts, so does any that holds the second.
+const CROWDED_SHARE: usize = 3;
+const LEAST_SHARE: usize = 64;
 
 /// Gives its bytes back when dropped.
 pub struct Reservation<'a> {
@@ -51,6 +58,14 @@ impl<'a> Reservation<'a> {
         self.add(size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>())
     }
 
+    /// Whether its operator should spill rather than take more.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.bytes
+            > self.limit
+                / if self.total.get() > self.limit / CROWDED_SHARE { LEAST_SHARE } else { OPERATOR_SHARE }
+    }
+
     pub fn clear(&mut self) {
         self.total.set(self.total.get() - std::mem::take(&mut self.bytes));
     }
@@ -65,7 +80,7 @@ impl Drop for Reservation<'_> {
 /// Rows taken from the frame, to be put back later.
 pub struct Spool<'a> {
     execution: &'a Execution<'a>,
-    slots: &'a [Slot],
+    pub slots: &'a [Slot],
     values: Vec<Value>,
     length: usize,
     memory: Reservation<'a>,
@@ -74,6 +89,10 @@ pub struct Spool<'a> {
 impl Spool<'_> {
     pub fn len(&self) -> usize {
         self.length
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.memory.is_full()
     }
 
     /// Keeps the row that is in the frame.

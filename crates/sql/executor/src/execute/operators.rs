@@ -169,21 +169,6 @@ impl Execution<'_> {
         Ok(())
     }
 
-    pub(super) async fn distinct(&self, keys: &[Slot], input: &Plan) -> Outcome<()> {
-        let (mut cursor, mut seen, mut key, mut memory) =
-            (self.open(input), HashSet::default(), Vec::new(), self.reservation());
-        while cursor.next().await? {
-            key.clear();
-            self.save(keys, &mut key);
-            if !seen.contains(&key) {
-                memory.add_row(&key)?;
-                seen.insert(key.clone());
-                self.emit().await;
-            }
-        }
-        Ok(())
-    }
-
     /// How many rows to skip, and the place of the first row after those that are wanted.
     pub(super) async fn bounds(&self, limit: &Limit) -> Outcome<(usize, usize)> {
         let number = |value: Value, clause, code, absent| match value {

@@ -1,34 +1,35 @@
-//! Sorts in memory. Under a LIMIT it keeps only as many rows as could be among the first.
+//! ORDER BY. Under a LIMIT it keeps only as many rows as could be among the first.
 
 use std::cmp::Ordering;
 
+use planner::expression::Slot;
 use planner::plan::{Limit, Plan, SortKey};
 use types::Value;
 
-use super::memory::Spool;
-use super::pace;
+use super::sorter::Sorter;
+
 use super::pushdown::Source;
 use super::{Cursor, Execution};
 use crate::failure::Outcome;
 
-/// Under a LIMIT, no fewer rows than this are sorted at a time.
-const RUN: usize = 4096;
-
 impl Execution<'_> {
     pub(super) async fn sort(&self, keys: &[SortKey], keep: &Option<Limit>, input: &Plan) -> Outcome<()> {
         let keep = self.rows_wanted(keep).await?;
-        let (mut cursor, mut rows) = (self.open_for_top(input, keys, keep), self.spool(&input.live));
-        let keys = in_spool(keys, &rows);
+        let mut cursor = self.open_for_top(input, keys, keep);
+        let mut rows = self.sorter(among(keys, &input.live), input.live.len()).keeping(keep);
         while cursor.next().await? {
-            rows.push()?;
-            if rows.len() >= keep.saturating_mul(2).max(RUN) {
-                rows.retain(&order(&rows, &keys)[..keep])?;
-            }
+            rows.push([], &input.live)?;
         }
-        for place in order(&rows, &keys) {
-            pace(1);
-            rows.restore(place);
+        self.emit_sorted(rows, &input.live).await
+    }
+
+    /// Emits each row, whose last values are those of `slots`.
+    pub(super) async fn emit_sorted(&self, rows: Sorter<'_>, slots: &[Slot]) -> Outcome<()> {
+        let mut rows = rows.finish()?;
+        while let Some(row) = rows.row() {
+            self.restore(slots, &row[row.len() - slots.len()..]);
             self.emit().await;
+            rows.advance()?;
         }
         Ok(())
     }
@@ -48,16 +49,10 @@ impl Execution<'_> {
     }
 }
 
-/// The places of the rows in sorted order. Ties keep their order.
-fn order(rows: &Spool<'_>, keys: &[SortKey]) -> Vec<usize> {
-    let mut order: Vec<usize> = (0..rows.len()).collect();
-    order.sort_by(|&left, &right| compare_by(keys, rows.row(left), rows.row(right)));
-    order
-}
-
-/// The same keys, with each slot replaced by its place in the spool's rows.
-pub fn in_spool(keys: &[SortKey], rows: &Spool) -> Vec<SortKey> {
-    keys.iter().filter_map(|key| Some(SortKey { slot: rows.column_of(key.slot)?, ..*key })).collect()
+/// The same keys, with each slot replaced by its place in `slots`. An outer query's slot does not vary, and is left out.
+pub fn among(keys: &[SortKey], slots: &[Slot]) -> Vec<SortKey> {
+    let place = |key: &SortKey| slots.iter().position(|&slot| slot == key.slot);
+    keys.iter().filter_map(|key| Some(SortKey { slot: place(key)?, ..*key })).collect()
 }
 
 pub fn compare_by(keys: &[SortKey], left: &[Value], right: &[Value]) -> Ordering {

@@ -8,7 +8,7 @@ use types::{Accumulator, Error, Result, Value, code};
 use super::Execution;
 use super::memory::Spool;
 use super::pace;
-use super::sort::{compare_by, compare_values, in_spool};
+use super::sort::{among, compare_by, compare_values};
 use crate::failure::Outcome;
 
 struct Partition<'a> {
@@ -32,7 +32,7 @@ impl Execution<'_> {
     pub(super) async fn window(&self, window: &Window, input: &Plan) -> Outcome<()> {
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
         let keys =
-            in_spool(&window.partition.iter().copied().map(SortKey::ascending).collect::<Vec<_>>(), &rows);
+            among(&window.partition.iter().copied().map(SortKey::ascending).collect::<Vec<_>>(), rows.slots);
         while cursor.next().await? {
             rows.push()?;
             let last = rows.len() - 1;
@@ -46,7 +46,7 @@ impl Execution<'_> {
     }
 
     async fn emit_partition(&self, window: &Window, rows: &Spool<'_>, length: usize) -> Outcome<()> {
-        let order = in_spool(&window.order, rows);
+        let order = among(&window.order, rows.slots);
         let mut partition =
             Partition { window, rows: Vec::new(), groups: Vec::new(), first_with_argument: None };
         for place in 0..length {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use planner::plan::{Assumption, Layout, Statistics};
 use protocol::message::read::Scan;
-use protocol::reduce::{Fold, Goal, Measure, Reduction};
+use protocol::reduce::{Fold, Goal, Group, Measure, Reduction};
 use protocol::row::{self, Columns};
 use protocol::term::Term;
 use protocol::{HashMap, Key, KeyRange, TableId, Time};
@@ -159,7 +159,8 @@ async fn read_buckets(
         let scans: Vec<_> = ranges.drain(..).map(scan).collect();
         for page in transaction.scan(&scans, Reading::Schema).await? {
             if reduction.is_some() {
-                let folded = page.groups.iter().flat_map(|group| group.partials().flatten());
+                let folded =
+                    page.groups.iter().flat_map(|group| Group::read_partials(&group.partials).flatten());
                 counted += page.rows.len() + folded.map(|(count, _)| count as usize).sum::<usize>();
             } else {
                 rows.extend(page.rows.into_iter().map(|row| row.1));

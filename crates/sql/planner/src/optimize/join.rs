@@ -248,7 +248,11 @@ pub(super) fn hash(
         right.rows = right.rows.min(2.0);
     }
     combine(
-        Join { kind, condition, method: JoinMethod::Hash { left: left_keys, right: right_keys } },
+        Join {
+            kind,
+            condition,
+            method: JoinMethod::Hash { left: left_keys, right: right_keys, keeps_order: left.ordered },
+        },
         left,
         right,
     )

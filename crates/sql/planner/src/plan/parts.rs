@@ -63,7 +63,7 @@ impl Node {
             }
             Node::Join(join) => {
                 expressions.extend(&mut join.condition);
-                if let JoinMethod::Hash { left, right } = &mut join.method {
+                if let JoinMethod::Hash { left, right, .. } = &mut join.method {
                     expressions.extend(left.iter_mut().chain(right));
                 }
             }
