@@ -261,8 +261,9 @@ impl Reader {
                 Sink::Rows(_) | Sink::Reduced(_) => self.refuse(asker, store.applied(), context),
                 Sink::Checksum(_) => asker.tell(None, context),
             }
-        } else if cursor.is_bulk() && has_room
-            || self.advance(asker, &mut cursor, self.config.short_scan_rows, store)? && has_room
+        } else if (cursor.is_bulk() && has_room
+            || self.advance(asker, &mut cursor, self.config.short_scan_rows, store)?)
+            && has_room
         {
             self.counters.long_scans += 1;
             self.long_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });

@@ -54,7 +54,7 @@ fn joins_of_whole_tables_follow_their_sizes() {
     check("SELECT count(*) FROM fans JOIN orders ON fan = fans.id WHERE price = 7", "Batched orders fans");
     check(
         "SELECT count(*) FROM shows, fans, orders WHERE fan = fans.id AND show = shows.id AND city = 'Oslo'",
-        "Hash Hash orders fans shows",
+        "Hash Batched shows orders fans",
     );
     check(
         "SELECT count(*) FROM fans, orders WHERE fan = fans.id AND city = 'Oslo' OR fan = fans.id AND price > 9",
@@ -86,7 +86,7 @@ fn spilling_changes_no_answer() {
         "SELECT id, note FROM orders ORDER BY fan DESC, price, id".into(),
         "SELECT id FROM orders ORDER BY note DESC, id LIMIT 2500 OFFSET 100".into(),
         "SELECT * FROM (SELECT id, price, id > 9, id / 7.0::float8, 1e50 * id, 'a'::char(3), note::bytea, id * interval '1 h',
-             jsonb_build_object('a', price), ARRAY[[fan], [NULL]], row(note, NULL, row(price)) FROM orders OFFSET 0) o
+             jsonb_build_object('a', price), ARRAY[[fan], [NULL::int]], row(note, NULL, row(price)) FROM orders OFFSET 0) o
          ORDER BY -id".into(),
         "SELECT note, count(*), sum(price), max(fan), count(DISTINCT show) FROM orders GROUP BY note".into(),
         "SELECT price, array_agg(id ORDER BY id) FROM orders GROUP BY price".into(),

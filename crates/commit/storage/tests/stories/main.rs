@@ -24,14 +24,7 @@ fn stocked() -> (World, [Disk; 4]) {
 }
 
 fn scan(start: u16, end: u16) -> Scan {
-    Scan {
-        range: KeyRange { start: key(start), end: key(end) },
-        reverse: false,
-        reduction: None,
-        bulk: false,
-        limit: 1000,
-        filters: Vec::new(),
-    }
+    Scan { limit: 1000, ..Scan::whole(KeyRange { start: key(start), end: key(end) }) }
 }
 
 fn random_writes(random: &mut SmallRng) -> Vec<(u16, Write)> {
@@ -100,6 +93,16 @@ fn a_point_read_overtakes_a_long_scan() {
     assert_eq!(world.get(0, world.epoch, 1), "1000");
     let Message::ReadReply(reply) = world.reply() else { panic!("not a reply to a read") };
     assert!(matches!(reply.answer, Answer::Page(page) if page.rows.len() == 8));
+}
+
+#[test]
+fn a_short_scan_overtakes_a_bulk_one_of_the_same_size() {
+    let (mut world, _) = stocked();
+    let snapshot = world.epoch;
+    world.send(0, Read { id: 1, snapshot, lookup: Lookup::Scan(Scan { bulk: true, ..scan(0, 1) }) });
+    world.send(0, Read { id: 2, snapshot, lookup: Lookup::Scan(scan(1, 2)) });
+    assert!(matches!(world.reply(), Message::ReadReply(reply) if reply.id == 2));
+    assert!(matches!(world.reply(), Message::ReadReply(reply) if reply.id == 1));
 }
 
 #[test]

@@ -110,11 +110,6 @@ impl Spool<'_> {
         self.execution.restore(self.slots, self.row(place));
     }
 
-    /// Where a slot's value is in each row. `None` for an outer query's slot, which does not vary.
-    pub fn column_of(&self, slot: Slot) -> Option<usize> {
-        self.slots.iter().position(|&kept| kept == slot)
-    }
-
     pub fn clear(&mut self) {
         self.values.clear();
         self.length = 0;
