@@ -3,6 +3,10 @@
 //! Invariant: a reduction is only ever an offer. Any row may come back as a row, and the reader then
 //! treats it as if nothing had been asked. Storage drops or folds a row only when it is sure.
 
+mod bloom;
+
+pub use bloom::BloomFilter;
+
 use crate::Key;
 use crate::codec::Malformed;
 use crate::row::{self, Cell, Columns};
@@ -11,15 +15,24 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 /// The work that storage may do for a scan.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reduction {
     /// A row for which this is false or NULL is not wanted.
     pub condition: Term,
+    /// Nor is one that fails any of these.
+    pub join_filters: Vec<BloomFilter>,
     /// All that the terms read, and all that is wanted of a row. Its other cells may be made NULL.
     pub columns: Columns,
     pub goal: Goal,
+}
+
+impl Reduction {
+    pub fn new(condition: Term, columns: Columns, goal: Goal) -> Arc<Reduction> {
+        Arc::new(Reduction { condition, join_filters: Vec::new(), columns, goal })
+    }
 }
 
 /// What the reader is going to do with the rows.
@@ -146,6 +159,9 @@ impl Reducer {
                 return Fate::Added;
             };
             cells.push(cell);
+        }
+        if !reduction.join_filters.iter().all(|filter| filter.may_pass(&cells)) {
+            return Fate::Rejected;
         }
         let fate = match (reduction.condition.evaluate(&cells), &reduction.goal) {
             (Some(verdict), _) if verdict != TRUE => Some(Fate::Rejected),

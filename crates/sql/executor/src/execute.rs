@@ -84,6 +84,8 @@ pub struct Execution<'a> {
     all_locks: std::cell::OnceCell<Vec<crate::survey::LockReport>>,
     generations: Cell<i64>,
     rescans: RefCell<HashMap<*const Scan, rescan::Rescan>>,
+    /// From hash joins to the scans that feed them, until those pick them up.
+    join_filters: RefCell<Vec<(*const Scan, protocol::reduce::BloomFilter)>>,
     changes: RefCell<Vec<Changes>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
     changed: RefCell<HashSet<Key>>,
@@ -148,6 +150,7 @@ impl<'a> Execution<'a> {
             all_locks: Default::default(),
             generations: Cell::new(0),
             rescans: RefCell::default(),
+            join_filters: RefCell::default(),
             changes: RefCell::default(),
             changed: RefCell::default(),
             lock_tally: RefCell::default(),

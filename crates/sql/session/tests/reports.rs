@@ -33,16 +33,32 @@ fn outline(world: &mut World, connection: &mut Connection, query: &str) -> Strin
     steps.collect::<Vec<_>>().join(" ")
 }
 
+/// How many rows or groups the scan of `orders` gives.
+fn orders_received(world: &mut World, connection: &mut Connection, query: &str) -> u32 {
+    let plan = world.ask(connection, &format!("EXPLAIN ANALYZE {query}"));
+    let received = plan.split("orders (actual rows=").nth(1).and_then(|rest| rest.split(' ').next());
+    received.and_then(|rows| rows.parse().ok()).unwrap_or_else(|| panic!("{plan}"))
+}
+
 #[test]
 fn storage_sends_groups_and_first_rows_in_place_of_all() {
     let (mut world, mut connection) = shop();
     for query in
         ["SELECT sum(price), count(fan) FROM orders", "SELECT id FROM orders ORDER BY price DESC LIMIT 1"]
     {
-        let plan = world.ask(&mut connection, &format!("EXPLAIN ANALYZE {query}"));
-        let received = plan.split("orders (actual rows=").nth(1).and_then(|rest| rest.split(' ').next());
-        assert!(received.unwrap().parse::<u32>().unwrap() < 1500, "{plan}");
+        assert!(orders_received(&mut world, &mut connection, query) < 1500, "{query}");
     }
+}
+
+#[test]
+fn storage_leaves_out_rows_that_a_hash_join_has_no_partner_for() {
+    let (mut world, mut connection) = shop();
+    let from = "FROM orders JOIN fans ON fan = fans.id WHERE city = 'Oslo'";
+    assert_eq!(world.ask(&mut connection, &format!("SELECT count(*) {from}")), "59");
+    assert!(orders_received(&mut world, &mut connection, &format!("SELECT * {from}")) < 1500);
+    let outer =
+        "SELECT count(*) FROM orders LEFT JOIN (SELECT id + 0 AS id FROM fans WHERE id < 9) f ON fan = f.id";
+    assert_eq!(world.ask(&mut connection, outer), "6000");
 }
 
 #[test]

@@ -60,6 +60,9 @@ impl Execution<'_> {
                 return Box::pin(self.merge_join(join, sorted, keeps_order, inputs)).await;
             }
         }
+        if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) {
+            self.offer_join_filters(&inputs[0], keys[0], table.keys().map(|key| &key[..]));
+        }
         let mut candidates = Candidates { paired: vec![false; rows.len()], rows };
         while has_left {
             self.evaluate_all(keys[0], &mut key).await?;

@@ -6,17 +6,20 @@
 use std::sync::Arc;
 
 use planner::expression::{Expr, Slot};
-use planner::plan::{AggregateCall, Node, Plan, Scan, Slots, SortKey};
-use protocol::reduce::{Fold, Goal, Measure, Rank, Reduction};
+use planner::plan::{AggregateCall, JoinKind, Node, Plan, Scan, Slots, SortKey};
+use protocol::reduce::{BloomFilter, Fold, Goal, Measure, Rank, Reduction};
 use protocol::row::Columns;
 use protocol::term::{Form, Term};
-use types::Type;
+use types::{Type, Value};
 
 use super::Execution;
+use super::reader::Reader;
 use super::term::{Translator, bits_of, form_of};
 
 /// Storage ranks one page at a time, so keeping more rows than this would leave out too few.
 const MOST_RANKED: usize = 256;
+/// A filter goes with every request, so one for more keys than this would cost about as much as it saves.
+const MOST_FILTERED_KEYS: usize = 4096;
 
 /// A scan, with the columns that are computed from its rows before the next operator sees them.
 pub struct Source<'a> {
@@ -57,7 +60,7 @@ impl Execution<'_> {
     /// For a scan whose rows are all wanted: its conditions, and the columns that it needs.
     pub(super) fn reduction_to_rows(&self, scan: &Scan) -> Arc<Reduction> {
         let (condition, _) = split_filter(scan, &mut Translator::new(self, scan, Slots::new()));
-        Arc::new(Reduction { condition, columns: decoded(scan), goal: Goal::Rows })
+        Reduction::new(condition, decoded(scan), Goal::Rows)
     }
 
     /// For a scan of which only the first `count` rows in the order of `keys` are wanted.
@@ -83,7 +86,40 @@ impl Execution<'_> {
             Some(Rank { term, descending: key.descending, nulls_first: key.nulls_first })
         };
         let goal = Goal::Top { order: keys.iter().map(rank).collect::<Option<_>>()?, count: count as u32 };
-        Some(Arc::new(Reduction { condition, columns: decoded(scan), goal }))
+        Some(Reduction::new(condition, decoded(scan), goal))
+    }
+
+    /// Tells the scans under `left`, which have begun, that a row is of no use unless its `keys` are among `built`.
+    pub(super) fn offer_join_filters<'a>(
+        &self,
+        left: &Plan,
+        keys: &[Expr],
+        built: impl ExactSizeIterator<Item = &'a [Value]> + Clone,
+    ) {
+        let Some(scan) = streamed_scan(left)
+            .filter(|scan| scan.access.ranges.is_empty() && built.len() <= MOST_FILTERED_KEYS)
+        else {
+            return;
+        };
+        for (place, key) in keys.iter().enumerate() {
+            let Some(slot) = key.as_slot().filter(|slot| scan.slots().contains(slot)) else { continue };
+            if matches!(key.ty, Type::INT2 | Type::INT4 | Type::INT8) {
+                let values: Vec<_> = built.clone().map(|key| key[place].int()).collect();
+                let filter = BloomFilter::new((slot - scan.first) as u16, &values);
+                self.join_filters.borrow_mut().push((scan, filter));
+            }
+        }
+    }
+
+    /// Adds the filters that joins have offered to a scan's later requests. Without a reader, it drops them.
+    pub(super) fn take_join_filters(&self, scan: &Scan, reader: Option<&mut Reader>) {
+        let mut offers = self.join_filters.borrow_mut();
+        let mut reduction = reader.and_then(|reader| reader.reduction.as_mut());
+        for (_, filter) in offers.extract_if(.., |offer| std::ptr::eq(offer.0, scan)) {
+            if let Some(reduction) = &mut reduction {
+                Arc::make_mut(reduction).join_filters.push(filter);
+            }
+        }
     }
 
     /// Whatever storage cannot evaluate, it groups by the columns of. The gateway then evaluates it once for each
@@ -121,8 +157,21 @@ impl Execution<'_> {
             _ if keys == Columns::NONE && self.is_index_only(scan) => Columns::ALL,
             _ => return None,
         };
-        let reduction = Arc::new(Reduction { condition, columns, goal: Goal::Groups { keys, measures } });
+        let reduction = Reduction::new(condition, columns, Goal::Groups { keys, measures });
         Some(Folding { reduction, residue, measured })
+    }
+}
+
+/// The scan from whose rows those of `plan` come, if leaving one out removes its own results and changes no others.
+fn streamed_scan(plan: &Plan) -> Option<&Scan> {
+    match &plan.node {
+        Node::Scan(scan) => Some(&**scan).filter(|scan| !scan.repeats),
+        Node::Join(join) if join.kind != JoinKind::Full => streamed_scan(&plan.inputs[0]),
+        Node::Filter(conjuncts) if !conjuncts.iter().any(Expr::is_volatile) => streamed_scan(&plan.inputs[0]),
+        Node::Project(values) if !values.iter().any(|value| value.1.is_volatile()) => {
+            streamed_scan(&plan.inputs[0])
+        }
+        _ => None,
     }
 }
 

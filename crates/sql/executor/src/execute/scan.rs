@@ -61,8 +61,11 @@ impl Execution<'_> {
         if reduction.is_some() {
             reader.reduction = reduction;
         }
+        // Any that are left over are about an earlier run.
+        self.take_join_filters(scan, None);
         while self.next_match(scan, &mut reader).await? {
             self.emit().await;
+            self.take_join_filters(scan, Some(&mut reader));
         }
         Ok(())
     }

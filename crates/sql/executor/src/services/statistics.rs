@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -151,7 +151,7 @@ async fn read_buckets(
 ) -> Outcome<usize> {
     let measures = vec![Measure { fold: Fold::Count, term: Term::Number { mantissa: 1, scale: 0 } }];
     let goal = Goal::Groups { keys: Columns::NONE, measures };
-    let count = Arc::new(Reduction { condition: Term::And(Vec::new()), columns: Columns::NONE, goal });
+    let count = Reduction::new(Term::And(Vec::new()), Columns::NONE, goal);
     let (mut ranges, mut counted) = (buckets.to_vec(), 0);
     for round in 0..READ_PAGES + COUNTED_PAGES {
         let reduction = (round >= READ_PAGES).then(|| count.clone());
