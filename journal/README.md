@@ -46,6 +46,9 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The governor](the-governor.md): so that one client cannot hurt the others
 - [Routines](routines.md): a call is part of its statement, and a variable is a parameter
 - [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
+- [Reductions](reductions.md): work that storage may do for a scan, without knowing SQL
+- [Samples on demand](samples-on-demand.md): planning by cost with no stored statistics, and only where rules fail
+- [One way to spill](one-way-to-spill.md): whatever does not fit is sorted
 - [Changes of schema](changes-of-schema.md): guards in place of locks
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
