@@ -256,13 +256,13 @@ impl Reader {
         let is_held =
             store.at(asker.snapshot).is_some_and(|version| cursor.next_keys(&version.held).is_some());
         let has_room = self.long_scans.len() < self.config.most_long_scans;
+        let skips_beginning = has_room && cursor.is_bulk();
         if !is_held && cursor.rest().is_some() {
             match cursor.sink {
                 Sink::Rows(_) | Sink::Reduced(_) => self.refuse(asker, store.applied(), context),
                 Sink::Checksum(_) => asker.tell(None, context),
             }
-        } else if (cursor.is_bulk() && has_room
-            || self.advance(asker, &mut cursor, self.config.short_scan_rows, store)?)
+        } else if (skips_beginning || self.advance(asker, &mut cursor, self.config.short_scan_rows, store)?)
             && has_room
         {
             self.counters.long_scans += 1;
