@@ -130,6 +130,10 @@ impl Execution<'_> {
         keys: &[Slot],
         calls: &[AggregateCall],
     ) -> Option<Folding<'a>> {
+        // A scan among routines must go through the operator that keeps it apart from their writes.
+        if self.may_interfere(source.plan) {
+            return None;
+        }
         let (scan, mut translator) = (source.scan, source.translator(self));
         let (condition, residue) = split_filter(scan, &mut translator);
         let mut grouped: Slots = keys.iter().copied().collect();

@@ -191,3 +191,13 @@ SELECT city, day, count(*) FROM sales WHERE city IS NULL AND day < '2024-01-12' 
 --> NULL | -infinity | 1
 --> NULL | 2024-01-05 | 23
 --> NULL | 2024-01-10 | 23
+-- A volatile function counts the rows that its caller has written so far.
+CREATE TABLE tally (n int PRIMARY KEY, before bigint);
+--> CREATE TABLE
+CREATE FUNCTION counted() RETURNS bigint VOLATILE LANGUAGE sql AS 'SELECT count(*) FROM tally';
+--> CREATE FUNCTION
+INSERT INTO tally SELECT n, counted() FROM generate_series(1, 3) n RETURNING *;
+--> n:int4 | before:int8
+--> 1 | 0
+--> 2 | 1
+--> 3 | 2
