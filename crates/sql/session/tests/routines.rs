@@ -130,3 +130,16 @@ fn a_block_that_changes_the_schema_waits_for_its_rival_and_looks_again() {
         c SELECT what FROM trail    => there"
     ));
 }
+
+/// The write makes the cursor's remaining rows early, and their error waits until they are fetched.
+#[test]
+fn a_session_does_not_keep_the_rights_of_a_function_that_failed() {
+    tell(
+        "
+        a CREATE USER mallory; GRANT INSERT ON trail TO mallory
+        a CREATE FUNCTION share(n int) RETURNS int LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT div(1, n)::int'
+        mallory BEGIN; DECLARE c CURSOR FOR SELECT share(n) FROM generate_series(1, 0, -1) n; FETCH 1 FROM c
+        mallory INSERT INTO trail VALUES ('')
+        mallory SELECT current_user     => mallory",
+    );
+}

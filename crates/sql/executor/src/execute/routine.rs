@@ -8,23 +8,23 @@ mod code;
 mod exception;
 mod interpret;
 mod query;
+mod settings;
 
 use std::rc::Rc;
 
-use catalog::{Object, Oid, Routine, Timing};
+use catalog::{Object, Timing};
 use planner::bind::row_type;
 use planner::plan::{Callee, OutputColumn};
 use protocol::TableId;
-use types::{Error, Result, Type, Value, code as sql_state};
+use types::{Error, Type, Value, code as sql_state};
 
 use self::activation::{Activation, record};
 pub use self::code::check_body;
 use self::code::{Code, Source};
+use self::settings::Imposed;
 use super::Execution;
 use super::trigger::Firing;
-use crate::context::Context;
 use crate::failure::Outcome;
-use crate::settings::{Identity, Settings};
 
 /// Of calls within calls. PostgreSQL's stack runs out at about as many.
 const MAX_CALL_DEPTH: usize = 1000;
@@ -72,15 +72,12 @@ impl Execution<'_> {
             return Err(Error::new(sql_state::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded").into());
         }
         let code = activation.code;
-        let outer = impose_settings(self.context, &code.routine)?;
+        let imposed = Imposed::by(&code.routine, self.context)?;
         match &code.source {
             Source::Sql(statements) => Box::pin(activation.run_statements(statements)).await?,
             Source::PlPgSql(body) => Box::pin(activation.run_body(body)).await?,
         }
-        // After a failure, whoever recovers from it puts all settings back.
-        if let Some(outer) = outer {
-            restore_settings(self.context, &code.routine, &outer)?;
-        }
+        imposed.map(Imposed::lift).transpose()?;
         Ok(activation.results)
     }
 }
@@ -133,42 +130,4 @@ fn declare_trigger_variables(
     for (name, (ty, value)) in others.iter().zip(values) {
         activation.declare(name, ty, value).counts_from_zero = *name == "tg_argv";
     }
-}
-
-/// Applies SECURITY DEFINER and a routine's SET clauses. Returns the settings from before, if it has any of those.
-fn impose_settings(context: &Context, routine: &Routine) -> Result<Option<Rc<Settings>>> {
-    if !routine.security_definer && routine.settings.is_empty() {
-        return Ok(None);
-    }
-    let outer = context.settings().clone();
-    let mut inner = Settings::clone(&outer);
-    if routine.security_definer {
-        let catalog = context.catalog();
-        let owner: Oid = catalog.owner(routine.oid);
-        let name =
-            catalog.role(owner).filter(|_| owner != context.login).map_or(&context.user, |role| &role.name);
-        let identity = Identity { current: owner, ..outer.identity };
-        inner.assume(identity, outer.session_user(), name, catalog.is_superuser(owner))?;
-    }
-    routine.settings.iter().try_for_each(|(name, value)| inner.set(name, value))?;
-    context.state.borrow_mut().settings = Rc::new(inner);
-    Ok(Some(outer))
-}
-
-/// Undoes [`impose_settings`], and keeps whatever else the routine has set.
-fn restore_settings(context: &Context, routine: &Routine, outer: &Settings) -> Result<()> {
-    let mut settings = Settings::clone(&context.settings());
-    for (name, _) in &routine.settings {
-        settings.impose(name, outer.get(name).unwrap_or_default())?;
-    }
-    if routine.security_definer {
-        settings.assume(
-            outer.identity,
-            outer.session_user(),
-            outer.role(),
-            outer.get("is_superuser")? == "on",
-        )?;
-    }
-    context.state.borrow_mut().settings = Rc::new(settings);
-    Ok(())
 }
