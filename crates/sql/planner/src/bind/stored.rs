@@ -215,6 +215,9 @@ impl Binder<'_> {
         if !self.parameters.is_empty() {
             return Err(Error::new(code::UNDEFINED_PARAMETER, "there is no parameter $1"));
         }
+        // The view's columns would change with the table's.
+        let has_rows_of_table = self.callees.borrow().iter().any(|routine| routine.row_of.is_some());
+        refuse([(has_rows_of_table, "a view of a function that returns a table's rows")])?;
         self.settle_outputs(&mut query)?;
         let column = |output: &Output| {
             Column::new(output.name.as_str(), output.value.ty, self.modifier(&output.value))

@@ -124,3 +124,19 @@ DO 'DECLARE s text := ''x''; BEGIN LOOP BEGIN s := s || s; EXCEPTION WHEN OTHERS
 --> ERROR 53200
 RESET statement_memory_limit;
 --> RESET
+-- The view would have to follow changes of the table.
+CREATE FUNCTION all_calls() RETURNS SETOF calls LANGUAGE sql AS 'TABLE calls';
+--> CREATE FUNCTION
+CREATE VIEW called AS SELECT * FROM all_calls();
+--> ERROR 0A000
+-- What PostgreSQL has and we lack is refused. Only what it lacks too is unknown.
+SELECT int4mul(2, 3);
+--> ERROR 0A000
+SELECT int4times(2, 3);
+--> ERROR 42883
+SET vacuum_cost_delay = 1;
+--> ERROR 0A000
+SET vacuum_cost_dally = 1;
+--> ERROR 42704
+SET enable_material = off;
+--> SET

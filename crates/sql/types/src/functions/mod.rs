@@ -40,7 +40,9 @@ pub(crate) fn define(table: &mut Table) {
 pub(crate) fn is_missing(name: &str) -> bool {
     let names =
         |pattern: &str| pattern.strip_suffix('*').map_or(pattern == name, |prefix| name.starts_with(prefix));
-    include_str!("missing.txt").split_whitespace().any(names)
+    // The second list has the rest of its catalog: mostly what operators, types and indexes are made of.
+    let lists = [include_str!("missing.txt"), include_str!("missing_internal.txt")];
+    governor::paced(lists.into_iter().flat_map(str::split_whitespace)).any(names)
 }
 
 fn comparisons(table: &mut Table) {
