@@ -2,7 +2,7 @@
 
 **Problem.** Of 13 real applications, 7 need functions, `DO` or triggers, and a statement here was built to run alone: it gathers its writes until its end, and may be started again.
 **Decision.** A call is part of its statement, a variable is a parameter, and a statement that could see its own routines' writes is refused.
-**Number.** In PostgreSQL's four regression scripts on the subject, 1,407 statements get the same answer, 306 are refused, 524 depend on a refusal, four differ in an error or a description, and none gives different rows.
+**Number.** In PostgreSQL's four regression scripts on the subject, 1,407 statements get the same answer, 307 are refused, 524 depend on a refusal, three differ in an error or a description, and none gives different rows.
 
 ## Parsing PL/pgSQL
 
