@@ -52,7 +52,10 @@ impl Sight<'_> {
             "pg_database" => self.pg_database(rows),
             "pg_db_role_setting" => self.pg_db_role_setting(rows),
             "pg_default_acl" => self.pg_default_acl(rows),
-            "pg_depend" => self.pg_depend(rows),
+            "pg_depend" => {
+                self.pg_depend(rows);
+                self.pg_depend_of_parts(rows);
+            }
             "pg_enum" => self.pg_enum(rows),
             "pg_index" => self.indexes().for_each(|(table, index)| pg_index(table, index, rows)),
             "pg_language" => pg_language(rows),
@@ -219,6 +222,28 @@ impl Sight<'_> {
             };
             for called in BTreeSet::from_iter(binder.routines_called_by(object).unwrap_or_default()) {
                 row!(rows; classid: class, objid: object.oid(), refclassid: PG_PROC, refobjid: called, deptype: "n");
+            }
+        }
+    }
+
+    /// Those by which a parallel pg_restore waits for a table's rows before it adds the table's keys and indexes.
+    fn pg_depend_of_parts(&self, rows: &mut Rows) {
+        let mut depend = |(class, oid): (Oid, Oid), (on_class, on): (Oid, Oid), kind: &str| {
+            row!(rows; classid: class, objid: oid, refclassid: on_class, refobjid: on, deptype: kind);
+        };
+        for table in self.catalog.tables() {
+            for index in table.indexes.iter().filter(|index| index.kind != catalog::IndexKind::RowId) {
+                if index.is_constraint() {
+                    depend((PG_CONSTRAINT, index.oid), (PG_CLASS, table.oid), "a");
+                    depend((PG_CLASS, index.oid), (PG_CONSTRAINT, index.oid), "i");
+                } else {
+                    depend((PG_CLASS, index.oid), (PG_CLASS, table.oid), "a");
+                }
+            }
+            for key in &table.foreign_keys {
+                for (relation, kind) in [(table.oid, "a"), (key.parent, "n"), (key.parent_index, "n")] {
+                    depend((PG_CONSTRAINT, key.oid), (PG_CLASS, relation), kind);
+                }
             }
         }
     }
