@@ -55,6 +55,8 @@ pub struct Claim {
     slots: Slots,
     /// To be judged when the turn comes.
     pub check: Option<Box<Check>>,
+    /// The epoch at which it began to wait, if it has had to.
+    waits_from: Option<Epoch>,
 }
 
 #[derive(Default)]
@@ -111,6 +113,7 @@ impl Claim {
             mode,
             slots: claim.keys.iter().map(|key| keys.slot(key)).collect(),
             check: None,
+            waits_from: None,
         }
     }
 
@@ -131,7 +134,8 @@ impl Claim {
     /// The check that came with the claim, as it is to be judged now that the turn has come.
     fn take_check(&mut self, history: &History) -> Option<Check> {
         let mut check = *self.check.take()?;
-        let waited = history.position().since(self.snapshot);
+        // Only the wait counts, and not the snapshot's age: if the gateway dies, the intent lasts this long.
+        let waited = self.waits_from.map_or(Duration::ZERO, |from| history.position().since(from));
         check.deadline = check.deadline.after(waited.min(LONGEST_EXTENSION));
         if self.slots.iter().any(|slot| self.changed(slot)) {
             check.footprint.snapshot = history.position();
@@ -232,6 +236,7 @@ impl Claims {
             }
             (None, _) => {
                 let claimant = self.claimants.get_mut(&transaction).expect("it was admitted above");
+                claim.waits_from = Some(history.position().max(claim.snapshot));
                 claimant.waiting = Some(Box::new((id, claim, wait)));
                 self.waits += 1;
                 return;

@@ -7,6 +7,9 @@
 //! | `check a@10 scan:p-t:7 put:q:8` | reads the rows that hold 7, and shows that it leaves 8 in `q` |
 //! | `refresh a@10 11 scan:p-t` | asks whether it may move to epoch 11 |
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
+//! | `lock a@10 x` | a claim that carries a check of its row |
+//! | `revise a@10 write:x` | a check of a higher revision than `check` has |
+//! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
 //! `b turn at 11 +x` is news of a change: `b` has its turn if it moves to epoch 11, and is sent the row `x`.
@@ -85,6 +88,50 @@ fn an_intent_lasts_until_its_deadline() {
         cut 99                  =>
         claim b@99 x            =>
         cut 100                 => b turn
+    ",
+    );
+}
+
+#[test]
+fn a_check_that_comes_with_a_claim_is_given_more_time_only_for_its_wait() {
+    check(
+        "
+        cut 90                  =>
+        lock a@10 x             => a turn, a granted
+        lock b@10 x             => b claimed x
+        release a               =>
+        cut 100                 => b turn, b granted
+        release b               =>
+        claim c@100 x           =>
+        cut 109                 =>
+        cut 110                 => c turn
+    ",
+    );
+}
+
+#[test]
+fn a_revision_replaces_an_earlier_one_and_never_a_later() {
+    check(
+        "
+        check a@10 write:x      => a granted
+        revise a@10 write:y     => a granted
+        check a@10 write:x      =>
+        check b@10 write:x      => b granted
+        check c@10 write:y      => c pending y
+    ",
+    );
+}
+
+#[test]
+fn an_allowance_takes_the_whole_row_until_the_counter_is_known() {
+    check(
+        "
+        check a@10 allow:c:-1:1 => a granted
+        check b@10 add:c:-1:2:1 => b pending c
+        abandon a               =>
+        check c@10 allow:c:-1:1 => c granted
+        check d@10 add:c:-1:2:1 => d granted
+        check e@10 allow:c:-1:1 => e pending c
     ",
     );
 }
@@ -309,19 +356,25 @@ impl World {
         let (name, snapshot) = words[1].split_once('@').unwrap_or((words[1], "0"));
         let (attempt, snapshot) = (attempt(name), Epoch(snapshot.parse().unwrap()));
         let transaction = TransactionId { began: Epoch(0), number: attempt.number, gateway: GATEWAY };
-        let claim = |mode, wait| {
+        let check =
+            |revision, footprint| Check { attempt, revision, transaction, deadline: Epoch(100), footprint };
+        let claim = |mode, wait, check| {
             let claim = Claim {
                 transaction,
                 snapshot,
                 mode,
                 keys: words[2..].iter().map(|name| key(name)).collect(),
             };
-            ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check: None } }
+            ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check } }
         };
         let message = match words[0] {
-            "claim" => claim(ClaimMode::Exclusive, Patience::UntilChanged),
-            "share" => claim(ClaimMode::Share, Patience::UntilChanged),
-            "poll" => claim(ClaimMode::Exclusive, Patience::None),
+            "claim" => claim(ClaimMode::Exclusive, Patience::UntilChanged, None),
+            "lock" => {
+                let check = check(0, footprint(snapshot, &[&format!("write:{}", words[2])]));
+                claim(ClaimMode::Exclusive, Patience::UntilChanged, Some(Box::new(check)))
+            }
+            "share" => claim(ClaimMode::Share, Patience::UntilChanged, None),
+            "poll" => claim(ClaimMode::Exclusive, Patience::None, None),
             "release" => ToChecker::Release { transaction, keys: None },
             "refresh" => {
                 let (to, footprint) = (Epoch(words[2].parse().unwrap()), footprint(snapshot, &words[3..]));
@@ -331,7 +384,7 @@ impl World {
             _ => {
                 let footprint = footprint(snapshot, &words[2..]);
                 self.footprints.insert(attempt.number, footprint.clone());
-                ToChecker::Check(Check { attempt, revision: 0, transaction, deadline: Epoch(100), footprint })
+                ToChecker::Check(check(u32::from(words[0] == "revise"), footprint))
             }
         };
         Some((GATEWAY, message.into()))
@@ -405,6 +458,11 @@ fn footprint(snapshot: Epoch, uses: &[&str]) -> Footprint {
                     |value| Filter { column: 0, test: Test::Between { low: value, high: value, scale: 0 } };
                 let filters = Vec::from_iter((parts.len() > 2).then(|| equals(number(2))));
                 footprint.ranges.push(RangeRead { range, columns: Columns::ALL, filters });
+            }
+            "allow" => {
+                let (amount, low) = (number(2), number(3));
+                footprint.keys.push((key(parts[1]), Access { adds: Columns::only(0), ..Access::default() }));
+                footprint.allowances.push((key(parts[1]), Allowance { column: 0, amount, low, high: 1000 }));
             }
             "table" => {
                 let table = TableId((i128::from(TableId::FIRST_FOR_SQL.0) + number(1)) as u32);
