@@ -44,7 +44,7 @@ pub use self::login::Login;
 use self::portal::{Portal, Progress};
 use self::run::Step;
 use self::sink::Sink;
-use self::statement::Statement;
+use self::statement::{Script, Statement};
 use crate::{Canceller, Client, Formats, OutputColumn};
 
 /// The most prepared statements, or portals, that a session may have. One more is an error.
@@ -220,11 +220,16 @@ impl Session {
         done
     }
 
-    async fn run_script(&mut self, text: &str, client: &mut dyn Client) -> Outcome<()> {
-        let (statements, prepared, parameters) = match self.as_template(text).await? {
+    /// The statements of `text`. If it fits a template, its literals come as parameters, read under the present catalog.
+    async fn read_script(&mut self, text: &str) -> Outcome<(Script, Option<Prepared>, Vec<Value>)> {
+        Ok(match self.as_template(text).await? {
             Some((statements, prepared, parameters)) => (statements, Some(prepared), parameters),
             None => (self.engine.parse(text)?, None, Vec::new()),
-        };
+        })
+    }
+
+    async fn run_script(&mut self, text: &str, client: &mut dyn Client) -> Outcome<()> {
+        let (mut statements, mut prepared, mut parameters) = self.read_script(text).await?;
         if statements.is_empty() {
             self.end_implicit_transaction(client).await?;
             client.empty();
@@ -263,6 +268,10 @@ impl Session {
                 {
                     self.rollback();
                     next = first;
+                    if prepared.is_some() {
+                        // The conflict may have been with a change of the types that its literals were read as.
+                        (statements, prepared, parameters) = Box::pin(self.read_script(text)).await?;
+                    }
                 }
                 (Err(failure), _) => return Err(failure),
             }

@@ -107,3 +107,71 @@ fn a_trace_shows_each_wait_of_a_commit_in_order() {
     world.ask(&mut fan, "RESET ledgerline.trace");
     assert_eq!(world.ask(&mut fan, "DELETE FROM seats WHERE event = 7 AND number = 150"), "DELETE 1");
 }
+
+/// A connection whose gateway has run `practice`, and then has heard nothing of another's `change`.
+fn left_behind(schema: &str, practice: &[&str], change: &str) -> (World, Connection) {
+    let mut world = World::new();
+    let mut rival = world.set_up(schema);
+    let others = world.cluster.world.running();
+    let mut laggard = world.connect();
+    let gateway = world.cluster.world.running().into_iter().find(|node| !others.contains(node));
+    let gateway = gateway.expect("the connection has a gateway of its own");
+    practice
+        .repeat(3)
+        .iter()
+        .for_each(|text| assert!(!world.ask(&mut laggard, text).contains("ERROR"), "{text}"));
+    world.cluster.world.pause(gateway, true);
+    assert!(!world.ask(&mut rival, change).contains("ERROR"));
+    world.cluster.world.pause(gateway, false);
+    (world, laggard)
+}
+
+#[test]
+fn a_literal_is_read_as_the_type_that_its_column_has_just_been_given() {
+    let (mut world, mut laggard) = left_behind(
+        "CREATE TABLE agents (id int PRIMARY KEY, code int); INSERT INTO agents VALUES (1, 0)",
+        &["UPDATE agents SET code = '5' WHERE id = 1"],
+        "ALTER TABLE agents ALTER code TYPE text",
+    );
+    assert_eq!(world.ask(&mut laggard, "UPDATE agents SET code = '007' WHERE id = 1"), "UPDATE 1");
+    assert_eq!(world.ask(&mut laggard, "SELECT code FROM agents"), "007");
+}
+
+#[test]
+fn a_stale_row_causes_no_effect_that_a_rollback_would_leave() {
+    let restart =
+        |id| format!("SELECT setval('numbers', 500) FROM jobs WHERE id = {id} AND is_due FOR UPDATE");
+    let (mut world, mut laggard) = left_behind(
+        "CREATE SEQUENCE numbers; CREATE TABLE jobs (id int PRIMARY KEY, is_due bool);
+         INSERT INTO jobs VALUES (1, true), (2, false)",
+        &[&restart(2)],
+        "UPDATE jobs SET is_due = false WHERE id = 1",
+    );
+    assert_eq!(world.ask(&mut laggard, &restart(1)), "");
+    assert_eq!(world.ask(&mut laggard, "SELECT nextval('numbers')"), "1");
+
+    let restart = |id| {
+        format!("UPDATE jobs SET is_due = false WHERE id = {id} AND is_due AND setval('numbers', 500) > 0")
+    };
+    let (mut world, mut laggard) = left_behind(
+        "CREATE SEQUENCE numbers; CREATE TABLE jobs (id int PRIMARY KEY, is_due bool);
+         INSERT INTO jobs VALUES (1, true), (2, false)",
+        &[&restart(2)],
+        "UPDATE jobs SET is_due = false WHERE id = 1",
+    );
+    assert_eq!(world.ask(&mut laggard, &restart(1)), "UPDATE 0");
+    assert_eq!(world.ask(&mut laggard, "SELECT nextval('numbers')"), "1");
+}
+
+#[test]
+fn a_right_that_has_just_been_revoked_causes_no_effect() {
+    let restart = |value| format!("UPDATE jobs SET number = setval('numbers', {value}) WHERE id = 1");
+    let (mut world, mut laggard) = left_behind(
+        "CREATE SEQUENCE numbers; CREATE TABLE jobs (id int PRIMARY KEY, number bigint);
+         INSERT INTO jobs VALUES (1, 0); CREATE ROLE clerk; GRANT ALL ON jobs, numbers TO clerk",
+        &["SET ROLE clerk", &restart(7)],
+        "REVOKE UPDATE ON numbers FROM clerk",
+    );
+    assert_eq!(world.ask(&mut laggard, &restart(500)), "ERROR 42501");
+    assert_eq!(world.ask(&mut laggard, "SELECT nextval('numbers')"), "8");
+}
