@@ -161,6 +161,21 @@ fn a_lone_append_leaves_at_once_and_those_behind_it_wait_for_company() {
 }
 
 #[test]
+fn a_slice_that_runs_ahead_of_its_quorum_is_not_called_committed() {
+    let mut rig = Rig::new(Config::default());
+    rig.tail(0, KeyRange::all(), 0, 10_000);
+    assert_eq!(rig.heard(), [""; 0]);
+    (rig.replicas[1], rig.replicas[2]) = (None, None);
+    rig.append(0, 1, "a");
+    rig.run(3);
+    let Some(Message::FromJournal(FromJournal::Slice { slice, .. })) = rig.received.last() else {
+        panic!("expected a slice, not {:?}", rig.received);
+    };
+    assert!(slice.committed < slice.through, "{slice:?}");
+    assert_eq!(rig.heard(), ["a"]);
+}
+
+#[test]
 fn a_repeated_append_never_enters_the_log_twice() {
     let mut rig = Rig::new(Config::default());
     rig.tail(0, KeyRange::all(), 0, 10_000);

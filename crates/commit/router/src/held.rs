@@ -164,3 +164,47 @@ impl Held {
         Some(Slice { journal, after, through, committed: through, entries, unfinished })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{JournalId, KeyRange};
+
+    const COMMITTED: Position = Position { index: 3, term: 1 };
+
+    /// The leader of term 1 has sent up to index 6, and committed up to 3.
+    fn ahead() -> Held {
+        let mut held = Held::default();
+        let through = Position { index: 6, term: 1 };
+        let (journal, entries) = (JournalId(0), Vec::new());
+        assert!(held.add(Slice {
+            journal,
+            after: 0,
+            through,
+            committed: COMMITTED,
+            entries,
+            unfinished: false
+        }));
+        held
+    }
+
+    #[test]
+    fn what_is_not_known_to_be_committed_counts_only_in_its_own_term() {
+        assert!(ahead().reaches(Position { index: 5, term: 1 }));
+        assert!(!ahead().reaches(Position { index: 5, term: 2 }));
+    }
+
+    #[test]
+    fn a_twin_that_asks_for_another_term_is_given_only_what_is_committed() {
+        let through = Position { index: 8, term: 2 };
+        let fetch = Fetch {
+            id: 1,
+            journal: JournalId(0),
+            range: KeyRange::all(),
+            after: 0,
+            through,
+            limit_bytes: 100,
+        };
+        assert_eq!(ahead().slice_for_twin(&fetch).map(|slice| slice.through.index), Some(COMMITTED.index));
+    }
+}

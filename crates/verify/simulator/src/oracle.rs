@@ -10,11 +10,13 @@
 //! 4. Every batch of a stream, and every answer of a replica, is the truth.
 //! 5. What was reported aborted never commits, and nothing commits twice or in part.
 
+mod checks;
 pub mod conduct;
 pub mod history;
 mod order;
 
 use crate::trace::Trace;
+use checks::Checks;
 use conduct::Conduct;
 use history::{History, check_page, covered};
 use order::{Order, Ordered};
@@ -30,12 +32,6 @@ use protocol::{
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-struct Attempt {
-    transaction: TransactionId,
-    /// The latest revision that each checker was asked, and the snapshot from which it was judged.
-    checks: BTreeMap<NodeId, (u32, Epoch)>,
-}
-
 pub struct Oracle {
     pub history: History,
     /// The newest epoch that a client has been given, as a snapshot or as its commit's.
@@ -47,7 +43,7 @@ pub struct Oracle {
     trace: Trace,
     /// The committed changes of each epoch that has any, as a stream of all keys would have them.
     epochs: BTreeMap<Epoch, Changes>,
-    attempts: HashMap<AttemptId, Attempt>,
+    attempts: HashMap<AttemptId, Checks>,
     commits: HashMap<TransactionId, (Epoch, JournalId, Position)>,
     conduct: HashMap<TransactionId, Conduct>,
     acknowledged: HashSet<TransactionId>,
@@ -105,10 +101,10 @@ impl Oracle {
             }) => {
                 self.hear_check(to, check);
             }
-            // A check that waited for its row's lock is judged from a later snapshot than it names.
             Message::FromChecker(FromChecker::Checked { attempt, revision, result: Ok(grant) }) => {
-                let asked = self.attempts.get_mut(attempt).and_then(|attempt| attempt.checks.get_mut(&from));
-                asked.into_iter().for_each(|asked| *asked = (*revision, grant.snapshot).max(*asked));
+                if let Some(checks) = self.attempts.get_mut(attempt) {
+                    checks.hear_grant(from, *revision, *grant);
+                }
             }
             Message::ToRouter(ToRouter::Subscribe(subscribe)) => {
                 self.sessions.entry((from, subscribe.session)).or_insert_with(|| subscribe.ranges.clone());
@@ -124,27 +120,32 @@ impl Oracle {
     }
 
     fn hear_check(&mut self, checker: NodeId, check: &Check) {
-        let first = || Attempt { transaction: check.transaction, checks: BTreeMap::new() };
-        let asked =
-            self.attempts.entry(check.attempt).or_insert_with(first).checks.entry(checker).or_default();
-        *asked = (check.revision, check.footprint.snapshot).max(*asked);
+        let checks = self.attempts.entry(check.attempt).or_insert_with(|| Checks::new(check.transaction));
+        checks.hear_check(checker, check);
     }
 
     fn apply(&mut self, epoch: Epoch, entries: &[Ordered]) {
         for Ordered { journal, position, changes } in entries {
             let attempt = changes.iter().next().expect("an entry has a receipt").attempt;
-            let attempt = self.attempts.get(&attempt).expect("unchecked commit: no checker was asked");
-            let id = attempt.transaction;
-            let snapshot = attempt.checks.values().map(|(_, snapshot)| *snapshot).max().unwrap_or_default();
+            let checks = self.attempts.get(&attempt).expect("unchecked commit: no checker was asked");
+            let id = checks.transaction;
             self.trace.note(format_args!("{epoch} commits {id:?} from {journal} {position:?}"));
             assert!(!self.aborted.contains(&id), "reported aborted, yet committed: {id:?} at {epoch}");
             if let Some((first, ..)) = self.commits.insert(id, (epoch, *journal, *position)) {
                 panic!("committed twice: {id:?} at {first} and at {epoch}");
             }
-            let verdict = match self.conduct.remove(&id) {
+            let conduct = self.conduct.remove(&id);
+            // A checker's word does not show that the transaction moved its snapshot, so the client's is preferred.
+            let snapshot = match &conduct {
+                Some(conduct) => conduct.snapshot.max(checks.named_snapshot),
+                None => checks.judged_snapshot(),
+            };
+            let verdict = match conduct {
                 Some(conduct) => conduct.check_commit(&self.history, snapshot, changes),
                 None => self.check_stranger(snapshot, changes),
             };
+            let generation = self.topology().generation;
+            let verdict = verdict.and_then(|()| checks.check_granted(changes, snapshot, epoch, generation));
             verdict.unwrap_or_else(|fault| panic!("{fault}, by {id:?} at {epoch}"));
             self.history.apply(epoch, changes);
         }

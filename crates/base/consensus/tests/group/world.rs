@@ -46,6 +46,8 @@ pub struct World {
     pub wanted: (u64, Vec<NodeId>),
     pub committed: BTreeMap<u64, (Position, Bytes)>,
     leaders: BTreeMap<u64, usize>,
+    /// The furthest that any replica has applied while it led, and so may have acknowledged.
+    acknowledged: u64,
     followers_announce: bool,
 }
 
@@ -84,6 +86,7 @@ impl World {
             wanted: (0, ids(&[0, 1, 2])),
             committed: BTreeMap::new(),
             leaders: BTreeMap::new(),
+            acknowledged: 0,
             followers_announce,
         };
         for _ in 0..3 {
@@ -220,6 +223,10 @@ impl World {
             self.committed.last_key_value().map_or(Position::default(), |(_, (position, _))| *position);
         for node in 0..self.processes.len() {
             assert!(!self.is_denied(node, newest), "the voters of {node} would deny {newest:?}");
+            assert!(
+                !self.is_confirmed(node) || self.group(node).applied().index >= self.acknowledged,
+                "{node} would read stale"
+            );
             // Followers may know that an entry is committed before their leader does, but never lack it in its log.
             assert!(
                 !self.is_confirmed(node)
@@ -274,6 +281,7 @@ impl World {
         }
         if let Some(term) = group.leading() {
             assert_eq!(*self.leaders.entry(term).or_insert(node), node, "term {term} has two leaders");
+            self.acknowledged = self.acknowledged.max(group.applied().index);
         }
         Ok(())
     }

@@ -422,3 +422,58 @@ impl Live {
         if self.changes.is_some() { Fate::Void } else { Fate::Unknown }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::task::Waker;
+
+    const JOURNAL: JournalId = JournalId(0);
+    const PLACE: Position = Position { index: 7, term: 2 };
+
+    fn cut(previous: u64, epoch: u64, position: Position) -> Cut {
+        Cut {
+            previous: Epoch(previous),
+            epoch: Epoch(epoch),
+            generation: Generation(1),
+            positions: vec![(JOURNAL, position)],
+            schema_changed: Epoch(0),
+            topology: None,
+            throttled: false,
+            unwanted: Epoch(0),
+        }
+    }
+
+    /// Whether `next`, heard after the cut of epoch 10, shows that the entry at [`PLACE`] has committed.
+    fn acknowledges(next: Cut) -> bool {
+        let (id, (sender, fate)) = (AttemptId::default(), crate::oneshot::channel());
+        let attempt = Attempt {
+            id,
+            transaction: TransactionId::default(),
+            generation: Generation(1),
+            footprints: BTreeMap::new(),
+            changes: Changes::default(),
+            voids: 0,
+        };
+        let (mut attempts, mut context) =
+            (Attempts::default(), Context::new(NodeId(1), 1, Waker::noop().clone()));
+        attempts.begin(attempt, sender, Epoch(10), &Config::default(), &mut context);
+        attempts.placed(id, JOURNAL, PLACE);
+        attempts.judge_by_cut(&cut(9, 10, Position { index: 6, term: 2 }), &next, context.now);
+        fate.holds(|fate| matches!(fate, Fate::Committed(_)))
+    }
+
+    #[test]
+    fn a_cut_acknowledges_only_what_it_is_sure_to_commit() {
+        let next = cut(10, 11, PLACE);
+        assert!(acknowledges(next.clone()));
+        assert!(!acknowledges(cut(10, 11, Position { term: 3, ..PLACE })), "another leader's entry");
+        assert!(!acknowledges(cut(11, 12, PLACE)), "a cut in between was missed");
+        assert!(
+            !acknowledges(Cut { epoch: Epoch(10).after(2 * LONGEST_DEADLINE), ..next.clone() }),
+            "too late"
+        );
+        assert!(!acknowledges(Cut { generation: Generation(11), ..next.clone() }), "another generation");
+        assert!(!acknowledges(Cut { schema_changed: next.epoch, ..next }), "the schema is not yet known");
+    }
+}

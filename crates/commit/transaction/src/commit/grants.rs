@@ -183,3 +183,56 @@ impl Part {
 fn serves(grant: Grant, needed: &Footprint, deadline: Epoch) -> bool {
     grant.snapshot <= needed.snapshot && deadline <= grant.deadline
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::message::check::Access;
+
+    const CHECKER: NodeId = NodeId(1);
+    const GENERATION: Generation = Generation(5);
+    const GRANT: Grant = Grant { snapshot: Epoch(10), deadline: Epoch(20) };
+
+    fn row() -> Key {
+        Key::from(&b"row"[..])
+    }
+
+    fn writing(snapshot: u64, generation: Generation) -> Footprint {
+        let keys = vec![(row(), Access::EXCLUSIVE)];
+        Footprint { generation, snapshot: Epoch(snapshot), keys, ..Footprint::default() }
+    }
+
+    fn granted_early() -> Grants {
+        let mut grants = Grants::new(AttemptId::default(), TransactionId::default());
+        let check = grants.ask_early(CHECKER, writing(5, GENERATION));
+        grants.hear_early(CHECKER, check.revision, Ok(GRANT));
+        grants
+    }
+
+    #[test]
+    fn an_early_grant_serves_only_within_its_span_and_its_generation() {
+        let serves = |needed, deadline| granted_early().require(CHECKER, needed, Epoch(deadline)).is_none();
+        assert!(serves(writing(10, GENERATION), 20));
+        assert!(!serves(writing(9, GENERATION), 20));
+        assert!(!serves(writing(10, GENERATION), 21));
+        assert!(!serves(writing(10, Generation(6)), 20));
+    }
+
+    #[test]
+    fn it_shows_a_row_unchanged_only_within_the_same() {
+        let evidence =
+            |from, to, generation| granted_early().evidence(&row(), Epoch(from), Epoch(to), generation);
+        assert_eq!(evidence(10, 20, GENERATION), Evidence::Unchanged);
+        assert_eq!(evidence(9, 20, GENERATION), Evidence::None);
+        assert_eq!(evidence(10, 21, GENERATION), Evidence::None);
+        assert_eq!(evidence(10, 20, Generation(6)), Evidence::None);
+    }
+
+    #[test]
+    fn a_grant_of_an_earlier_revision_does_not_count() {
+        let mut grants = granted_early();
+        let check = grants.require(CHECKER, writing(10, GENERATION), Epoch(30)).expect("it is asked again");
+        assert!(matches!(grants.hear(CHECKER, check.revision - 1, Ok(GRANT), Epoch(30)), Progress::Nothing));
+        assert!(!grants.are_complete());
+    }
+}

@@ -238,9 +238,16 @@ impl Client {
     }
 
     async fn phantom(&self, transaction: &Audited<'_>) -> Result<()> {
+        let place = seat(self.dice().between(0..=self.stage.mix.rows * 2));
+        if self.percent(30) {
+            // The guess is right about the write, and leaves out the scan.
+            transaction.check_ahead(&Expected {
+                keys: vec![(place.clone(), Access::EXCLUSIVE)],
+                ..Expected::default()
+            });
+        }
         let seats = transaction.scan(self.any_scan(table_in(seat(0).bucket(), SEATS)), Columns::NONE).await?;
         self.dawdle().await;
-        let place = seat(self.dice().between(0..=self.stage.mix.rows * 2));
         transaction.set(&place, self.row(0, 0).filter(|_| seats.len() < self.stage.mix.rows.into()))
     }
 

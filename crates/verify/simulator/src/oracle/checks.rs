@@ -1,0 +1,75 @@
+//! What the checkers were asked about one attempt, and what they granted.
+//!
+//! A write without a grant does harm only if a rival comes at the same moment. Requiring the grant itself finds
+//! such a bug in every run that takes its path.
+
+use protocol::message::check::{Access, Check, Footprint, Grant};
+use protocol::{Changes, Epoch, Generation, Key, NodeId, Operation, TableId, TransactionId};
+use std::collections::BTreeMap;
+
+pub struct Checks {
+    pub transaction: TransactionId,
+    /// The newest snapshot that the gateway has named in a check.
+    pub named_snapshot: Epoch,
+    /// The latest revision that each checker was asked.
+    parts: BTreeMap<NodeId, Part>,
+}
+
+struct Part {
+    revision: u32,
+    footprint: Footprint,
+    /// A check that is heard twice may be granted twice.
+    grants: Vec<Grant>,
+}
+
+impl Checks {
+    pub fn new(transaction: TransactionId) -> Checks {
+        Checks { transaction, named_snapshot: Epoch(0), parts: BTreeMap::new() }
+    }
+
+    pub fn hear_check(&mut self, checker: NodeId, check: &Check) {
+        self.named_snapshot = self.named_snapshot.max(check.footprint.snapshot);
+        if self.parts.get(&checker).is_none_or(|part| part.revision < check.revision) {
+            let part =
+                Part { revision: check.revision, footprint: check.footprint.clone(), grants: Vec::new() };
+            self.parts.insert(checker, part);
+        }
+    }
+
+    pub fn hear_grant(&mut self, checker: NodeId, revision: u32, grant: Grant) {
+        if let Some(part) = self.parts.get_mut(&checker).filter(|part| part.revision == revision) {
+            part.grants.push(grant);
+        }
+    }
+
+    /// The newest snapshot from which a check was judged. One that waited for its row's lock is judged from a
+    /// later snapshot than it names.
+    pub fn judged_snapshot(&self) -> Epoch {
+        let grants = self.parts.values().flat_map(|part| &part.grants);
+        grants.map(|grant| grant.snapshot).fold(self.named_snapshot, Epoch::max)
+    }
+
+    /// Fails unless each write has a grant from `snapshot` or earlier, which lasts until this commit.
+    pub fn check_granted(
+        &self,
+        changes: &Changes,
+        snapshot: Epoch,
+        epoch: Epoch,
+        generation: Generation,
+    ) -> Result<(), String> {
+        let is_in_force = |part: &&Part| {
+            part.footprint.generation == generation
+                && part.grants.iter().any(|grant| grant.snapshot <= snapshot && epoch <= grant.deadline)
+        };
+        for change in changes.iter().filter(|change| change.operation != Operation::Mark) {
+            let (key, is_delta) = (Key::from(change.key), matches!(change.operation, Operation::Add(_)));
+            let permits = |access: Access| access.exclusive || is_delta && access.changes();
+            let mut accesses =
+                self.parts.values().filter(is_in_force).filter_map(|it| it.footprint.access(&key));
+            if key.table() != Some(TableId::RECEIPTS) && !accesses.any(permits) {
+                return Err(format!("unchecked commit: no grant in force for {key:?}"));
+            }
+        }
+        Ok(())
+    }
+}
