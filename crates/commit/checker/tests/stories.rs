@@ -129,8 +129,8 @@ fn an_allowance_takes_the_whole_row_until_the_counter_is_known() {
         check a@10 allow:c:-1:1 => a granted
         check b@10 add:c:-1:2:1 => b pending c
         abandon a               =>
-        check c@10 allow:c:-1:1 => c granted
-        check d@10 add:c:-1:2:1 => d granted
+        check c@10 add:c:-1:2:1 => c granted
+        check d@10 allow:c:-1:1 => d granted
         check e@10 allow:c:-1:1 => e pending c
     ",
     );

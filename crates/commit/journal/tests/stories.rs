@@ -3,11 +3,13 @@
 use consensus::MemoryDisk;
 use journal::{Config, Journal};
 use protocol::message::append::{Append, AppendReply, Entry};
+use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail, ToJournal, Trim};
 use protocol::{
     AttemptId, Change, Context, Epoch, Generation, JournalId, JournalSpec, Key, KeyRange, Message, Node,
     NodeId, Operation, Position, Topology,
 };
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -260,6 +262,21 @@ fn a_large_entry_travels_in_pieces_once_all_are_durable() {
     rig.tail(0, KeyRange::all(), 0, 10_000);
     rig.append(0, 1, "abcdefg");
     assert_eq!(rig.heard(), ["durable 1", "ab+", "cd+", "ef+", "g"]);
+}
+
+#[test]
+fn no_replica_reports_the_middle_of_a_large_entry() {
+    let mut rig = Rig::new(in_pieces());
+    (0..3).for_each(|replica| rig.send(replica, FromSequencer::Leader { leader: US, term: 1 }));
+    rig.run(5);
+    rig.append(0, 1, "abcdefghijklmnopqrstuvwxyz");
+    rig.run(100);
+    let reported = |message: &Message| match message {
+        Message::ToSequencer(ToSequencer::Committed { position, .. }) => Some(*position),
+        _ => None,
+    };
+    let positions: BTreeSet<Position> = rig.received.iter().filter_map(reported).collect();
+    assert_eq!(positions.len(), 2, "only its two ends may be reported, not {positions:?}");
 }
 
 #[test]

@@ -101,6 +101,9 @@ impl Oracle {
             }) => {
                 self.hear_check(to, check);
             }
+            Message::ToChecker(ToChecker::Abandon(attempt)) => {
+                self.attempts.get_mut(attempt).into_iter().for_each(|checks| checks.hear_abandon(to));
+            }
             Message::FromChecker(FromChecker::Checked { attempt, revision, result: Ok(grant) }) => {
                 if let Some(checks) = self.attempts.get_mut(attempt) {
                     checks.hear_grant(from, *revision, *grant);

@@ -42,6 +42,11 @@ impl Checks {
         }
     }
 
+    /// The gateway has given this checker's intents back.
+    pub fn hear_abandon(&mut self, checker: NodeId) {
+        self.parts.remove(&checker);
+    }
+
     /// The newest snapshot from which a check was judged. One that waited for its row's lock is judged from a
     /// later snapshot than it names.
     pub fn judged_snapshot(&self) -> Epoch {

@@ -146,6 +146,8 @@ impl Order {
                 }
             }
         }
+        let alters_schema = committed.iter().any(|entry| entry.changes.iter().any(|it| it.alters_schema()));
+        assert!(!alters_schema || cut.schema_changed == cut.epoch, "stale schema: {cut:?} hides a change");
         Some((cut.epoch, committed))
     }
 

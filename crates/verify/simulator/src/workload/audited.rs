@@ -32,6 +32,13 @@ impl<'a> Audited<'a> {
         let snapshot = snapshot?;
         assert!(snapshot >= floor, "stale snapshot: {snapshot} was given after a client had seen {floor}");
         client.oracle().show(snapshot);
+        let version = inner.schema_version().await?;
+        let next_change =
+            client.oracle().history.versions_after(&key(CATALOG, 0), version).first().map(|it| it.epoch);
+        assert!(
+            next_change.is_none_or(|epoch| epoch > snapshot),
+            "stale schema: {snapshot} has version {version}, despite the change at {next_change:?}"
+        );
         client.note(format_args!("begins {:?} at {snapshot}, {isolation:?}", inner.id()));
         let conduct =
             Conduct { serializable: isolation == Isolation::Serializable, snapshot, ..Conduct::default() };
