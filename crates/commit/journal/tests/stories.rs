@@ -276,7 +276,7 @@ fn no_replica_reports_the_middle_of_a_large_entry() {
         _ => None,
     };
     let positions: BTreeSet<Position> = rig.received.iter().filter_map(reported).collect();
-    assert_eq!(positions.len(), 2, "only its two ends may be reported, not {positions:?}");
+    assert_eq!(positions.len(), 1, "only its end may be reported, not {positions:?}");
 }
 
 #[test]

@@ -439,7 +439,7 @@ mod tests {
             positions: vec![(JOURNAL, position)],
             schema_changed: Epoch(0),
             topology: None,
-            throttled: false,
+            throttled: Default::default(),
             unwanted: Epoch(0),
         }
     }
@@ -454,6 +454,7 @@ mod tests {
             footprints: BTreeMap::new(),
             changes: Changes::default(),
             voids: 0,
+            trace: Trace::default(),
         };
         let (mut attempts, mut context) =
             (Attempts::default(), Context::new(NodeId(1), 1, Waker::noop().clone()));
