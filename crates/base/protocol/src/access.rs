@@ -12,12 +12,19 @@ pub enum LockMode {
     Update,
     /// `FOR SHARE`: the commit fails if the row changes first.
     Share,
+    /// As `Update`, but any number may hold it at once. Unlike `Share` it leaves a record of the commit, so
+    /// whoever locks the key exclusively either sees that commit or fails.
+    SharedUpdate,
 }
 
 impl LockMode {
     /// What to ask the row's checker for.
     pub fn claim_mode(self) -> ClaimMode {
-        if self == LockMode::Share { ClaimMode::Share } else { ClaimMode::Exclusive }
+        match self {
+            LockMode::Write | LockMode::Update => ClaimMode::Exclusive,
+            LockMode::Share => ClaimMode::Share,
+            LockMode::SharedUpdate => ClaimMode::Add,
+        }
     }
 }
 

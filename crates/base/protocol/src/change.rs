@@ -21,6 +21,8 @@ pub enum Operation<'a> {
     Add(Delta<'a>),
     /// Conflicts like a write, and stores nothing: the row was locked for update.
     Touch,
+    /// Conflicts like a delta, and stores nothing: the key was locked by one of any number of sharers.
+    SharedTouch,
     /// Tells the key's subscribers that the attempt committed, and nothing else.
     Mark,
 }
@@ -65,6 +67,7 @@ impl<'a> Change<'a> {
             Operation::Touch => (3, None),
             Operation::Mark => (4, None),
             Operation::Extend(piece) => (5, Some(piece)),
+            Operation::SharedTouch => (6, None),
         };
         out.push(tag);
         if let Some(payload) = payload {
@@ -85,6 +88,7 @@ impl<'a> Change<'a> {
             Some(3) => Operation::Touch,
             Some(4) => Operation::Mark,
             Some(5) => Operation::Extend(take_bytes(input)?),
+            Some(6) => Operation::SharedTouch,
             _ => return Err(Malformed),
         };
         Ok(Change { key, attempt, operation })

@@ -9,7 +9,7 @@ use crate::keys::{Keys, Slot};
 use protocol::message::check::{
     self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Refusal, Reply,
 };
-use protocol::{Context, Epoch, HashMap, Key, Time, TransactionId};
+use protocol::{Context, Epoch, HashMap, HashSet, Key, Time, TransactionId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -128,7 +128,9 @@ impl Claim {
     }
 
     fn changed(&self, slot: &Slot) -> bool {
-        slot.record.borrow().changed_after(self.snapshot)
+        let record = slot.record.borrow();
+        record.changed_after(self.snapshot)
+            && !(self.mode == ClaimMode::Add && record.is_only_shared_after(self.snapshot))
     }
 
     /// The check that came with the claim, as it is to be judged now that the turn has come.
@@ -258,6 +260,14 @@ impl Claims {
             }
         };
         (0..).zip(&claim.slots).map(pick).collect()
+    }
+
+    /// Fails with one of `keys` whose queue the transaction is not in: its lease has lapsed, or it was granted
+    /// the lock by an earlier checker.
+    pub fn confirm(&self, transaction: TransactionId, keys: Vec<Key>) -> Result<(), Key> {
+        let slots = self.claimants.get(&transaction).into_iter().flat_map(|claimant| &claimant.slots);
+        let held: HashSet<&Key> = slots.map(|slot| &slot.key).collect();
+        keys.into_iter().find(|key| !held.contains(key)).map_or(Ok(()), Err)
     }
 
     fn chain(&self, claim: &Claim, slot: &Slot) -> Vec<TransactionId> {

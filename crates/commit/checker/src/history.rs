@@ -87,6 +87,11 @@ impl Record {
         self.changed > snapshot
     }
 
+    /// Whether nothing but holders of a shared lock have committed to the key since `snapshot`.
+    pub fn is_only_shared_after(&self, snapshot: Epoch) -> bool {
+        self.overwritten <= snapshot && self.tallies.is_empty()
+    }
+
     fn disturbs(&self, access: Access, snapshot: Epoch) -> bool {
         let read_and_added = |tally: &Tally| {
             access.reads.overlaps(Columns::only(tally.column))
@@ -150,6 +155,7 @@ impl History {
             Operation::Add(delta) => {
                 delta.amounts().for_each(|(column, amount)| record.tally(column).add(epoch, amount))
             }
+            Operation::SharedTouch => {}
             _ => record.overwritten = epoch,
         }
     }

@@ -368,6 +368,10 @@ impl Node for Checker {
                     self.claims.pick(Claim::look_up(claim, &mut self.keys), eligible, want, context.now);
                 context.send(from, FromChecker::Reply { id, reply: Reply::Picked(picks) });
             }
+            ToChecker::Ask { id, question: Question::Holds { transaction, keys } } => {
+                let reply = Reply::Held(self.claims.confirm(transaction, keys));
+                context.send(from, FromChecker::Reply { id, reply });
+            }
             ToChecker::Ask { id, question: Question::Ping } => {
                 let reply = Reply::Pong { is_behind: self.backlog.is_standing };
                 context.send(from, FromChecker::Reply { id, reply });

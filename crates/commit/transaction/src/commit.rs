@@ -17,6 +17,7 @@ use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
 use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
+use futures_util::future::try_join;
 use protocol::message::check::{ClaimMode, Refusal};
 use protocol::{Epoch, Key, Node, NodeId, TableId};
 use std::hash::BuildHasher;
@@ -45,9 +46,15 @@ impl Transaction {
         self.record_outcome();
         self.account_for_intention_locks();
         if !self.state().writes.changes_anything() {
+            if self.state().places.promised().next().is_some() {
+                Box::pin(self.confirm_locks_without_writes()).await?;
+            }
             return Ok(None);
         }
         self.snapshot().await?;
+        if self.state().statements.has_moved_on() {
+            Box::pin(try_join(self.confirm_locks(), self.confirm_earlier_statements())).await?;
+        }
         let config = self.database.config();
         let knows_all_reads = self.state().reads.is_complete();
         if self.state().isolation == Isolation::Serializable && !knows_all_reads {
@@ -112,7 +119,6 @@ impl Transaction {
         let topology = self.database.seated_topology().await?;
         let (fate, asked, transaction) = {
             let mut state = self.state();
-            state.places.note_activity();
             let id = state.early_attempt.take().unwrap_or_else(|| self.database.attempt_id());
             let mut footprints = state.footprints(&topology, validated, self.database.config());
             self.database.filtered_tables(|it| it.show_images(&state, &Expected::default(), &mut footprints));

@@ -63,12 +63,12 @@ pub struct Config {
     pub row_piece_bytes: usize,
     /// Must be well under the checkers' lease.
     pub renew_claims_every: Duration,
-    /// A transaction that does nothing for this long loses its claims.
-    pub idle_claims_lapse_after: Duration,
     /// Storage is asked to hold a snapshot that is still in use at this age. Must be well under storage's retention.
     pub hold_after: Duration,
     /// Must be well under storage's lease.
     pub renew_holds_every: Duration,
+    /// Under READ COMMITTED, what earlier statements wrote is confirmed again once it is about this old.
+    pub confirm_statements_after: Duration,
 }
 
 impl Default for Config {
@@ -89,9 +89,9 @@ impl Default for Config {
             most_exact_reads: 16_384,
             row_piece_bytes: 128 << 10,
             renew_claims_every: Duration::from_millis(100),
-            idle_claims_lapse_after: Duration::from_secs(5),
             hold_after: Duration::from_secs(20),
             renew_holds_every: Duration::from_secs(5),
+            confirm_statements_after: Duration::from_millis(500),
         }
     }
 }

@@ -21,11 +21,12 @@ pub use commit::footprint::Expected;
 pub use commit::outcome::Outcome;
 pub use database::{Config, Database};
 pub use locks::Wait;
+pub use locks::positions::RowLock;
 pub use predict::{Shapes, Values};
 pub use protocol::{LockMode, Reading};
 pub use state::buffer::Addition;
 pub use state::staged::KnownChanges;
-pub use state::{Isolation, Savepoint, Transaction};
+pub use state::{Isolation, Savepoint, Transaction, existence_key};
 pub use trace::{Trace, TraceEvent};
 
 use protocol::Key;
@@ -54,6 +55,9 @@ pub enum Error {
     /// 40001.
     #[error("snapshot too old")]
     SnapshotTooOld,
+    /// A fault took the lock on this key away before the transaction ended. 40001.
+    #[error("a lock was lost before the transaction ended")]
+    LockLost(Key),
     /// 40P01.
     #[error("deadlock detected")]
     Deadlock(Key),

@@ -1,10 +1,11 @@
 //! Locking rows: waiting for a contested row, instead of doing all the work and aborting.
 //!
-//! Claims only save work. Losing one costs time and never a right answer, which rests on the check
-//! at commit.
+//! A lock lasts until its transaction ends, unless a fault takes it away. No stored row depends on that, since
+//! every write is checked at commit. A client may depend on it, and [`lost`] sees to that.
 
 pub(crate) mod checkers;
 pub(crate) mod intention;
+mod lost;
 pub(crate) mod positions;
 pub(crate) mod request;
 mod waiting;
@@ -53,6 +54,11 @@ impl Transaction {
         self.state().places.ahead = Some(Ahead::new(keys, mode, inquiry));
     }
 
+    /// Takes back what was claimed ahead. Must come before a wait that no search for deadlocks can see.
+    pub fn withdraw_claims(&self) {
+        self.leave_unwanted_places(&mut self.state());
+    }
+
     /// Waits its turn for rows that the statement has read. Fails with [`Error::Rerun`] if one has
     /// changed and the snapshot could follow, so call it before the client sees any result.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
@@ -96,6 +102,11 @@ impl Transaction {
         Ok(None)
     }
 
+    /// Whether the transaction has locked `key` against all others.
+    pub fn holds_exclusively(&self, key: &Key) -> bool {
+        self.state().places.holds(key, ClaimMode::Exclusive)
+    }
+
     /// How many keys the transaction has locked.
     pub fn locks_held(&self) -> usize {
         self.state().places.held()
@@ -105,7 +116,7 @@ impl Transaction {
     /// runs again without a round trip. Everyone behind it in the queue is spared that wait too.
     async fn prepare_rerun(&self, keys: &[&Key], mode: ClaimMode, news: News) -> Result<()> {
         self.state().undo_statement();
-        self.refresh(keys[0].clone(), news.epoch).await.inspect_err(|error| match error {
+        self.move_for_rerun(keys[0].clone(), news.epoch).await.inspect_err(|error| match error {
             Error::Conflict(key) if keys.contains(&key) => self.learn_from_loss(key),
             _ => {}
         })?;
@@ -121,6 +132,7 @@ impl Transaction {
             LockMode::Write => {}
             LockMode::Update => self.state().writes.touch(key),
             LockMode::Share => self.require(key.clone(), Columns::ALL),
+            LockMode::SharedUpdate => self.state().writes.touch_shared(key),
         }
     }
 
@@ -179,7 +191,7 @@ impl Transaction {
             };
             let places = &mut self.state().places;
             for (&index, _) in indexes.iter().zip(&picks).filter(|(_, pick)| **pick == Pick::Taken) {
-                places.queue(&candidates[index], checker);
+                places.queue(&candidates[index], checker, mode);
                 places.hold(&candidates[index], mode);
             }
             Ok(indexes.iter().copied().zip(picks))

@@ -2,10 +2,11 @@
 //!
 //! Invariant: everything that a transaction has read, bar [`Reading::Untracked`] and
 //! [`Reading::Schema`], is what it would read at its present snapshot. A refresh moves the snapshot only
-//! after checkers confirm that.
+//! after checkers confirm that. READ COMMITTED gives this up: see [`read_committed`].
 
 pub(crate) mod buffer;
 pub(crate) mod precision;
+mod read_committed;
 mod refresh;
 mod reread;
 mod row_sizes;
@@ -23,6 +24,7 @@ use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::precision::Selection;
+use crate::state::read_committed::Statements;
 use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
 use crate::state::staged::Staged;
@@ -46,11 +48,15 @@ pub enum Isolation {
     Snapshot,
     /// Every read is validated at commit, so the transaction is as if run at its commit epoch.
     Serializable,
+    /// PostgreSQL's default level: [`Transaction::renew_snapshot`] forgets what earlier statements have read.
+    ReadCommitted,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Savepoint {
     writes: usize,
+    reads: usize,
+    locks: u32,
     /// The epoch of the caller's catalog. `None` if the transaction had no snapshot yet.
     catalog_epoch: Option<Epoch>,
 }
@@ -91,6 +97,7 @@ pub(crate) struct State {
     pub staged: Staged,
     pub intentions: Intentions,
     pub public_id: Option<u64>,
+    pub statements: Statements,
     statement_reads: usize,
     statement_writes: usize,
 }
@@ -100,6 +107,7 @@ impl State {
         let (columns, required) = match reading {
             Reading::Required(columns) => (columns, true),
             Reading::Schema => return,
+            _ if self.isolation == Isolation::ReadCommitted => return,
             _ if self.tracking_stopped => return self.reads.give_up(),
             Reading::Columns(columns) => (columns, false),
             Reading::Untracked if self.isolation == Isolation::Serializable => (Columns::ALL, false),
@@ -121,7 +129,8 @@ impl State {
 
     /// Whether checkers could confirm that the snapshot may move.
     pub fn can_refresh(&self) -> bool {
-        !self.pinned && !self.tracking_stopped && self.reads.is_complete()
+        let tracks_reads = !self.tracking_stopped && self.isolation != Isolation::ReadCommitted;
+        !self.pinned && tracks_reads && self.reads.is_complete()
     }
 
     /// Whether it has written nothing, and earlier statements have read nothing.
@@ -162,6 +171,10 @@ impl Transaction {
     /// From now on records its waits there.
     pub fn set_trace(&self, trace: Trace) {
         self.state().trace = trace;
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.state().isolation
     }
 
     /// Saves the work of remembering reads, for a transaction that is not going to write or lock.
@@ -229,6 +242,7 @@ impl Transaction {
     pub fn begin_statement(&self) {
         let mut state = self.state();
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
+        state.places.begin_statement();
         self.leave_unwanted_places(&mut state);
     }
 
@@ -275,11 +289,13 @@ impl Transaction {
         let state = self.state();
         Savepoint {
             writes: state.writes.mark(),
+            reads: state.reads.mark(),
+            locks: state.places.mark(),
             catalog_epoch: state.schema.catalog_epoch.or(state.snapshot),
         }
     }
 
-    /// Undoes writes. Reads still count, since the client may have seen them.
+    /// Undoes writes. Reads still count, since the client may have seen them, except under READ COMMITTED.
     pub fn rollback_to(&self, savepoint: Savepoint) {
         let mut state = self.state();
         for key in state.writes.undo_to(savepoint.writes) {
@@ -292,7 +308,13 @@ impl Transaction {
         // An imported snapshot is older than the one that the transaction began with.
         let first_snapshot = state.snapshot.map(|snapshot| snapshot.min(state.id.began));
         state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);
-        self.leave_unwritten_places(&mut state);
+        if state.isolation == Isolation::ReadCommitted {
+            state.reads.forget_since(savepoint.reads);
+            state.statements.undo_to(savepoint);
+            self.leave_places_since(&mut state, savepoint.locks);
+        } else {
+            self.leave_unwritten_places(&mut state);
+        }
     }
 
     /// The row at each key, with this transaction's own writes.
@@ -429,8 +451,7 @@ impl Transaction {
             }
             let snapshot = self.working_snapshot().await?;
             let (pending, mark): (SmallVec<[_; 2]>, _) = {
-                let State { places, nearby, writes, waited, staged, .. } = &mut *self.state();
-                places.note_activity();
+                let State { nearby, writes, waited, staged, .. } = &mut *self.state();
                 let mut read = |lookup| {
                     let known = match &lookup {
                         Lookup::Key(key) if items.len() <= prefetch::MOST_ROWS => nearby.take(key),
@@ -522,6 +543,7 @@ impl Transaction {
     /// counters' columns out, other transactions may add to them at the same time.
     pub fn add(&self, key: Key, additions: &[Addition]) -> Result<()> {
         let mut state = self.state();
+        assert_ne!(state.isolation, Isolation::ReadCommitted, "a delta to {key:?} could fail at commit");
         let snapshot = state.snapshot.expect("the row has been read");
         let row_bytes = state.row_sizes.bytes_of(&key);
         state.writes.add(key, additions, snapshot, row_bytes);
@@ -549,8 +571,9 @@ fn covered(scan: &Scan, page: &Page) -> KeyRange {
     KeyRange { start: start.clone(), end: end.clone() }
 }
 
-/// A key beside the row's that holds nothing, and is written only when the row goes away.
-fn existence_key(row: &Key) -> Key {
+/// A key beside the row's that holds nothing, and is written only when the row goes away. To lock it keeps
+/// the row in existence, or keeps out those who would, and leaves the row free to be updated.
+pub fn existence_key(row: &Key) -> Key {
     row.successor()
 }
 

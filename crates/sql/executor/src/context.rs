@@ -12,7 +12,7 @@ use catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
 use futures_util::future::LocalBoxFuture;
 use parser::Syntax;
 use planner::plan::Program;
-use transaction::Transaction;
+use transaction::{Isolation, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
@@ -198,8 +198,35 @@ impl Context {
         Ref::map(self.state.borrow(), |state| &state.settings)
     }
 
+    /// The level that is in force.
+    pub fn isolation_level(&self) -> Isolation {
+        match self.isolation.get() {
+            "serializable" => Isolation::Serializable,
+            "repeatable read" => Isolation::Snapshot,
+            _ if self.settings().has_postgresql_read_committed => Isolation::ReadCommitted,
+            _ => Isolation::Snapshot,
+        }
+    }
+
+    /// Whether the client named READ COMMITTED or less, and has snapshot isolation.
+    pub(crate) fn is_stricter_than_named(&self) -> bool {
+        self.isolation_level() == Isolation::Snapshot && self.isolation.get() != "repeatable read"
+    }
+
+    /// Whether keys, foreign keys and tables are locked as in PostgreSQL, so that rivals wait at their statements
+    /// instead of failing at commit. If any session of a database relies on that, all must do it.
+    pub fn locks_keys(&self) -> bool {
+        self.settings().has_postgresql_read_committed
+    }
+
+    /// How long a statement waits for a lock.
+    pub fn lock_wait(&self) -> Wait {
+        self.settings().lock_timeout.map_or(Wait::Forever, Wait::For)
+    }
+
     pub fn show(&self, name: &str) -> Result<String> {
         Ok(match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" if self.is_stricter_than_named() => "repeatable read".into(),
             "transaction_isolation" => self.isolation.get().into(),
             "transaction_read_only" => settings::on_or_off(self.state.borrow().read_only),
             "transaction_deferrable" => return Err(Error::unsupported("showing transaction_deferrable")),

@@ -18,6 +18,7 @@ use crate::execute::{Execution, complete_row, pace};
 use crate::failure::Outcome;
 use crate::load::{Load, Writing};
 use crate::survey::Work;
+use crate::table_locks::{self, Mode};
 
 /// Returns how many rows were copied.
 pub async fn run(
@@ -66,6 +67,17 @@ pub async fn run(
     };
     let _shown = context.show_progress(table, Work::CopyTo);
     copy_out(context, transaction, &program, names, &format, client).await
+}
+
+/// Takes the table lock that goes with COPY FROM. Unlike the copying, it can be run again.
+pub async fn lock_table(context: &Context, transaction: &Transaction, copy: &ast::CopyStmt) -> Outcome<()> {
+    let table = Binder::new(context, &context.catalog())
+        .table_for(Privileges::INSERT, required(&copy.relation)?)?
+        .table
+        .oid;
+    table_locks::lock(context, transaction, table, Mode::RowExclusiveLock, context.lock_wait())
+        .await
+        .map(drop)
 }
 
 fn places(table: &Table, copy: &ast::CopyStmt) -> types::Result<Vec<usize>> {

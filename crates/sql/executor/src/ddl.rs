@@ -38,6 +38,8 @@ use self::difference::Difference;
 use crate::context::Context;
 use crate::failure::{Failure, Outcome};
 use crate::services::leases::{Lease, Part};
+use crate::settings::READ_COMMITTED;
+use crate::table_locks::{self, Mode};
 
 const LONGEST_NAME: usize = 63;
 /// What it takes to find, copy and put back a small object, in units of [`governor::work`].
@@ -77,7 +79,7 @@ pub async fn run(
             require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
             return Ok((editor.vacuum(vacuum)?, None));
         }
-        Syntax::LockStmt(lock) => return Ok((editor.lock(lock)?, None)),
+        Syntax::LockStmt(lock) => return Ok((editor.lock(lock).await?, None)),
         Syntax::CreateStmt(create) => editor.create_table(create)?,
         Syntax::IndexStmt(index) => {
             require_alone(is_alone || !index.concurrent, "CREATE INDEX CONCURRENTLY")?;
@@ -234,7 +236,11 @@ impl<'a> Editor<'a> {
         let mut difference = std::mem::take(&mut self.elsewhere);
         difference.add(before, &self.catalog);
         let is_superuser = before.is_superuser(self.context.role());
-        let wait = self.context.settings().lock_timeout.map_or(Wait::Forever, Wait::For);
+        let wait = self.context.lock_wait();
+        let is_table = |&&oid: &&Oid| matches!(before.get(oid), Some(Object::Table(_)));
+        for &table in difference.redefined.iter().filter(is_table).filter(|_| self.context.locks_keys()) {
+            table_locks::lock(self.context, self.transaction, table, Mode::AccessExclusiveLock, wait).await?;
+        }
         difference.lock(self.transaction, is_superuser, wait).await?;
         difference.write(self.transaction)
     }
@@ -345,15 +351,31 @@ impl<'a> Editor<'a> {
         Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
     }
 
-    /// The weakest lock only keeps a table from vanishing, which a snapshot does already.
-    fn lock(&self, lock: &ast::LockStmt) -> Result<&'static str> {
-        refuse([(
-            lock.mode != pg_query::LockMode::AccessShareLock as i32,
-            "LOCK TABLE other than IN ACCESS SHARE MODE",
-        )])?;
+    async fn lock(&self, lock: &ast::LockStmt) -> Outcome<&'static str> {
+        let mode = Mode::try_from(lock.mode).map_err(|_| parser::malformed())?;
+        if mode != Mode::AccessShareLock && !self.context.locks_keys() {
+            let error = Error::unsupported("LOCK TABLE other than IN ACCESS SHARE MODE");
+            return Err(error
+                .with_hint(format!("It needs a database whose {READ_COMMITTED} is 'postgresql'."))
+                .into());
+        }
         for relation in &lock.relations {
             let name = Name::of(unpack!(relation, RangeVar)?);
-            self.require(Privileges::SELECT, self.find(name).ok_or_else(|| undefined_relation(name))?.oid())?;
+            let object = self.find(name).ok_or_else(|| undefined_relation(name))?;
+            // The weakest lock only keeps a table from vanishing, which a snapshot does already.
+            if mode == Mode::AccessShareLock {
+                self.require(Privileges::SELECT, object.oid())?;
+                continue;
+            }
+            refuse([(!matches!(object, Object::Table(_)), "LOCK TABLE of anything but a table")])?;
+            let may = |privilege| self.context.may(privilege, object.oid());
+            let may_insert = mode == Mode::RowExclusiveLock && may(Privileges::INSERT);
+            if !(may_insert || may(Privileges::DELETE) || may(Privileges::TRUNCATE)) {
+                self.require(Privileges::UPDATE, object.oid())?;
+            }
+            let wait = if lock.nowait { Wait::No } else { self.context.lock_wait() };
+            let keys = table_locks::lock(self.context, self.transaction, object.oid(), mode, wait).await?;
+            self.transaction.promise_locks(&keys);
         }
         Ok("LOCK TABLE")
     }
@@ -369,10 +391,11 @@ fn wrong_kind(name: Name, kind: &str) -> Error {
 }
 
 /// Accepts the storage parameters that only tune PostgreSQL's heap.
-fn check_storage_options(options: &[ast::Node]) -> Result<()> {
+fn check_storage_options(options: &[ast::Node], also_ignored: &[&str]) -> Result<()> {
     for option in options {
         let name = &unpack!(option, DefElem)?.defname;
-        if name != "fillfactor" && !name.starts_with("autovacuum_") {
+        if name != "fillfactor" && !name.starts_with("autovacuum_") && !also_ignored.contains(&name.as_str())
+        {
             return Err(Error::unsupported(format_args!("the option {name}")));
         }
     }

@@ -180,7 +180,7 @@ impl<'a> Execution<'a> {
         }
         let changes = self.changes.take();
         if !changes.is_empty() || !self.interference.unchecked.borrow().is_empty() {
-            Box::pin(apply(self, changes, self.program.writes.then(|| self.lock_wait()))).await?;
+            Box::pin(apply(self, changes, self.program.writes.then(|| self.context.lock_wait()))).await?;
         }
         if !self.agenda.is_empty() {
             Box::pin(self.fire_after_triggers()).await?;

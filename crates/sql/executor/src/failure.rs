@@ -44,8 +44,8 @@ impl Failure {
 
     /// Whether the transaction lost to another, and a fresh one would likely get through.
     pub fn is_conflict(&self) -> bool {
-        use transaction::Error::{Conflict, Deadlock, SchemaChanged};
-        matches!(self, Failure::Transaction(error) if matches!(**error, Conflict(_) | Deadlock(_) | SchemaChanged))
+        use transaction::Error::{Conflict, Deadlock, LockLost, SchemaChanged};
+        matches!(self, Failure::Transaction(error) if matches!(**error, Conflict(_) | Deadlock(_) | LockLost(_) | SchemaChanged))
     }
 
     pub fn is_lock_not_available(&self) -> bool {

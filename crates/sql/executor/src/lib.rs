@@ -27,4 +27,5 @@ pub mod settings;
 mod stage;
 pub mod survey;
 mod system;
+pub mod table_locks;
 pub mod temporary;

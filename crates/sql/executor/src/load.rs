@@ -216,7 +216,7 @@ pub async fn insert_rows_of_query(
     let Action::Insert { values, .. } = &write.action else { unreachable!("the program is an insert") };
     let execution = Execution::new(context, transaction, program, parameters);
     execution.use_definitions(&write.layout);
-    let writing = Writing::AtTheEnd(execution.lock_wait());
+    let writing = Writing::AtTheEnd(context.lock_wait());
     let mut load = Load::new(&execution, write.layout.clone(), writing);
     let (mut cursor, mut count) = (execution.open(&program.plan.inputs[0]), 0);
     while load.alongside(cursor.next()).await? {

@@ -5,6 +5,8 @@ use types::{Error, code};
 
 use crate::context::Context;
 use crate::failure::{Failure, describe};
+use crate::settings::READ_COMMITTED;
+use crate::table_locks;
 
 impl Failure {
     /// What to tell the client.
@@ -17,7 +19,7 @@ impl Failure {
             Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
         };
         let (code, key) = match &cause {
-            Cause::Conflict(key) => (code::SERIALIZATION_FAILURE, Some(key)),
+            Cause::Conflict(key) | Cause::LockLost(key) => (code::SERIALIZATION_FAILURE, Some(key)),
             Cause::Deadlock(key) => (code::DEADLOCK_DETECTED, Some(key)),
             Cause::LockNotAvailable(key) => (code::LOCK_NOT_AVAILABLE, Some(key)),
             Cause::TooLarge(_) => (code::PROGRAM_LIMIT_EXCEEDED, None),
@@ -25,10 +27,25 @@ impl Failure {
             Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),
             _ => (code::SERIALIZATION_FAILURE, None),
         };
-        let error = Error::new(code, cause.to_string());
-        let Some((table, key)) = key.and_then(|key| describe(key, &context.catalog(), context)) else {
+        let mut error = Error::new(code, cause.to_string());
+        if matches!(cause, Cause::Conflict(_)) && context.is_stricter_than_named() {
+            error = error.with_hint(format!(
+                "Retry the transaction. READ COMMITTED runs as snapshot isolation here, unless the database's \
+                 owner runs ALTER DATABASE ... SET {READ_COMMITTED} = 'postgresql'."
+            ));
+        }
+        let catalog = context.catalog();
+        if let Cause::LockNotAvailable(key) = &cause
+            && let Some(table) = table_locks::table_of(key).and_then(|oid| catalog.get(oid))
+        {
+            error.message = format!("could not obtain lock on relation \"{}\"", table.identity().2);
+        }
+        let Some((table, key)) = key.and_then(|key| describe(key, &catalog, context)) else {
             return error;
         };
+        if let Cause::LockNotAvailable(_) = cause {
+            error.message = format!("{cause} in relation \"{}\"", table.name);
+        }
         let detail = match key.filter(|_| context.may(Privileges::SELECT, table.oid)) {
             Some(key) => format!("Key {key} of table \"{}\".", table.name),
             None => format!("A row of table \"{}\".", table.name),

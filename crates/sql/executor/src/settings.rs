@@ -22,6 +22,10 @@ enum Kind {
     Text,
 }
 
+/// What READ COMMITTED means in a database: `snapshot` isolation, or what it does in `postgresql`. One writer at
+/// the weaker level can overwrite anybody's update, so it is set only for a whole database.
+pub const READ_COMMITTED: &str = "ledgerline.read_committed";
+
 /// Each with its default.
 const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("application_name", "", Kind::Text),
@@ -40,6 +44,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
             "iso", "iso,mdy", "mdy", "iso, us", "iso,us", "us", "us, iso", "us,iso", "mdy, iso", "mdy,iso",
         ]),
     ),
+    ("deadlock_timeout", "1s", Kind::Text),
     ("default_statistics_target", "100", Kind::Text),
     ("default_table_access_method", "heap", Kind::Only(&[])),
     ("default_tablespace", "", Kind::Only(&[])),
@@ -87,6 +92,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("lc_numeric", "C", Kind::Only(&[])),
     ("lc_time", "C", Kind::Only(&[])),
     ("ledgerline.trace", "off", Kind::Boolean),
+    (READ_COMMITTED, "snapshot", Kind::Text),
     ("lock_timeout", "0", Kind::Text),
     ("maintenance_work_mem", "64MB", Kind::Text),
     ("max_identifier_length", "63", Kind::ReadOnly),
@@ -182,6 +188,8 @@ pub struct Settings {
     pub statement_memory_bytes: usize,
     pub temporary_file_bytes: u64,
     pub isolation: &'static str,
+    /// See [`READ_COMMITTED`]. At every level, constraints then take the locks that they take in PostgreSQL.
+    pub has_postgresql_read_committed: bool,
     pub read_only: bool,
 }
 
@@ -205,6 +213,7 @@ impl Settings {
             statement_memory_bytes: 1 << 30,
             temporary_file_bytes: 16 << 30,
             isolation: "read committed",
+            has_postgresql_read_committed: false,
             read_only: false,
         };
         settings.set("search_path", "\"$user\", public")?;
@@ -285,6 +294,9 @@ impl Settings {
         if is_limit(name) && self.get("is_superuser")? != "on" {
             return Err(not_allowed_to_set(name));
         }
+        if name.eq_ignore_ascii_case(READ_COMMITTED) && self.get(name)? != value {
+            return Err(only_for_a_database());
+        }
         self.impose(name, value)
     }
 
@@ -325,6 +337,8 @@ impl Settings {
                 .map(|time| (time > 0).then(|| Duration::from_millis(time)))
         };
         match name.as_str() {
+            // Deadlocks are looked for from the start of a wait.
+            "deadlock_timeout" => _ = timeout()?,
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
@@ -347,6 +361,18 @@ impl Settings {
             "default_transaction_isolation" => {
                 self.isolation = isolation_level(&value)?;
                 value = self.isolation.into();
+            }
+            READ_COMMITTED => {
+                value.make_ascii_lowercase();
+                self.has_postgresql_read_committed = match value.as_str() {
+                    "postgresql" => true,
+                    "snapshot" => false,
+                    _ => {
+                        return Err(
+                            invalid(&name, &value).with_hint("Available values: snapshot, postgresql.")
+                        );
+                    }
+                };
             }
             "search_path" => {
                 let user = self.current_user();
@@ -378,6 +404,11 @@ pub fn is_limit(name: &str) -> bool {
 
 pub(crate) fn not_allowed_to_set(name: &str) -> Error {
     Error::new(code::INSUFFICIENT_PRIVILEGE, format!("permission denied to set parameter \"{name}\""))
+}
+
+pub(crate) fn only_for_a_database() -> Error {
+    let message = format!("parameter \"{READ_COMMITTED}\" can be set only for a whole database");
+    Error::new(code::CANT_CHANGE_RUNTIME_PARAM, message).with_hint("Use ALTER DATABASE ... SET.")
 }
 
 fn definition(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {

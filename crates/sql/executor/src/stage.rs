@@ -77,7 +77,6 @@ impl<'a> Stage<'a> {
     /// Adds a row that has passed its checks. A duplicate key may be reported by any later call.
     pub async fn push(&mut self, row: &[Value]) -> Outcome<()> {
         pace(1);
-        self.transaction.keep_locks();
         let layout = &*self.layout;
         let pointer =
             (self.indexes.end > 1).then(|| Layout::encode_entry(&layout.row_key(row, &mut self.scratch)));

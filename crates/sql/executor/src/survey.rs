@@ -96,8 +96,9 @@ pub struct LockReport {
     pub database: Oid,
     pub key: Key,
     pub target: LockTarget,
-    /// None while the session waits for it.
-    pub granted: Option<ClaimMode>,
+    pub mode: ClaimMode,
+    /// False while the session waits for it.
+    pub is_granted: bool,
 }
 
 /// What a key stands for.

@@ -7,6 +7,7 @@ mod counter;
 mod cte;
 mod expression;
 mod from;
+mod lock;
 mod operator;
 mod query;
 mod routine;
@@ -37,7 +38,7 @@ use self::cte::CteName;
 use self::scope::Level;
 use crate::optimize;
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::{Cte, Layout, Nesting, OutputColumn, Plan, Program, Statistics};
+use crate::plan::{Cte, Layout, Nesting, OutputColumn, Plan, Program, RowUse, Statistics};
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
 const MAX_SIZE: usize = 1 << 18;
@@ -82,6 +83,7 @@ pub struct Binder<'a> {
     operators: usize,
     writes: bool,
     changes_rows: bool,
+    row_uses: Vec<(Oid, RowUse)>,
     needs_literals: bool,
     allow_deltas: bool,
     made_deltas: bool,
@@ -90,6 +92,8 @@ pub struct Binder<'a> {
     view_sources: Option<Vec<ViewSource>>,
     /// The relations that the statement names, each with the slot of each of its places.
     sources: Vec<(ViewSource, Vec<(usize, Slot)>)>,
+    /// The tables and views that have been named in FROM so far.
+    uses: Vec<lock::Use>,
     /// Collected only if wanted.
     moments: Option<&'a RefCell<Vec<Moment>>>,
     /// Within a routine, its variables.
@@ -190,12 +194,14 @@ impl<'a> Binder<'a> {
             operators: 0,
             writes: false,
             changes_rows: false,
+            row_uses: Vec::new(),
             needs_literals: false,
             allow_deltas: false,
             made_deltas: false,
             uses_row_type: false,
             view_sources: None,
             sources: Vec::new(),
+            uses: Vec::new(),
             moments: None,
             scope: None,
             references: Vec::new(),
@@ -252,6 +258,7 @@ impl<'a> Binder<'a> {
             tag,
             writes: self.writes || calls_volatile,
             changes_rows: self.changes_rows,
+            row_uses: self.row_uses,
             needs_literals: self.needs_literals,
             without_deltas: None,
             nesting,

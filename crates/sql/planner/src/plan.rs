@@ -59,6 +59,8 @@ pub struct Program {
     pub writes: bool,
     /// It has an INSERT, UPDATE or DELETE.
     pub changes_rows: bool,
+    /// The tables whose rows it writes or locks.
+    pub row_uses: Vec<(catalog::Oid, RowUse)>,
     /// Literals in place of its parameters might match an index, or take more than one type.
     pub needs_literals: bool,
     /// The same statement without deltas, for when a counter's value turns out to matter.
@@ -66,6 +68,13 @@ pub struct Program {
     pub nesting: Nesting,
     /// Empty if keys alone decide the plan, which then never changes.
     pub assumptions: Vec<Assumption>,
+}
+
+/// What a statement does to the rows of a table, besides reading them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowUse {
+    Lock,
+    Write,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -346,8 +355,20 @@ pub struct Lock {
     /// Each table with the first slot of its row.
     pub tables: Vec<(Rc<Layout>, Slot)>,
     pub mode: LockMode,
+    pub scope: LockScope,
     pub wait: LockWait,
     pub limit: Option<Limit>,
+}
+
+/// What of a row is locked, in a database that tells a row's key from the rest of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockScope {
+    /// `FOR KEY SHARE`.
+    Key,
+    /// `FOR SHARE` and `FOR NO KEY UPDATE`. Nobody can change a key without the rest of the row.
+    Contents,
+    /// `FOR UPDATE`.
+    Both,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -374,6 +395,20 @@ pub enum Action {
     },
     Update(Update),
     Delete,
+}
+
+impl Action {
+    /// Whether it adds to counters without locking their rows.
+    pub fn has_deltas(&self) -> bool {
+        match self {
+            Action::Update(update) => !update.counters.is_empty(),
+            Action::Insert { on_conflict, .. } => {
+                let update = on_conflict.as_ref().and_then(|clause| clause.update.as_ref());
+                update.is_some_and(|update| !update.counters.is_empty())
+            }
+            Action::Delete => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -426,6 +461,7 @@ impl Program {
             tag: "SELECT",
             writes: false,
             changes_rows: false,
+            row_uses: Vec::new(),
             needs_literals: false,
             without_deltas,
             nesting: Nesting::default(),

@@ -160,7 +160,7 @@ impl Oracle {
     /// Of a transaction that SQL or the gateway itself made, we know only the snapshot and the entry.
     fn check_stranger(&self, snapshot: Epoch, changes: &Changes) -> Result<(), String> {
         for change in changes.iter().filter(|change| change.operation != Operation::Mark) {
-            let is_delta = matches!(change.operation, Operation::Add(_));
+            let is_delta = matches!(change.operation, Operation::Add(_) | Operation::SharedTouch);
             if self
                 .history
                 .versions_after(change.key, snapshot)

@@ -370,9 +370,9 @@ impl Shrinker {
             least_deadline: millis 1..=16,
             commit_patience: millis 200..=1_000,
             large_commit_bytes: count 40..=400,
-            idle_claims_lapse_after: millis 20..=500,
             hold_after: millis 20..=500,
             renew_holds_every: millis 50..=300,
+            confirm_statements_after: millis 20..=500,
         }
     }
 }

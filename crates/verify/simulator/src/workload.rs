@@ -222,6 +222,7 @@ fn name_of(error: &Error) -> &'static str {
         Error::Overloaded => "client_overloads_total",
         Error::SnapshotTooOld => "client_old_snapshots_total",
         Error::Deadlock(_) => "client_deadlocks_total",
+        Error::LockLost(_) => "client_lost_locks_total",
         Error::LockNotAvailable(_) => "client_locks_refused_total",
         Error::OutcomeUnknown => "client_unknown_outcomes_total",
         Error::Rerun | Error::TooLarge(_) | Error::InTheFuture(_) => panic!("wrong error: {error:?}"),

@@ -108,9 +108,13 @@ fn a_lost_claim_is_a_conflict_and_no_deadlock() {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
     let [sleeper, rival] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(write(&sleeper, 1)).unwrap();
+    // Its renewals are lost for longer than its lease.
+    let to = vec![database.topology().checkers.get(&key(1)).1.unwrap().node];
+    let (from, until) = (vec![sleeper.id().gateway], clock.now() + Duration::from_secs(1));
+    cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Lose { percent: 100 }, until });
     cluster.block_on(async {
-        write(&sleeper, 1).await.unwrap();
-        clock.sleep(Duration::from_secs(6)).await;
+        clock.sleep(Duration::from_secs(2)).await;
         write(&rival, 1).await.unwrap();
         write(&sleeper, 2).await.unwrap();
         let commit = async move { sleeper.commit().await };

@@ -1,7 +1,7 @@
 //! Once anyone has been told that a transaction aborted, it never commits.
 
-use protocol::{Key, TableId};
-use simulator::Cluster;
+use protocol::{Key, Node, Role, TableId};
+use simulator::{Cluster, Disturbance, Effect};
 use std::time::Duration;
 use transaction::{Database, Error, Isolation, LockMode, Outcome, Transaction, Wait};
 
@@ -22,14 +22,20 @@ async fn lock_a_changed_row(
 fn a_rerun_statement_does_not_make_a_transaction_forget_its_id() {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
-    cluster.block_on(async {
-        let transaction = database.begin(Isolation::Snapshot);
+    let transaction = database.begin(Isolation::Snapshot);
+    let id = cluster.block_on(async {
         transaction.begin_statement();
         let id = transaction.public_id().await.unwrap();
         assert!(matches!(lock_a_changed_row(&database, &transaction, b"a").await, Err(Error::Rerun)));
         transaction.end_statement();
+        id
+    });
 
-        // Its claims lapse, so whoever asks may declare it aborted.
+    // Its renewals are lost and its claims lapse, so whoever asks may declare it aborted.
+    let (from, to) = (vec![transaction.id().gateway], database.topology().nodes_in(Role::Checker).collect());
+    let (effect, until) = (Effect::Lose { percent: 100 }, clock.now() + Duration::from_secs(1));
+    cluster.world.network.disturb(Disturbance { from, to, effect, until });
+    cluster.block_on(async {
         clock.sleep(Duration::from_secs(7)).await;
         assert_eq!(database.outcome(id).await.unwrap(), Some(Outcome::Aborted));
 

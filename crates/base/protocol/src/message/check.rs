@@ -253,6 +253,8 @@ pub enum Question {
     Pick { claim: Claim, eligible: u32, want: u32 },
     /// Its reply shows that every earlier question has been read.
     Ping,
+    /// Does the transaction still hold the locks that it was granted on these keys?
+    Holds { transaction: TransactionId, keys: Vec<Key> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -302,6 +304,8 @@ pub enum Reply {
     Pong {
         is_behind: bool,
     },
+    /// The error is a key whose lock has been lost.
+    Held(Result<(), Key>),
 }
 
 /// What a transaction needs to run its statement again without asking anyone.

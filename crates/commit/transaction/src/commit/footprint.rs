@@ -146,6 +146,19 @@ impl State {
         divider.finish()
     }
 
+    /// That of a transaction which, from `snapshot` on, has used only these keys and made the required ones of these reads.
+    pub(crate) fn footprints_since(
+        &self,
+        snapshot: Epoch,
+        keys: Vec<(Key, Access)>,
+        reads: &[Read],
+        topology: &Topology,
+    ) -> BTreeMap<NodeId, Footprint> {
+        let mut divider = Divider { snapshot, ..Divider::new(self, topology, keys) };
+        reads.iter().filter(|read| read.required).for_each(|read| divider.read(read));
+        divider.finish()
+    }
+
     pub(crate) fn guarded_tables(&self, validated: bool) -> impl Iterator<Item = TableId> {
         self.schema.guards.iter().filter(move |guard| validated || guard.required).map(|guard| guard.table)
     }

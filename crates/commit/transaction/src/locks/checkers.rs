@@ -9,8 +9,7 @@ use protocol::{Context, Epoch, Generation, HashMap, Key, NodeId, Time, Transacti
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::{Rc, Weak};
-use std::time::Duration;
+use std::rc::Weak;
 
 /// Everything here belongs to a checker or to a transaction that lives or has just ended, which bounds it.
 #[derive(Default)]
@@ -29,12 +28,12 @@ pub struct Checkers {
     pub stopwatch: Stopwatch,
 }
 
+/// Renewed for as long as the transaction lives, however idle it is.
+#[derive(Default)]
 struct Lease {
     checkers: SmallVec<[NodeId; 4]>,
     /// Whom it waits for. Passed on to those who wait for it, this is how a deadlock is found.
     chain: Vec<TransactionId>,
-    activity: Rc<Cell<bool>>,
-    idle_for: Duration,
 }
 
 /// A lock that is to be given back at a certain time, whatever its transaction is doing then.
@@ -72,10 +71,8 @@ impl Checkers {
         }
     }
 
-    pub fn lease(&mut self, transaction: TransactionId, checker: NodeId, activity: Rc<Cell<bool>>) {
-        let new =
-            || Lease { checkers: SmallVec::new(), chain: Vec::new(), activity, idle_for: Duration::ZERO };
-        let checkers = &mut self.leases.entry(transaction).or_insert_with(new).checkers;
+    pub fn lease(&mut self, transaction: TransactionId, checker: NodeId) {
+        let checkers = &mut self.leases.entry(transaction).or_default().checkers;
         if !checkers.contains(&checker) {
             checkers.push(checker);
         }
@@ -163,13 +160,8 @@ impl Checkers {
         if context.now >= self.next_renewal {
             self.next_renewal = context.now + config.renew_claims_every;
             let mut renewals = BTreeMap::<NodeId, Vec<_>>::new();
-            for (&transaction, lease) in &mut self.leases {
-                let active = lease.activity.take();
-                lease.idle_for =
-                    if active { Duration::ZERO } else { lease.idle_for + config.renew_claims_every };
-                for &checker in
-                    lease.checkers.iter().filter(|_| lease.idle_for < config.idle_claims_lapse_after)
-                {
+            for (&transaction, lease) in &self.leases {
+                for &checker in &lease.checkers {
                     renewals.entry(checker).or_default().push((transaction, lease.chain.clone()));
                 }
             }

@@ -7,9 +7,7 @@ use crate::state::buffer::Write;
 use protocol::message::check::{Claim, ClaimMode};
 use protocol::{Key, NodeId};
 use smallvec::SmallVec;
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
 /// A transaction claims no more rows than this. It meets its rivals for the rest at commit.
 const MAX_PLACES: usize = 16_384;
@@ -19,8 +17,10 @@ pub struct Places {
     places: BTreeMap<Key, Place>,
     /// How many places are not held.
     queued: usize,
-    /// Shared with the lease, which lapses if this stays false.
-    activity: Option<Rc<Cell<bool>>>,
+    has_lease: bool,
+    /// How many locks have been granted so far, upgrades included.
+    grants: u32,
+    grants_before_statement: u32,
     pub ahead: Option<Ahead>,
     /// How often locks have been given back to break a cycle of our own making.
     pub times_given_way: u32,
@@ -50,27 +50,60 @@ impl Ahead {
     }
 }
 
+/// A lock as an operator is shown it.
+#[derive(Clone, Debug)]
+pub struct RowLock {
+    pub key: Key,
+    pub mode: ClaimMode,
+    pub is_granted: bool,
+}
+
 struct Place {
     checker: NodeId,
     /// `None` until its turn has come with the row unchanged.
     held: Option<ClaimMode>,
+    /// The mode that was last asked for.
+    wanted: ClaimMode,
     saw_change: bool,
+    is_promised: bool,
+    /// The numbers of the grants by which it was first held, and by which it got its present mode.
+    first_grant: u32,
+    last_grant: u32,
 }
 
 impl Places {
-    pub fn note_activity(&mut self) {
-        if let Some(activity) = &self.activity {
-            activity.set(true);
-        }
+    /// Stands for the locks that have been granted so far.
+    pub fn mark(&self) -> u32 {
+        self.grants
+    }
+
+    pub fn begin_statement(&mut self) {
+        self.grants_before_statement = self.grants;
+    }
+
+    /// Whether the running statement is the first to hold the key, or to queue for it.
+    pub fn is_of_statement(&self, key: &Key) -> bool {
+        self.places
+            .get(key)
+            .is_some_and(|place| place.held.is_none() || place.first_grant > self.grants_before_statement)
+    }
+
+    /// Whether the lock on `key` was granted, or upgraded, after `mark`.
+    pub fn is_granted_since(&self, key: &Key, mark: u32) -> bool {
+        self.places.get(key).is_some_and(|place| place.last_grant > mark)
+    }
+
+    pub fn promise(&mut self, key: &Key) {
+        self.places.get_mut(key).into_iter().for_each(|place| place.is_promised = true);
+    }
+
+    /// The locks that the client has asked for, each with the checker that granted it.
+    pub fn promised(&self) -> impl Iterator<Item = (&Key, NodeId)> {
+        self.places.iter().filter(|(_, place)| place.is_promised).map(|(key, place)| (key, place.checker))
     }
 
     pub fn is_empty(&self) -> bool {
         self.places.is_empty()
-    }
-
-    /// Whether the transaction holds the key, or queues for it.
-    pub fn contains(&self, key: &Key) -> bool {
-        self.places.contains_key(key)
     }
 
     pub fn checker_of(&self, key: &Key) -> Option<NodeId> {
@@ -94,17 +127,33 @@ impl Places {
         held == Some(mode) || held == Some(ClaimMode::Exclusive)
     }
 
-    pub fn queue(&mut self, key: &Key, checker: NodeId) {
+    pub fn queue(&mut self, key: &Key, checker: NodeId, wanted: ClaimMode) {
         let place = self.places.entry(key.clone()).or_insert_with(|| {
             self.queued += 1;
-            Place { checker, held: None, saw_change: false }
+            Place {
+                checker,
+                held: None,
+                wanted,
+                saw_change: false,
+                is_promised: false,
+                first_grant: 0,
+                last_grant: 0,
+            }
         });
         place.checker = checker;
+        place.wanted = wanted;
     }
 
     pub fn hold(&mut self, key: &Key, mode: ClaimMode) {
         if let Some(place) = self.places.get_mut(key) {
-            self.queued -= usize::from(place.held.replace(mode).is_none());
+            self.grants = self.grants.saturating_add(1);
+            place.last_grant = self.grants;
+            // The checker makes an exclusive lock of two modes together.
+            let mode = if place.held.is_some_and(|held| held != mode) { ClaimMode::Exclusive } else { mode };
+            if place.held.replace(mode).is_none() {
+                place.first_grant = self.grants;
+                self.queued -= 1;
+            }
         }
     }
 
@@ -134,17 +183,23 @@ impl State {
 }
 
 impl Transaction {
-    /// For operators: each row lock that it holds, with its mode, and each that it is queued for, without.
-    pub fn row_locks(&self) -> Vec<(Key, Option<ClaimMode>)> {
-        self.state().places.places.iter().map(|(key, place)| (key.clone(), place.held)).collect()
+    /// For operators: each row lock that it holds, and each that it has asked for and not been granted.
+    pub fn row_locks(&self) -> Vec<RowLock> {
+        let (places, mut locks) = (&self.state().places, Vec::new());
+        for (key, place) in &places.places {
+            locks.extend(place.held.map(|mode| RowLock { key: key.clone(), mode, is_granted: true }));
+            if !places.holds(key, place.wanted) {
+                locks.push(RowLock { key: key.clone(), mode: place.wanted, is_granted: false });
+            }
+        }
+        locks
     }
 
     pub(crate) fn enter_queues(&self, checker: NodeId, keys: &[&Key], mode: ClaimMode) -> Claim {
         let mut state = self.state();
-        keys.iter().for_each(|key| state.places.queue(key, checker));
-        let activity = state.places.activity.get_or_insert_default().clone();
-        activity.set(true);
-        self.database.checkers(|checkers| checkers.lease(state.id, checker, activity));
+        keys.iter().for_each(|key| state.places.queue(key, checker, mode));
+        state.places.has_lease = true;
+        self.database.checkers(|checkers| checkers.lease(state.id, checker));
         let snapshot = state.snapshot.expect("rows are read before they are claimed");
         Claim { transaction: state.id, snapshot, mode, keys: keys.iter().copied().cloned().collect() }
     }
@@ -166,10 +221,17 @@ impl Transaction {
         self.leave(state, left);
     }
 
-    /// Leaves those of `keys` that have not been written, and every queue in which it is still waiting.
+    /// Gives back the rows that were first locked after `mark`.
+    pub(crate) fn leave_places_since(&self, state: &mut State, mark: u32) {
+        let left = state.places.remove_if(|key, place| is_row(key) && place.first_grant > mark);
+        self.leave(state, left);
+    }
+
+    /// Leaves those of `keys` that the statement has locked and not written, and every queue in which it is still waiting.
     pub(super) fn leave_unwritten_among(&self, state: &mut State, keys: &[Key]) {
         let State { places, writes, .. } = state;
-        let keys: BTreeSet<&Key> = keys.iter().filter(|key| writes.get(key).is_none()).collect();
+        let keys: BTreeSet<&Key> =
+            keys.iter().filter(|key| places.is_of_statement(key) && writes.get(key).is_none()).collect();
         let left = places.remove_if(|key, place| place.held.is_none() || keys.contains(key));
         self.leave(state, left);
     }
@@ -201,7 +263,7 @@ impl Transaction {
     }
 
     pub(crate) fn leave_all_places(&self, state: &mut State) {
-        if state.places.activity.take().is_some() {
+        if std::mem::take(&mut state.places.has_lease) {
             self.database.checkers(|checkers| checkers.end_lease(state.id, |_| false));
         }
     }

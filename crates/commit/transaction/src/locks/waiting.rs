@@ -10,6 +10,7 @@
 use crate::admission::Pass;
 use crate::admission::window::{Opening, Window};
 use crate::locks::request::{self, Inquiry};
+use crate::state::buffer::Write;
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
 use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
@@ -67,7 +68,6 @@ impl Vigil<'_> {
     fn gap(&self, waited: Duration, is_at_ease: bool, database: &Database) -> Duration {
         match (self.suspicious_from.is_some(), is_at_ease) {
             (true, _) => self.config.ask_again_after,
-            // Still within the time after which an idle transaction's claims lapse.
             (false, true) if self.inquiry.is_one_of_a_crowd(database) => 32 * self.config.ask_again_after,
             (false, true) => 8 * self.config.ask_again_after,
             (false, false) => request::gap(waited, self.config),
@@ -276,12 +276,15 @@ impl Transaction {
     /// `None` if the client itself has asked to wait for `key` while holding all that is held.
     fn disorder(&self, key: &Key, statement: &[Key]) -> Option<Disorder> {
         let state = self.state();
-        let is_taken_early =
-            |other: &Key| other != key && state.places.contains(other) && state.writes.get(other).is_none();
+        let is_taken_early = |other: &Key| {
+            other != key && state.places.is_of_statement(other) && state.writes.get(other).is_none()
+        };
         if statement.iter().any(is_taken_early) {
             Some(Disorder::KeyOrder)
         } else {
-            state.writes.get(key).map(|_| Disorder::LateLock)
+            // To wait for a key that it shares is an upgrade, which the client has asked for.
+            let unlocked = state.writes.get(key).filter(|write| !matches!(write, Write::SharedTouch));
+            unlocked.map(|_| Disorder::LateLock)
         }
     }
 

@@ -9,8 +9,11 @@ use protocol::{Epoch, Key, KeyRange};
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 use std::rc::Rc;
+
+/// A shared lock is judged as a delta is, which passes others of its kind and no exclusive write.
+const SHARED: Access = Access { reads: Columns::NONE, adds: Columns::ALL, exclusive: false };
 
 /// `SET column = column + amount`, in mantissas of the stored cell's scale.
 #[derive(Clone, Debug)]
@@ -29,6 +32,7 @@ pub enum Write {
     Put(Bytes),
     Delete,
     Touch,
+    SharedTouch,
     Add {
         counters: Vec<Counter>,
         locked: bool,
@@ -47,6 +51,7 @@ impl Write {
                 adds: counters.iter().map(|counter| counter.column).collect(),
                 exclusive: *locked || !validated,
             },
+            Write::SharedTouch => SHARED,
             _ => Access::EXCLUSIVE,
         }
     }
@@ -55,7 +60,7 @@ impl Write {
         match self {
             Write::Put(row) => Some(row.clone()),
             Write::Delete => None,
-            Write::Touch => stored,
+            Write::Touch | Write::SharedTouch => stored,
             Write::Add { counters, .. } => {
                 Some(add(&stored?, counters.iter().map(|counter| (counter.column, counter.amount))))
             }
@@ -67,7 +72,7 @@ impl Write {
         match self {
             Write::Put(row) => OVERHEAD + row.len(),
             Write::Add { counters, row_bytes, .. } => OVERHEAD * (1 + counters.len()) + row_bytes,
-            Write::Delete | Write::Touch => OVERHEAD,
+            Write::Delete | Write::Touch | Write::SharedTouch => OVERHEAD,
         }
     }
 }
@@ -76,11 +81,18 @@ fn add(row: &[u8], amounts: impl Iterator<Item = (u16, i128)> + Clone) -> Bytes 
     row::add(row, amounts).expect("deltas are made only to numbers, and within bounds").into()
 }
 
+/// One write, and what it replaced.
+struct Undo {
+    key: Key,
+    is_shared: bool,
+    previous: Option<Write>,
+}
+
 #[derive(Default)]
 pub struct Writes {
     rows: BTreeMap<Key, Write>,
-    /// What each write replaced, oldest first.
-    undo: Vec<(Key, Option<Write>)>,
+    /// Oldest first.
+    undo: Vec<Undo>,
     bytes: usize,
     counters: usize,
 }
@@ -110,13 +122,14 @@ impl Writes {
     }
 
     pub fn set(&mut self, key: Key, write: Write) {
+        let is_shared = matches!(write, Write::SharedTouch);
         let previous = self.replace(key.clone(), Some(write));
-        self.undo.push((key, previous));
+        self.undo.push(Undo { key, is_shared, previous });
     }
 
     pub fn touch(&mut self, key: &Key) {
         match self.rows.get(key) {
-            None => self.set(key.clone(), Write::Touch),
+            None | Some(Write::SharedTouch) => self.set(key.clone(), Write::Touch),
             Some(Write::Add { counters, locked: false, row_bytes }) => {
                 self.set(
                     key.clone(),
@@ -127,10 +140,16 @@ impl Writes {
         }
     }
 
+    pub fn touch_shared(&mut self, key: &Key) {
+        if !self.rows.contains_key(key) {
+            self.set(key.clone(), Write::SharedTouch);
+        }
+    }
+
     pub fn add(&mut self, key: Key, additions: &[Addition], snapshot: Epoch, row_bytes: usize) {
         let (mut counters, locked) = match self.rows.get(&key) {
             None => (Vec::new(), false),
-            Some(Write::Touch) => (Vec::new(), true),
+            Some(Write::Touch | Write::SharedTouch) => (Vec::new(), true),
             Some(Write::Add { counters, locked, .. }) => (counters.clone(), *locked),
             Some(Write::Delete) => panic!("a delta to {key:?}, which the transaction has deleted"),
             Some(Write::Put(row)) => {
@@ -168,13 +187,19 @@ impl Writes {
 
     /// The keys that have been written since `mark`, as they stand now. One may come more than once.
     pub fn since(&self, mark: usize) -> impl Iterator<Item = (&Key, &Write)> {
-        self.undo.iter().skip(mark).filter_map(|(key, _)| self.rows.get_key_value(key))
+        self.undo.iter().skip(mark).filter_map(|undo| self.rows.get_key_value(&undo.key))
+    }
+
+    /// The writes that were made between two marks, as they were then: a shared lock may have been upgraded since.
+    pub fn accesses_between(&self, marks: Range<usize>) -> impl Iterator<Item = (Key, Access)> {
+        let access = |undo: &Undo| if undo.is_shared { SHARED } else { Access::EXCLUSIVE };
+        self.undo[marks].iter().map(move |undo| (undo.key.clone(), access(undo)))
     }
 
     /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
         let mut counted = Vec::new();
-        for (key, previous) in self.undo.split_off(mark.min(self.undo.len())).into_iter().rev() {
+        for Undo { key, previous, .. } in self.undo.split_off(mark.min(self.undo.len())).into_iter().rev() {
             if let Some(Write::Add { .. }) = self.replace(key.clone(), previous) {
                 counted.push(key);
             }

@@ -11,7 +11,7 @@ use futures_util::future::try_join_all;
 use protocol::message::check::{Counter, Footprint, Question, RangeRead, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key, KeyRange, NodeId};
+use protocol::{Epoch, Key, KeyRange, NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -30,8 +30,8 @@ impl Transaction {
         let from = self.working_snapshot().await?;
         self.database.reach(to).await?;
         self.check_guards(from, to)?;
-        let (config, mut compared) = (self.database.config(), Compared::new());
-        let give_up = self.database.now() + config.read_patience;
+        let mut compared = Compared::new();
+        let give_up = self.database.now() + self.database.config().read_patience;
         while let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
             match refusal {
                 Refusal::Changed(key) => {
@@ -39,9 +39,7 @@ impl Transaction {
                         if compared.len() < MOST_COMPARED { self.compare(&key, to).await? } else { None };
                     compared.insert(key.clone(), counters.ok_or(Error::changed(key))?);
                 }
-                Refusal::TooOld => return Err(Error::SnapshotTooOld),
-                _ if self.database.now() >= give_up => return Err(Error::Unavailable("a checker")),
-                _ => self.database.sleep(config.retry_after).await,
+                refusal => self.pause_after(refusal, give_up).await?,
             }
         }
         let mut state = self.state();
@@ -69,10 +67,21 @@ impl Transaction {
         Ok(self.confirm_footprints(footprints, to).await)
     }
 
-    /// Asks each checker whether its footprint is unchanged up to `to`.
+    /// Waits before checkers are asked again, or fails if that is of no use.
+    pub(super) async fn pause_after(&self, refusal: Refusal, give_up: Time) -> Result<()> {
+        match refusal {
+            Refusal::Changed(key) => return Err(Error::changed(key)),
+            Refusal::TooOld => return Err(Error::SnapshotTooOld),
+            _ if self.database.now() >= give_up => return Err(Error::Unavailable("a checker")),
+            _ => self.database.sleep(self.database.config().retry_after).await,
+        }
+        Ok(())
+    }
+
+    /// Has each checker confirm that nothing in its footprint changed between that footprint's snapshot and `to`.
     pub(super) async fn confirm_footprints(
         &self,
-        footprints: BTreeMap<NodeId, Footprint>,
+        footprints: impl IntoIterator<Item = (NodeId, Footprint)>,
         to: Epoch,
     ) -> std::result::Result<(), Refusal> {
         let confirm = async |(checker, footprint)| {

@@ -43,7 +43,6 @@ impl Transaction {
         before.expect_writes();
         after.expect_writes();
         for (keys, dependences) in keys.chunks(COMPARED_AT_ONCE).zip(dependences.chunks(COMPARED_AT_ONCE)) {
-            self.state().places.note_activity();
             let (old, new) = try_join(before.get(keys, Columns::ALL), after.get(keys, Columns::ALL)).await?;
             for (index, dependence) in dependences.iter().enumerate() {
                 let is_same = match (dependence, &old[index], &new[index]) {

@@ -24,6 +24,8 @@ pub(crate) struct SchemaUse {
     pub guards: SmallVec<[Guard; 4]>,
     /// A table was used by a definition that it no longer has, so the transaction can only fail.
     is_outdated: bool,
+    /// The transaction has written to the catalog.
+    pub has_own_changes: bool,
 }
 
 /// A table whose definition the transaction has used.
@@ -86,6 +88,7 @@ impl Transaction {
     /// and fails the transactions that guard `table` and have not yet committed.
     pub fn change_schema(&self, table: TableId) {
         let mut state = self.state();
+        state.schema.has_own_changes = true;
         (0..=u8::MAX).for_each(|bucket| state.writes.touch(&guard_key(bucket, table)));
     }
 
@@ -95,6 +98,7 @@ impl Transaction {
         let name = protocol::codec::encode(&self.id());
         let name = [&[0; size_of::<TableId>()], &name[..]].concat();
         let mut state = self.state();
+        state.schema.has_own_changes = true;
         (0..=u8::MAX).for_each(|bucket| state.writes.touch(&Key::new(bucket, TableId::SCHEMA, &name)));
     }
 
@@ -111,7 +115,7 @@ impl Transaction {
             return Ok(());
         }
         let rerun = self.restart_statement();
-        match self.refresh(Key::default(), latest).await {
+        match self.move_for_rerun(Key::default(), latest).await {
             Ok(()) | Err(Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => Err(rerun),
             Err(error) => Err(error),
         }

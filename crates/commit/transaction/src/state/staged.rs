@@ -86,11 +86,6 @@ impl Transaction {
         self.state().staged.0.insert(table, adoption);
     }
 
-    /// Says that others are working for this transaction, so that it does not lose its locks for being idle.
-    pub fn keep_locks(&self) {
-        self.state().places.note_activity();
-    }
-
     /// The commit fails, at any isolation level, if any key of `table` is written first.
     pub fn require_table(&self, table: TableId) {
         for bucket in 0..=u8::MAX {

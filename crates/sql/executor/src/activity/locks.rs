@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use catalog::{Index, Oid};
 use protocol::message::check::ClaimMode;
 use protocol::{Key, TableId};
+use transaction::RowLock;
 use types::code;
 
 use super::Listed;
@@ -47,18 +48,17 @@ impl Targets {
 }
 
 impl Listed {
-    /// Each key, with its mode if it is granted.
-    fn locks(&self) -> Vec<(Key, Option<ClaimMode>)> {
+    fn locks(&self) -> Vec<RowLock> {
         let transaction = self.context.activity.transaction.borrow().upgrade();
         let mut locks = transaction.map_or(Vec::new(), |transaction| transaction.row_locks());
         // This one only tells others that the transaction is in progress.
-        locks.retain(|(key, _)| key.table() != Some(TableId::OUTCOMES));
-        for (key, is_held) in self.context.locks.report() {
-            locks.retain(|known| known.0 != key);
-            locks.push((key, is_held.then_some(ClaimMode::Exclusive)));
+        locks.retain(|lock| lock.key.table() != Some(TableId::OUTCOMES));
+        for (key, is_granted) in self.context.locks.report() {
+            locks.retain(|known| known.key != key);
+            locks.push(RowLock { key, mode: ClaimMode::Exclusive, is_granted });
         }
         let is_running = self.context.activity.idle.get().is_none();
-        locks.retain(|(_, granted)| granted.is_some() || is_running);
+        locks.retain(|lock| lock.is_granted || is_running);
         locks
     }
 
@@ -66,7 +66,7 @@ impl Listed {
         if self.context.activity.idle.get().is_some() {
             return None;
         }
-        let (key, _) = self.locks().into_iter().find(|(_, granted)| granted.is_none())?;
+        let key = self.locks().into_iter().find(|lock| !lock.is_granted)?.key;
         Some(Targets::default().of(&key, &self.context))
     }
 }
@@ -77,9 +77,9 @@ pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
     let (mut reports, mut are_all, mut targets) = (Vec::new(), true, Targets::default());
     for (context, locks) in sessions {
         let mut has_shown_wait = false;
-        for (key, granted) in locks {
+        for RowLock { key, mode, is_granted } in locks {
             // However many there are, a session that waits is seen to.
-            let is_first_wait = granted.is_none() && !std::mem::replace(&mut has_shown_wait, true);
+            let is_first_wait = !is_granted && !std::mem::replace(&mut has_shown_wait, true);
             if reports.len() >= MOST_GRANTED && !is_first_wait {
                 are_all = false;
                 continue;
@@ -90,7 +90,8 @@ pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
                 database: context.database,
                 key,
                 target,
-                granted,
+                mode,
+                is_granted,
             });
         }
     }
@@ -118,8 +119,10 @@ impl Context {
 pub fn blockers(process_id: i32, locks: &[LockReport]) -> BTreeSet<i32> {
     governor::work(locks.len());
     let (own, others): (Vec<_>, Vec<_>) = locks.iter().partition(|lock| lock.process_id == process_id);
-    let awaited: BTreeSet<_> =
-        own.iter().filter(|lock| lock.granted.is_none()).map(|lock| &lock.key).collect();
-    let holders = others.iter().filter(|lock| lock.granted.is_some() && awaited.contains(&lock.key));
+    let awaited: BTreeMap<_, _> =
+        own.iter().filter(|lock| !lock.is_granted).map(|lock| (&lock.key, lock.mode)).collect();
+    let is_in_the_way =
+        |lock: &LockReport| awaited.get(&lock.key).is_some_and(|mode| mode.conflicts_with(lock.mode));
+    let holders = others.iter().filter(|lock| lock.is_granted && is_in_the_way(lock));
     holders.map(|lock| lock.process_id).collect()
 }

@@ -133,7 +133,7 @@ impl Editor<'_> {
                 self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: false });
             }
             AtSetRelOptions | AtResetRelOptions => {
-                check_storage_options(&unpack!(definition()?, List)?.items)?
+                check_storage_options(&unpack!(definition()?, List)?.items, &[])?
             }
             AtAlterColumnType => {
                 return self.change_type(

@@ -22,10 +22,16 @@ fn names<'a>(table: &'a Table, places: impl IntoIterator<Item = &'a usize>) -> V
 impl Editor<'_> {
     pub(super) fn create_index(&mut self, create: &ast::IndexStmt) -> Result<&'static str> {
         refuse([(!create.table_space.is_empty(), "a tablespace")])?;
-        if !matches!(create.access_method.as_str(), "btree" | "hash") {
+        // A B-tree answers every query that these can.
+        if !matches!(create.access_method.as_str(), "btree" | "hash" | "brin") {
             return Err(Error::unsupported(format_args!("an index using {}", create.access_method)));
         }
-        check_storage_options(&create.options)?;
+        if create.access_method == "brin" {
+            refuse([(create.unique, "a unique index using brin")])?;
+            check_storage_options(&create.options, &["pages_per_range", "autosummarize"])?;
+        } else {
+            check_storage_options(&create.options, &[])?;
+        }
         let mut table = self.own_table(required(&create.relation)?)?;
         let (mut keys, mut labels) = (Vec::new(), Vec::new());
         for element in &create.index_params {

@@ -6,7 +6,7 @@ use types::{Error, Result, code};
 
 use super::Editor;
 use super::access::{apply, named_privileges};
-use crate::settings::{self, MOST_SETTINGS, Settings};
+use crate::settings::{self, MOST_SETTINGS, READ_COMMITTED, Settings};
 
 /// Every gateway thread holds the whole catalog, and any user may give itself defaults.
 const MOST_DEFAULT_BYTES: usize = 16 * MOST_SETTINGS;
@@ -21,6 +21,9 @@ impl Editor<'_> {
         let oid = alter.role.as_ref().map_or(Ok(EVERYONE), |role| self.role_oid(role))?;
         if oid != self.actor().0 {
             self.require_superuser("alter the settings of another role")?;
+        }
+        if set.name.eq_ignore_ascii_case(READ_COMMITTED) && set.kind() != ast::VariableSetKind::VarReset {
+            return Err(settings::only_for_a_database());
         }
         let place = if database.is_empty() { EVERYWHERE } else { self.catalog.database_oid(database)? };
         let known = self.catalog.role(oid).and_then(|role| role.defaults.get(&place));
@@ -70,6 +73,7 @@ impl Editor<'_> {
         let mut trial = Settings::clone(&self.context.settings());
         match name {
             "role" => self.context.assume(&mut trial, (self.actor().0, ""), &value, &self.catalog)?,
+            READ_COMMITTED => trial.impose(name, &value)?,
             _ => trial.set(name, &value)?,
         }
         match defaults.iter_mut().find(|known| known.0 == name) {

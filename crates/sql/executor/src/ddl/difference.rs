@@ -41,7 +41,7 @@ pub struct Difference {
     /// Relied on by stored SQL and default privileges. These are not locked, since anybody may mention a name.
     mentioned: BTreeSet<Key>,
     /// The tables, enums, sequences and routines whose users must notice.
-    redefined: BTreeSet<Oid>,
+    pub redefined: BTreeSet<Oid>,
     retired: Vec<Oid>,
 }
 

@@ -23,7 +23,7 @@ impl Editor<'_> {
             (create.oncommit() > ast::OnCommitAction::OncommitNoop, "ON COMMIT"),
             (!create.tablespacename.is_empty(), "a tablespace"),
         ])?;
-        check_storage_options(&create.options)?;
+        check_storage_options(&create.options, &[])?;
         let Some(mut table) = self.new_table(required(&create.relation)?, create.if_not_exists)? else {
             return Ok("CREATE TABLE");
         };
@@ -217,7 +217,7 @@ pub async fn create_table_as(
         (into.on_commit() > ast::OnCommitAction::OncommitNoop, "ON COMMIT"),
         (query.writes, "CREATE TABLE AS a query that writes or locks"),
     ])?;
-    check_storage_options(&into.options)?;
+    check_storage_options(&into.options, &[])?;
     context.check_writable("CREATE TABLE AS")?;
     let without_rows = Completion { tag: "CREATE TABLE AS", rows: None };
     let mut editor = Editor::new(context, transaction);

@@ -269,7 +269,7 @@ impl Task {
                 for key in table.foreign_keys.iter().filter(|key| key.oid == constraint) {
                     let keys =
                         rows.iter().map(|row| key.columns.iter().map(|&place| row[place].clone()).collect());
-                    verify(context, transaction, table, key, Side::Child, keys.collect()).await?;
+                    verify(context, transaction, table, key, Side::Child, keys.collect(), None).await?;
                 }
                 for (check, test) in
                     table.checks.iter().zip(&layout.checks).filter(|(check, _)| check.oid == constraint)

@@ -10,7 +10,7 @@ use catalog::{IndexKind, KeySource};
 use planner::plan::{Entry, Layout};
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId};
-use transaction::{Addition, LockMode, Reading, Transaction, Wait};
+use transaction::{Addition, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Result, Value, code};
 
 use super::{Execution, foreign, pace, sequence};
@@ -82,7 +82,7 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
             related.push(changes);
         }
     }
-    if related.is_empty() { Ok(()) } else { Box::pin(foreign::enforce(statement, related)).await }
+    if related.is_empty() { Ok(()) } else { Box::pin(foreign::enforce(statement, related, wait)).await }
 }
 
 /// Each table's unique keys, and each foreign key's parents, are looked up in turn. This starts all of those
@@ -135,6 +135,8 @@ pub async fn write(
     transaction.guard_schema(TableId(layout.table.oid));
     let mut scratch = context.services.scratch.take();
     let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
+    // The unique keys that rows give up, and the key locks of those rows.
+    let (locks_keys, mut vacated) = (wait.is_some() && context.locks_keys(), Vec::new());
     for (place, change) in changes.rows.iter().enumerate() {
         pace(1);
         let (old, new) = match change {
@@ -158,6 +160,9 @@ pub async fn write(
             if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
                 && (definition.ready || Box::pin(is_own(transaction, &before, row_key)).await?)
             {
+                if locks_keys && before.unique {
+                    vacated.extend([before.key.clone(), existence_key(row_key)]);
+                }
                 transaction.delete(before.key)?;
             }
             let (Some(after), Some(new), Some(row_key)) = (after, new, &row_keys[1]) else { continue };
@@ -173,12 +178,21 @@ pub async fn write(
         }
     }
     context.services.scratch.set(scratch);
+    if let Some(wait) = wait.filter(|_| locks_keys) {
+        // Whether a key is taken is known only once those who are adding or removing it have ended.
+        vacated.extend_from_slice(&probed);
+        if !vacated.is_empty() {
+            // The reads travel beside the locks.
+            probed.iter().take(MOST_QUEUED_FOR).for_each(|key| transaction.read_ahead(key.clone()));
+            Box::pin(transaction.lock(&vacated, LockMode::Update, wait)).await?;
+        }
+    }
     // Two people do pick the same name at once. Queueing for it gives the second 23505 rather than 40001.
     // A primary key is nearly always generated, and not worth the message.
     let chosen =
         probes.iter().zip(&probed).filter(|(probe, _)| probe.index != 0 && probed.len() <= MOST_QUEUED_FOR);
     let chosen: Vec<Key> = chosen.map(|(_, key)| key.clone()).collect();
-    let wait = wait.filter(|_| !chosen.is_empty());
+    let wait = wait.filter(|_| !chosen.is_empty() && !locks_keys);
     wait.inspect(|_| transaction.claim_ahead(&chosen, LockMode::Write));
     if !probed.is_empty() {
         let (found, mut seen) = (transaction.get(&probed, Columns::NONE).await?, HashSet::default());

@@ -90,12 +90,17 @@ impl Execution<'_> {
                     activity::stop(context, arguments[0].int() as i32, how, Duration::from_millis(timeout));
                 Box::pin(stop).await?.into()
             }
-            Effect::BlockingPids => {
+            Effect::BlockingPids | Effect::IsBlockedBy => {
                 if self.all_locks.get().is_none() {
                     _ = self.all_locks.set(Box::pin(context.all_locks()).await);
                 }
                 let locks = self.all_locks.get().map_or(&[][..], Vec::as_slice);
-                activity::blockers(arguments[0].int() as i32, locks).into_iter().collect()
+                let blockers = activity::blockers(arguments[0].int() as i32, locks);
+                let is_blocker = |pid: &Value| !pid.is_null() && blockers.contains(&(pid.int() as i32));
+                match arguments.get(1) {
+                    Some(suspects) => suspects.elements().iter().any(is_blocker).into(),
+                    None => blockers.into_iter().collect(),
+                }
             }
             Effect::Size(what) => Box::pin(self.size(what, &arguments[0])).await?,
             Effect::RowId => services.row_id(),

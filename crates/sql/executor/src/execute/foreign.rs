@@ -3,6 +3,9 @@
 //! Both sides come down to one rule for each key that a statement touches: a parent has it, or no
 //! child does. Whichever read shows that is required to be unchanged at commit, so the rule holds
 //! under any concurrency and at any isolation level.
+//!
+//! Where [keys are locked](Context::locks_keys), a child also shares a lock on its parent's existence, which
+//! the parent's removal takes for itself. One side then waits, instead of failing at commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -14,7 +17,7 @@ use planner::optimize;
 use planner::plan::{Layout, Node, Plan, Program};
 use protocol::row::Columns;
 use protocol::{Key, TableId};
-use transaction::{Reading, Transaction};
+use transaction::{LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Type, Value, code};
 
 use super::Execution;
@@ -68,13 +71,20 @@ fn parents_without_nulls(context: &Context, key: &ForeignKey, mut keys: Keys) ->
 }
 
 /// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
-pub(super) async fn enforce(statement: &Execution<'_>, mut changes: Vec<Changes>) -> Outcome<()> {
+pub(super) async fn enforce(
+    statement: &Execution<'_>,
+    mut changes: Vec<Changes>,
+    wait: Option<Wait>,
+) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
     let catalog = context.catalog();
-    let mut done = 0;
+    let (mut done, wait) = (0, wait.filter(|_| context.locks_keys()));
     while done < changes.len() {
         for (child, key) in catalog.references_to(changes[done].layout.table.oid) {
-            let cascaded = act(statement, child, key, &changes[done]).await?;
+            if let Some(wait) = wait {
+                keep_out_children(context, transaction, key, &changes[done], wait).await?;
+            }
+            let cascaded = act(statement, child, key, &changes[done], wait).await?;
             changes.extend(cascaded);
         }
         done += 1;
@@ -98,21 +108,54 @@ pub(super) async fn enforce(statement: &Execution<'_>, mut changes: Vec<Changes>
             if !keys.is_empty() && context.is_deferred(key) {
                 context.deferred.borrow_mut().push(Obligation { constraint: key.oid, side, keys });
             } else {
-                verify(context, transaction, child, key, side, keys).await?;
+                verify(context, transaction, child, key, side, keys, wait).await?;
             }
         }
     }
     Ok(())
 }
 
-/// Checks what was put off, but for constraints that are `still_deferred`.
+/// Waits for those who are adding children to the keys that `changes` remove, and keeps others from doing so.
+async fn keep_out_children(
+    context: &Context,
+    transaction: &Transaction,
+    key: &ForeignKey,
+    changes: &Changes,
+    wait: Wait,
+) -> Outcome<()> {
+    let removed = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
+    let removed: Keys = removed.filter(|values| !values.iter().any(Value::is_null)).collect();
+    if removed.is_empty() {
+        return Ok(());
+    }
+    let locks: Vec<Key> = parent_keys(context, key, &removed)?.iter().map(existence_key).collect();
+    transaction.lock(&locks, LockMode::Write, wait).await?;
+    Ok(transaction.catch_up_with_sharers(&locks).await?)
+}
+
+/// Checks what was put off, but for constraints that are `still_deferred`. It counts as a statement.
 pub async fn check_deferred(
+    context: &Context,
+    transaction: &Transaction,
+    still_deferred: impl Fn(&ForeignKey) -> bool,
+) -> Outcome<()> {
+    transaction.begin_statement();
+    loop {
+        match check_obligations(context, transaction, &still_deferred).await {
+            Err(failure) if failure.is_rerun() => {}
+            done => return done,
+        }
+    }
+}
+
+async fn check_obligations(
     context: &Context,
     transaction: &Transaction,
     still_deferred: impl Fn(&ForeignKey) -> bool,
 ) -> Outcome<()> {
     let (catalog, obligations) = (context.catalog(), context.deferred.borrow().clone());
     let mut checks = Vec::new();
+    let wait = context.locks_keys().then(|| context.lock_wait());
     for (child, key) in
         catalog.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
     {
@@ -132,7 +175,7 @@ pub async fn check_deferred(
         }
     }
     for (child, key, side, keys) in checks {
-        verify(context, transaction, child, key, side, keys).await?;
+        verify(context, transaction, child, key, side, keys, wait).await?;
     }
     Ok(())
 }
@@ -149,7 +192,8 @@ pub struct Validation<'a> {
 /// How a transaction makes sure that the parents which it has found stay.
 #[derive(Clone, Copy, PartialEq)]
 enum Protection {
-    EachParent,
+    /// With a `wait`, each is locked too.
+    EachParent { wait: Option<Wait> },
     /// The commit already fails if anything in the parents' index changes.
     WholeIndex,
 }
@@ -177,7 +221,7 @@ impl<'a> Validation<'a> {
         let mut protection = Protection::WholeIndex;
         if let Some(required) = &mut self.required {
             keys.retain(|values| required.insert(values.clone()));
-            protection = Protection::EachParent;
+            protection = Protection::EachParent { wait: None };
         }
         let put_off = self.is_deferred.then(|| keys.clone());
         match (verify_with(context, transaction, child, key, Side::Child, keys, protection).await, put_off) {
@@ -194,6 +238,7 @@ impl<'a> Validation<'a> {
     }
 }
 
+/// With a `wait` it locks what it relies on, and the caller must be ready to run the statement again.
 pub async fn verify(
     context: &Context,
     transaction: &Transaction,
@@ -201,8 +246,9 @@ pub async fn verify(
     key: &ForeignKey,
     side: Side,
     keys: Keys,
+    wait: Option<Wait>,
 ) -> Outcome<()> {
-    verify_with(context, transaction, child, key, side, keys, Protection::EachParent).await
+    verify_with(context, transaction, child, key, side, keys, Protection::EachParent { wait }).await
 }
 
 async fn verify_with(
@@ -227,7 +273,16 @@ async fn verify_with(
     }
     let parents = parent_keys(context, key, &keys)?;
     transaction.guard_schema(TableId(key.parent));
-    if protection == Protection::EachParent {
+    if let Protection::EachParent { wait: Some(wait) } = protection {
+        // Nobody can remove a key that this transaction has locked.
+        let exposed = parents.iter().filter(|parent| !transaction.holds_exclusively(parent));
+        let locks: Vec<Key> = exposed.map(existence_key).collect();
+        if let [parent] = &parents[..] {
+            transaction.read_ahead(parent.clone());
+        }
+        transaction.lock(&locks, LockMode::Share, wait).await?;
+    }
+    if protection != Protection::WholeIndex {
         parents.iter().for_each(|parent| transaction.require_existence(parent));
     }
     let is_serializable = context.isolation.get() == "serializable";
@@ -240,12 +295,13 @@ async fn verify_with(
         .filter(|(_, parent)| parent.is_none())
         .map(|(values, _)| values)
         .collect();
-    match children(context, transaction, child, key, &missing).await?.1.first() {
-        Some(orphan) => {
-            Err(violation(context, &catalog, child, key, side, &key_of(&key.columns, orphan)).into())
-        }
-        None => Ok(()),
+    let (layout, orphans) = children(context, transaction, child, key, &missing).await?;
+    let Some(orphan) = orphans.first() else { return Ok(()) };
+    if let Protection::EachParent { wait: Some(wait) } = protection {
+        // Somebody may be about to delete it.
+        transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
     }
+    Err(violation(context, &catalog, child, key, side, &key_of(&key.columns, orphan)).into())
 }
 
 /// Where the parents with these values would be, in the index that the foreign key refers to.
@@ -267,6 +323,7 @@ async fn act(
     child: &Rc<Table>,
     key: &ForeignKey,
     changes: &Changes,
+    wait: Option<Wait>,
 ) -> Outcome<Option<Changes>> {
     let Execution { context, transaction, .. } = *statement;
     let action = |new: &Option<Vec<Value>>| if new.is_some() { key.on_update } else { key.on_delete };
@@ -280,6 +337,10 @@ async fn act(
     let catalog = context.catalog();
     let (layout, found) =
         children(context, transaction, child, key, &moved.keys().cloned().collect()).await?;
+    if let Some(wait) = wait {
+        let keys: Vec<Key> = found.iter().map(|row| layout.row_key(row, &mut Vec::new())).collect();
+        transaction.lock(&keys, LockMode::Write, wait).await?;
+    }
     if !child.triggers.is_empty() {
         for new in moved.values().filter(|new| action(new) != ReferentialAction::Restrict) {
             let deletes = new.is_none() && key.on_delete == ReferentialAction::Cascade;
@@ -326,7 +387,7 @@ async fn act(
     }
     let mut changes = Changes { layout, rows };
     if child.triggers.is_empty() {
-        write(context, transaction, &changes, None).await?;
+        write(context, transaction, &changes, wait).await?;
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
     } else {
         Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns)).await?;

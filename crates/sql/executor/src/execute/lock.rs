@@ -1,8 +1,8 @@
 //! FOR UPDATE and FOR SHARE: finds the rows, locks them, and only then hands them on.
 
-use planner::plan::{Lock, LockWait, Plan};
+use planner::plan::{Lock, LockScope, LockWait, Plan};
 use protocol::Key;
-use transaction::{LockMode, Wait};
+use transaction::{LockMode, Wait, existence_key};
 
 use super::Execution;
 use crate::failure::Outcome;
@@ -28,13 +28,14 @@ impl Execution<'_> {
             let taken = match lock.wait {
                 LockWait::Skip => self.lock_available(&keys, wanted, mode).await?,
                 wait => {
-                    let wait = if wait == LockWait::Fail { Wait::No } else { self.lock_wait() };
-                    self.transaction.lock(&keys.concat(), mode, wait).await?;
+                    let wait = if wait == LockWait::Fail { Wait::No } else { self.context.lock_wait() };
+                    self.transaction.lock(&self.in_scope(keys.concat(), lock.scope), mode, wait).await?;
                     (0..=last).collect()
                 }
             };
             wanted -= taken.len();
             for place in taken {
+                self.transaction.promise_locks(&self.in_scope(keys[place].clone(), lock.scope));
                 // A row that is never fetched would be kept from the rivals that it is meant for.
                 if lock.wait == LockWait::Skip {
                     self.context.check_effect()?;
@@ -48,8 +49,15 @@ impl Execution<'_> {
         Ok(())
     }
 
-    pub(crate) fn lock_wait(&self) -> Wait {
-        self.context.settings().lock_timeout.map_or(Wait::Forever, Wait::For)
+    /// The keys to lock for these rows. A row's own stands for its contents, and the one beside it for its key.
+    pub(super) fn in_scope(&self, rows: Vec<Key>, scope: LockScope) -> Vec<Key> {
+        match scope {
+            LockScope::Key if self.context.locks_keys() => rows.iter().map(existence_key).collect(),
+            LockScope::Both if self.context.locks_keys() => {
+                rows.into_iter().flat_map(|row| [existence_key(&row), row]).collect()
+            }
+            _ => rows,
+        }
     }
 
     /// A table that an outer join did not match has no row to lock.

@@ -62,7 +62,8 @@ impl<'a> Execution<'a> {
             let is_due = |changes: &mut Changes| table.is_none_or(|oid| changes.layout.table.oid == oid);
             let due: Vec<_> = execution.changes.borrow_mut().extract_if(.., is_due).collect();
             for changes in due {
-                apply::write(self.context, self.transaction, &changes, Some(self.lock_wait())).await?;
+                apply::write(self.context, self.transaction, &changes, Some(self.context.lock_wait()))
+                    .await?;
                 execution.note_written(&changes.layout);
                 let mut unchecked = execution.interference.unchecked.borrow_mut();
                 match unchecked.iter_mut().find(|known| known.layout.table.oid == changes.layout.table.oid) {

@@ -10,6 +10,7 @@ use protocol::reduce::Reduction;
 use protocol::row::{Filter, Test};
 use protocol::{Key, KeyRange, TableId};
 use smallvec::SmallVec;
+use transaction::LockMode;
 use types::Value;
 
 use super::Execution;
@@ -122,7 +123,9 @@ impl Execution<'_> {
         // A claim on a row that turns out not to be wanted is briefly in others' way.
         let is_one_row = reader.points.len() == 1 && reader.ranges.is_empty();
         let wants_most = scan.limit.is_none() && (!reader.indirect || scan.filter.is_empty());
-        reader.locks = scan.locks.filter(|_| is_one_row || wants_most);
+        // Where keys are locked, FOR UPDATE and its kin may want other keys than the rows' own.
+        let locks = scan.locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
+        reader.locks = locks.filter(|_| is_one_row || wants_most);
         if !reader.indirect {
             claim_beside_read(self.transaction, &reader.points, reader.locks);
         }

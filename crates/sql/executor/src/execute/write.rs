@@ -6,10 +6,10 @@ use std::rc::Rc;
 use catalog::{Column, Event, corrupt};
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Comparison, Expr, Op};
-use planner::plan::{Action, Counter, Layout, OnConflict, Plan, Update, Write};
+use planner::plan::{Action, Counter, Layout, LockScope, OnConflict, Plan, Update, Write};
 use protocol::row::{self, Cell, Columns};
 use protocol::{HashSet, Key};
-use transaction::{Addition, LockMode};
+use transaction::{Addition, Isolation, LockMode};
 use types::{Error, Type, Value, code};
 
 use super::apply::{Change, Changes, complete_row};
@@ -26,6 +26,10 @@ type Watched<'a> = Option<&'a Rc<Operation>>;
 impl Execution<'_> {
     pub(super) fn write<'b>(&'b self, write: &'b Write, input: &'b Plan) -> LocalBoxFuture<'b, Outcome<()>> {
         self.use_definitions(&write.layout);
+        // A delta can be refused at commit, and READ COMMITTED promises that no conflict fails a transaction.
+        if write.action.has_deltas() && self.transaction.isolation() == Isolation::ReadCommitted {
+            return Box::pin(async { Err(Failure::CounterMatters) });
+        }
         match &write.action {
             Action::Insert { values, on_conflict: None } => Box::pin(self.insert(write, values, input)),
             Action::Insert { values, on_conflict: Some(clause) } => {
@@ -101,8 +105,13 @@ impl Execution<'_> {
                 rows.push()?;
             }
         }
-        if !keys.is_empty() && update.is_none_or(|update| update.counters.is_empty()) {
-            self.transaction.lock(&keys, LockMode::Write, self.lock_wait()).await?;
+        let wait = self.context.lock_wait();
+        if update.is_none() && self.context.locks_keys() && !keys.is_empty() {
+            // Asked for at once, a row is given back if whoever shares its key turns out to wait for it.
+            let keys = self.in_scope(keys.clone(), LockScope::Both);
+            Box::pin(self.transaction.lock(&keys, LockMode::Update, wait)).await?;
+        } else if !keys.is_empty() && update.is_none_or(|update| update.counters.is_empty()) {
+            self.transaction.lock(&keys, LockMode::Write, wait).await?;
         }
         for (place, key) in keys.into_iter().enumerate() {
             pace(1);
@@ -318,7 +327,7 @@ impl Execution<'_> {
             found[place] = Some((key, stored.ok_or_else(|| corrupt("an index entry leads to no row"))?));
         }
         if !to_lock.is_empty() {
-            self.transaction.lock(&to_lock, LockMode::Write, self.lock_wait()).await?;
+            self.transaction.lock(&to_lock, LockMode::Write, self.context.lock_wait()).await?;
         }
         Ok(found)
     }

@@ -1,6 +1,6 @@
 //! Advisory locks, which migration tools take so that only one of them runs.
 //!
-//! A transaction's lock is a write of the lock's key. A session's lock is a row there that names the
+//! A transaction's lock is a write of the lock's key, and a shared one is a write that passes others of its kind. A session's lock is a row there that names the
 //! session, with a pulse beside it that its gateway renews. A lock whose pulse has stopped is free.
 //!
 //! Invariant: no write commits under a lock that has been lost, however long its gateway was paused,
@@ -57,6 +57,14 @@ enum Holder {
     Lapsed,
     Us,
     Another,
+}
+
+/// Whose a lock is.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Session,
+    Transaction,
+    SharedTransaction,
 }
 
 fn lock_key(database: Oid, arguments: &[Value]) -> Key {
@@ -134,8 +142,13 @@ pub async fn call(
     };
     let (changes, answer) = match request {
         Request::Lock { for_session, waits } => {
-            let got = acquire(caller, transaction, &key, for_session, waits).await?;
+            let kind = if for_session { Kind::Session } else { Kind::Transaction };
+            let got = acquire(caller, transaction, &key, kind, waits).await?;
             (vec![(key, i64::from(got && for_session))], if waits { "".into() } else { got.into() })
+        }
+        Request::Share { waits } => {
+            let got = acquire(caller, transaction, &key, Kind::SharedTransaction, waits).await?;
+            (Vec::new(), if waits { "".into() } else { got.into() })
         }
         Request::Unlock if count(&key) > 0 => (vec![(key, -1)], true.into()),
         Request::Unlock => (Vec::new(), false.into()),
@@ -151,7 +164,7 @@ async fn acquire(
     caller: &Caller<'_>,
     transaction: &Transaction,
     key: &Key,
-    for_session: bool,
+    kind: Kind,
     waits: bool,
 ) -> Outcome<bool> {
     let (services, locks) = (caller.services, caller.locks);
@@ -160,20 +173,26 @@ async fn acquire(
     locks.awaited.replace(Some(key.clone()));
     let _awaiting = Awaiting(locks);
     loop {
-        let holder = match for_session {
-            true => locks.take(services, key).await?,
-            false => services.aside(async |look| locks.holder(look, key, Reading::Untracked).await).await?,
+        let holder = match kind {
+            Kind::Session => locks.take(services, key).await?,
+            _ => services.aside(async |look| locks.evict_lapsed(look, key).await).await?,
         };
         // The claim moves our snapshot past the last holder's commits, and has the statement run again.
-        let mode = if for_session { LockMode::Share } else { LockMode::Update };
+        let mode = match kind {
+            Kind::Session => LockMode::Share,
+            Kind::SharedTransaction if holder != Holder::Us => LockMode::SharedUpdate,
+            _ => LockMode::Update,
+        };
         let wait =
             limit.map_or(Wait::Forever, |limit| if limit.is_zero() { Wait::No } else { Wait::For(limit) });
         if holder != Holder::Another && claim(transaction, key, mode, wait).await? {
             // But a claim proves nothing: a new checker gives turns before it has heard of any change.
             // So a transaction's lock is a real write, judged even if the transaction makes no other.
-            if holder != Holder::Us {
+            if holder != Holder::Us && kind == Kind::Transaction {
                 remove(transaction, key)?;
-            } else if for_session && locks.holder(transaction, key, Reading::Untracked).await? != Holder::Us {
+            } else if kind == Kind::Session
+                && locks.holder(transaction, key, Reading::Untracked).await? != Holder::Us
+            {
                 return Err(transaction::Error::Conflict(key.clone()).into());
             }
             return Ok(true);
@@ -185,7 +204,10 @@ async fn acquire(
                 );
             }
             true => return Ok(false),
-            false => services.database.sleep(LOOK_EVERY).await,
+            false => {
+                transaction.withdraw_claims();
+                services.database.sleep(LOOK_EVERY).await;
+            }
         }
     }
 }
@@ -227,6 +249,17 @@ impl Locks {
         // A pulse from the future came with a backup.
         let is_alive = (pulse..pulse + LEASE_EPOCHS).contains(&transaction.snapshot().await?.0.into());
         Ok(if is_alive { Holder::Another } else { Holder::Lapsed })
+    }
+
+    /// Removes the row of a session whose pulse has stopped, so that it commits nothing more under the lock.
+    async fn evict_lapsed(&self, transaction: &Transaction, key: &Key) -> Outcome<Holder> {
+        match self.holder(transaction, key, Reading::Untracked).await? {
+            Holder::Lapsed if claim(transaction, key, LockMode::Write, Wait::No).await? => {
+                remove(transaction, key).map(|()| Holder::Nobody)
+            }
+            Holder::Lapsed => Ok(Holder::Another),
+            holder => Ok(holder),
+        }
     }
 
     /// Makes the lock's row name this session, unless another holds it.

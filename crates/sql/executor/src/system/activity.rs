@@ -82,14 +82,15 @@ impl Sight<'_> {
 
 /// Anyone may read it, so it does not say which row is locked.
 pub(super) fn pg_locks(lock: &LockReport, rows: &mut Rows) {
-    let mode = match lock.granted {
-        Some(ClaimMode::Share) => "ShareLock",
+    let mode = match lock.mode {
+        ClaimMode::Add if matches!(lock.target, LockTarget::Advisory { .. }) => "ShareLock",
+        ClaimMode::Share => "ShareLock",
         // Like that mode, it goes with itself and not with the other two.
-        Some(ClaimMode::Add) => "RowExclusiveLock",
-        Some(ClaimMode::Exclusive) | None => "ExclusiveLock",
+        ClaimMode::Add => "RowExclusiveLock",
+        ClaimMode::Exclusive => "ExclusiveLock",
     };
     row!(rows; locktype: lock_type(lock.target), database: lock.database, pid: lock.process_id, mode: mode,
-        granted: lock.granted.is_some(), fastpath: false);
+        granted: lock.is_granted, fastpath: false);
     match lock.target {
         LockTarget::Row { table } => row!(rows + relation: table),
         LockTarget::Advisory { high, low, arguments } => {

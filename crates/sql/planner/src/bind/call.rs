@@ -31,6 +31,7 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_table_size", Effect::Size(SizeOf::Relation), &[Type::REGCLASS], 1, Type::INT8),
     ("pg_indexes_size", Effect::Size(SizeOf::Indexes), &[Type::REGCLASS], 1, Type::INT8),
     ("pg_total_relation_size", Effect::Size(SizeOf::RelationAndIndexes), &[Type::REGCLASS], 1, Type::INT8),
+    ("pg_isolation_test_session_is_blocked", Effect::IsBlockedBy, &[Type::INT4, Type::INT4], 2, Type::BOOL),
     ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
 ];
 
@@ -40,6 +41,8 @@ const ADVISORY_LOCKS: &[(&str, Request, Type)] = &[
     ("pg_try_advisory_lock", Request::Lock { for_session: true, waits: false }, Type::BOOL),
     ("pg_advisory_xact_lock", Request::Lock { for_session: false, waits: true }, Type::VOID),
     ("pg_try_advisory_xact_lock", Request::Lock { for_session: false, waits: false }, Type::BOOL),
+    ("pg_advisory_xact_lock_shared", Request::Share { waits: true }, Type::VOID),
+    ("pg_try_advisory_xact_lock_shared", Request::Share { waits: false }, Type::BOOL),
     ("pg_advisory_unlock", Request::Unlock, Type::BOOL),
     ("pg_advisory_unlock_all", Request::UnlockAll, Type::VOID),
 ];
@@ -125,9 +128,13 @@ impl Binder<'_> {
             EFFECTS.iter().find(|effect| effect.0 == name)
             && (required..=parameters.len()).contains(&arguments.len())
         {
-            let coerce = |(argument, &ty)| self.pass(argument, ty, name);
-            let arguments = arguments.into_iter().zip(parameters).map(coerce).collect::<Result<_>>()?;
             // No constant names an array type, so the table gives that of the elements.
+            let coerce = |(place, (argument, &ty)): (usize, (Expr, &Type))| {
+                let ty = ty.array().filter(|_| effect == Effect::IsBlockedBy && place == 1).unwrap_or(ty);
+                self.pass(argument, ty, name)
+            };
+            let arguments =
+                arguments.into_iter().zip(parameters).enumerate().map(coerce).collect::<Result<_>>()?;
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
             return Ok(Expr::new(Op::Effect(effect), arguments, result));
         }
@@ -137,6 +144,11 @@ impl Binder<'_> {
             let database = self.pass(database, if is_oid { Type::OID } else { Type::NAME }, name)?;
             return Ok(Expr::new(Op::Effect(Effect::Size(SizeOf::Database)), vec![database], Type::INT8));
         }
+        if ["pg_advisory_lock_shared", "pg_try_advisory_lock_shared", "pg_advisory_unlock_shared"]
+            .contains(&name)
+        {
+            return Err(Error::unsupported("a shared advisory lock that outlasts its transaction"));
+        }
         if let Some(&(_, request, result)) = ADVISORY_LOCKS.iter().find(|function| function.0 == name)
             && arguments.len() <= 2
             && arguments.is_empty() == (request == Request::UnlockAll)
@@ -144,7 +156,7 @@ impl Binder<'_> {
             let ty = if arguments.len() == 1 { Type::INT8 } else { Type::INT4 };
             let coerce = |argument| self.pass(argument, ty, name);
             let arguments = arguments.into_iter().map(coerce).collect::<Result<_>>()?;
-            self.writes |= matches!(request, Request::Lock { .. });
+            self.writes |= matches!(request, Request::Lock { .. } | Request::Share { .. });
             return Ok(Expr::new(Op::Effect(Effect::Advisory(request)), arguments, result));
         }
         if let ("pg_typeof", [Expr { op: Op::Constant(_), ty: Type::UNKNOWN, .. }]) = (name, &arguments[..]) {

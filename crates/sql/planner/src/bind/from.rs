@@ -9,6 +9,7 @@ use types::{Error, Function, Kind, Result, Text, Type, code};
 
 use super::call::function_name;
 use super::expression::at;
+use super::lock::{Lockable, Use};
 use super::query::column_name;
 use super::routine::named_results;
 use super::scope::{Allows, Relation, only_match, unqualified};
@@ -33,7 +34,8 @@ impl Binder<'_> {
     pub(super) fn source(&mut self, item: &ast::Node) -> Result<Plan> {
         self.check_size()?;
         refuse([(self.level().relations.len() > 500, "joining more than 500 relations")])?;
-        let ((plan, relation), alias) = match required(&item.node)? {
+        let earlier_uses = self.uses.len();
+        let ((plan, mut relation), alias) = match required(&item.node)? {
             Syntax::JoinExpr(join) => return self.join(join),
             Syntax::RangeVar(name) => (self.named_source(name).map_err(at(name.location))?, &name.alias),
             Syntax::RangeFunction(function) => (self.function_source(function)?, &function.alias),
@@ -47,6 +49,9 @@ impl Binder<'_> {
             }
             other => return Err(unsupported(other)),
         };
+        if relation.table.is_none() && !relation.is_constant {
+            relation.lockable = Some(Lockable::of(&plan, self.uses[earlier_uses..].to_vec()));
+        }
         self.add_relation(aliased(relation, alias)?)?;
         Ok(plan)
     }
@@ -97,6 +102,7 @@ impl Binder<'_> {
             }
         };
         object.into_iter().try_for_each(|object| self.require(Privileges::SELECT, object.oid()))?;
+        self.uses.extend(object.map(|object| Use { object: object.oid(), role: self.role }));
         let (plan, mut relation, columns) = match object.ok_or_else(|| undefined_relation(name))? {
             Object::Table(table) => {
                 let (layout, first) = (self.layout(table)?, self.slots.len());

@@ -3,18 +3,15 @@
 //! A query's outputs stay expressions over its last operator's slots for as long as they can. That
 //! lets a literal take its type from an enclosing INSERT or UNION, and spares rows that LIMIT drops.
 
-use catalog::Privileges;
 use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use types::{Error, Result, Text, Type, code};
-
-use protocol::LockMode;
 
 use super::expression::star_qualifier;
 use super::scope::{Allows, only_match, unqualified};
 use super::typing::check_comparable;
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::{JoinKind, Limit, Lock, LockWait, Node, Plan, Slots, SortKey, Union};
+use crate::plan::{JoinKind, Limit, Node, Plan, Slots, SortKey, Union};
 
 /// What a SELECT computes after grouping.
 struct Selection {
@@ -342,39 +339,6 @@ impl Binder<'_> {
             count: bind("LIMIT", &select.limit_count)?,
             offset: bind("OFFSET", &select.limit_offset)?,
         }))
-    }
-
-    fn lock(&mut self, plan: Plan, clause: &ast::LockingClause, limit: Option<Limit>) -> Result<Plan> {
-        let mut named = Vec::new();
-        for relation in &clause.locked_rels {
-            named.push(self.relation(&unpack!(relation, RangeVar)?.relname)?.name.clone());
-        }
-        let mut tables = Vec::new();
-        for relation in &self.level().relations {
-            if named.contains(&relation.name)
-                || named.is_empty() && !relation.is_join && !relation.is_constant
-            {
-                tables.push(
-                    relation
-                        .table
-                        .clone()
-                        .ok_or_else(|| Error::unsupported("locking a subquery or a view"))?,
-                );
-            }
-        }
-        let wait = match clause.wait_policy() {
-            ast::LockWaitPolicy::LockWaitSkip => LockWait::Skip,
-            ast::LockWaitPolicy::LockWaitError => LockWait::Fail,
-            _ => LockWait::Wait,
-        };
-        if tables.is_empty() {
-            return Ok(plan);
-        }
-        tables.iter().try_for_each(|(layout, _)| self.require(Privileges::UPDATE, layout.table.oid))?;
-        self.writes = true;
-        let exclusive = clause.strength() >= ast::LockClauseStrength::LcsFornokeyupdate;
-        let mode = if exclusive { LockMode::Update } else { LockMode::Share };
-        Ok(plan.then(Node::Lock(Lock { tables, mode, wait, limit })))
     }
 
     fn values(&mut self, lists: &[ast::Node]) -> Result<Query> {

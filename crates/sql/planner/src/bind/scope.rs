@@ -53,6 +53,8 @@ pub struct Relation {
     pub qualified_only: bool,
     /// If it is a table: the table, and the slot of its first column.
     pub table: Option<(Rc<Layout>, Slot)>,
+    /// If it is a view or a subquery.
+    pub lockable: Option<Rc<super::lock::Lockable>>,
     /// It is a function with one column, for which its bare name stands.
     pub is_scalar: bool,
     pub is_join: bool,

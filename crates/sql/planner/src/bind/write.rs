@@ -13,7 +13,7 @@ use super::from::aliased;
 use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Slot};
-use crate::plan::{Action, Layout, Node, OnConflict, Plan, Update, Write};
+use crate::plan::{Action, Layout, Node, OnConflict, Plan, RowUse, Update, Write};
 
 impl Binder<'_> {
     pub fn table_for(&self, purpose: Privileges, written: &ast::RangeVar) -> Result<Rc<Layout>> {
@@ -39,6 +39,10 @@ impl Binder<'_> {
         self.add_relation(relation)?;
         self.writes = true;
         self.changes_rows = true;
+        self.row_uses.push((layout.table.oid, RowUse::Write));
+        if purpose == Privileges::INSERT {
+            self.row_uses.extend(layout.table.foreign_keys.iter().map(|key| (key.parent, RowUse::Lock)));
+        }
         Ok((layout, first))
     }
 

@@ -94,6 +94,8 @@ pub enum Effect {
     TerminateBackend,
     BlockingPids,
     Size(SizeOf),
+    /// Whether any of some sessions blocks another, which PostgreSQL's isolation tester asks.
+    IsBlockedBy,
     Advisory(AdvisoryRequest),
     /// The hidden key of a table that has no primary key.
     RowId,
@@ -111,7 +113,14 @@ pub enum SizeOf {
 /// What a call of one of the advisory lock functions asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdvisoryRequest {
-    Lock { for_session: bool, waits: bool },
+    Lock {
+        for_session: bool,
+        waits: bool,
+    },
+    /// A transaction's lock that others may hold too.
+    Share {
+        waits: bool,
+    },
     Unlock,
     UnlockAll,
 }

@@ -23,6 +23,8 @@ pub struct Open {
     pub has_paused: bool,
     /// Its first statement has failed at a tentative snapshot, and is being tried again.
     pub has_started_afresh: bool,
+    /// Under READ COMMITTED: the snapshot was taken for an earlier statement, or before the client's latest message.
+    pub is_snapshot_spent: bool,
 
     pub before: Revocable,
     first_isolation: &'static str,
@@ -47,6 +49,7 @@ impl Session {
                 is_fresh: true,
                 has_paused: false,
                 has_started_afresh: false,
+                is_snapshot_spent: false,
 
                 before: state.clone(),
                 first_isolation: context.isolation.get(),
@@ -93,6 +96,10 @@ impl Session {
         let _committing = self.context.defer_termination();
         if self.portals.iter().any(|portal| portal.held && !portal.committed) {
             Box::pin(self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
+        }
+        let has_checks = !self.context.deferred.borrow().is_empty() || !self.context.locks.are_none();
+        if has_checks && self.needs_new_snapshot() {
+            Box::pin(self.load_catalog()).await.inspect_err(|_| self.rollback())?;
         }
         let Some(open) = &self.open else { return Ok(()) };
         let committed = async {

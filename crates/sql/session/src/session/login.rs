@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, FOUNDER, FOUNDER_NAME, Privileges, denied};
 use executor::context::Context;
-use executor::settings::Settings;
+use executor::settings::{READ_COMMITTED, Settings};
 use executor::survey::CancelKey;
 use types::{Error, Result, code};
 
@@ -108,9 +108,15 @@ fn settings_at_login(
     let user = (context.login, context.user.as_str());
     let mut settings = Settings::new(&context.user)?;
     context.assume(&mut settings, user, executor::settings::NO_ROLE, catalog)?;
+    let is_of_database = |name: &str, value: &str| {
+        let mut defaults = catalog.database_by_oid(context.database).into_iter().flat_map(|it| &it.defaults);
+        defaults.any(|default| default.0 == name && default.1 == value)
+    };
     for (name, value) in catalog.defaults(context.login, context.database) {
         let applied = match name.as_str() {
             "role" => context.assume(&mut settings, user, value, catalog),
+            // Earlier versions took this for a name of the user's own, which any role could store.
+            READ_COMMITTED if !is_of_database(name, value) => Ok(()),
             _ => settings.impose(name, value),
         };
         // A default that has gone bad must not lock out the one who could mend it.

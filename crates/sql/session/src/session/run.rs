@@ -7,9 +7,10 @@ use executor::context::Context;
 use executor::execute::{Execution, Lookout};
 use executor::failure::{Failure, Outcome};
 use executor::load;
+use executor::table_locks;
 use parser::{Syntax, ast};
 use planner::plan::Program;
-use transaction::Transaction;
+use transaction::{Isolation, Transaction};
 use types::{Error, Value, code};
 
 use super::portal::Portal;
@@ -72,6 +73,7 @@ impl Session {
             Ok(completion)
         };
         let done = done.await;
+        self.open.iter_mut().for_each(|open| open.is_snapshot_spent = true);
         match done {
             Ok(_) => sink.send_notices(&self.context),
             // What a routine has said on its way to an error helps to explain that.
@@ -93,6 +95,9 @@ impl Session {
         if !program.assumptions.is_empty() {
             program = Box::pin(self.plan_by_cost(call, &transaction)).await?;
         }
+        if program.writes && self.context.locks_keys() {
+            return Box::pin(self.plan_under_table_locks(call)).await;
+        }
         Ok((transaction, program))
     }
 
@@ -110,6 +115,17 @@ impl Session {
         ))
         .await?;
         self.program(call)
+    }
+
+    /// Plans the statement anew whenever it has had to wait for a table.
+    async fn plan_under_table_locks(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
+        let program = self.edit_catalog(async |session, transaction| {
+            let program = session.program(call)?;
+            table_locks::lock_for_statement(&session.context, transaction, &program).await?;
+            Ok(program)
+        });
+        let program = program.await?;
+        Ok((self.begin().transaction.clone(), program))
     }
 
     /// The plan under the catalog that has been loaded.
@@ -151,9 +167,14 @@ impl Session {
         if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
             prepared.check_columns(program.columns.as_ref())?;
         }
+        if is_alone && program.without_deltas.is_some() && transaction.isolation() == Isolation::ReadCommitted
+        {
+            // With one statement the levels are alike, and a delta that is refused at commit is tried again unseen.
+            transaction.set_isolation(Isolation::Snapshot);
+        }
         if is_alone && !program.writes {
             transaction.stop_tracking();
-        } else {
+        } else if transaction.isolation() != Isolation::ReadCommitted {
             self.predict_from_statement(call, is_alone, &transaction);
             if !program.writes {
                 transaction.predict_from_query();
@@ -208,6 +229,11 @@ impl Session {
                 match (done, &program.without_deltas) {
                     (Err(Failure::CounterMatters), Some(plain)) => program = plain,
                     (Err(failure), _) if failure.is_rerun() => {}
+                    (Err(Failure::Sql(error)), _) if error.code == code::DATA_CORRUPTED => {
+                        // Own writes may not fit the snapshot's rows, if a fault has taken their locks away.
+                        Box::pin(transaction.confirm_earlier_statements()).await?;
+                        return Err(error.into());
+                    }
                     (done, _) => return done,
                 }
             }

@@ -7,6 +7,8 @@
 //! Theirs is *provisional*: it becomes the transaction's if a statement that had already arrived runs
 //! next, and it is dropped as soon as the session waits for its client. PostgreSQL at REPEATABLE READ
 //! keeps it, which makes a driver's prepare-then-fetch stale.
+//!
+//! Under PostgreSQL's READ COMMITTED, the same goes for every later statement too.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -31,6 +33,7 @@ impl Session {
         let is_unused = self.is_between_transactions() && self.portals.iter().all(|portal| portal.committed);
         let Some(open) = &mut self.open else { return };
         open.has_paused = true;
+        open.is_snapshot_spent = true;
         if is_unused {
             self.rollback();
         } else if !self.context.has_snapshot.get() && open.transaction.has_snapshot() {
@@ -43,6 +46,10 @@ impl Session {
     pub(super) async fn begin_tentatively(&mut self, statement: &Statement, types: &[Type]) -> Outcome<bool> {
         let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
         if open.transaction.has_snapshot() || !open.savepoints.is_empty() || open.has_started_afresh {
+            return Ok(false);
+        }
+        // Its table locks come first, so its row locks could carry no check.
+        if context.locks_keys() {
             return Ok(false);
         }
         // What a volatile routine does with stale rows might not be confined to its transaction.
@@ -74,12 +81,13 @@ impl Session {
 
     /// Fixes the transaction's snapshot, if it has none, and loads the catalog that goes with it.
     pub(super) async fn load_catalog(&mut self) -> Outcome<Rc<Transaction>> {
+        if self.needs_new_snapshot() {
+            Box::pin(self.renew_snapshot()).await?;
+        }
         let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
         let transaction = open.transaction.clone();
         if !context.has_snapshot.get() {
-            if context.isolation.get() == "serializable" {
-                transaction.set_isolation(Isolation::Serializable);
-            }
+            transaction.set_isolation(context.isolation_level());
             if context.state.borrow().read_only && open.savepoints.is_empty() {
                 transaction.stop_tracking();
             }
@@ -88,6 +96,7 @@ impl Session {
             self.context.rights.start_at(transaction.schema_version().await?);
             self.context.has_snapshot.set(true);
             self.preparation = None;
+            self.begin().is_snapshot_spent = false;
         } else if transaction.advance_schema() {
             Box::pin(self.follow_schema(&transaction)).await?;
         }
@@ -99,6 +108,9 @@ impl Session {
 
     /// Loads the catalog for work that reads no rows: the transaction's, or else that of a provisional snapshot.
     pub(super) async fn preview_catalog(&mut self) -> Outcome<Rc<Transaction>> {
+        if self.needs_new_snapshot() {
+            Box::pin(self.renew_snapshot()).await?;
+        }
         let transaction = self.begin().transaction.clone();
         if !self.context.has_snapshot.get() {
             let (is_first, began) = (!transaction.has_snapshot(), self.context.services.database.now());
@@ -110,6 +122,21 @@ impl Session {
             Box::pin(self.follow_schema(&transaction)).await?;
         }
         Ok(transaction)
+    }
+
+    pub(super) fn needs_new_snapshot(&self) -> bool {
+        let open =
+            self.open.as_ref().filter(|open| open.is_snapshot_spent && self.context.has_snapshot.get());
+        open.is_some_and(|open| open.transaction.isolation() == Isolation::ReadCommitted)
+    }
+
+    async fn renew_snapshot(&mut self) -> Outcome<()> {
+        // A cursor's rows are those of the snapshot at which it was opened.
+        self.run_portals_ahead().await?;
+        let open = self.begin();
+        open.transaction.renew_snapshot().await?;
+        open.is_snapshot_spent = false;
+        Ok(())
     }
 
     /// Replaces the catalog, once a refresh has moved the snapshot past a change of schema.

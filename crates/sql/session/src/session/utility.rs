@@ -6,10 +6,11 @@ use std::rc::Rc;
 use executor::context::Context;
 use executor::execute::{self, Execution};
 use executor::failure::Outcome;
+use executor::table_locks::Mode;
 use executor::{copy, ddl, explain, settings};
 use parser::{Syntax, ast, literal_text, malformed, refuse, required, syntax_error, unpack};
 use planner::bind::Binder;
-use transaction::Transaction;
+use transaction::{Isolation, Transaction};
 use types::{Error, NO_MODIFIER, Result, Type, code};
 
 use super::portal::{Portal, Progress};
@@ -111,6 +112,12 @@ impl Session {
             Syntax::ConstraintsSetStmt(set) => self.set_constraints(set).await?,
             Syntax::CopyStmt(statement) => {
                 self.run_portals_ahead().await?;
+                if statement.is_from && self.context.locks_keys() {
+                    self.edit_catalog(async |session, transaction| {
+                        copy::lock_table(&session.context, transaction, statement).await
+                    })
+                    .await?;
+                }
                 let transaction = self.load_catalog().await?;
                 let rows = self
                     .interruptible(copy::run(&self.context, &transaction, statement, sink.client))
@@ -138,7 +145,11 @@ impl Session {
         let change = async |session: &Session, transaction: &Transaction| {
             ddl::run(&session.context, transaction, statement, is_alone).await
         };
-        let (tag, unfinished) = if matches!(statement, Syntax::VacuumStmt(_) | Syntax::LockStmt(_)) {
+        let only_looks = match statement {
+            Syntax::LockStmt(lock) => lock.mode == Mode::AccessShareLock as i32 || !self.context.locks_keys(),
+            other => matches!(other, Syntax::VacuumStmt(_)),
+        };
+        let (tag, unfinished) = if only_looks {
             let transaction = self.preview_catalog().await?;
             change(self, &transaction).await?
         } else {
@@ -197,6 +208,10 @@ impl Session {
                     let message = "SET TRANSACTION SNAPSHOT must be called before any query";
                     return Err(Error::new(code::ACTIVE_SQL_TRANSACTION, message).into());
                 }
+                refuse([(
+                    self.context.isolation_level() == Isolation::ReadCommitted,
+                    "importing a snapshot under READ COMMITTED",
+                )])?;
                 let snapshot =
                     execute::parse_snapshot(&literal_text(set.args.first().ok_or_else(malformed)?)?)?;
                 self.begin().transaction.clone().import_snapshot(snapshot).await?;

@@ -67,7 +67,10 @@ impl Checks {
                 && part.grants.iter().any(|grant| grant.snapshot <= snapshot && epoch <= grant.deadline)
         };
         for change in changes.iter().filter(|change| change.operation != Operation::Mark) {
-            let (key, is_delta) = (Key::from(change.key), matches!(change.operation, Operation::Add(_)));
+            let (key, is_delta) = (
+                Key::from(change.key),
+                matches!(change.operation, Operation::Add(_) | Operation::SharedTouch),
+            );
             let permits = |access: Access| access.exclusive || is_delta && access.changes();
             let mut accesses =
                 self.parts.values().filter(is_in_force).filter_map(|it| it.footprint.access(&key));

@@ -13,6 +13,8 @@ use std::ops::RangeInclusive;
 #[derive(Clone, Debug, Default)]
 pub struct Conduct {
     pub serializable: bool,
+    /// Each statement has a snapshot of its own, and only required reads are recorded.
+    pub read_committed: bool,
     pub snapshot: Epoch,
     pub reads: Vec<Read>,
     pub writes: BTreeMap<Key, Write>,
@@ -50,6 +52,8 @@ pub struct Write {
     pub steps: Vec<Step>,
     /// The snapshot under which it was first locked or replaced. From then on it passes no other write.
     pub exclusive_at: Option<Epoch>,
+    /// It began as a shared lock, which passes others of its kind and nothing else.
+    pub is_shared_lock: bool,
 }
 
 /// An amount added to a column, and the values to which the client would have added it.
@@ -85,7 +89,13 @@ pub fn number(row: &[u8], column: u16) -> i128 {
 
 impl Conduct {
     pub fn write(&mut self, key: &Key) -> &mut Write {
-        let blank = Write { at: self.snapshot, replacement: None, steps: Vec::new(), exclusive_at: None };
+        let blank = Write {
+            at: self.snapshot,
+            replacement: None,
+            steps: Vec::new(),
+            exclusive_at: None,
+            is_shared_lock: false,
+        };
         self.writes.entry(key.clone()).or_insert(blank)
     }
 
@@ -139,14 +149,16 @@ impl Conduct {
             }
             let mut unseen = history.versions_after(key, write.at).iter();
             let may_pass = |epoch| write.exclusive_at.is_none_or(|exclusive| epoch <= exclusive);
-            let is_known = |version: &Version| version.is_delta || version.epoch <= last_snapshot;
+            let is_known = |version: &Version| {
+                version.is_delta || version.epoch <= last_snapshot && !write.is_shared_lock
+            };
             if let Some(lost) = unseen.find(|version| !(is_known(version) && may_pass(version.epoch))) {
                 return Err(format!(
                     "lost update: {key:?} was written at {} and unseen at {}",
                     lost.epoch, write.at
                 ));
             }
-            passes_a_write |= !history.versions_after(key, self.snapshot).is_empty();
+            passes_a_write |= !write.is_shared_lock && !history.versions_after(key, self.snapshot).is_empty();
         }
         if let Some(key) = self.stale_read(history, NOW, self.serializable || passes_a_write) {
             return Err(format!("stale read: {key:?} changed before the commit"));
@@ -157,6 +169,20 @@ impl Conduct {
             return Err(format!("torn snapshot: {key:?} differs after a refresh to {last_snapshot}"));
         }
         self.check_write_set(history, entry)
+    }
+
+    /// With nothing to write, a transaction commits only if nobody had written under its locks by `epoch`.
+    pub fn check_locks(&self, history: &History, epoch: Epoch) -> Result<(), String> {
+        for (key, write) in &self.writes {
+            if let Some(rival) = history.versions_after(key, write.at).first().filter(|it| it.epoch <= epoch)
+            {
+                return Err(format!(
+                    "lost lock: {key:?} was locked at {} and written at {}",
+                    write.at, rival.epoch
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// The entry must do to the database what the client did, no more and no less.
@@ -183,7 +209,7 @@ impl Conduct {
                     Some(Operation::Add(delta)) => {
                         stored.and_then(|row| delta.apply(row).ok()).map(Bytes::from)
                     }
-                    Some(Operation::Touch) => stored.cloned(),
+                    Some(Operation::Touch | Operation::SharedTouch) => stored.cloned(),
                     Some(_) => None,
                     None => return Err(format!("half a transaction: the entry lacks {key:?}")),
                 };

@@ -36,13 +36,13 @@ impl History {
                     Some([before.expect("half a transaction: a row has no beginning"), piece].concat().into())
                 }
                 Operation::Delete => None,
-                Operation::Touch => before.cloned(),
+                Operation::Touch | Operation::SharedTouch => before.cloned(),
                 Operation::Add(delta) => match before.map(|row| delta.apply(row)) {
                     Some(Ok(sum)) => Some(sum.into()),
                     _ => panic!("lost update: a delta to {:?} found no number", Key::from(change.key)),
                 },
             };
-            let is_delta = matches!(change.operation, Operation::Add(_));
+            let is_delta = matches!(change.operation, Operation::Add(_) | Operation::SharedTouch);
             self.keys.entry(change.key.into()).or_default().push(Version { epoch, is_delta, row });
         }
     }

@@ -20,7 +20,20 @@ pub struct Audited<'a> {
     owed: Cell<Option<Epoch>>,
 }
 
-pub struct Savepoint(transaction::Savepoint, BTreeMap<Key, Write>);
+pub struct Savepoint {
+    inner: transaction::Savepoint,
+    writes: BTreeMap<Key, Write>,
+    reads: usize,
+}
+
+fn blank_conduct(isolation: Isolation, snapshot: Epoch) -> Conduct {
+    Conduct {
+        serializable: isolation == Isolation::Serializable,
+        read_committed: isolation == Isolation::ReadCommitted,
+        snapshot,
+        ..Conduct::default()
+    }
+}
 
 impl<'a> Audited<'a> {
     /// Takes the snapshot at once, and checks that it is fresh.
@@ -40,8 +53,7 @@ impl<'a> Audited<'a> {
             "stale schema: {snapshot} has version {version}, despite the change at {next_change:?}"
         );
         client.note(format_args!("begins {:?} at {snapshot}, {isolation:?}", inner.id()));
-        let conduct =
-            Conduct { serializable: isolation == Isolation::Serializable, snapshot, ..Conduct::default() };
+        let conduct = blank_conduct(isolation, snapshot);
         Ok(Audited { client, inner, conduct: RefCell::new(conduct), owed: Cell::new(None) })
     }
 
@@ -51,8 +63,7 @@ impl<'a> Audited<'a> {
         inner.begin_tentatively().await?;
         let snapshot = inner.working_snapshot().await?;
         client.note(format_args!("begins {:?} tentatively at {snapshot}, {isolation:?}", inner.id()));
-        let conduct =
-            Conduct { serializable: isolation == Isolation::Serializable, snapshot, ..Conduct::default() };
+        let conduct = blank_conduct(isolation, snapshot);
         Ok(Audited { client, inner, conduct: RefCell::new(conduct), owed: Cell::new(Some(floor)) })
     }
 
@@ -92,6 +103,21 @@ impl<'a> Audited<'a> {
         Ok(())
     }
 
+    /// Under READ COMMITTED, takes the next statement's snapshot, and checks that it is fresh.
+    pub async fn renew_snapshot(&self) -> Result<()> {
+        let floor = self.client.oracle().seen_by_clients.max(self.snapshot());
+        self.inner.renew_snapshot().await?;
+        let snapshot = self.inner.snapshot().await?;
+        assert!(
+            snapshot >= floor,
+            "stale snapshot: a statement has {snapshot} after a client had seen {floor}"
+        );
+        self.client.oracle().show(snapshot);
+        self.client.note(format_args!("goes on at {snapshot}"));
+        self.conduct.borrow_mut().snapshot = snapshot;
+        Ok(())
+    }
+
     pub fn check_ahead(&self, expected: &Expected) {
         self.client.note(format_args!("expects {expected:?}"));
         self.inner.check_ahead(expected);
@@ -114,7 +140,9 @@ impl<'a> Audited<'a> {
                 }
             }
             self.client.note(format_args!("refreshes to {}", before.snapshot));
-            self.client.oracle().check_refresh(&before);
+            if !before.read_committed {
+                self.client.oracle().check_refresh(&before);
+            }
             self.conduct.replace(before.clone());
         }
     }
@@ -175,6 +203,9 @@ impl<'a> Audited<'a> {
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         self.client.note(format_args!("locks {keys:?}, {mode:?}, {wait:?}"));
         self.inner.lock(keys, mode, wait).await?;
+        if mode != LockMode::Write {
+            self.inner.promise_locks(keys);
+        }
         keys.iter().for_each(|key| self.note_locked(key, mode));
         Ok(())
     }
@@ -184,6 +215,7 @@ impl<'a> Audited<'a> {
         assert!(taken.len() <= want, "{want} rows were wanted and {taken:?} locked");
         let taken: Vec<Key> = taken.into_iter().map(|index| candidates[index].clone()).collect();
         self.client.note(format_args!("picks {taken:?}"));
+        self.inner.promise_locks(&taken);
         for key in &taken {
             self.note_read(KeyRange::only(key.clone()), Columns::ALL.into());
             self.note_locked(key, mode);
@@ -224,13 +256,22 @@ impl<'a> Audited<'a> {
     }
 
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint(self.inner.savepoint(), self.conduct.borrow().writes.clone())
+        let conduct = self.conduct.borrow();
+        Savepoint {
+            inner: self.inner.savepoint(),
+            writes: conduct.writes.clone(),
+            reads: conduct.reads.len(),
+        }
     }
 
     pub fn rollback_to(&self, savepoint: Savepoint) {
         self.client.note(format_args!("rolls back to a savepoint"));
-        self.inner.rollback_to(savepoint.0);
-        self.conduct.borrow_mut().writes = savepoint.1;
+        self.inner.rollback_to(savepoint.inner);
+        let mut conduct = self.conduct.borrow_mut();
+        conduct.writes = savepoint.writes;
+        if conduct.read_committed {
+            conduct.reads.truncate(savepoint.reads);
+        }
     }
 
     /// `definition` is the key that every change of the table's schema rewrites, and the client read it `at`.
@@ -275,6 +316,7 @@ impl<'a> Audited<'a> {
         let (id, conduct) = (self.inner.id(), self.conduct.take());
         let must_write =
             conduct.writes.values().any(|write| write.replacement.is_some() || !write.steps.is_empty());
+        let locks = (!must_write).then(|| (conduct.clone(), self.client.oracle().seen_by_clients));
         self.client.oracle().expect(id, conduct);
         self.client.note(format_args!("commits"));
         let result = self.inner.commit().await;
@@ -283,7 +325,13 @@ impl<'a> Audited<'a> {
                 self.client.oracle().acknowledged(id, Some(epoch));
                 self.client.times.served.set(self.client.now());
             }
-            Ok(None) => assert!(!must_write, "acknowledged, not committed: {id:?} has writes and no epoch"),
+            Ok(None) => {
+                let Some((locks, seen)) = locks else {
+                    panic!("acknowledged, not committed: {id:?} has writes and no epoch")
+                };
+                let verdict = locks.check_locks(&self.client.oracle().history, seen);
+                verdict.unwrap_or_else(|fault| panic!("{fault}, yet {id:?} commits"));
+            }
             Err(Error::OutcomeUnknown) => {}
             Err(_) => self.client.oracle().reported_aborted(id),
         }
@@ -305,6 +353,7 @@ impl<'a> Audited<'a> {
     fn note_filtered_read(&self, range: KeyRange, filters: &[Filter], reading: Reading) {
         let mut conduct = self.conduct.borrow_mut();
         let (columns, required) = match reading {
+            Reading::Columns(_) if conduct.read_committed => return,
             Reading::Columns(columns) => (columns, false),
             Reading::Required(columns) => (columns, true),
             Reading::Untracked if conduct.serializable => (Columns::ALL, false),
@@ -321,6 +370,12 @@ impl<'a> Audited<'a> {
             LockMode::Write => {}
             LockMode::Update => _ = self.conduct.borrow_mut().write_exclusively(key),
             LockMode::Share => self.note_read(KeyRange::only(key.clone()), Reading::Required(Columns::ALL)),
+            LockMode::SharedUpdate => {
+                let mut conduct = self.conduct.borrow_mut();
+                if !conduct.writes.contains_key(key) {
+                    conduct.write(key).is_shared_lock = true;
+                }
+            }
         }
     }
 }

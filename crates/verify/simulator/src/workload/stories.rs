@@ -47,6 +47,10 @@ pub enum Story {
     Improvise,
     /// Reads and writes rows of its own, all over the key space.
     Everywhere,
+    /// Any few statements under READ COMMITTED. Some write with no lock, as if a fault had taken it away.
+    ReadCommitted,
+    /// Locks a key that holds nothing, alone or with others, as an advisory lock does.
+    SharedLock,
 }
 
 impl Story {
@@ -67,6 +71,8 @@ impl Story {
             Truncate,
             Improvise,
             Improvise,
+            ReadCommitted,
+            SharedLock,
         ]
     };
 }
@@ -83,7 +89,11 @@ impl Client {
     pub(super) async fn tell(&self, story: Story) -> Result<()> {
         let mix = &self.stage.mix;
         let serializable = self.percent(mix.serializable_percent);
-        let isolation = if serializable { Isolation::Serializable } else { Isolation::Snapshot };
+        let isolation = match story {
+            Story::ReadCommitted => Isolation::ReadCommitted,
+            _ if serializable => Isolation::Serializable,
+            _ => Isolation::Snapshot,
+        };
         let is_tentative = self.percent(mix.lock_percent / 2);
         let transaction = &match is_tentative {
             true => Audited::begin_tentatively(self, isolation).await?,
@@ -114,6 +124,8 @@ impl Client {
             Story::Schema => self.schema(transaction).await?,
             Story::Enquiry => self.enquiry(transaction).await?,
             Story::Everywhere => self.everywhere(transaction).await?,
+            Story::ReadCommitted => self.read_committed(transaction).await?,
+            Story::SharedLock => self.lock_nothing(transaction).await?,
             Story::Bulk => self.bulk(transaction)?,
             Story::Truncate => self.truncate(transaction)?,
             Story::Improvise => self.improvise(transaction).await?,
@@ -402,6 +414,42 @@ impl Client {
             self.dawdle().await;
         }
         Ok(())
+    }
+
+    async fn read_committed(&self, transaction: &Audited<'_>) -> Result<()> {
+        let mut savepoint = None;
+        let statements = self.dice().between(2..=6);
+        for _ in 0..statements {
+            transaction.renew_snapshot().await?;
+            let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=9));
+            let value = self.dice().between(0..=4);
+            match choice {
+                0 => _ = transaction.get(&key, self.any_reading()).await?,
+                1 => _ = transaction.scan(self.any_scan(self.around(&key)), self.any_reading()).await?,
+                2 | 3 => self.update(transaction, &key, |_| Some(value)).await?,
+                4 => transaction.set(&key, self.row(value, value).filter(|_| self.percent(60)))?,
+                5 | 6 => {
+                    let (keys, mode) = ([key], self.dice().pick(&[LockMode::Update, LockMode::Share]));
+                    transaction
+                        .statement(async || transaction.lock(&keys, mode, self.any_wait()).await)
+                        .await?;
+                }
+                7 => self.lock_nothing(transaction).await?,
+                _ => match savepoint.take() {
+                    Some(savepoint) => transaction.rollback_to(savepoint),
+                    None => savepoint = Some(transaction.savepoint()),
+                },
+            }
+            self.dawdle().await;
+        }
+        Ok(())
+    }
+
+    async fn lock_nothing(&self, transaction: &Audited<'_>) -> Result<()> {
+        let lock = [Key::new(0, CATALOG, b"shared lock")];
+        let mode = self.dice().pick(&[LockMode::SharedUpdate, LockMode::SharedUpdate, LockMode::Update]);
+        transaction.statement(async || transaction.lock(&lock, mode, self.any_wait()).await).await?;
+        if mode == LockMode::Update { transaction.set(&lock[0], None) } else { Ok(()) }
     }
 
     /// A first statement, which claims a row, reads it and perhaps another, and as a rule writes it.

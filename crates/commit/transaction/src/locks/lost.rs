@@ -1,0 +1,59 @@
+//! Telling a client that a fault has taken its lock away.
+//!
+//! Invariant: a transaction that has only locked rows commits only if it still holds them, and nobody changed
+//! them meanwhile. Its client may have acted outside the database in the belief that it was alone.
+//!
+//! A lock that merely goes with a write needs no such care, since the write is checked at commit. If no rival
+//! wrote the key, it does not matter that one could have.
+
+use crate::{Error, Result, Transaction};
+use futures_util::future::{try_join, try_join_all};
+use protocol::message::check::{Question, Reply};
+use protocol::{Key, Node, NodeId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+impl Transaction {
+    /// Says that the client has asked for these locks for their own sake, and has been granted them.
+    pub fn promise_locks(&self, keys: &[Key]) {
+        let places = &mut self.state().places;
+        keys.iter().for_each(|key| places.promise(key));
+    }
+
+    /// Stands in for the check at commit, when there is nothing to write.
+    pub(crate) async fn confirm_locks_without_writes(&self) -> Result<()> {
+        // The stream then tells of any checker that has been replaced.
+        let (now, _) = self.database.fresh_epoch(Duration::ZERO).await?;
+        self.state().leave_snapshot_for(now);
+        let unchanged = async {
+            let is_first_checker = self.database.topology().generation.first_epoch() <= self.id().began;
+            match self.confirm_earlier_statements().await {
+                // A checker that has kept the locks all along has let nobody write, though it has forgotten.
+                Err(Error::SnapshotTooOld) if is_first_checker => Ok(()),
+                confirmed => confirmed,
+            }
+        };
+        try_join(self.confirm_locks(), unchanged).await.map(drop)
+    }
+
+    /// Fails unless the checkers still have the transaction down for all its promised locks.
+    pub(crate) async fn confirm_locks(&self) -> Result<()> {
+        let confirm = async |(checker, keys): (NodeId, Vec<Key>)| {
+            // A checker that has been replaced may not know it yet.
+            let topology = self.database.topology();
+            let has_moved = |key: &&Key| topology.checkers.get(key).1.is_none_or(|it| it.node != checker);
+            if let Some(key) = keys.iter().find(has_moved) {
+                return Err(Error::LockLost(key.clone()));
+            }
+            match self.database.inquire(checker, Question::Holds { transaction: self.id(), keys }).await {
+                Some(Reply::Held(held)) => held.map_err(Error::LockLost),
+                _ => Err(Error::Unavailable("a checker")),
+            }
+        };
+        let mut locks = BTreeMap::<NodeId, Vec<Key>>::new();
+        for (key, checker) in self.state().places.promised() {
+            locks.entry(checker).or_default().push(key.clone());
+        }
+        try_join_all(locks.into_iter().map(confirm)).await.map(drop)
+    }
+}

@@ -1,0 +1,190 @@
+//! READ COMMITTED: a snapshot for each statement.
+//!
+//! The snapshot moves on without asking anybody, and plain reads are forgotten. What cannot be forgotten is a
+//! write or a required read. Each keeps a *base*, the snapshot of the statement that made it. Before the commit,
+//! checkers confirm that each is unchanged from its base to the last snapshot. From there on the transaction is
+//! like any other, so neither checkers nor attempts know of this level.
+//!
+//! Invariant: a transaction commits only if nothing that it wrote or required has changed since the snapshot of
+//! the statement that did so. Its locks make that all but certain, and the confirmation makes it certain.
+
+use crate::commit::outcome;
+use crate::state::{Savepoint, State};
+use crate::{Error, Isolation, Result, Transaction};
+use protocol::message::check::{Access, Footprint};
+use protocol::row::Columns;
+use protocol::{Epoch, Key, NodeId, Topology};
+use std::time::Duration;
+
+/// Bounds the questions that one transaction has at a checker.
+const ASKED_AT_ONCE: usize = 256;
+
+/// Each write puts off the next confirmation by this much, so that a long transaction spends a small and constant
+/// share of its time on them.
+const DELAY_FOR_EACH_WRITE: Duration = Duration::from_micros(50);
+
+/// What a transaction's earlier statements have left to be confirmed.
+#[derive(Default)]
+pub(crate) struct Statements {
+    /// Oldest first. Whatever comes after the last is based on the present snapshot.
+    bases: Vec<Base>,
+    /// Since when nobody must have recorded an outcome under the transaction's public id.
+    outcome_base: Option<Epoch>,
+    /// The mark of the locks that were held before the present snapshot was asked for.
+    locks_before_snapshot: u32,
+    has_moved_on: bool,
+}
+
+/// The snapshot on which some writes and required reads rest: those after the previous base's, up to these marks.
+#[derive(Clone, Copy, Default)]
+struct Base {
+    snapshot: Epoch,
+    writes: usize,
+    reads: usize,
+}
+
+impl Statements {
+    /// Whether the transaction has ever left a snapshot on which something of it was based.
+    pub fn has_moved_on(&self) -> bool {
+        self.has_moved_on
+    }
+
+    pub(super) fn undo_to(&mut self, savepoint: Savepoint) {
+        let is_kept = |base: &Base| base.writes <= savepoint.writes && base.reads <= savepoint.reads;
+        self.bases.truncate(self.bases.partition_point(is_kept) + 1);
+        if let Some(last) = self.bases.last_mut() {
+            last.writes = last.writes.min(savepoint.writes);
+            last.reads = last.reads.min(savepoint.reads);
+        }
+    }
+}
+
+impl State {
+    /// Moves the snapshot, and leaves all that has been done so far based on the old one.
+    pub(crate) fn leave_snapshot_for(&mut self, to: Epoch) {
+        let from = self.snapshot.expect("only a snapshot that has been taken is left");
+        let base = Base { snapshot: from, writes: self.writes.mark(), reads: self.reads.mark() };
+        let statements = &mut self.statements;
+        let last = statements.bases.last().copied().unwrap_or_default();
+        if base.writes > last.writes || base.reads > last.reads {
+            statements.bases.push(base);
+        }
+        statements.outcome_base = statements.outcome_base.or(self.public_id.map(|_| from));
+        statements.has_moved_on |= !statements.bases.is_empty() || statements.outcome_base.is_some();
+        self.schema.catalog_epoch.get_or_insert(from);
+        // News from a checker may have taken the snapshot further than the sequencer now vouches for.
+        self.move_snapshot(to.max(from));
+    }
+
+    /// One for each base and checker.
+    fn earlier_footprints(&self, topology: &Topology) -> Vec<(NodeId, Footprint)> {
+        let (mut footprints, mut previous) = (Vec::new(), Base::default());
+        for &base in &self.statements.bases {
+            let keys = self.writes.accesses_between(previous.writes..base.writes).collect();
+            let reads = &self.reads.as_slice()[previous.reads..base.reads];
+            footprints.extend(self.footprints_since(base.snapshot, keys, reads, topology));
+            previous = base;
+        }
+        if let (Some(id), Some(base)) = (self.public_id, self.statements.outcome_base) {
+            let keys = vec![(outcome::key_of(id), Access::reading(Columns::ALL))];
+            footprints.extend(self.footprints_since(base, keys, &[], topology));
+        }
+        footprints
+    }
+
+    /// Checkers forget, and a new one knows only the last second. So bases must not grow old.
+    fn has_old_base(&self, limit: Duration) -> bool {
+        let limit = limit + DELAY_FOR_EACH_WRITE * self.writes.mark().try_into().unwrap_or(u32::MAX);
+        let oldest = self.statements.bases.first().zip(self.snapshot);
+        oldest.is_some_and(|(base, snapshot)| snapshot.since(base.snapshot) > limit)
+    }
+}
+
+impl Transaction {
+    /// Under READ COMMITTED, between two statements: takes a snapshot that is no older than any commit
+    /// acknowledged before now. [`Self::advance_schema`] then tells whether the catalog has changed.
+    pub async fn renew_snapshot(&self) -> Result<()> {
+        assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level forgets its reads");
+        // A table that has only been read may change from here on.
+        self.state().schema.guards.retain(|guard| guard.required);
+        self.take_fresh_snapshot().await?;
+        if self.state().has_old_base(self.database.config().confirm_statements_after) {
+            self.confirm_earlier_statements().await?;
+        }
+        Ok(())
+    }
+
+    /// Fails with [`Error::Rerun`] at a fresh snapshot if any of these keys has been locked
+    /// since the present one was taken. Those who shared such a lock may have committed meanwhile, and the lock
+    /// does not tell of it, since they left the key alone.
+    pub async fn catch_up_with_sharers(&self, keys: &[Key]) -> Result<()> {
+        let is_behind = {
+            let state = self.state();
+            let is_new = |key| state.places.is_granted_since(key, state.statements.locks_before_snapshot);
+            keys.iter().any(is_new)
+        };
+        if !is_behind {
+            return Ok(());
+        }
+        let rerun = self.restart_statement();
+        match self.take_fresh_snapshot().await {
+            // At a stronger level, what the transaction has seen may keep the snapshot where it is.
+            Err(Error::Conflict(_) | Error::SnapshotTooOld)
+                if self.isolation() != Isolation::ReadCommitted =>
+            {
+                Err(rerun)
+            }
+            taken => taken.and(Err(rerun)),
+        }
+    }
+
+    /// Moves the snapshot to `to`, by when `key` had changed. The statement must have been undone.
+    pub(crate) async fn move_for_rerun(&self, key: Key, to: Epoch) -> Result<()> {
+        if self.isolation() != Isolation::ReadCommitted {
+            return self.refresh(key, to).await;
+        }
+        self.database.reach(to).await?;
+        let from = self.working_snapshot().await?;
+        self.check_guards(from, to)?;
+        self.state().leave_snapshot_for(to);
+        // The newer catalog must fit the transaction's own changes of schema, which are laid over it.
+        let has_own_changes = self.state().schema.has_own_changes;
+        if has_own_changes && self.database.schema_log(|log| log.version(from) != log.version(to)) {
+            self.confirm_earlier_statements().await?;
+        }
+        Ok(())
+    }
+
+    async fn take_fresh_snapshot(&self) -> Result<()> {
+        let locks = self.state().places.mark();
+        let (fresh, waited) = self.database.fresh_epoch(Duration::ZERO).await?;
+        self.state().statements.locks_before_snapshot = locks;
+        self.state().waited = waited;
+        if fresh <= self.working_snapshot().await? {
+            return Ok(());
+        }
+        self.move_for_rerun(Key::default(), fresh).await
+    }
+
+    /// Has the checkers confirm that what earlier statements wrote or required is unchanged at the present
+    /// snapshot, which then is its base. It fails only where a lock was lost or never taken.
+    pub async fn confirm_earlier_statements(&self) -> Result<()> {
+        let give_up = self.database.now() + self.database.config().read_patience;
+        'asking: loop {
+            let topology = self.database.seated_topology().await?;
+            let to = self.working_snapshot().await?;
+            let mut footprints = self.state().earlier_footprints(&topology);
+            while !footprints.is_empty() {
+                let some = footprints.split_off(footprints.len().saturating_sub(ASKED_AT_ONCE));
+                if let Err(refusal) = self.confirm_footprints(some, to).await {
+                    self.pause_after(refusal, give_up).await?;
+                    continue 'asking;
+                }
+            }
+            let statements = &mut self.state().statements;
+            statements.bases.clear();
+            statements.outcome_base = None;
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Locks on whole tables, in a database that [locks keys](Context::locks_keys).
+//!
+//! With them `LOCK TABLE` keeps writers out, and a change of schema waits for a table's writers instead of failing
+//! them. No stored row depends on them, since commits are still checked against changes of schema. A query takes
+//! none, and so never waits.
+//!
+//! PostgreSQL's modes are made of ordinary locks on three kinds of key, one for each group of users that a mode
+//! may keep out. The two busy kinds are striped, so that a table's writers do not all meet at one checker.
+
+use catalog::{Oid, TABLE_LOCKS};
+pub use pg_query::LockMode as Mode;
+use planner::plan::{Program, RowUse};
+use protocol::Key;
+use transaction::{LockMode, Transaction, Wait};
+
+use crate::context::Context;
+use crate::failure::Outcome;
+
+const STRIPES: u8 = 8;
+
+/// Who shares a key, until a stronger mode takes it.
+#[derive(Clone, Copy)]
+enum Users {
+    RowLockers,
+    Writers,
+    Maintainers,
+}
+
+fn key(table: Oid, users: Users, stripe: u8) -> Key {
+    let bucket = stripe * (u8::MAX / STRIPES + 1);
+    Key::new(bucket, TABLE_LOCKS, &[&table.to_be_bytes()[..], &[users as u8]].concat())
+}
+
+/// The table whose lock `key` is a part of.
+pub(crate) fn table_of(key: &Key) -> Option<Oid> {
+    let columns = key.table().filter(|&table| table == TABLE_LOCKS).map(|_| key.columns())?;
+    Some(Oid::from_be_bytes(*columns.first_chunk()?))
+}
+
+fn own_stripe(context: &Context) -> u8 {
+    context.process_id.rem_euclid(STRIPES.into()) as u8
+}
+
+/// Takes the locks that go with a statement's writes and row locks. After [`transaction::Error::Rerun`] the
+/// statement must be planned again, since it may have waited for a change of schema.
+pub async fn lock_for_statement(
+    context: &Context,
+    transaction: &Transaction,
+    program: &Program,
+) -> Outcome<()> {
+    let of_use = |&(table, row_use): &(Oid, RowUse)| {
+        let users = if row_use == RowUse::Write { Users::Writers } else { Users::RowLockers };
+        key(table, users, own_stripe(context))
+    };
+    let keys: Vec<Key> = program.row_uses.iter().map(of_use).collect();
+    Ok(transaction.lock(&keys, LockMode::Share, context.lock_wait()).await?)
+}
+
+/// Locks a table as `LOCK TABLE` does, and returns the keys that stand for the lock. The statement is run again at
+/// a snapshot that shows what earlier holders did.
+pub(crate) async fn lock(
+    context: &Context,
+    transaction: &Transaction,
+    table: Oid,
+    mode: Mode,
+    wait: Wait,
+) -> Outcome<Vec<Key>> {
+    let one = |users| vec![key(table, users, own_stripe(context))];
+    let all = |users| (0..STRIPES).map(|stripe| key(table, users, stripe)).collect::<Vec<_>>();
+    let upkeep = || vec![key(table, Users::Maintainers, 0)];
+    let (keys, how) = match mode {
+        Mode::NoLock | Mode::AccessShareLock => return Ok(Vec::new()),
+        Mode::RowShareLock => (one(Users::RowLockers), LockMode::Share),
+        Mode::RowExclusiveLock => (one(Users::Writers), LockMode::Share),
+        Mode::ShareUpdateExclusiveLock => (upkeep(), LockMode::Update),
+        // This is the other way of sharing a key, which does not go with the writers' own.
+        Mode::ShareLock => ([all(Users::Writers), upkeep()].concat(), LockMode::SharedUpdate),
+        Mode::ShareRowExclusiveLock => ([all(Users::Writers), upkeep()].concat(), LockMode::Update),
+        Mode::ExclusiveLock | Mode::AccessExclusiveLock => {
+            ([all(Users::RowLockers), all(Users::Writers), upkeep()].concat(), LockMode::Update)
+        }
+    };
+    transaction.lock(&keys, how, wait).await?;
+    transaction.catch_up_with_sharers(&keys).await?;
+    Ok(keys)
+}

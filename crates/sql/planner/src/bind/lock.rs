@@ -1,0 +1,109 @@
+//! FOR UPDATE and its kin.
+//!
+//! The tables of a view or a subquery are locked by the query that has the clause, above its joins and filters.
+//! So only the rows that it returns are locked.
+
+use std::rc::Rc;
+
+use catalog::{Oid, Privileges};
+use parser::{ast, refuse, unpack};
+use protocol::LockMode;
+use types::{Error, Result};
+
+use super::Binder;
+use crate::plan::expression::Slot;
+use crate::plan::{Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse};
+
+/// What a locking clause would lock of a view or a subquery.
+#[derive(Clone, Default)]
+pub struct Lockable {
+    /// Each with the slot of its first column.
+    tables: Vec<(Rc<Layout>, Slot)>,
+    /// The tables and views through which they are reached.
+    uses: Vec<Use>,
+    has_limit: bool,
+    /// Some of its rows stand for no single row of a table.
+    is_derived: bool,
+}
+
+/// A table or a view that is named in FROM, and the role whose rights count there.
+#[derive(Clone, Copy)]
+pub struct Use {
+    pub object: Oid,
+    pub role: Option<Oid>,
+}
+
+impl Lockable {
+    pub(super) fn of(plan: &Plan, uses: Vec<Use>) -> Rc<Lockable> {
+        let (mut lockable, mut plans) = (Lockable { uses, ..Lockable::default() }, vec![plan]);
+        while let Some(plan) = plans.pop() {
+            match &plan.node {
+                Node::Scan(scan) => lockable.tables.push((scan.layout.clone(), scan.first)),
+                Node::Limit(_) => lockable.has_limit = true,
+                Node::Unit | Node::Values { .. } | Node::Functions { .. } | Node::CteScan { .. } => {}
+                Node::With { .. } | Node::Filter(_) | Node::Project(_) | Node::Join(_) => {}
+                Node::Sort { .. } | Node::Lock(_) => {}
+                _ => {
+                    lockable.is_derived = true;
+                    break;
+                }
+            }
+            plans.extend(&plan.inputs);
+        }
+        Rc::new(lockable)
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn lock(
+        &mut self,
+        plan: Plan,
+        clause: &ast::LockingClause,
+        limit: Option<Limit>,
+    ) -> Result<Plan> {
+        let mut named = Vec::new();
+        for relation in &clause.locked_rels {
+            named.push(self.relation(&unpack!(relation, RangeVar)?.relname)?.name.clone());
+        }
+        let wait = match clause.wait_policy() {
+            ast::LockWaitPolicy::LockWaitSkip => LockWait::Skip,
+            ast::LockWaitPolicy::LockWaitError => LockWait::Fail,
+            _ => LockWait::Wait,
+        };
+        let (mut tables, mut uses, role) = (Vec::new(), Vec::new(), self.role);
+        for relation in &self.level().relations {
+            let is_meant = named.is_empty() && !relation.is_join && !relation.is_constant;
+            match (&relation.table, &relation.lockable) {
+                _ if !is_meant && !named.contains(&relation.name) => {}
+                (Some(table), _) => {
+                    uses.push(Use { object: table.0.table.oid, role });
+                    tables.push(table.clone());
+                }
+                (None, Some(inner)) => {
+                    refuse([
+                        (inner.is_derived, "FOR UPDATE with grouping, DISTINCT, windows or a set operation"),
+                        (inner.has_limit && wait == LockWait::Skip, "SKIP LOCKED outside a subquery's LIMIT"),
+                    ])?;
+                    uses.extend(&inner.uses);
+                    tables.extend_from_slice(&inner.tables);
+                }
+                (None, None) => return Err(Error::unsupported("locking anything but tables")),
+            }
+        }
+        if tables.is_empty() {
+            return Ok(plan);
+        }
+        for Use { object, role } in uses {
+            role.map_or(Ok(()), |role| self.context.require(self.catalog, role, Privileges::UPDATE, object))?;
+        }
+        self.writes = true;
+        self.row_uses.extend(tables.iter().map(|(layout, _)| (layout.table.oid, RowUse::Lock)));
+        let (mode, scope) = match clause.strength() {
+            ast::LockClauseStrength::LcsForkeyshare => (LockMode::Share, LockScope::Key),
+            ast::LockClauseStrength::LcsForshare => (LockMode::Share, LockScope::Contents),
+            ast::LockClauseStrength::LcsFornokeyupdate => (LockMode::Update, LockScope::Contents),
+            _ => (LockMode::Update, LockScope::Both),
+        };
+        Ok(plan.then(Node::Lock(Lock { tables, mode, scope, wait, limit })))
+    }
+}

@@ -1,0 +1,108 @@
+//! Locks that a client takes for their own sake, at every isolation level.
+
+mod support;
+
+use protocol::Role;
+use support::World;
+use support::story::{tell, tell_at};
+
+const SETUP: &str = "
+    CREATE TABLE jobs (id int PRIMARY KEY, n int);
+    CREATE VIEW doubled AS SELECT id * 2 AS twice, n FROM jobs;
+    INSERT INTO jobs VALUES (1, 0), (2, 0)";
+
+const TAKE: &str = "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+
+#[test]
+fn an_idle_transaction_keeps_its_locks() {
+    let mut world = World::new();
+    let (mut worker, mut rival) = (world.set_up(SETUP), world.connect());
+    world.ask(&mut worker, &format!("BEGIN; {TAKE}"));
+    world.cluster.block_on(rival.wait(30_000));
+    assert_eq!(world.ask(&mut rival, TAKE), "2");
+    assert_eq!(world.ask(&mut worker, "COMMIT"), "COMMIT");
+}
+
+#[test]
+fn whoever_lost_a_lock_cannot_commit_even_with_nothing_written() {
+    for lock in [TAKE, "SELECT id FROM jobs FOR SHARE"] {
+        let mut world = World::new();
+        let mut worker = world.set_up(SETUP);
+        world.ask(&mut worker, &format!("BEGIN; {lock}"));
+        world.cluster.restart(Role::Checker);
+        world.cluster.block_on(worker.wait(500));
+        assert_eq!(world.ask(&mut worker, "COMMIT"), "ERROR 40001", "after {lock}");
+    }
+}
+
+#[test]
+fn shared_advisory_locks_keep_out_only_an_exclusive_one() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; SELECT pg_advisory_xact_lock_shared(1); UPDATE jobs SET n = 1 WHERE id = 1
+        b BEGIN; SELECT pg_advisory_xact_lock_shared(1); UPDATE jobs SET n = 2 WHERE id = 2
+        c SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_lock(1)  => f | f
+        c BEGIN
+        c SELECT 1 FROM pg_advisory_xact_lock(1)    => …
+        a COMMIT                                    => COMMIT
+        b COMMIT                                    => COMMIT
+        c …                                         => 1
+        c SELECT sum(n) FROM jobs                   => 3
+        a SELECT pg_try_advisory_xact_lock_shared(1)                    => f
+        c COMMIT; SELECT pg_advisory_lock(1)
+        a SELECT pg_try_advisory_xact_lock_shared(1)                    => f",
+    );
+}
+
+#[test]
+fn for_update_reaches_through_views_and_subqueries() {
+    for source in ["doubled", "(SELECT id * 2 AS twice FROM jobs ORDER BY n) s", "(TABLE doubled) s"] {
+        tell(
+            SETUP,
+            &format!(
+                "
+                a BEGIN
+                a SELECT twice FROM {source} WHERE twice = 2 FOR UPDATE => 2
+                b {TAKE}                                                => 2
+                b SELECT twice FROM {source} FOR SHARE SKIP LOCKED      => 4"
+            ),
+        );
+    }
+    tell_at(
+        "READ COMMITTED",
+        SETUP,
+        "
+        a SELECT * FROM (SELECT count(*) FROM jobs) s FOR UPDATE        => ERROR 0A000
+        a CREATE USER clerk; GRANT SELECT ON doubled TO clerk
+        clerk SELECT count(*) FROM (SELECT * FROM doubled FOR UPDATE) s => ERROR 42501
+        a GRANT UPDATE ON doubled TO clerk
+        clerk SELECT count(*) FROM (SELECT * FROM doubled FOR UPDATE) s => 2",
+    );
+}
+
+#[test]
+fn a_transaction_that_has_only_locked_may_have_read_what_has_since_changed() {
+    tell(
+        SETUP,
+        &format!(
+            "
+            a BEGIN; SELECT sum(n) FROM jobs; {TAKE}
+            b UPDATE jobs SET n = 1 WHERE id = 2
+            a COMMIT                                => COMMIT"
+        ),
+    );
+}
+
+#[test]
+fn a_statement_that_waits_for_a_session_has_not_yet_locked_its_row() {
+    tell(
+        SETUP,
+        "
+        a SELECT pg_advisory_lock(1)
+        b SELECT n FROM jobs WHERE id = 1 AND pg_advisory_xact_lock(1) IS NOT NULL FOR UPDATE => …
+        a UPDATE jobs SET n = 5 WHERE id = 1        => UPDATE 1
+        a SELECT pg_advisory_unlock(1)
+        b …                                         => 5",
+    );
+}
