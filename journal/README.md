@@ -15,6 +15,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Claims](claims.md): on every write, and beside the read
 - [Precision locks](precision-locks.md): a scan depends on the rows that match, and checkers test new rows against its filters
 - [Intention locks](intention-locks.md): queueing at the read, for transactions that read a row and then write it
+- [READ COMMITTED](read-committed.md): a weaker level that the checkers know nothing of, and locks that last
 - [Hand-overs](hand-overs.md): the queue for a pair of seats at the target, in simulated time, and the collapse when it cannot keep up
 - [A checker that is behind](a-checker-that-is-behind.md): a window for each checker, and deadlocks that were not
 - [The hot checker](the-hot-checker.md): one slot for each key, and three checkers in place of five
