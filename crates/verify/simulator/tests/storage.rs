@@ -63,6 +63,10 @@ fn two_slow_replicas_hold_back_only_the_writes_to_their_range() {
 
 #[test]
 fn an_open_transaction_reads_on_after_its_range_has_moved_and_all_storage_has_restarted() {
+    [false, true].into_iter().for_each(read_on_after_a_move_and_a_restart);
+}
+
+fn read_on_after_a_move_and_a_restart(begins_tentatively: bool) {
     let mut cluster = Cluster::start_wide(|settings| {
         settings.storage.retention = Duration::from_secs(2);
         settings.gateway.hold_after = Duration::from_millis(500);
@@ -71,6 +75,9 @@ fn an_open_transaction_reads_on_after_its_range_has_moved_and_all_storage_has_re
     let database = cluster.add_gateway();
     put(&mut cluster, &database, FIRST, 1).unwrap();
     let reader = database.begin(Isolation::Snapshot);
+    if begins_tentatively {
+        cluster.block_on(reader.begin_tentatively()).unwrap();
+    }
     cluster.block_on(reader.snapshot()).unwrap();
     put(&mut cluster, &database, FIRST, 2).unwrap();
 

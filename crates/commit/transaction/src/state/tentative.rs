@@ -44,6 +44,7 @@ impl Transaction {
         state.waited = waited;
         if let Some(epoch) = newest.filter(|_| state.snapshot.is_none()) {
             (state.id, state.snapshot) = (self.database.transaction_id(epoch), Some(epoch));
+            state.in_use = Some(self.database.use_snapshot(epoch));
             state.trace.note(format_args!("starts at the tentative snapshot {epoch}"));
             state.tentative =
                 Some(Tentative { fresh: self.database.fresh_epoch(waited), read: SmallVec::new() });
