@@ -178,6 +178,8 @@ impl Transaction {
             Either::Right(_) => Err(Error::LockNotAvailable(key.clone())),
         };
         self.count_wait(self.database.now() - began);
+        // A check that travelled with the claim would keep others from the row after the lock had lapsed.
+        self.abandon_early_checks(&mut self.state());
         match locked {
             Ok(()) => {
                 self.hold_for_a_while(key, wish);
