@@ -360,8 +360,13 @@ impl<'a> Audited<'a> {
             Reading::Untracked | Reading::Schema => return,
         };
         let at = conduct.snapshot;
-        // A required read is promised every row, whatever its filters.
-        let filters = if required { Vec::new() } else { filters.to_vec() };
+        // A required read is promised every row, whatever its filters. And a stored row cannot be judged by them
+        // if the client saw it with its own deltas added.
+        let has_deltas = |(key, write): (&Key, &Write)| {
+            range.contains(key) && write.replacement.is_none() && !write.steps.is_empty()
+        };
+        let is_whole = required || conduct.writes.iter().any(has_deltas);
+        let filters = if is_whole { Vec::new() } else { filters.to_vec() };
         conduct.reads.push(Read { range, columns, filters, at, required });
     }
 
