@@ -108,6 +108,7 @@ impl Recorder<'_> {
             try_join_all((0..count).map(|gateway| self.probe(gateway, reader(gateway)))),
             try_join_all((0..count).map(|gateway| self.listen(gateway))),
             try_join_all((0..count).map(|gateway| self.relay(gateway, (gateway + 1) % count))),
+            try_join_all((0..count).map(|gateway| self.relay_to_a_lock(gateway, (gateway + 1) % count))),
             try_join_all(
                 (0..count * tallies::ROWS).map(|number| self.glance(number % count, number / count))
             ),
@@ -159,6 +160,22 @@ impl Recorder<'_> {
         while self.stopped_at.get().is_none() {
             self.perform(&mut writer, Call::Tallies(tallies::Call::Bump { tally: 0 })).await?;
             self.perform(&mut reader, Call::Tallies(tallies::Call::Read { tally: 0, totals: None })).await?;
+            sleep(PROBE_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// The same for a reader that begins with a lock. The row that it locks is changed first, so a snapshot that
+    /// has only got as far as that change misses the other.
+    async fn relay_to_a_lock(&self, from: usize, to: usize) -> Result<()> {
+        let [mut writer, mut reader] = [from, to].map(|gateway| self.client(gateway));
+        let seized = tallies::seized(self.sizes);
+        while self.stopped_at.get().is_none() {
+            for tally in [seized, seized + 1] {
+                self.perform(&mut writer, Call::Tallies(tallies::Call::Bump { tally })).await?;
+            }
+            let seize = tallies::Call::draw_seizure(&mut self.random.borrow_mut(), self.sizes);
+            self.perform(&mut reader, Call::Tallies(seize)).await?;
             sleep(PROBE_PAUSE).await;
         }
         Ok(())

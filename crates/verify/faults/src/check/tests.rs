@@ -179,6 +179,15 @@ fn a_tally_counts_each_bump_once_in_all_its_rows() {
     bumped().call(6..7, sees([0; 8])).breaks(&[FreshReads]);
     let glance = tallies::Call::Glance { tally: 0, row: 3, totals: Some(vec![0; 8]) };
     bumped().call(6..7, Call::Tallies(glance)).breaks(&[FreshReads]);
+    let seized = |locked: i64, next: i64| {
+        let (totals, next_totals) = (Some(vec![locked; 8]), Some(vec![next; 8]));
+        let seize = tallies::Call::Seize { tally: 0, row: 3, style: 0, totals, next_totals };
+        let story = bumped().call(5..6, Call::Tallies(tallies::Call::Bump { tally: 1 }));
+        story.call(7..8, Call::Tallies(seize)).with(|last| last.outcome = Outcome::RolledBack)
+    };
+    seized(1, 1).breaks(&[]);
+    seized(0, 1).breaks(&[FreshReads]);
+    seized(1, 0).breaks(&[FreshReads]);
     bumped().call(6..7, sees([2; 8])).breaks(&[NeverHalfApplied]);
     bumped().call(1..2, sees([1, 1, 1, 1, 0, 0, 0, 0])).breaks(&[WholeSnapshots]);
     bumped().ending_with("check_tallies", &[[0, 0]; 8]).breaks(&[Durable]);

@@ -2,7 +2,7 @@
 //!
 //! The rows must always be equal. They must count every bump that was acknowledged before the read began, and none
 //! twice, although a gateway may retry such a statement unseen. Tally 0 is shared and hot. Each gateway's probe has
-//! one to itself, and so never waits for a rival.
+//! one to itself, and so never waits for a rival. The last two are for readers that begin with a lock.
 
 use std::collections::BTreeMap;
 
@@ -12,20 +12,33 @@ use serde::{Deserialize, Serialize};
 
 use super::{Sizes, series};
 use crate::check::{Case, Fate, Judge, Promise, Timeline};
-use crate::transaction::{Transaction, integer};
+use crate::transaction::{Level, Transaction, integer};
 
 pub const ROWS: usize = 8;
 const BUMP: &str = "UPDATE check_tallies SET total = total + 1 WHERE id IN ($1, $2, $3, $4, $5, $6, $7, $8)";
 const READ: &str = "SELECT total FROM check_tallies WHERE id IN ($1, $2, $3, $4, $5, $6, $7, $8)";
+/// A first statement of these kinds may run before its snapshot has come.
+const LOCKING_READS: [&str; 4] = [
+    "SELECT total FROM check_tallies WHERE id = $1 FOR UPDATE",
+    "UPDATE check_tallies SET total = total WHERE id = $1 RETURNING total",
+    "DELETE FROM check_tallies WHERE id = $1 RETURNING total",
+    "INSERT INTO check_tallies VALUES ($1, -1) \
+     ON CONFLICT (id) DO UPDATE SET total = check_tallies.total RETURNING total",
+];
 
 pub fn schema(sizes: Sizes) -> Vec<String> {
     vec![
         "CREATE TABLE check_tallies (id int PRIMARY KEY, total bigint NOT NULL)".into(),
         format!(
             "INSERT INTO check_tallies SELECT n, 0 FROM {}",
-            series(((sizes.gateways + 1) * ROWS) as i64)
+            series(((sizes.gateways + 3) * ROWS) as i64)
         ),
     ]
+}
+
+/// The tally that [`Call::Seize`] locks. It goes on to read the next.
+pub fn seized(sizes: Sizes) -> usize {
+    sizes.gateways + 1
 }
 
 /// The ids of a tally's rows.
@@ -48,6 +61,15 @@ pub enum Call {
         row: usize,
         totals: Option<Vec<i64>>,
     },
+    /// Begins by locking one row, reads the next tally, and rolls back, so no check at commit covers what it saw.
+    Seize {
+        tally: usize,
+        row: usize,
+        /// Which of the statements that lock a row and return it.
+        style: usize,
+        totals: Option<Vec<i64>>,
+        next_totals: Option<Vec<i64>>,
+    },
 }
 
 impl Call {
@@ -56,6 +78,11 @@ impl Call {
             true => Call::Bump { tally: 0 },
             false => Call::Read { tally: random.random_range(0..=sizes.gateways), totals: None },
         }
+    }
+
+    pub fn draw_seizure(random: &mut SmallRng, sizes: Sizes) -> Call {
+        let (row, style) = (random.random_range(0..ROWS), random.random_range(0..LOCKING_READS.len()));
+        Call::Seize { tally: seized(sizes), row, style, totals: None, next_totals: None }
     }
 
     pub fn probe_write(gateway: usize) -> Call {
@@ -78,6 +105,13 @@ impl Call {
                 let sql = "SELECT total FROM check_tallies WHERE id = $1";
                 *totals = Some(transaction.read(sql, &[rows(*tally)[*row]], integer).await?.repeat(ROWS));
                 Ok(())
+            }
+            Call::Seize { tally, row, style, totals, next_totals } => {
+                transaction.begin(Level::Default).await?;
+                let total = transaction.lock(LOCKING_READS[*style], &[rows(*tally)[*row]], integer).await?;
+                *totals = Some(total.repeat(ROWS));
+                *next_totals = Some(transaction.read(READ, &rows(*tally + 1), integer).await?);
+                transaction.roll_back().await
             }
         }
     }
@@ -111,11 +145,15 @@ pub fn check(cases: &[Case<Call>], judge: &mut Judge) {
         }
     };
     for case in cases {
-        if let Call::Read { tally, totals: Some(totals) } | Call::Glance { tally, totals: Some(totals), .. } =
-            case.call
-            && let Some((promise, fault)) = fault_in(*tally, totals, case.span.clone(), Promise::FreshReads)
-        {
-            judge.accuse(promise, format!("{fault}: {case}"));
+        let (first_tally, readings) = match case.call {
+            Call::Bump { .. } => continue,
+            Call::Read { tally, totals } | Call::Glance { tally, totals, .. } => (*tally, [totals, &None]),
+            Call::Seize { tally, totals, next_totals, .. } => (*tally, [totals, next_totals]),
+        };
+        for (tally, totals) in (first_tally..).zip(readings.into_iter().flatten()) {
+            if let Some((promise, fault)) = fault_in(tally, totals, case.span.clone(), Promise::FreshReads) {
+                judge.accuse(promise, format!("{fault}: {case}"));
+            }
         }
     }
     let totals: Vec<_> = judge.rows("check_tallies").map(|[_, total]| total).collect();
