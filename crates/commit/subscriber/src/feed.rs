@@ -11,6 +11,7 @@
 //! The home router wins a close race, so the load goes back to where it belongs by itself.
 
 use crate::race::{Race, Runner};
+use crate::restarts::Restarts;
 use crate::routers::{Patience, Routers};
 use crate::session::Session;
 use protocol::message::stream::{Batch, Place};
@@ -44,6 +45,7 @@ pub struct Feed {
     patience: Patience,
     /// Alarms since the stream last moved.
     alarms: usize,
+    pub restarts: Restarts,
 }
 
 impl Feed {
@@ -65,6 +67,7 @@ impl Feed {
             alarm_at: Time::NEVER,
             patience: Patience::default(),
             alarms: 0,
+            restarts: Restarts::new(),
         }
     }
 
@@ -200,6 +203,9 @@ impl Feed {
     }
 
     pub fn lost(&mut self, router: NodeId) {
+        if self.main.iter().chain(&self.backup).any(|session| session.router == router) {
+            self.restarts.forget_delays();
+        }
         // Later alarms keep their pace, or a dead router would be dialled in a tight loop.
         if self.alarms == 0 && self.serving.is_none_or(|serving| serving == router) {
             self.alarm_at = Time::ZERO;
@@ -222,6 +228,7 @@ impl Feed {
             self.race = None;
             self.schedule_race(routers, context);
         } else if self.cuts_until_race == 0 {
+            self.restarts.forget_delays();
             self.start_race(routers, context);
         }
         let is_exhausted = self.main.iter().chain(&self.backup).any(|session| session.exhausted);
@@ -260,15 +267,20 @@ impl Feed {
         let next = next.copied();
         let was_racing = self.race.take().is_some() && self.serving == main;
         let is_first = self.alarms == 0 && (self.backup.is_none() || was_racing);
+        self.alarms += 1;
+        self.alarm_at = context.now + routers.config.most_patience;
         if !is_first || next.is_none() {
+            if !self.restarts.is_due(self.advanced_at, context.now) {
+                return;
+            }
+            let sessions = self.main.iter().chain(&self.backup);
+            self.restarts.give_up(sessions.map(|session| session.number), context.now);
             replace(&mut self.main, main, routers, context);
         }
         replace(&mut self.backup, next, routers, context);
         // A router that has been delivering is more likely to be between two chunks of a replay than dead.
         let trusts_main = is_first && self.main.as_ref().is_some_and(|main| main.received_bytes > 0);
         self.backup.iter_mut().for_each(|backup| backup.may_replay = !trusts_main);
-        self.alarms += 1;
-        self.alarm_at = context.now + routers.config.most_patience;
     }
 }
 

@@ -10,6 +10,7 @@
 
 mod feed;
 mod race;
+mod restarts;
 mod routers;
 mod session;
 mod snapshots;
@@ -222,7 +223,11 @@ impl Subscriber {
 
     fn receive_batch(&mut self, batch: Batch, context: &mut Context) {
         let mut feeds = self.subscriptions.values_mut().flat_map(Subscription::feeds);
-        let Some(feed) = feeds.find(|feed| feed.has_session(batch.session)) else { return };
+        let Some(feed) = feeds.find(|feed| feed.has_session(batch.session)) else {
+            let feeds = self.subscriptions.values_mut().flat_map(Subscription::feeds);
+            return feeds
+                .for_each(|feed| feed.restarts.note_stray(batch.session, &self.routers.config, context.now));
+        };
         if batch.through > self.newest.0 {
             self.newest = (batch.through, batch.throttled.clone());
         }

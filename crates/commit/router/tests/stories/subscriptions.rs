@@ -226,3 +226,15 @@ fn a_journal_can_go_only_once_it_is_closed_and_trimmed() {
     cluster.write(0, &[b"after"]);
     wait_until_storage_agrees(&mut cluster, 101);
 }
+
+#[test]
+fn a_laggard_catches_up_though_every_answer_comes_after_its_patience_has_run_out() {
+    for round_trip in [300, 900] {
+        let mut cluster = Cluster::start();
+        cluster.frozen.insert(STORAGE[0]);
+        cluster.sell_for(100);
+        cluster.frozen.clear();
+        cluster.slow.insert(STORAGE[0], round_trip);
+        wait_until_storage_agrees(&mut cluster, 100);
+    }
+}
