@@ -78,6 +78,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The simulator](the-simulator.md): and what it found
 - [The fault test](the-fault-test.md): holding real processes to the promises
 - [One time limit for a read](one-limit-for-a-read.md): a read that waited as a write does, and writers that waited for a dead replica
+- [Answers that came too late](answers-that-came-too-late.md): storage that asked again for ever, and never caught up
 - [When a snapshot is taken](when-a-snapshot-is-taken.md): a stale read that only stock drivers could see, and the protocol fuzzer
 - [The load generator](the-load-generator.md): figures that do not flatter the database
 - [The standard suites](standard-suites.md): workloads that we did not design
