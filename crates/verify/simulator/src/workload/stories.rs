@@ -15,9 +15,18 @@ use transaction::{Expected, Isolation, LockMode, Outcome, Reading, Result, Wait}
 /// Every row is a tag that no other write has, two numbers and some padding.
 const FIRST: u16 = 1;
 const SECOND: u16 = 2;
-/// This table and the next few are only for [`Story::Truncate`].
-const FIRST_TRUNCATED_TABLE: u32 = 1100;
+/// Only [`Story::Truncate`] writes these tables.
+const TRUNCATED_TABLES: std::ops::RangeInclusive<u32> = 1100..=1103;
 const OPENING_BALANCE: i64 = 100;
+
+fn truncated_buckets() -> [u8; 2] {
+    [seat(0).bucket(), key(STOCK, 0).bucket()]
+}
+
+/// Every user of a table that may be emptied meets the others here, as those of SQL do at its guard.
+fn guard_of_truncated(bucket: u8, table: TableId) -> Key {
+    Key::new(bucket, CATALOG, &table.0.to_be_bytes())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Story {
@@ -178,15 +187,28 @@ impl Client {
 
     /// It reads nothing, since checkers do not see the rows that go when a table is emptied.
     fn truncate(&self, transaction: &Audited<'_>) -> Result<()> {
-        let table = TableId(FIRST_TRUNCATED_TABLE + self.dice().between(0..=3));
-        let bucket = self.dice().pick(&[seat(0).bucket(), key(STOCK, 0).bucket()]);
-        // Every writer of the table meets the others here, as those of SQL do at its guard.
-        transaction.set(&Key::new(bucket, CATALOG, &table.0.to_be_bytes()), self.row(0, 0))?;
+        let table = TableId(self.dice().between(TRUNCATED_TABLES));
+        let bucket = self.dice().pick(&truncated_buckets());
+        transaction.set(&guard_of_truncated(bucket, table), self.row(0, 0))?;
         if self.percent(25) {
             return transaction.set(&Key::to_empty(bucket, table), None);
         }
         let any_row = || Key::new(bucket, table, &[self.dice().between(0..=15)]);
         (0..4).try_for_each(|_| transaction.set(&any_row(), self.row(0, 0)))
+    }
+
+    /// A wide scan may cross a table that is emptied. It then reads that table's guard, as any reader in SQL does.
+    async fn scan_around(&self, transaction: &Audited<'_>, key: &Key) -> Result<()> {
+        let (scan, reading) = (self.any_scan(self.around(key)), self.any_reading());
+        for bucket in truncated_buckets() {
+            for table in TRUNCATED_TABLES.map(TableId) {
+                let rows = table_in(bucket, table);
+                if scan.range.start < rows.end && rows.start < scan.range.end {
+                    transaction.get(&guard_of_truncated(bucket, table), reading).await?;
+                }
+            }
+        }
+        transaction.scan(scan, reading).await.map(drop)
     }
 
     async fn transfer(&self, transaction: &Audited<'_>) -> Result<()> {
@@ -391,7 +413,7 @@ impl Client {
             let (column, value) = (self.dice().between(FIRST..=SECOND), self.dice().between(0..=4));
             match choice {
                 0 | 1 => _ = transaction.get(&key, self.any_reading()).await?,
-                2 => _ = transaction.scan(self.any_scan(self.around(&key)), self.any_reading()).await?,
+                2 => self.scan_around(transaction, &key).await?,
                 3 | 4 => self.update(transaction, &key, |_| Some(value)).await?,
                 5 => transaction.set(&key, self.row(value, value).filter(|_| self.percent(60)))?,
                 6 | 7 => _ = transaction.add(&key, column, -1, 1..=5).await?,
@@ -425,7 +447,7 @@ impl Client {
             let value = self.dice().between(0..=4);
             match choice {
                 0 => _ = transaction.get(&key, self.any_reading()).await?,
-                1 => _ = transaction.scan(self.any_scan(self.around(&key)), self.any_reading()).await?,
+                1 => self.scan_around(transaction, &key).await?,
                 2 | 3 => self.update(transaction, &key, |_| Some(value)).await?,
                 4 => transaction.set(&key, self.row(value, value).filter(|_| self.percent(60)))?,
                 5 | 6 => {
