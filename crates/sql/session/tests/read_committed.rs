@@ -39,6 +39,15 @@ fn only_the_owner_sets_it_and_only_for_a_whole_database() {
 }
 
 #[test]
+fn a_routine_may_not_lock_rows_for_update() {
+    tell(
+        "
+        a CREATE FUNCTION hold() RETURNS int LANGUAGE sql AS 'SELECT id FROM t WHERE id = 1 FOR UPDATE'
+        a SELECT hold() => ERROR 0A000",
+    );
+}
+
+#[test]
 fn a_conflict_without_the_setting_names_it() {
     let mut world = World::new();
     let (mut a, mut b) = (world.set_up("CREATE TABLE t (n int); INSERT INTO t VALUES (1)"), world.connect());

@@ -2,7 +2,8 @@
 
 use planner::plan::{Lock, LockScope, LockWait, Plan};
 use protocol::Key;
-use transaction::{LockMode, Wait, existence_key};
+use transaction::{Isolation, LockMode, Wait, existence_key};
+use types::Error;
 
 use super::Execution;
 use crate::failure::Outcome;
@@ -15,6 +16,12 @@ pub fn candidates_for(wanted: usize) -> usize {
 impl Execution<'_> {
     pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
         let mode = lock.mode;
+        // The routine's next statement would have to see what the lock's sharers committed during the wait, but it
+        // has the snapshot of the statement that called it.
+        let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
+        if self.caller.is_some() && is_read_committed && mode != LockMode::Share {
+            return Err(Error::unsupported("FOR UPDATE in a routine at READ COMMITTED").into());
+        }
         let mut wanted = self.rows_wanted(&lock.limit).await?;
         let mut batch = if lock.wait == LockWait::Skip { candidates_for(wanted) } else { wanted };
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
