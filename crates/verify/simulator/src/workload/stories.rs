@@ -23,9 +23,9 @@ fn truncated_buckets() -> [u8; 2] {
     [seat(0).bucket(), key(STOCK, 0).bucket()]
 }
 
-/// Every user of a table that may be emptied meets the others here, as those of SQL do at its guard.
+/// Changes only when the table is emptied, so its readers still meet other writes at the rows themselves.
 fn guard_of_truncated(bucket: u8, table: TableId) -> Key {
-    Key::new(bucket, CATALOG, &table.0.to_be_bytes())
+    Key::new(bucket, CATALOG, &table.0.to_be_bytes()).successor()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,8 +189,10 @@ impl Client {
     fn truncate(&self, transaction: &Audited<'_>) -> Result<()> {
         let table = TableId(self.dice().between(TRUNCATED_TABLES));
         let bucket = self.dice().pick(&truncated_buckets());
-        transaction.set(&guard_of_truncated(bucket, table), self.row(0, 0))?;
+        // Every writer of the table meets the others here, as those of SQL do at its guard.
+        transaction.set(&Key::new(bucket, CATALOG, &table.0.to_be_bytes()), self.row(0, 0))?;
         if self.percent(25) {
+            transaction.set(&guard_of_truncated(bucket, table), self.row(0, 0))?;
             return transaction.set(&Key::to_empty(bucket, table), None);
         }
         let any_row = || Key::new(bucket, table, &[self.dice().between(0..=15)]);
@@ -200,11 +202,16 @@ impl Client {
     /// A wide scan may cross a table that is emptied. It then reads that table's guard, as any reader in SQL does.
     async fn scan_around(&self, transaction: &Audited<'_>, key: &Key) -> Result<()> {
         let (scan, reading) = (self.any_scan(self.around(key)), self.any_reading());
+        let whole_row = match reading {
+            Reading::Columns(_) => Reading::Columns(Columns::ALL),
+            Reading::Required(_) => Reading::Required(Columns::ALL),
+            other => other,
+        };
         for bucket in truncated_buckets() {
             for table in TRUNCATED_TABLES.map(TableId) {
                 let rows = table_in(bucket, table);
                 if scan.range.start < rows.end && rows.start < scan.range.end {
-                    transaction.get(&guard_of_truncated(bucket, table), reading).await?;
+                    transaction.get(&guard_of_truncated(bucket, table), whole_row).await?;
                 }
             }
         }
