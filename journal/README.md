@@ -21,6 +21,10 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The hot checker](the-hot-checker.md): one slot for each key, and three checkers in place of five
 - [Round trips](round-trips.md): what a checkout waits for on separate machines
 - [Fewer hops](fewer-hops.md): followers that see for themselves what is committed, and the waits between hops
+- [Half the round trips](half-the-round-trips.md): five steps, what each gained, and why real machines showed less of it
+- [Early slices](early-slices.md): routers get an entry while the journal replicates it
+- [A direct line](a-direct-line.md): snapshots and cuts without a router between
+- [A grant is a refresh](a-grant-is-a-refresh.md): tentative snapshots, and checks ahead of COMMIT
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
 - [Admission](admission.md): waiting is free, and refusing is not
