@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join, select};
 use protocol::message::read::Scan;
-use protocol::{KeyRange, Role};
+use protocol::{KeyRange, NodeId, Role};
 use session::BulkSizes;
 use support::{Connection, Transcript, World};
 use transaction::{Database, Reading};
@@ -54,6 +54,12 @@ async fn stored_keys(reader: &Database) -> usize {
 fn count_keys(world: &mut World) -> usize {
     let reader = world.cluster.add_gateway();
     world.cluster.block_on(stored_keys(&reader))
+}
+
+fn gateway_of(world: &mut World, connection: &Connection) -> NodeId {
+    let transaction = connection.database.begin(Default::default());
+    world.cluster.block_on(transaction.snapshot()).unwrap();
+    transaction.id().gateway
 }
 
 /// Lets the gateways of `connections` do their background work for a while.
@@ -237,17 +243,20 @@ fn a_build_whose_gateway_stops_at_any_moment_is_whole_or_leaves_nothing() {
         for milliseconds in (0..).step_by(4) {
             let (mut world, mut builder, mut other) = start();
             let before = world.ask(&mut other, shape);
+            let gateway = gateway_of(&mut world, &builder);
             let mut building = Box::pin(builder.ask(build));
             if let Either::Left(_) =
                 world.cluster.block_on(select(&mut building, pin!(other.wait(milliseconds))))
             {
                 break;
             }
+            world.cluster.world.pause(gateway, true);
             world.cluster.block_on(other.wait(100));
             times_caught_halfway += u32::from(world.ask(&mut other, unfinished) != "0");
             tidy(&mut world, &[&other], 6);
             assert_eq!(world.ask(&mut other, unfinished), "0");
             // The gateway comes back, and must not report a build that has been removed.
+            world.cluster.world.pause(gateway, false);
             let answer = world.cluster.block_on(building);
             assert_eq!(world.ask(&mut other, shape) == before, answer == "ERROR 40001", "{build}: {answer}");
         }
