@@ -25,15 +25,9 @@ impl Transaction {
         // The stream then tells of any checker that has been replaced.
         let (now, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         self.state().leave_snapshot_for(now);
-        let unchanged = async {
-            let is_first_checker = self.database.topology().generation.first_epoch() <= self.id().began;
-            match self.confirm_earlier_statements().await {
-                // A checker that has kept the locks all along has let nobody write, though it has forgotten.
-                Err(Error::SnapshotTooOld) if is_first_checker => Ok(()),
-                confirmed => confirmed,
-            }
-        };
-        try_join(self.confirm_locks(), unchanged).await.map(drop)
+        // Holding a lock all along is no proof by itself. A checker that has forgotten the snapshot grants the
+        // lock without knowing whether the row had changed before.
+        try_join(self.confirm_locks(), self.confirm_earlier_statements()).await.map(drop)
     }
 
     /// Fails unless the checkers still have the transaction down for all its promised locks.
