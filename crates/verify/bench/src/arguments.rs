@@ -39,9 +39,12 @@ pub(crate) struct Load {
     /// Events of 50,000 seats. A hundred last for about a million checkouts
     #[arg(long, default_value_t = 100, value_parser = value_parser!(i64).range(0..crate::stock::FIRST_STADIUM))]
     pub events: i64,
-    /// Orders of past years, which fans see among their own. Each takes about 140 bytes with its index entry
+    /// Orders of past years, which fans see among their own. Each is a line of 80 bytes, and its details
     #[arg(long, default_value_t = 0, value_name = "ORDERS", value_parser = value_parser!(i64).range(0..1 << 40))]
     pub history: i64,
+    /// Text that each past order has in a further column: a barcode, an address, notes
+    #[arg(long, default_value_t = 150, value_name = "BYTES")]
+    pub details: u16,
     /// Drop the benchmark's four tables first
     #[arg(long)]
     pub replace: bool,

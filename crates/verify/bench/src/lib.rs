@@ -14,6 +14,7 @@ pub mod audit;
 mod course;
 mod driver;
 mod histogram;
+mod history;
 mod load;
 mod meeting;
 mod plan;

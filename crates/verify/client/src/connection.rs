@@ -12,6 +12,7 @@ use crate::{Error, Result, Row, Url, handshake};
 const SMALLINT: u32 = 21;
 const INTEGER: u32 = 23;
 const BIGINT: u32 = 20;
+const COPY_MESSAGE_BYTES: usize = 64 << 10;
 
 /// SQL whose parameters are all integers. Each connection prepares it on first use.
 pub type Statement = &'static str;
@@ -50,6 +51,16 @@ impl Connection {
     pub async fn query(&mut self, sql: &str, mut each: impl FnMut(Row)) -> Result<u64> {
         frontend::query(sql, &mut self.wire.outgoing)?;
         self.exchange(b'D', |body| each(Row { body, binary: false })).await
+    }
+
+    /// Runs a `COPY … FROM STDIN` in one round trip. A server that refuses the statement ignores the data.
+    pub async fn copy_in(&mut self, sql: &str, data: &[u8]) -> Result<u64> {
+        frontend::query(sql, &mut self.wire.outgoing)?;
+        for piece in data.chunks(COPY_MESSAGE_BYTES) {
+            frontend::CopyData::new(piece)?.write(&mut self.wire.outgoing);
+        }
+        frontend::copy_done(&mut self.wire.outgoing);
+        self.exchange(b'D', |_| {}).await
     }
 
     /// Runs a prepared statement in one round trip. Returns the number of rows that it touched.

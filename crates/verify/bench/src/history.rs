@@ -1,0 +1,96 @@
+//! The orders of past years, as lines for COPY.
+//!
+//! None is `paid`, so wallets and seats owe them nothing. Past events have negative ids, and the oldest accounts have
+//! twice as many orders as the average. Their ids lie evenly among those that new orders draw.
+//!
+//! They come in the order of their ids and of their accounts at once, as if from an export that was sorted. That is the
+//! cheapest order to load, and it does not help a fan's read: neighbouring ids lie in different buckets.
+
+use std::fmt::Write;
+use std::ops::Range;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::arguments::Load;
+use crate::traffic::ORDER_ID_MAX;
+
+/// The columns of `schema.sql` take about this much of a line.
+const LINE_BYTES: usize = 80;
+const BATCH_BYTES: usize = 2 << 20;
+const YEARS: Range<i64> = 2018..2026;
+const EVENTS_PER_MONTH: i64 = 5000;
+const QUANTITIES: [i64; 9] = [1, 2, 2, 2, 2, 3, 4, 4, 6];
+const VOCABULARY: usize = 5000;
+/// The details begin with a ticket's barcode, which no compression can shorten by more than half.
+const BARCODE_DIGITS: usize = 32;
+
+/// Makes any batch of the history, always with the same rows.
+pub struct History {
+    orders: i64,
+    accounts: i64,
+    details_bytes: usize,
+    words: Vec<String>,
+}
+
+impl History {
+    pub fn new(load: &Load) -> History {
+        let mut random = SmallRng::seed_from_u64(0);
+        let mut word = |_| (0..random.random_range(3..10)).map(|_| random.random_range('a'..='z')).collect();
+        History {
+            orders: load.history,
+            accounts: load.accounts,
+            details_bytes: load.details.into(),
+            words: (0..VOCABULARY).map(&mut word).collect(),
+        }
+    }
+
+    /// Whether `orders` needs a further column, `details`.
+    pub fn has_details(&self) -> bool {
+        self.orders > 0 && self.details_bytes > 0
+    }
+
+    /// The numbers of the orders in each batch.
+    pub fn batches(&self) -> impl Iterator<Item = Range<i64>> {
+        let rows = BATCH_BYTES / (LINE_BYTES + self.details_bytes);
+        (0..self.orders).step_by(rows).map(move |first| first..self.orders.min(first + rows as i64))
+    }
+
+    pub fn lines(&self, numbers: Range<i64>) -> String {
+        let mut random = SmallRng::seed_from_u64(numbers.start as u64);
+        let mut lines = String::with_capacity(BATCH_BYTES + BATCH_BYTES / 8);
+        for number in numbers {
+            self.write_order(number, &mut random, &mut lines).expect("a string takes any text");
+        }
+        lines
+    }
+
+    fn write_order(&self, number: i64, random: &mut SmallRng, line: &mut String) -> std::fmt::Result {
+        let ids_each = ORDER_ID_MAX / self.orders;
+        let id = 1 + number * ids_each + random.random_range(0..ids_each);
+        let share = 1.0 - (1.0 - number as f64 / self.orders as f64).sqrt();
+        let account = (share * self.accounts as f64) as i64;
+        let (year, month) = (random.random_range(YEARS), random.random_range(1..=12));
+        let event =
+            -((YEARS.end - year) * 12 - month) * EVENTS_PER_MONTH - random.random_range(1..=EVENTS_PER_MONTH);
+        let quantity = QUANTITIES[random.random_range(0..QUANTITIES.len())];
+        let total = quantity * (25_000 - 400 * random.random_range(0..50));
+        let status = if random.random_bool(0.04) { "refunded" } else { "attended" };
+        let [day, hour, minute, second] =
+            [1..29, 0..24, 0..60, 0..60].map(|range| random.random_range::<u8, _>(range));
+        write!(line, "{id}\t{account}\t{event}\t{quantity}\t{total}\t{status}\t")?;
+        write!(line, "{year}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}+00")?;
+        if self.has_details() {
+            line.push('\t');
+            let end = line.len() + self.details_bytes;
+            write!(line, "{:0BARCODE_DIGITS$x}", random.random::<u128>())?;
+            while line.len() < end {
+                line.push(' ');
+                line.push_str(self.words.choose(random).expect("there are words"));
+            }
+            line.truncate(end);
+        }
+        line.write_char('\n')
+    }
+}
