@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """Times bulk work on a table of orders, and says how much processor time each role of the server took.
 
-usage: run.py URL PID [ROWS] [STEP...]
+usage: run.py URL PID[,PID...] [ROWS] [STEP...]
 
-PID is that of `ledgerline up`, or of PostgreSQL's postmaster, on this machine. It needs psycopg.
+PID is that of `ledgerline up`, or of each of PostgreSQL's postmasters, on this machine. It needs psycopg.
+The rows are made once, and kept in $TMPDIR. A query's time is the best of three, and its answer is checked.
 """
 
 import collections
+import json
+import multiprocessing
 import os
 import random
 import sys
@@ -21,8 +24,15 @@ TABLE = """DROP TABLE IF EXISTS past_orders, copied_orders;
         status text, placed timestamptz, reference uuid, address text, note text);
     CREATE INDEX ON past_orders (account);
     CREATE INDEX ON past_orders (event, placed)"""
-STEPS = {
+QUERIES = {
+    "count": "SELECT count(*) FROM past_orders",
+    "sum": "SELECT sum(total) * 100 FROM past_orders",
+    "groups": """SELECT sum(total) * 100 FROM
+        (SELECT sum(total) AS total FROM past_orders GROUP BY account, event) AS groups""",
+}
+CHANGES = {
     "index": "CREATE INDEX ON past_orders (placed)",
+    "update": "UPDATE past_orders SET status = 'attended'",
     "unique-index": "CREATE UNIQUE INDEX ON past_orders (reference)",
     "not-null": "ALTER TABLE past_orders ALTER total SET NOT NULL",
     "widen": "ALTER TABLE past_orders ALTER total TYPE numeric(12, 2)",
@@ -31,66 +41,90 @@ STEPS = {
 }
 # Storage goes on flushing and compacting after the commit, and that is part of the cost.
 AFTERMATH_SECONDS = 5
+ROWS_PER_PART = 100_000
 
 
-def write_orders(file, rows):
-    """Writes lines of about 230 bytes. Returns the sum of their accounts."""
-    dice, accounts = random.Random(1), 0
+def make_part(first, rows):
+    """Lines of about 230 bytes, and the sum of their totals in cents."""
+    dice, cents, lines = random.Random(1), 0, []
     words = ["".join(dice.choices("abcdefghiklmnoprstuvw", k=dice.randint(3, 9))) for _ in range(5000)]
-    for order in range(rows):
-        account = int(rows * dice.random() ** 2) // 10
-        accounts += account
+    dice.seed(first)
+    for order in range(first, min(first + ROWS_PER_PART, rows)):
+        account, total = int(rows * dice.random() ** 2) // 10, dice.randrange(900, 90000)
+        cents += total
         placed = time.strftime("%Y-%m-%d %H:%M:%S+00", time.gmtime(1_500_000_000 + 40 * order))
         address, note = (" ".join(dice.choices(words, k=count)) for count in (8, 12))
-        file.write(
-            f"{order}\t{account}\t{order // 5000 + dice.randrange(50)}\t{dice.randrange(900, 90000) / 100}\tpaid\t"
-            f"{placed}\t{dice.getrandbits(128):032x}\t{address}\t{note}\n".encode()
+        lines.append(
+            f"{order}\t{account}\t{order // 5000 + dice.randrange(50)}\t{total / 100}\tpaid\t"
+            f"{placed}\t{dice.getrandbits(128):032x}\t{address}\t{note}\n"
         )
-    return accounts
+    return "".join(lines).encode(), cents
 
 
-def seconds_by_role(root):
-    """The processor time of a process and its children. A child's role is in its command line."""
+def orders_file(rows):
+    """The path of a file with so many orders, and the sum of their totals in cents."""
+    path = Path(tempfile.gettempdir()) / f"past-orders-{rows}"
+    summary = path.with_suffix(".json")
+    if not summary.exists():
+        with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool, path.open("wb") as file:
+            parts = pool.starmap(make_part, [(first, rows) for first in range(0, rows, ROWS_PER_PART)])
+            file.writelines(lines for lines, _ in parts)
+        summary.write_text(json.dumps(sum(cents for _, cents in parts)))
+    return path, json.loads(summary.read_text())
+
+
+def seconds_by_role(roots):
+    """The processor time of some processes and their children. A child's role is in its command line."""
     seconds = collections.Counter()
-    children = [pid for task in Path(f"/proc/{root}/task").iterdir() for pid in (task / "children").read_text().split()]
-    for pid in [root, *children]:
-        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-        command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+    tasks = [task for root in roots for task in Path(f"/proc/{root}/task").iterdir()]
+    for pid in [*roots, *(pid for task in tasks for pid in (task / "children").read_text().split())]:
+        try:
+            fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+            command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        except (FileNotFoundError, ProcessLookupError):
+            continue
         roles = ("gateway", "checker", "journal", "sequencer", "router", "storage")
         role = next((role for role in roles if any(word.startswith(role) for word in command)), "other")
         seconds[role] += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
     return seconds
 
 
-def measure(name, work, root, megabytes):
-    before, began = seconds_by_role(root), time.monotonic()
+def timed(work):
+    began = time.monotonic()
     work()
-    took = time.monotonic() - began
-    time.sleep(AFTERMATH_SECONDS)
-    used = seconds_by_role(root) - before
-    shares = ", ".join(f"{role} {seconds:.1f}" for role, seconds in used.most_common())
-    print(f"{name:13} {took:6.1f} s, {1000 * used.total() / megabytes:4.0f} ms of processor a MB ({shares} s)", flush=True)
+    return time.monotonic() - began
 
 
-def main(url, root, rows="1000000", *steps):
-    client, rows = psycopg.connect(url, autocommit=True), int(rows)
+def main(url, roots, rows="1000000", *steps):
+    client, roots, rows = psycopg.connect(url, autocommit=True), roots.split(","), int(rows)
+    path, cents = orders_file(rows)
+    megabytes = path.stat().st_size / 1e6
+
+    def copy():
+        with path.open("rb") as file, client.cursor().copy("COPY past_orders FROM STDIN") as stream:
+            while data := file.read(1 << 16):
+                stream.write(data)
+
+    def ask(step):
+        (answer,) = client.execute(QUERIES[step], prepare=False).fetchone()
+        assert answer == (rows if step == "count" else cents), (step, answer)
+
     client.execute(TABLE)
-    with tempfile.TemporaryFile() as file:
-        accounts = write_orders(file, rows)
-        megabytes = file.tell() / 1e6
-        file.seek(0)
-
-        def copy():
-            with client.cursor().copy("COPY past_orders FROM STDIN") as stream:
-                while data := file.read(1 << 16):
-                    stream.write(data)
-
-        print(f"{rows} rows, {megabytes:.0f} MB, load average {os.getloadavg()[0]:.0f}", flush=True)
-        measure("copy", copy, root, megabytes)
-    for step in steps or STEPS:
-        measure(step, lambda: client.execute(STEPS[step]), root, megabytes)
-    for table in ["past_orders", "copied_orders"] if not steps or "create-as" in steps else ["past_orders"]:
-        assert client.execute(f"SELECT count(*), sum(account) FROM {table}").fetchone() == (rows, accounts)
+    print(f"{rows} rows, {megabytes:.0f} MB, load average {os.getloadavg()[0]:.0f}", flush=True)
+    for step in ["copy", *(steps or [*QUERIES, *CHANGES])]:
+        before = seconds_by_role(roots)
+        if step in QUERIES:
+            times = [timed(lambda: ask(step)) for _ in range(3)]
+        else:
+            times = [timed(copy if step == "copy" else lambda: client.execute(CHANGES[step]))]
+            time.sleep(AFTERMATH_SECONDS)
+        used = collections.Counter({role: it / len(times) for role, it in (seconds_by_role(roots) - before).items()})
+        shares = ", ".join(f"{role} {seconds:.1f}" for role, seconds in used.most_common() if seconds >= 0.05)
+        print(f"{step:12} {min(times):6.2f} s, {1000 * used.total() / megabytes:4.0f} ms a MB ({shares} s)", flush=True)
+        if step == "copy":
+            client.execute("VACUUM ANALYZE past_orders")
+    ask("count")
+    ask("sum")
 
 
 if __name__ == "__main__":
