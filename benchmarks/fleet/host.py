@@ -4,7 +4,7 @@
   start [PLAN_ARGUMENT...]  Run this host's processes and its sampler, and wait until the cluster is healthy. With
                             the arguments of `ledgerline plan`, init first. Without, also come back after a crash
   init PLAN_ARGUMENT...     Prepare the disk. Do this apart from start if hosts may begin seconds apart
-  bench BENCH_ARGUMENT...   Beside each gateway, run one part of `ledgerline bench`
+  bench BENCH_ARGUMENT...   Beside each gateway, run one part of `ledgerline bench`. A bare --steer names them all
   disturb KIND [OPTION...]  In the background, pause the journals, freeze a subscriber, or kill the sequencer's leader
   calm                      End every disturbance
   record [OPTION...]        Run `ledgerline faults record` through a few gateways, and check its history in place
@@ -35,7 +35,7 @@ from pathlib import Path
 
 import disturb as disturbances
 from here import BINARY, CREDENTIALS, DATA, HOME, NAME, OUT, PLAN
-from here import birth, hosts, is_leading, keep, launch, nodes, run, started, url
+from here import birth, hosts, is_leading, keep, launch, nodes, port, run, started, url
 
 SITE = ["--file", PLAN, "--host", NAME, "--dir", DATA, *(["--credentials", CREDENTIALS] if CREDENTIALS else ["--insecure"])]
 # `ledgerline init` refuses to join a cluster that has begun, so the quicker hosts wait for the slower.
@@ -81,7 +81,9 @@ def bench(command, *arguments):
         return 0
     selling = [] if command in ("load", "audit") else ["--save", summary, "--name", NAME]
     gateway = url(NAME) + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
-    status = run("bench", command, *arguments, *selling, f"--part={gateways.index(NAME)}/{len(gateways)}", gateway)
+    steer = "--steer=" + ",".join(f"{host}:{port('balancer')}" for host in gateways)
+    options = [steer if argument == "--steer" else argument for argument in arguments]
+    status = run("bench", command, *options, *selling, f"--part={gateways.index(NAME)}/{len(gateways)}", gateway)
     if summary.exists():
         keep("bench", json.dumps({"command": " ".join((command, *arguments))} | json.loads(summary.read_text())) + "\n")
         summary.unlink()

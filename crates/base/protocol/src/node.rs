@@ -118,10 +118,15 @@ impl Report {
     /// A machine that is this late is *starved*: its host has too little processor time for it.
     pub const STARVED: Duration = Duration::from_micros(500);
 
+    /// The value of the metric with this name.
+    pub fn metric(&self, name: &str) -> Option<u64> {
+        self.metrics.iter().find(|(known, _)| known == name).map(|(_, value)| *value)
+    }
+
     pub fn lateness(&self) -> Option<Duration> {
-        let (_, micros) = self.metrics.iter().find(|(name, _)| name == Report::LATENESS)?;
+        let micros = self.metric(Report::LATENESS)?;
         // It is multiplied and added up, and may be nonsense.
-        Some(Duration::from_micros(*micros).min(Duration::from_secs(1)))
+        Some(Duration::from_micros(micros).min(Duration::from_secs(1)))
     }
 
     /// A machine's lateness, from that of each of its processes.

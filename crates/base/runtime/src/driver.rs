@@ -133,6 +133,9 @@ impl<N: Node> Driver<N> {
                     let (pid, topology_version) = (std::process::id(), node.topology().version);
                     context.send(from, Admin::Report { report: report(node), pid, topology_version });
                 }
+                Event::Received(from, Message::Admin(Admin::Ping(ping))) => {
+                    context.send(from, Admin::Pong(ping))
+                }
                 Event::Received(from, Message::Admin(Admin::GetTopology)) => {
                     context.send(from, Admin::Topology(node.topology()));
                 }

@@ -24,7 +24,7 @@ mod transport;
 pub use access::{Access, Loopback, Route};
 pub use call::Call;
 pub use driver::{Endpoint, drive};
-pub use listener::register;
+pub use listener::{listen, register};
 pub use metrics::{is_counter, prometheus, resident_bytes};
 pub use security::{Security, tls_for_clients};
 pub use switch::{Switch, SwitchAddress};

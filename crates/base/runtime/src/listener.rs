@@ -16,6 +16,7 @@ pub fn register(listener: std::net::TcpListener) -> io::Result<TcpListener> {
     TcpListener::from_std(listener)
 }
 
+/// Has `greet` deal with each caller, for a limited time. It never returns.
 pub async fn listen<F: Future<Output = io::Result<()>>>(
     listener: TcpListener,
     greet: impl Fn(TcpStream) -> F,

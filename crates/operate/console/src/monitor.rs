@@ -94,6 +94,21 @@ impl Monitor {
         }
     }
 
+    /// Waits until each of the sequencer's replicas has answered or been given up on.
+    pub(crate) async fn hear_sequencer(&self) {
+        let has_heard = |state: &State| state.topology.sequencer.iter().all(|node| state.is_settled(*node));
+        while !has_heard(&self.0.borrow()) {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    /// Whether most of the sequencer's replicas answer, without which nothing can be read or written from here.
+    pub(crate) fn reaches_sequencer(&self) -> bool {
+        let state = self.0.borrow();
+        let replicas = &state.topology.sequencer;
+        replicas.iter().filter(|node| state.report(**node).is_some()).count() > replicas.len() / 2
+    }
+
     /// Waits until some node answers, or returns false once all have turned us away.
     pub async fn hear_anyone(&self) -> bool {
         let any = |is: fn(&Word) -> bool| self.0.borrow().contacts.values().any(|contact| is(&contact.word));
@@ -124,9 +139,13 @@ impl State {
         }
     }
 
+    fn is_settled(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|contact| !matches!(contact.word, Word::Awaited))
+    }
+
     fn has_heard_everyone(&self) -> bool {
-        let settled = |node| self.contacts.get(node).is_some_and(|it| !matches!(it.word, Word::Awaited));
-        self.requested_version <= self.topology.version && self.topology.nodes.keys().all(settled)
+        self.requested_version <= self.topology.version
+            && self.topology.nodes.keys().all(|node| self.is_settled(*node))
     }
 
     /// Where the sequencer should be by `now`, going by its last reports.

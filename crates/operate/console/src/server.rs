@@ -117,10 +117,21 @@ impl Console {
     }
 
     async fn page(&self, path: &str) -> (StatusCode, &'static str, Bytes) {
+        let ok = |kind, body: Bytes| (StatusCode::OK, kind, body);
+        // A balancer asks this of every machine. It must start no survey, and one machine's failure must not fail all.
+        if path == "/health" {
+            self.monitor.hear_sequencer().await;
+            return match self.monitor.reaches_sequencer() {
+                true => ok("text/plain", "serving\n".into()),
+                false => {
+                    let reason = "this machine reaches no majority of the sequencer's replicas\n";
+                    (StatusCode::SERVICE_UNAVAILABLE, "text/plain", reason.into())
+                }
+            };
+        }
         self.last_visit.set(Some(Instant::now()));
         self.monitor.set_scope(Scope::Everyone);
         self.monitor.hear_everyone().await;
-        let ok = |kind, body: Bytes| (StatusCode::OK, kind, body);
         match path {
             "/" => ok("text/html", include_str!("../page/index.html").into()),
             "/style.css" => ok("text/css", include_str!("../page/style.css").into()),
@@ -133,7 +144,7 @@ impl Console {
                     serde_json::json!({ "status": status, "activity": activity }).to_string().into(),
                 )
             }
-            "/health" => match self.monitor.status().problems {
+            "/problems" => match self.monitor.status().problems {
                 problems if problems.is_empty() => ok("text/plain", "healthy\n".into()),
                 problems => {
                     (StatusCode::SERVICE_UNAVAILABLE, "text/plain", (problems.join("\n") + "\n").into())

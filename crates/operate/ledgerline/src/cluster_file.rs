@@ -32,13 +32,21 @@ pub struct Ports {
     /// The port of the console, on every machine
     #[arg(long = "console-port", default_value_t = Ports::DEFAULT.console)]
     pub console: u16,
+    /// The port on which gateways tell load balancers their readiness and weight
+    #[arg(long = "balancer-port", default_value_t = Ports::DEFAULT.balancer)]
+    #[serde(default = "Ports::default_balancer")]
+    pub balancer: u16,
     /// A machine's processes listen to one another on consecutive ports from here, and its switch on the one before
     #[arg(long = "first-node-port", default_value_t = Ports::DEFAULT.first_node)]
     pub first_node: u16,
 }
 
 impl Ports {
-    pub const DEFAULT: Ports = Ports { clients: 5432, console: 8432, first_node: 9400 };
+    pub const DEFAULT: Ports = Ports { clients: 5432, console: 8432, balancer: 8433, first_node: 9400 };
+
+    fn default_balancer() -> u16 {
+        Ports::DEFAULT.balancer
+    }
 
     pub fn switch(self) -> u16 {
         self.first_node.saturating_sub(1)
@@ -88,10 +96,11 @@ impl ClusterFile {
     }
 
     pub fn to_text(&self) -> String {
-        let Ports { clients, console, first_node } = self.ports;
+        let Ports { clients, console, balancer, first_node } = self.ports;
         let mut text = format!(
             "# A Ledgerline cluster. Give every machine the same copy.\ncluster = {:?}\n\
-             ports = {{ clients = {clients}, console = {console}, first_node = {first_node} }}\n\nmachine = [\n",
+             ports = {{ clients = {clients}, console = {console}, balancer = {balancer}, first_node = {first_node} }}\n\n\
+             machine = [\n",
             self.cluster
         );
         for machine in &self.machines {
@@ -153,9 +162,9 @@ impl ClusterFile {
             ensure!(processes > 0, "the machine {host} runs nothing");
             let end = u16::try_from(processes).ok().and_then(|it| self.ports.first_node.checked_add(it));
             let ports = self.ports.switch()..end.with_context(|| format!("{host} has too few ports"))?;
-            let Ports { clients, console, .. } = self.ports;
-            let overlap = clients == console || ports.contains(&clients) || ports.contains(&console);
-            ensure!(!overlap, "on {host}, the ports for clients, the console and nodes overlap");
+            let others = BTreeSet::from([self.ports.clients, self.ports.console, self.ports.balancer]);
+            let overlap = others.len() < 3 || others.iter().any(|port| ports.contains(port));
+            ensure!(!overlap, "on {host}, the ports for clients, the console, balancers and nodes overlap");
         }
         let total = |role| self.total(role);
         ensure!(total(Role::Gateway) > 0, "a cluster needs a gateway");

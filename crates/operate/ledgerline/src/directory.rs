@@ -94,6 +94,8 @@ pub enum Place {
     Machine {
         host: String,
         client_port: u16,
+        /// Absent if the supervisor is of an older version than this process.
+        balancer_port: Option<u16>,
         switch_port: u16,
     },
 }
@@ -120,6 +122,12 @@ impl Site {
             Place::Loopback(_) => "127.0.0.1",
             Place::Machine { host, .. } => host,
         }
+    }
+
+    /// Where its gateway answers load balancers. On loopback all gateways share one host, so there is no such place.
+    pub fn balancer_address(&self) -> Option<String> {
+        let Place::Machine { host, balancer_port: Some(port), .. } = &self.place else { return None };
+        Some(format!("{host}:{port}"))
     }
 
     /// Processes that share a host with all the others need none.

@@ -56,6 +56,7 @@ impl Arguments {
         let place = Place::Machine {
             host: host.clone(),
             client_port: file.ports.clients,
+            balancer_port: Some(file.ports.balancer),
             switch_port: file.ports.switch(),
         };
         let site = Site { place, credentials: self.credentials.clone(), tuning: Tuning::default() };

@@ -61,11 +61,17 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             let client_listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
             let local_listener =
                 ports::listen_locally(directory.path(), client_listener.local_addr()?.port());
+            let balancer_listener = site.balancer_address().and_then(|address| {
+                ports::listen(&address)
+                    .inspect_err(|error| tracing::warn!("for load balancers: {error:#}"))
+                    .ok()
+            });
             gateway::run(gateway::Config {
                 guard: site.credentials.map(|it| it.gateway_guard(&seed)).transpose()?,
                 seed,
                 endpoint,
                 client_listener,
+                balancer_listener,
                 local_listener: local_listener.inspect_err(|error| tracing::info!("{error:#}")).ok(),
                 workers: share.gateway_workers,
                 memory_bytes: site

@@ -20,7 +20,7 @@ use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
 use crate::metrics::Shape;
 use crate::socket::Socket;
 use crate::startup::{self, STARTUP_TIME};
-use crate::worker::{Arrival, Worker};
+use crate::worker::{Arrival, Shedding, Worker};
 
 /// Serves a client in a task of its own, on this thread.
 pub fn spawn(arrival: Arrival, worker: Rc<Worker>) {
@@ -37,16 +37,30 @@ async fn serve(Arrival { caller, seat: _seat, mut slot, eviction }: Arrival, wor
         () = eviction.wait() => return,
     };
     let Ok(Some((socket, session))) = greeted else { return };
-    worker.list(slot.process_id(), session.canceller(), socket.stream.clone());
+    let shedding = Rc::new(Shedding {
+        client: address.map(|address| address.ip()),
+        is_movable: true.into(),
+        is_shed: false.into(),
+        task: poll_fn(|task| Poll::Ready(task.waker().clone())).await,
+    });
+    worker.list(slot.process_id(), session.canceller(), socket.stream.clone(), shedding.clone());
+    let shedding = &*shedding;
     let governor = session.governor();
     let termination = session.termination();
-    let mut conversation = Conversation { socket, session, worker: &worker, bound: None, is_busy: false };
+    let mut conversation =
+        Conversation { socket, session, worker: &worker, shedding, bound: None, is_busy: false };
     let outcome = {
         let run = pin!(conversation.run());
         let mut run = pin!(AssertUnwindSafe(governor.run(run)).catch_unwind());
-        poll_fn(move |task| match run.as_mut().poll(task) {
-            Poll::Pending => termination.poll(task).map(Err),
-            Poll::Ready(ended) => Poll::Ready(ended.unwrap_or_else(|_| Err(bug()))),
+        poll_fn(move |task| {
+            // Before the session is polled, so that it is as idle as when the worker chose it.
+            if shedding.is_shed.get() {
+                return Poll::Ready(Err(shed()));
+            }
+            match run.as_mut().poll(task) {
+                Poll::Pending => termination.poll(task).map(Err),
+                Poll::Ready(ended) => Poll::Ready(ended.unwrap_or_else(|_| Err(bug()))),
+            }
         })
         .await
     };
@@ -67,10 +81,16 @@ fn bug() -> Error {
         .with_hint("This is a bug in Ledgerline. The gateway's log has the details.")
 }
 
+fn shed() -> Error {
+    Error::new(code::ADMIN_SHUTDOWN, "terminating idle connection because other gateways can serve it better")
+        .with_hint("Nothing was in progress. Connect again through the load balancer.")
+}
+
 struct Conversation<'a> {
     socket: Socket,
     session: Session,
     worker: &'a Worker,
+    shedding: &'a Shedding,
     /// Of the statement that was bound last, which is nearly always the one that is executed.
     bound: Option<Rc<Shape>>,
     is_busy: bool,
@@ -133,6 +153,7 @@ impl Conversation<'_> {
 
     fn set_busy(&mut self, is_busy: bool) {
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
+        self.shedding.is_movable.set(!is_busy && !self.session.holds_locks_or_cursors());
         self.worker.busy_sessions.update(|count| count + usize::from(is_busy) - usize::from(was_busy));
     }
 

@@ -5,6 +5,7 @@
 //! thread only hands each new client to the worker with the fewest, and answers for the process.
 
 mod backend;
+mod balancing;
 mod connections;
 mod conversation;
 mod frontend;
@@ -15,9 +16,11 @@ mod startup;
 mod temporary;
 mod worker;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::net::UnixListener;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +30,7 @@ use router::Proxy;
 use runtime::{Access, Endpoint};
 pub use tokio_rustls::TlsAcceptor;
 
+use crate::balancing::Weight;
 pub use crate::connections::MOST_SESSIONS;
 use crate::socket::Caller;
 use crate::worker::survey::{self, Surveyor};
@@ -42,6 +46,8 @@ pub struct Config {
     pub client_listener: std::net::TcpListener,
     /// For clients on this machine, which need no TLS.
     pub local_listener: Option<UnixListener>,
+    /// For load balancers, which ask there for readiness and a weight.
+    pub balancer_listener: Option<std::net::TcpListener>,
     pub workers: usize,
     /// The most clients that may be logged in at once. No more than [`MOST_SESSIONS`].
     pub max_sessions: u16,
@@ -81,7 +87,9 @@ pub fn run(config: Config) -> Fatal {
             Ok(started) => started,
             Err(error) => return error.into(),
         };
+        let weight = Rc::<RefCell<Weight>>::default();
         let member = Member {
+            weight: weight.clone(),
             crew: crew.clone(),
             surveyor: Surveyor::new(crew.clone(), survey_events),
             proxy: Proxy::new(config.seed.clone(), router::Config::default()),
@@ -91,6 +99,7 @@ pub fn run(config: Config) -> Fatal {
             fatal = runtime::drive(member, config.endpoint) => fatal,
             Err(error) = accept_remote(config.client_listener, &crew) => error.into(),
             Err(error) = accept_local(config.local_listener, &crew) => error.into(),
+            Err(error) = balancing::serve(config.balancer_listener, &crew, weight) => error.into(),
             Some(fatal) = failures.recv() => fatal,
         }
     })
@@ -132,6 +141,7 @@ struct Member {
     crew: Arc<Crew>,
     surveyor: Surveyor,
     proxy: Proxy,
+    weight: Rc<RefCell<Weight>>,
     /// When to look for a newer topology among the workers.
     review_at: Time,
 }
@@ -140,6 +150,10 @@ impl Node for Member {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
             Message::Admin(Admin::Stop) => self.crew.stop(),
+            Message::Admin(Admin::Report { report, .. }) if !from.is_visitor() => {
+                self.weight.borrow_mut().hear_peer(from, &report, context.now);
+            }
+            Message::Admin(Admin::Pong(ping)) => self.weight.borrow_mut().hear_pong(ping, context),
             Message::Survey(message) => self.surveyor.receive(from, message, context),
             message => self.proxy.receive(from, message, context),
         }
@@ -156,7 +170,8 @@ impl Node for Member {
         }
         let rest = Duration::from_millis(if self.crew.is_stopping() { 10 } else { 1000 });
         let next_survey = self.surveyor.tick(&self.topology(), context);
-        Ok(self.proxy.tick(context)?.min(next_survey).min(context.now + rest))
+        let next_probe = self.weight.borrow_mut().tick(&self.topology(), context);
+        Ok(self.proxy.tick(context)?.min(next_survey).min(next_probe).min(context.now + rest))
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
@@ -172,13 +187,14 @@ impl Node for Member {
         let reports: Vec<_> = self.crew.statuses().map(|status| status.report.clone()).collect();
         let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.crew.clients() as u64)]);
         metrics.insert("gateway_allocated_bytes".to_owned(), governor::process_bytes() as u64);
+        metrics.extend(self.weight.borrow().metrics());
         metrics.extend(self.crew.rankings().metrics());
         metrics.extend(self.proxy.report().metrics);
         for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
             *metrics.entry(name.clone()).or_default() += value;
         }
         Report {
-            ready: reports.iter().all(|report| report.ready),
+            ready: self.crew.is_ready(),
             leader: false,
             epoch: reports.iter().map(|report| report.epoch).min().flatten(),
             metrics: metrics.into_iter().collect(),

@@ -4,9 +4,11 @@ pub mod survey;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::LocalBoxFuture;
@@ -35,6 +37,8 @@ pub type Serve = fn(Arrival, Rc<Worker>);
 pub enum Command {
     Serve(Arrival),
     Answer(Question, oneshot::Sender<Answer>),
+    /// Close up to so many idle sessions that came through this balancer.
+    Shed(IpAddr, usize),
 }
 
 /// A client that has just connected.
@@ -145,6 +149,21 @@ impl Crew {
         self.stopping.load(Ordering::Relaxed)
     }
 
+    /// Whether every worker can serve.
+    pub fn is_ready(&self) -> bool {
+        self.statuses().all(|status| status.report.ready)
+    }
+
+    /// Closes up to `count` idle sessions that came through `balancer`, whose next check will show what is left.
+    pub fn shed(&self, balancer: IpAddr, count: usize) {
+        // The remainder falls to other workers each time, since some may have no such session.
+        let (workers, turn) = (self.workers(), rand::random_range(0..self.workers()));
+        for (index, member) in self.members.iter().enumerate() {
+            let part = (count + (index + turn) % workers) / workers;
+            let _ = member.commands.try_send(Command::Shed(balancer, part));
+        }
+    }
+
     pub fn clients(&self) -> usize {
         self.members.iter().map(|member| member.clients.load(Ordering::Relaxed)).sum()
     }
@@ -191,10 +210,24 @@ pub struct Counters {
     pub errors: Cell<u64>,
     /// The errors that ask the client to try again.
     pub retries: Cell<u64>,
+    /// The sessions that were closed so that their clients would go to another gateway.
+    shed: Cell<u64>,
 }
 
-/// A session, as the sweep for hang-ups knows it.
+/// What a session and its worker tell each other about closing it for balance.
+pub struct Shedding {
+    /// None for a Unix socket.
+    pub client: Option<IpAddr>,
+    /// It is idle, and its client would lose nothing that a pool does not set up again.
+    pub is_movable: Cell<bool>,
+    /// It must end before it reads another message.
+    pub is_shed: Cell<bool>,
+    pub task: Waker,
+}
+
+/// A session, as its worker knows it.
 struct Listing {
+    shedding: Rc<Shedding>,
     canceller: Canceller,
     stream: Stream,
     hung_up: bool,
@@ -238,7 +271,18 @@ impl Worker {
                 // Whoever asked may have given up.
                 Command::Answer(_, asker) if asker.is_closed() => {}
                 Command::Answer(question, asker) => _ = asker.send(self.engine.answer(&question)),
+                Command::Shed(balancer, count) => self.shed(balancer, count),
             }
+        }
+    }
+
+    fn shed(&self, balancer: IpAddr, count: usize) {
+        let sessions = self.sessions.borrow();
+        let may_go = |it: &&Shedding| it.client == Some(balancer) && it.is_movable.get() && !it.is_shed.get();
+        for session in sessions.values().map(|listing| &*listing.shedding).filter(may_go).take(count) {
+            session.is_shed.set(true);
+            session.task.wake_by_ref();
+            self.counters.shed.update(|count| count + 1);
         }
     }
 
@@ -250,8 +294,14 @@ impl Worker {
     }
 
     fn publish(&self) {
-        let (mut report, Counters { statements, errors, retries }) = (self.database.report(), &self.counters);
-        let counters = [("statements", statements), ("errors", errors), ("retryable_errors", retries)];
+        let (mut report, Counters { statements, errors, retries, shed }) =
+            (self.database.report(), &self.counters);
+        let counters = [
+            ("statements", statements),
+            ("errors", errors),
+            ("retryable_errors", retries),
+            ("sessions_shed", shed),
+        ];
         report.metrics.extend(counters.map(|(name, count)| (format!("gateway_{name}_total"), count.get())));
         report.metrics.extend(self.timings.histograms().chain([("gateway_workers".to_owned(), 1)]));
         *self.crew.members[self.index].status() = Status {
@@ -286,8 +336,10 @@ impl Worker {
         }
     }
 
-    pub fn list(&self, process_id: i32, canceller: Canceller, stream: Stream) {
-        self.sessions.borrow_mut().insert(process_id, Listing { canceller, stream, hung_up: false });
+    pub fn list(&self, process_id: i32, canceller: Canceller, stream: Stream, shedding: Rc<Shedding>) {
+        self.sessions
+            .borrow_mut()
+            .insert(process_id, Listing { shedding, canceller, stream, hung_up: false });
     }
 
     pub fn unlist(&self, process_id: i32) {

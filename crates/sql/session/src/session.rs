@@ -172,6 +172,11 @@ impl Session {
         self.status
     }
 
+    /// Whether it has advisory locks or cursors, which may outlast a transaction and would end with it.
+    pub fn holds_locks_or_cursors(&self) -> bool {
+        !self.context.locks.are_none() || !self.portals.is_empty()
+    }
+
     /// How long the client may now stay silent.
     pub fn idle_timeout(&self) -> Option<std::time::Duration> {
         if self.status == Status::Idle { None } else { self.context.settings().idle_timeout }

@@ -119,6 +119,10 @@ pub(crate) struct Client {
     pub threads: Option<NonZeroUsize>,
     #[command(flatten)]
     pub company: Company,
+    /// Share the fans among the parts by their gateways' weights, as a load balancer would. It takes each
+    /// part's gateway, in order, with its port for balancers
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    pub steer: Vec<String>,
     /// What the list of the slowest hosts calls this part [default: the host of its first URL]
     #[arg(long)]
     pub name: Option<String>,

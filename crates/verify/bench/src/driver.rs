@@ -14,11 +14,13 @@ use tokio::sync::mpsc;
 use crate::arguments::Client;
 use crate::plan::{Plan, Scenario};
 use crate::record::{Record, Second};
+use crate::steering::Steering;
 use crate::stock::Catalogue;
 
 pub struct Driver {
     client: Client,
     catalogue: Arc<Catalogue>,
+    steering: Option<Arc<Steering>>,
     seed: u64,
     rounds: u64,
     threads: Vec<Thread>,
@@ -42,6 +44,7 @@ struct Run {
     plan: Plan,
     client: Client,
     catalogue: Arc<Catalogue>,
+    steering: Option<Arc<Steering>>,
     seed: u64,
     start: Instant,
     /// One for each thread. Only the progress report ever contends for it.
@@ -81,6 +84,7 @@ impl Driver {
         let mut driver = Driver {
             client: client.clone(),
             catalogue: Arc::new(catalogue),
+            steering: Steering::start(client).await?,
             seed: client.seed.unwrap_or_else(rand::random),
             rounds: 0,
             threads: (0..count).map(spawn).collect(),
@@ -110,6 +114,7 @@ impl Driver {
         });
         let mut blank = Record::new(plan.clone(), part, self.seed, names);
         blank.started_at_ms = start.duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        blank.is_steered = self.steering.is_some() && plan.is_open_loop();
         blank.host = self.client.name.as_ref().unwrap_or(&self.client.urls[0].host).clone();
         let shows_progress =
             matches!(task, Task::Sell) && !self.client.quiet && !plan.is_trial && plan.parts == 1;
@@ -118,6 +123,7 @@ impl Driver {
             plan,
             client: self.client.clone(),
             catalogue: self.catalogue.clone(),
+            steering: self.steering.clone(),
             seed: self.seed.wrapping_add(self.rounds << 32),
             start: instant(start),
             records: self.threads.iter().map(|_| Mutex::new(blank.clone())).collect(),

@@ -22,6 +22,7 @@ mod record;
 mod sale;
 mod session;
 mod shop;
+mod steering;
 mod stock;
 mod summary;
 mod traffic;

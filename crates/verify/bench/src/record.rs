@@ -106,6 +106,8 @@ pub struct Record {
     /// Of the first part.
     pub host: String,
     pub seed: u64,
+    /// The parts had shares of the fans by their gateways' weights, and not equal ones.
+    pub is_steered: bool,
     pub started_at_ms: u64,
     pub timeline: Vec<Second>,
     pub gateways: Vec<Gateway>,
@@ -130,6 +132,7 @@ impl Record {
             parts: BTreeSet::from([part]),
             host: String::new(),
             seed,
+            is_steered: false,
             started_at_ms: 0,
             timeline: Vec::new(),
             gateways: gateways.map(|name| Gateway { name, ..Gateway::default() }).collect(),

@@ -199,6 +199,7 @@ impl Gaps {
 pub struct Summary {
     scenario: Scenario,
     parts: usize,
+    steered: bool,
     seed: u64,
     started_at_ms: u64,
     /// The last round that was no trial. Failing that, the fastest that passed, or else the first.
@@ -246,6 +247,7 @@ impl Summary {
         Summary {
             scenario: plan.scenario,
             parts: record.parts.len(),
+            steered: record.is_steered,
             seed: record.seed,
             started_at_ms: record.started_at_ms,
             figures: figures.clone(),
@@ -320,7 +322,8 @@ impl Summary {
             "\n{}: {commits_per_s:.0} commits/s ({checkouts_per_s:.0} checkouts)",
             self.scenario.name()
         )?;
-        writeln!(formatter, " for {seconds:.0} s, {verdict}\n")?;
+        let steering = if self.steered { ", and fans steered by the gateways' weights" } else { "" };
+        writeln!(formatter, " for {seconds:.0} s, {verdict}{steering}\n")?;
         writeln!(formatter, "                a second    p50 ms    p95 ms    p99 ms  p99.9 ms    max ms")?;
         let decisions = figures.decision_ms.filter(|_| self.scenario == Scenario::Rush);
         for (name, rate, latency) in [

@@ -21,4 +21,7 @@ pub enum Admin {
     StopWaitingForPeers,
     /// The sequencer's leader is to pass the leadership to this replica, if that keeps up, and stay on.
     HandOver(NodeId),
+    /// For timing a round trip. The driver answers with the same number.
+    Ping(u64),
+    Pong(u64),
 }

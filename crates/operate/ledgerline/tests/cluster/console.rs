@@ -42,7 +42,8 @@ fn the_console_points_at_a_hot_row_and_at_a_paused_journal() {
     assert!(http_get(&console, "/metrics").contains("# TYPE ledgerline_gateway_commits_total counter"));
     signal(&journal["pid"], Signal::STOP);
     shows(&console, &["Not healthy", &format!("journal n{} of j1", journal["node"]), "is not answering"]);
-    assert!(http_get(&console, "/health").starts_with("HTTP/1.1 503"));
+    assert!(http_get(&console, "/problems").starts_with("HTTP/1.1 503"));
+    eventually("a balancer to keep this machine", || http_get(&console, "/health").find("200 OK"));
     signal(&journal["pid"], Signal::CONT);
     shows(&console, &["Healthy"]);
 }

@@ -7,20 +7,25 @@ use std::fs;
 use std::process::Command;
 use tempfile::{TempDir, tempdir};
 
-struct Fleet {
-    directory: TempDir,
+pub struct Fleet {
+    pub directory: TempDir,
     network: String,
-    port: u16,
+    /// For clients. The one below is for balancers.
+    pub port: u16,
 }
 
 impl Fleet {
     /// Three machines, each with a gateway.
-    fn start() -> (Fleet, [Process; 3]) {
+    pub fn start() -> (Fleet, [Process; 3]) {
         let (network, port) =
             (format!("127.255.{}", rand::random::<u8>()), rand::random_range(20_000..32_000));
         let fleet = Fleet { directory: tempdir().unwrap(), network, port };
-        let ports =
-            format!("--client-port {port} --console-port {} --first-node-port {}", port + 1, port + 3);
+        let ports = format!(
+            "--client-port {port} --balancer-port {} --console-port {} --first-node-port {}",
+            port - 1,
+            port + 1,
+            port + 3
+        );
         let hosts = [1, 2, 3].map(|number| fleet.host(number)).join(" ");
         let plan = ledgerline(&format!("plan {hosts} --gateways 3 --journals 2 {ports}")).succeeds();
         fs::write(fleet.directory.path().join("cluster.toml"), plan).unwrap();
@@ -30,15 +35,15 @@ impl Fleet {
         (fleet, machines)
     }
 
-    fn url(&self, number: u8) -> String {
+    pub fn url(&self, number: u8) -> String {
         format!("postgres://ledgerline@{}:{}/ledgerline", self.host(number), self.port)
     }
 
-    fn host(&self, number: u8) -> String {
+    pub fn host(&self, number: u8) -> String {
         format!("{}.{number}", self.network)
     }
 
-    fn command(&self, line: &str, number: u8) -> Command {
+    pub fn command(&self, line: &str, number: u8) -> Command {
         let mut command = ledgerline(&format!("{line} --dir machine-{number}"));
         command.current_dir(&self.directory);
         command

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bad_input;
+mod balancer;
 mod benchmark;
 mod console;
 mod harness;

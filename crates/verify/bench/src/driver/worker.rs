@@ -23,6 +23,7 @@ use crate::plan::Scenario;
 use crate::record::Outcome;
 use crate::session::Session;
 use crate::shop::{self, Answer, Failure, Request};
+use crate::steering::MAX_SHARE;
 use crate::traffic::Traffic;
 
 /// A trial ends once fans wait this long for a connection.
@@ -92,8 +93,9 @@ impl Worker<'_> {
             u64::from(part.index) * threads as u64 + self.thread as u64,
             u64::from(part.count) * threads as u64,
         );
+        let drawn = if self.run.steering.is_some() { MAX_SHARE } else { 1.0 };
         let lanes = [(false, mix.checkouts + mix.refunds), (true, mix.reads)].map(|(reads, weight)| {
-            let arrivals = Arrivals::new(&self.run.plan, weight, share, SmallRng::from_rng(random));
+            let arrivals = Arrivals::new(&self.run.plan, weight * drawn, share, SmallRng::from_rng(random));
             Lane { reads, arrivals: arrivals.into() }
         });
         let writers = if mix.reads > 0.0 { sessions.len() / 2 } else { sessions.len() };
@@ -101,7 +103,8 @@ impl Worker<'_> {
         all(sessions.iter_mut().enumerate().map(|(place, session)| self.serve(lane_of(place), session)))
             .await;
         for lane in lanes.into_iter().filter(|_| !self.run.is_stopped()) {
-            lane.arrivals.into_inner().for_each(|arrival| self.turn_away(lane.reads, arrival));
+            let unserved = lane.arrivals.into_inner().filter(|arrival| self.is_ours(*arrival));
+            unserved.for_each(|arrival| self.turn_away(lane.reads, arrival));
         }
     }
 
@@ -129,16 +132,22 @@ impl Worker<'_> {
                 self.stop(arrival);
                 return None;
             }
+            if waited.is_none() {
+                tokio::time::sleep_until((self.start + arrival).into()).await;
+            }
             match waited {
+                _ if !self.is_ours(arrival) => {}
                 Some(waited) if waited > self.timeout => self.turn_away(lane.reads, arrival),
-                Some(_) => return Some(arrival),
-                None => {
-                    tokio::time::sleep_until((self.start + arrival).into()).await;
-                    return Some(arrival);
-                }
+                _ => return Some(arrival),
             }
         }
         None
+    }
+
+    /// Whether a fan who has arrived is this part's to serve, and not steered to another.
+    fn is_ours(&self, arrival: Duration) -> bool {
+        let chance = self.run.steering.as_ref().map(|steering| steering.chance(self.start + arrival));
+        chance.is_none_or(|chance| self.traffic.borrow_mut().random.random_bool(chance))
     }
 
     async fn closed_loop(&self, session: &mut Session<'_>) {

@@ -1,0 +1,96 @@
+//! Shares the fans among the parts by their gateways' published weights, as a load balancer in front of the
+//! application's machines would.
+//!
+//! Every part asks every gateway, and works out its own share. Invariant: a fan belongs to the part by the share
+//! that was in force when he meant to arrive, so a part cannot shed a backlog. The parts learn of a change at
+//! slightly different times, so the total offered is right only on average.
+
+use std::sync::{Arc, RwLock, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::arguments::Client;
+
+/// The most that one part takes, in equal shares. It draws that many times its arrivals, and keeps some.
+pub const MAX_SHARE: f64 = 4.0;
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// A gateway that takes longer to answer has no weight.
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// This part's share of the fans from each moment on, oldest first. An equal share is 1.
+pub struct Steering(RwLock<Vec<(Instant, f64)>>);
+
+impl Steering {
+    /// `None` without `--steer`. The gateways are asked for as long as the result is kept.
+    pub async fn start(client: &Client) -> Result<Option<Arc<Steering>>> {
+        let (gateways, part) = (client.steer.clone(), client.company.part);
+        if gateways.is_empty() {
+            return Ok(None);
+        }
+        ensure!(
+            gateways.len() == part.count as usize && client.urls.len() == 1,
+            "--steer takes one gateway for each part, and each part one URL"
+        );
+        let own = &gateways[part.index as usize];
+        weight(own).await.with_context(|| format!("asking {own} for its weight"))?;
+        let steering = Arc::new(Steering(RwLock::default()));
+        tokio::spawn(follow(Arc::downgrade(&steering), gateways, part.index as usize));
+        Ok(Some(steering))
+    }
+
+    /// The chance that an arrival which was drawn for this moment is kept.
+    pub fn chance(&self, arrival: Instant) -> f64 {
+        let shares = self.0.read().expect("no thread panics");
+        let earlier = &shares[..shares.partition_point(|(since, _)| *since <= arrival)];
+        earlier.last().map_or(1.0, |(_, share)| *share) / MAX_SHARE
+    }
+}
+
+async fn follow(steering: Weak<Steering>, gateways: Vec<String>, own: usize) {
+    while let Some(steering) = steering.upgrade() {
+        let ask = async |gateway: &String| weight(gateway).await.unwrap_or(0.0);
+        let weights = join_all(gateways.iter().map(ask)).await;
+        steering.0.write().expect("no thread panics").push((Instant::now(), share(&weights, own)));
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+}
+
+fn share(weights: &[f64], own: usize) -> f64 {
+    let mean = weights.iter().sum::<f64>() / weights.len() as f64;
+    if mean > 0.0 { (weights[own] / mean).min(MAX_SHARE) } else { 1.0 }
+}
+
+async fn weight(gateway: &str) -> Result<f64> {
+    let ask = async {
+        let (mut socket, mut response) = (TcpStream::connect(gateway).await?, String::new());
+        socket.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await?;
+        socket.read_to_string(&mut response).await?;
+        let (_, body) = response.split_once("\r\n\r\n").context("the answer is not HTTP")?;
+        Ok(body.trim().parse::<u8>()?.into())
+    };
+    tokio::time::timeout(TIMEOUT, ask).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_add_up_to_all_the_fans() {
+        for weights in [[100.0; 5], [100.0, 0.0, 100.0, 40.0, 100.0], [0.0; 5]] {
+            let total: f64 = (0..5).map(|own| share(&weights, own)).sum();
+            assert!((total - 5.0).abs() < 1e-9, "{weights:?} make {total}");
+        }
+    }
+
+    #[test]
+    fn a_fan_who_has_arrived_is_not_steered_away_later() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let steering = Steering(RwLock::new(vec![(start + second, 2.0), (start + 3 * second, 0.0)]));
+        assert_eq!([0, 2, 4].map(|at| steering.chance(start + at * second) * MAX_SHARE), [1.0, 2.0, 0.0]);
+    }
+}
