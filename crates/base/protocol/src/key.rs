@@ -32,6 +32,8 @@ impl TableId {
     pub const LANES: TableId = TableId(4);
     /// Deleting a key of this table empties another table at once. See [`Key::to_empty`]. Nothing is stored.
     pub const EMPTIED: TableId = TableId(9);
+    /// Each key is one notification, which its transaction touches. Nothing is stored.
+    pub const NOTIFICATIONS: TableId = TableId(12);
     /// SQL may use the ids from here up to, but not including, `u32::MAX`.
     pub const FIRST_FOR_SQL: TableId = TableId(16);
 }

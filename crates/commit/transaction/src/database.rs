@@ -14,6 +14,7 @@ use crate::poison::{Guard, PoisonCell};
 use crate::read::holds::{Holds, InUse};
 use crate::read::lookups::Reads;
 use crate::state::precision::FilteredTables;
+use crate::stream::notifications::Listeners;
 use crate::stream::{SchemaLog, Stream};
 use crate::{Error, Isolation, Result, Shapes, Transaction};
 use futures_util::future::{Either, select};
@@ -32,6 +33,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
+use subscriber::Subscriber;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -345,6 +347,10 @@ impl Database {
         look(&self.parts().stream)
     }
 
+    pub(crate) fn listeners<T>(&self, change: impl FnOnce(&mut Listeners, &mut Subscriber) -> T) -> T {
+        let Stream { listeners, subscriber, .. } = &mut self.parts_to_send().stream;
+        change(listeners, subscriber)
+    }
     pub(crate) fn attempt(&self, attempt: Attempt) -> Receiver<Fate> {
         self.request(|parts, sender| parts.attempts.submit(attempt, sender))
     }

@@ -27,6 +27,7 @@ pub use protocol::{LockMode, Reading};
 pub use state::buffer::Addition;
 pub use state::staged::KnownChanges;
 pub use state::{Isolation, Savepoint, Transaction, existence_key};
+pub use stream::notifications::{Listener, Notification};
 pub use trace::{Trace, TraceEvent};
 
 use protocol::Key;
@@ -70,6 +71,9 @@ pub enum Error {
     /// A snapshot or a transaction id that the cluster has not reached. 22023.
     #[error("{0} is in the future")]
     InTheFuture(&'static str),
+    /// A [`Listener`] cannot go on, and says why. 57P01.
+    #[error("notifications have been missed, because {0}")]
+    NotificationsMissed(&'static str),
     /// 40003.
     #[error("the outcome of the commit is unknown")]
     OutcomeUnknown,

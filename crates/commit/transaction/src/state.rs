@@ -98,6 +98,7 @@ pub(crate) struct State {
     pub intentions: Intentions,
     pub public_id: Option<u64>,
     pub statements: Statements,
+    pub notifications: crate::stream::notifications::Sent,
     statement_reads: usize,
     statement_writes: usize,
 }
@@ -144,7 +145,7 @@ impl State {
         self.writes.undo_to(self.statement_writes);
     }
 
-    fn check_size(&self) -> Result<()> {
+    pub fn check_size(&self) -> Result<()> {
         // Leaves room for the receipt, the marks and the outcome.
         if self.writes.bytes() > MAX_WRITE_SET_BYTES - (1 << 20) {
             return Err(Error::TooLarge("writes more than 255 MiB"));

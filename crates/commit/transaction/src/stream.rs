@@ -4,6 +4,7 @@
 //! Invariant: no transaction is given a snapshot until the subscription has passed the last change of schema
 //! before it. So the schema version of every snapshot is known without reading the catalog.
 
+pub mod notifications;
 mod schema_log;
 
 pub use schema_log::SchemaLog;
@@ -37,6 +38,7 @@ pub struct Stream {
     pub generation: Generation,
     proxy: Option<NodeId>,
     pub schema_log: SchemaLog,
+    pub(crate) listeners: notifications::Listeners,
     /// Oldest first. There is at most one for each transaction.
     waiters: VecDeque<Waiter>,
     /// No waiter runs out of patience before this. The oldest need not be the first to.
@@ -71,6 +73,7 @@ impl Stream {
             generation: Generation::default(),
             proxy: config.proxy,
             schema_log: SchemaLog::default(),
+            listeners: notifications::Listeners::default(),
             waiters: VecDeque::new(),
             next_limit: Time::NEVER,
             stopwatch: Stopwatch::default(),
@@ -161,6 +164,12 @@ impl Stream {
         while let Some(event) = self.subscriber.poll() {
             news = true;
             match event {
+                Event::Batch { subscription, through, epochs, .. } if self.listeners.has(subscription) => {
+                    self.listeners.deliver(subscription, &epochs, through);
+                }
+                Event::Trimmed { subscription } if self.listeners.has(subscription) => {
+                    self.listeners.fail(subscription);
+                }
                 Event::Batch { after, through, epochs, .. } => {
                     if self.position.is_none() {
                         self.schema_log = SchemaLog::starting_after(after);

@@ -19,6 +19,7 @@ pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
 pub use self::circumstances::Circumstances;
 pub use self::rights::Rights;
 use crate::failure::Outcome;
+use crate::notifications::Channels;
 use crate::services::Services;
 use crate::services::advisory::Locks;
 use crate::services::leases::Lease;
@@ -60,6 +61,8 @@ pub struct Context {
     pub(crate) serials: RefCell<crate::services::serials::Serials>,
     pub locks: Rc<Locks>,
     pub notices: RefCell<Vec<(&'static str, Error)>>,
+    /// Those that the session is listening on now.
+    pub committed_channels: RefCell<Channels>,
     /// How a routine changes the schema or a setting. Those statements are built on queries, so the session supplies it.
     pub run_utility: RunUtility,
     /// The running statement would be planned afresh if it had to be run again.
@@ -84,6 +87,8 @@ pub struct Revocable {
     /// What SET CONSTRAINTS has said, in order: of which constraint or all, and whether it is deferred.
     pub constraint_modes: Vec<(Option<Oid>, bool)>,
     pub staged: Staged,
+    /// As they will be once the transaction commits.
+    pub channels: Channels,
 }
 
 /// What a transaction has done to storage, beside its writes.
@@ -146,6 +151,7 @@ impl Context {
             read_only: false,
             constraint_modes,
             staged: Staged::default(),
+            channels: None,
         };
         Ok(Context {
             locks: Locks::new(services.host.random()),
@@ -170,6 +176,7 @@ impl Context {
             sequence_values,
             serials: RefCell::default(),
             notices,
+            committed_channels: RefCell::default(),
             run_utility,
             routines_may_change_schema: Cell::new(false),
         })

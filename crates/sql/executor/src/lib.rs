@@ -20,6 +20,7 @@ pub mod execute;
 pub mod explain;
 pub mod failure;
 pub mod load;
+pub mod notifications;
 mod report;
 mod retired;
 pub mod services;

@@ -25,6 +25,7 @@ impl Failure {
             Cause::TooLarge(_) => (code::PROGRAM_LIMIT_EXCEEDED, None),
             Cause::InTheFuture(_) => (code::INVALID_PARAMETER_VALUE, None),
             Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),
+            Cause::NotificationsMissed(_) => (code::ADMIN_SHUTDOWN, None),
             _ => (code::SERIALIZATION_FAILURE, None),
         };
         let mut error = Error::new(code, cause.to_string());

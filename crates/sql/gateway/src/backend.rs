@@ -71,6 +71,13 @@ impl Socket {
         self.message(b'K', |out| [key.process_id, key.secret].map(|word| out.put_i32(word)));
     }
 
+    pub fn notification(&mut self, notification: &session::Notification) {
+        self.message(b'A', |out| {
+            out.put_i32(notification.sender);
+            put_text(out, &notification.channel);
+            put_text(out, &notification.payload);
+        });
+    }
     pub fn ready(&mut self, session: &mut Session) {
         for (name, value) in session.parameter_changes() {
             self.message(b'S', |out| [name, &value].map(|text| put_text(out, text)));

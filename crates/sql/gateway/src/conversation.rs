@@ -22,6 +22,7 @@ use crate::socket::Socket;
 use crate::startup::{self, STARTUP_TIME};
 use crate::worker::{Arrival, Shedding, Worker};
 
+const NOTIFICATIONS_AT_ONCE: usize = 65_536;
 /// Serves a client in a task of its own, on this thread.
 pub fn spawn(arrival: Arrival, worker: Rc<Worker>) {
     tokio::task::spawn_local(serve(arrival, worker));
@@ -105,6 +106,7 @@ impl Conversation<'_> {
                 self.session.pause();
             }
             let (tag, body) = match self.session.idle_timeout() {
+                None if self.session.is_listening() && !self.is_busy => Box::pin(self.listen()).await?,
                 None => self.socket.receive_or_refuse(MAX_MESSAGE_BYTES).await?,
                 Some(limit) => {
                     Box::pin(tokio::time::timeout(limit, self.socket.receive_or_refuse(MAX_MESSAGE_BYTES)))
@@ -142,6 +144,9 @@ impl Conversation<'_> {
                 skipping = !ends_exchange;
             }
             if ends_exchange {
+                if self.session.is_listening() {
+                    Box::pin(self.send_notifications()).await?;
+                }
                 self.socket.ready(&mut self.session);
             }
             if ends_exchange || self.socket.is_full() {
@@ -151,6 +156,30 @@ impl Conversation<'_> {
         }
     }
 
+    /// Waits for the client's next message, and meanwhile sends it notifications as they come.
+    async fn listen(&mut self) -> Result<(u8, Result<bytes::Bytes>)> {
+        loop {
+            tokio::select! {
+                // What has been read of a message stays in the socket's buffer.
+                received = self.socket.receive_or_refuse(MAX_MESSAGE_BYTES) => return received,
+                () = poll_fn(|task| self.session.poll_notifications(task)) => {}
+            }
+            self.send_notifications().await?;
+            self.socket.flush().await?;
+        }
+    }
+
+    /// Sends what has come, but only so much that a flood cannot keep the client from being answered.
+    async fn send_notifications(&mut self) -> Result<()> {
+        for _ in 0..NOTIFICATIONS_AT_ONCE {
+            let Some(notification) = self.session.take_notification()? else { break };
+            self.socket.notification(&notification);
+            if self.socket.is_full() {
+                self.socket.flush().await?;
+            }
+        }
+        Ok(())
+    }
     fn set_busy(&mut self, is_busy: bool) {
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
         self.shedding.is_movable.set(!is_busy && !self.session.holds_locks_or_cursors());

@@ -83,6 +83,8 @@ pub struct Binder<'a> {
     operators: usize,
     writes: bool,
     changes_rows: bool,
+    /// It calls `pg_notify`, which writes although a read-only transaction may call it.
+    notifies: bool,
     row_uses: Vec<(Oid, RowUse)>,
     needs_literals: bool,
     allow_deltas: bool,
@@ -194,6 +196,7 @@ impl<'a> Binder<'a> {
             operators: 0,
             writes: false,
             changes_rows: false,
+            notifies: false,
             row_uses: Vec::new(),
             needs_literals: false,
             allow_deltas: false,
@@ -241,7 +244,7 @@ impl<'a> Binder<'a> {
         let nesting = Nesting {
             calls_volatile,
             is_interleaved: calls_volatile || self.has_before_triggers,
-            only_routines_write: calls_volatile && !self.writes,
+            only_routines_write: (calls_volatile || self.notifies) && !self.writes,
             tables: if calls_volatile { std::mem::take(&mut self.tables) } else { Vec::new() },
         };
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
@@ -256,7 +259,7 @@ impl<'a> Binder<'a> {
             ctes: self.ctes,
             slot_names: self.slots.into_iter().map(|slot| slot.name).collect(),
             tag,
-            writes: self.writes || calls_volatile,
+            writes: self.writes || calls_volatile || self.notifies,
             changes_rows: self.changes_rows,
             row_uses: self.row_uses,
             needs_literals: self.needs_literals,

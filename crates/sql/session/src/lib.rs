@@ -19,3 +19,4 @@ pub use executor::temporary::TemporaryFile;
 pub use governor::STACK_BYTES;
 pub use planner::plan::OutputColumn;
 pub use session::{Engine, Login, Session};
+pub use transaction::Notification;

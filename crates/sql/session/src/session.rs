@@ -7,6 +7,7 @@ mod alarm;
 mod control;
 mod engine;
 mod limits;
+mod listen;
 mod login;
 mod portal;
 mod predict;
@@ -65,6 +66,8 @@ pub struct Session {
     canceller: Canceller,
     /// Present once it has logged in.
     listing: Option<Listing>,
+    /// Present while it listens on any channel.
+    listener: Option<Box<transaction::Listener>>,
     alarm: Alarm,
     governor: Rc<governor::Governor>,
     trace: transaction::Trace,
@@ -161,6 +164,7 @@ impl Session {
             is_in_script: false,
             canceller,
             listing: None,
+            listener: None,
             alarm,
             trace: transaction::Trace::default(),
             reported,

@@ -30,6 +30,8 @@ pub struct Connection {
     /// A name is never reused, because a statement that failed to be described may still have been parsed.
     names_used: u64,
     in_transaction: bool,
+    /// The payloads that have come since they were last taken. Only a session that listens gets any.
+    notifications: Vec<String>,
 }
 
 impl Connection {
@@ -39,6 +41,7 @@ impl Connection {
             prepared: Vec::new(),
             names_used: 0,
             in_transaction: false,
+            notifications: Vec::new(),
         })
     }
 
@@ -102,6 +105,9 @@ impl Connection {
         Ok(())
     }
 
+    pub fn take_notifications(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.notifications)
+    }
     fn place_of(&self, statement: Statement) -> Option<usize> {
         self.prepared.iter().position(|prepared| prepared.statement == statement)
     }
@@ -135,6 +141,11 @@ impl Connection {
                     error if error.is_disconnection() => return Err(error),
                     error => outcome = Err(error),
                 },
+                // The sender's process id, then the channel and the payload, each of which ends in a zero.
+                (b'A', body) => {
+                    let payload = body.rsplit(|&byte| byte == 0).nth(1).unwrap_or_default();
+                    self.notifications.push(String::from_utf8_lossy(payload).into_owned());
+                }
                 (b'Z', status) => {
                     self.in_transaction = status != b"I";
                     return outcome;

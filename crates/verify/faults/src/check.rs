@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{History, Operation, Outcome, Status, Tables};
 use crate::workloads::{
-    Call, bank, batons, builds, chores, families, guards, lists, names, offices, prices, seats, stock,
-    tallies, tenants, tenures,
+    Call, bank, batons, builds, chores, families, guards, lists, names, notifications, offices, prices,
+    seats, stock, tallies, tenants, tenures,
 };
 pub use report::Report;
 
@@ -46,6 +46,7 @@ pub enum Promise {
     Locks,
     Constraints,
     Catalog,
+    Notifications,
     Backups,
     Drains,
     Recovers,
@@ -288,6 +289,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     check_workload!(Prices, prices);
     check_workload!(Offices, offices);
     check_workload!(Tenants, tenants);
+    check_workload!(Notifications, notifications);
     check_workload!(Batons, batons);
     check_workload!(Builds, builds);
     history.backups.iter().for_each(|backup| backups::check(backup, history, &marks, &mut judge));

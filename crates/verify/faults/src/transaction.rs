@@ -97,6 +97,10 @@ impl<'a> Transaction<'a> {
         self.connection.run(sql).await
     }
 
+    /// The payloads that have come to the session since they were last taken.
+    pub fn take_notifications(&mut self) -> Vec<String> {
+        self.connection.take_notifications()
+    }
     pub async fn define_alone(&mut self, sql: &str) -> Result<()> {
         self.commit_sent = true;
         self.define(sql).await

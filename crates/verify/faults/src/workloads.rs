@@ -11,6 +11,7 @@ pub mod families;
 pub mod guards;
 pub mod lists;
 pub mod names;
+pub mod notifications;
 pub mod offices;
 pub mod prices;
 pub mod seats;
@@ -111,6 +112,7 @@ pub enum Call {
     Tenants(tenants::Call),
     Batons(batons::Call),
     Builds(builds::Call),
+    Notifications(notifications::Call),
 }
 
 impl Call {
@@ -147,6 +149,7 @@ impl Call {
             Call::Tenants(call) => call.run(transaction).await,
             Call::Batons(call) => call.run(transaction).await,
             Call::Builds(call) => call.run(transaction).await,
+            Call::Notifications(call) => call.run(transaction).await,
         }
     }
 
@@ -167,6 +170,7 @@ impl Call {
             Call::Tenants(_) => "tenants",
             Call::Batons(_) => "batons",
             Call::Builds(_) => "builds",
+            Call::Notifications(_) => "notifications",
         }
     }
 

@@ -225,6 +225,8 @@ fn name_of(error: &Error) -> &'static str {
         Error::LockLost(_) => "client_lost_locks_total",
         Error::LockNotAvailable(_) => "client_locks_refused_total",
         Error::OutcomeUnknown => "client_unknown_outcomes_total",
-        Error::Rerun | Error::TooLarge(_) | Error::InTheFuture(_) => panic!("wrong error: {error:?}"),
+        Error::Rerun | Error::TooLarge(_) | Error::InTheFuture(_) | Error::NotificationsMissed(_) => {
+            panic!("wrong error: {error:?}")
+        }
     }
 }

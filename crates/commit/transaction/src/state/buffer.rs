@@ -116,9 +116,11 @@ impl Writes {
     }
 
     pub fn changes_anything(&self) -> bool {
-        // A touch of a row is only a lock, but a touch of a guard announces a new schema.
-        let is_guard = |key: &Key| key.table() == Some(protocol::TableId::SCHEMA);
-        self.rows.iter().any(|(key, write)| !matches!(write, Write::Touch) || is_guard(key))
+        // A touch of a row is only a lock, but other touches announce a new schema or send a notification.
+        let announces = |key: &Key| {
+            matches!(key.table(), Some(protocol::TableId::SCHEMA | protocol::TableId::NOTIFICATIONS))
+        };
+        self.rows.iter().any(|(key, write)| !matches!(write, Write::Touch) || announces(key))
     }
 
     pub fn set(&mut self, key: Key, write: Write) {

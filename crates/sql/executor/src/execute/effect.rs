@@ -17,7 +17,7 @@ const ALWAYS_COMMITTED: [u64; 2] = [1, 2];
 
 impl Execution<'_> {
     pub(super) async fn effect(&self, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
-        if arguments.iter().any(Value::is_null) {
+        if effect != Effect::Notify && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
         let (context, services) = (self.context, &self.context.services);
@@ -103,6 +103,12 @@ impl Execution<'_> {
                 }
             }
             Effect::Size(what) => Box::pin(self.size(what, &arguments[0])).await?,
+            Effect::Notify => {
+                let [channel, payload] =
+                    [0, 1].map(|place| arguments[place].non_null().map_or("", Value::text));
+                Box::pin(context.notify(self.transaction, channel, payload)).await?;
+                "".into()
+            }
             Effect::RowId => services.row_id(),
         })
     }

@@ -41,6 +41,10 @@ impl Sight<'_> {
                 Value::Null
             }
             "pg_backend_pid" => self.context.process_id.into(),
+            "pg_listening_channels" => {
+                let channels = self.context.committed_channels.borrow();
+                channels.iter().flat_map(|channels| channels.iter()).map(String::as_str).collect()
+            }
             "current_setting" => match self.context.show(arguments[0].text()) {
                 Err(_) if says_yes => Value::Null,
                 shown => shown?.into(),

@@ -33,6 +33,7 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_total_relation_size", Effect::Size(SizeOf::RelationAndIndexes), &[Type::REGCLASS], 1, Type::INT8),
     ("pg_isolation_test_session_is_blocked", Effect::IsBlockedBy, &[Type::INT4, Type::INT4], 2, Type::BOOL),
     ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
+    ("pg_notify", Effect::Notify, &[Type::TEXT, Type::TEXT], 2, Type::VOID),
 ];
 
 /// Each names its lock by one bigint or two integers.
@@ -136,6 +137,7 @@ impl Binder<'_> {
             let arguments =
                 arguments.into_iter().zip(parameters).enumerate().map(coerce).collect::<Result<_>>()?;
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
+            self.notifies |= effect == Effect::Notify;
             return Ok(Expr::new(Op::Effect(effect), arguments, result));
         }
         if name == "pg_database_size" && arguments.len() == 1 {

@@ -97,6 +97,7 @@ pub enum Effect {
     /// Whether any of some sessions blocks another, which PostgreSQL's isolation tester asks.
     IsBlockedBy,
     Advisory(AdvisoryRequest),
+    Notify,
     /// The hidden key of a table that has no primary key.
     RowId,
 }

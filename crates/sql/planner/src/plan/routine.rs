@@ -21,7 +21,7 @@ pub struct Nesting {
     pub calls_volatile: bool,
     /// Such a routine or a BEFORE trigger may write while the statement is still reading.
     pub is_interleaved: bool,
-    /// [`super::Program::writes`] is set only on account of its routines.
+    /// [`super::Program::writes`] is set only on account of its routines or its notifications.
     pub only_routines_write: bool,
     /// The tables that it uses, if it `calls_volatile`. Its routines must not redefine them.
     pub tables: Vec<Rc<Layout>>,

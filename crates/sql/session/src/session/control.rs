@@ -101,6 +101,9 @@ impl Session {
         if has_checks && self.needs_new_snapshot() {
             Box::pin(self.load_catalog()).await.inspect_err(|_| self.rollback())?;
         }
+        if self.open.is_some() && self.context.state.borrow().channels.is_some() {
+            Box::pin(self.begin_listening()).await.inspect_err(|_| self.rollback())?;
+        }
         let Some(open) = &self.open else { return Ok(()) };
         let committed = async {
             if !self.context.deferred.borrow().is_empty() {
@@ -111,20 +114,27 @@ impl Session {
                 Box::pin(self.context.locks.fence(&open.transaction)).await?;
             }
             if self.context.state.borrow().staged.has_rows() {
-                return Box::pin(load::commit(&self.context, &open.transaction, &open.before.catalog)).await;
+                Box::pin(load::commit(&self.context, &open.transaction, &open.before.catalog)).await?;
+                return Ok(None);
             }
-            Ok(open.transaction.commit().await.map(drop)?)
+            Ok(open.transaction.commit().await?)
         };
-        if let Err(failure) = committed.await {
-            self.rollback();
-            return Err(failure);
-        }
+        let seen = match committed.await {
+            Ok(epoch) => epoch.or_else(|| self.is_listening().then(|| open.transaction.id().began)),
+            Err(failure) => {
+                self.rollback();
+                return Err(failure);
+            }
+        };
         if !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog) {
             self.context.services.untidy.raise();
         }
         self.end();
         if !self.context.locks.are_none() {
             Box::pin(self.context.locks.give_up(&self.context.services)).await;
+        }
+        if self.is_listening() {
+            Box::pin(self.await_notifications(seen)).await;
         }
         Ok(())
     }
@@ -142,6 +152,9 @@ impl Session {
         (self.open, self.status) = (None, Status::Idle);
         self.portals.retain(|portal| portal.held);
         self.portals.iter_mut().for_each(|portal| portal.committed = true);
+        if self.is_listening() {
+            self.settle_channels();
+        }
         let mut state = self.context.state.borrow_mut();
         state.settings = state.lasting_settings.clone();
         state.constraint_modes.clear();

@@ -47,8 +47,18 @@ pub(super) fn run_utility<'a>(
     statement: &'a Syntax,
 ) -> LocalBoxFuture<'a, Outcome<Option<u64>>> {
     Box::pin(async move {
-        if let Syntax::VariableSetStmt(set) = statement {
-            return Ok(set_variable(context, set).map(|()| None)?);
+        match statement {
+            Syntax::VariableSetStmt(set) => return Ok(set_variable(context, set).map(|()| None)?),
+            Syntax::ListenStmt(_) | Syntax::UnlistenStmt(_) => {
+                return Ok(context.change_channels(statement).map(|_| None)?);
+            }
+            Syntax::NotifyStmt(notify) => {
+                return context
+                    .notify(transaction, &notify.conditionname, &notify.payload)
+                    .await
+                    .map(|()| None);
+            }
+            _ => {}
         }
         refuse([(
             !context.routines_may_change_schema.get(),

@@ -92,8 +92,15 @@ impl Session {
                 self.close_statement(&deallocate.name);
                 "DEALLOCATE"
             }
-            // Pools say this when they reset a connection, and nobody can be listening.
-            Syntax::UnlistenStmt(_) => "UNLISTEN",
+            listen @ (Syntax::ListenStmt(_) | Syntax::UnlistenStmt(_)) => {
+                self.context.change_channels(listen)?
+            }
+            Syntax::NotifyStmt(notify) => {
+                self.run_portals_ahead().await?;
+                let transaction = self.load_catalog().await?;
+                self.context.notify(&transaction, &notify.conditionname, &notify.payload).await?;
+                "NOTIFY"
+            }
             Syntax::DiscardStmt(discard) => self.discard(discard.target(), is_alone)?,
             Syntax::DeclareCursorStmt(declare) => self.declare(call, declare, sink).await?,
             Syntax::FetchStmt(fetch) => return self.fetch(fetch, sink).await,
@@ -268,6 +275,7 @@ impl Session {
                 self.portals.clear();
                 self.context.sequence_values.take();
                 self.context.locks.unlock_all();
+                self.context.state.borrow_mut().channels = None;
                 "DISCARD ALL"
             }
             ast::DiscardMode::DiscardSequences => {

@@ -30,6 +30,9 @@ pub(super) fn define(table: &mut Table) {
     });
     table.scalar("pg_relation_is_publishable(regclass) bool stable", |_, _| Ok(false.into()));
     table.scalar("pg_is_in_recovery() bool stable", |_, _| Ok(false.into()));
+    // Each listener has a queue of its own, and a full one fails no sender.
+    table.scalar("pg_notification_queue_usage() float8 volatile", |_, _| Ok(0.0.into()));
+    table.set("pg_listening_channels() text stable", |_, call| rows(inquire(&[], call)?.elements()));
     table.scalar("pg_client_encoding,getdatabaseencoding() name stable", |_, _| Ok("UTF8".into()));
     table.scalar("pg_encoding_to_char(int4) name stable", |number, _| {
         (number[0].int() == UTF8_NUMBER).then(|| "UTF8".into()).ok_or_else(other_encoding)

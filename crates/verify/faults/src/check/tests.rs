@@ -448,3 +448,26 @@ fn a_backup_is_the_state_at_one_moment_while_it_ran() {
     story(0..25, &[[1], [2]], &[[1, 10], [2, 20]]).breaks(&[Backups]);
     story(25..50, &[[1]], &[[1, 10], [2, 20]]).breaks(&[Backups]);
 }
+
+#[test]
+fn notifications_are_those_of_commits_in_their_order() {
+    use notifications::Call::{Hear, Listen, Send};
+    // Operations 3 and 4 overlap, 5 follows both, and 6 fails.
+    let heard = |first: &[i64], second: &[i64]| {
+        let mut story =
+            Story::new().call(0..1, Call::Notifications(Listen)).call(0..1, Call::Notifications(Listen));
+        for span in [2..4, 3..5, 6..7, 8..9] {
+            story = story.call(span, Call::Notifications(Send { commits: true }));
+        }
+        let hear = |listener, heard: &[i64]| Call::Notifications(Hear { listener, heard: heard.to_vec() });
+        story.failing("40001").call(10..11, hear(1, first)).call(10..11, hear(2, second))
+    };
+    heard(&[4, -4, 3, -3, 5, -5], &[4, -4, 3]).breaks(&[]);
+    heard(&[3, -3, 5, -5], &[]).breaks(&[Notifications]);
+    heard(&[3, -3, 5, -5, 4, -4], &[]).breaks(&[Notifications]);
+    heard(&[3, -3, 3, -3], &[]).breaks(&[Notifications]);
+    heard(&[3, 4, -3, -4], &[]).breaks(&[Notifications]);
+    heard(&[3, -3, 4, -4, 5, -5, 6, -6], &[]).breaks(&[Notifications]);
+    heard(&[3, -3, 4, -4, 5, -5], &[4, -4, 3, -3, 5, -5]).breaks(&[Notifications]);
+    heard(&[3, -3, 4, -4], &[4, -4, 3, -3]).breaks(&[Notifications]);
+}

@@ -33,6 +33,7 @@ impl Recorder<'_> {
             try_join_all(gateways().map(|gateway| self.repeat(gateway, trade))),
             try_join_all(gateways().map(|gateway| self.repeat(gateway, linger))),
             try_join_all(gateways().map(|gateway| self.take_turns(gateway))),
+            try_join_all(gateways().map(|gateway| self.exchange_notifications(gateway))),
             try_join_all((0..offices::OFFICES).map(|office| self.reform(office))),
             self.keep_up("a database's life", CHORE_PAUSE, async || self.let_to_a_tenant().await),
             self.keep_up("an online build", CHORE_PAUSE, async || self.build_under_moving_keys().await),
@@ -82,6 +83,29 @@ impl Recorder<'_> {
         Ok(steps == STEPS_OF_A_TENURE)
     }
 
+    /// Listens at one gateway, anew whenever the connection is lost, and sends from the next.
+    async fn exchange_notifications(&self, gateway: usize) -> Result<()> {
+        use crate::workloads::notifications::Call::{Hear, Listen, Send};
+        let (mut client, mut sender) =
+            (self.local_client(gateway), self.client((gateway + 1) % self.urls.len()));
+        let mut listening = None;
+        let exchange = async || {
+            let Some(listener) = listening.filter(|_| client.connection.is_some()) else {
+                client.connection = None;
+                let listen = self.attempt(&mut client, Call::Notifications(Listen)).await?;
+                listening = listen.filter(|it| it.outcome == Outcome::Committed).map(|it| it.id);
+                return Ok(false);
+            };
+            let commits = self.random.borrow_mut().random_bool(0.8);
+            let sent = self.attempt(&mut sender, Call::Notifications(Send { commits })).await?;
+            let hear = Call::Notifications(Hear { listener, heard: Vec::new() });
+            Ok(match (sent, self.attempt(&mut client, hear).await?.map(|it| it.call)) {
+                (Some(sent), Some(Call::Notifications(Hear { heard, .. }))) => heard.contains(&sent.id),
+                _ => false,
+            })
+        };
+        self.keep_up("a notification", 4 * PROBE_PAUSE, exchange).await
+    }
     async fn reform(&self, office: usize) -> Result<()> {
         let clerk = |gateway| {
             let client = self.local_client(gateway);

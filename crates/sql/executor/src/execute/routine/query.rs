@@ -190,12 +190,15 @@ impl Activation<'_> {
     async fn run_utility(&self, statement: &Syntax) -> Outcome<Answer> {
         let Execution { context, transaction, .. } = *self.caller;
         self.require_volatile("this statement")?;
-        let is_setting = matches!(statement, Syntax::VariableSetStmt(_));
+        let is_setting = matches!(
+            statement,
+            Syntax::VariableSetStmt(_)
+                | Syntax::NotifyStmt(_)
+                | Syntax::ListenStmt(_)
+                | Syntax::UnlistenStmt(_)
+        );
         let is_in_trigger = self.caller.lineage().any(|execution| execution.is_in_trigger.get());
-        parser::refuse([(
-            is_in_trigger && !is_setting,
-            "a statement other than a query, a write or SET in a trigger",
-        )])?;
+        parser::refuse([(is_in_trigger && !is_setting, "a change of schema in a trigger")])?;
         self.caller.write_early(None).await?;
         let count = (context.run_utility)(context, transaction, statement).await?;
         self.caller.require_same_tables()?;
