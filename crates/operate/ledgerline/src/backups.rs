@@ -58,7 +58,7 @@ pub fn restore(Restore { directory, from, counts }: Restore) -> Result<()> {
         File::create(&unfinished)?.sync_all()?;
         up::serve(
             up::Arguments { directory, port: 0, counts, credentials: None, tuning: Default::default() },
-            async |_| {
+            async |_, _| {
                 crate::on_thread(load).await?;
                 Ok(fs::remove_file(&unfinished)?)
             },

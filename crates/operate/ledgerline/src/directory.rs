@@ -54,10 +54,10 @@ pub struct Tuning {
     /// Keep the switch and each of a gateway's threads to a core. Only for a machine that runs little else
     #[arg(long)]
     pub pin: bool,
-    /// The most memory that each gateway may use. By default they share half of the machine's
+    /// The most memory that each gateway may use [default: they share half of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(256..))]
     pub gateway_memory: Option<u32>,
-    /// The memory that each storage process uses for caches and write buffers. By default they share a third of the machine's
+    /// The memory that each storage process uses for caches and write buffers [default: they share a third of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(32..))]
     pub storage_memory: Option<u32>,
     /// How fast each storage process may copy ranges from others, in MB a second

@@ -35,7 +35,7 @@ pub struct Arguments {
     host: Option<String>,
     #[command(flatten)]
     directory: Directory,
-    /// The directory that `ledgerline certificates` made
+    /// The directory that `ledgerline certificates` made [default: none, which needs --insecure beyond loopback]
     #[arg(long, value_name = "DIR")]
     credentials: Option<Credentials>,
     /// Go without credentials. Whoever can reach the machines can then read and change everything

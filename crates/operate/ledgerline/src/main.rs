@@ -34,11 +34,11 @@ static ALLOCATOR: governor::Allocator = governor::Allocator;
 #[derive(Parser)]
 #[command(name = "ledgerline", version)]
 enum Command {
-    /// Sell out a stadium on a small cluster, and audit the sale
+    /// Run a sale on a small cluster, break parts of it meanwhile, and audit the result
     Demo(demo::Arguments),
     /// Run a whole cluster on this machine, in the foreground
     Up(up::Arguments),
-    /// Show the cluster at a glance
+    /// Show the cluster at a glance, and exit with 1 unless it is healthy
     Status(status::Arguments),
     /// Check that every range's replicas agree, in their order of commits and in their contents
     Verify(directory::Directory),

@@ -2,9 +2,9 @@
 
 use crate::cluster_file::{ClusterFile, Machine, Ports};
 use anyhow::{Context, Result, bail};
-use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role};
+use protocol::{BUCKETS, NodeId, REPLICAS, ROUTERS_PER_SHARD, Role, Topology};
 use serde::Deserialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 #[derive(clap::Args)]
@@ -26,19 +26,21 @@ pub struct Arguments {
 /// How large a cluster is to be. What is left out is chosen to fit, or stays as it is.
 #[derive(Clone, Copy, Default, PartialEq, clap::Args)]
 pub struct Counts {
-    /// Gateways, which serve SQL
+    /// Gateways, which serve SQL [default: as it is; in a new cluster one, or one for every three hosts]
     #[arg(long, value_parser = between(1, 1000))]
     pub gateways: Option<usize>,
-    /// Journals, of three processes each
+    /// Journals, of three processes each [default: as it is; in a new cluster one for every 16 cores]
     #[arg(long, value_parser = between(1, 1000))]
     pub journals: Option<usize>,
-    /// Storage processes, three to a range
+    /// Storage processes, three to a range [default: as it is; in a new cluster three for every 16 cores]
     #[arg(long, value_parser = between(3, 10_000))]
     pub subscribers: Option<usize>,
-    /// Checkers, which decide conflicts. Half as many again are run, to stand by
+    /// Checkers, which decide conflicts. Half as many again are run, to stand by [default: as it is; in a new
+    /// cluster one for every 32 cores]
     #[arg(long, value_parser = between(1, BUCKETS as u64))]
     pub checkers: Option<usize>,
-    /// Router shards, of two processes each
+    /// Router shards, of two processes each [default: as it is; in a new cluster one for every 40 storage processes,
+    /// or 75 on one machine]
     #[arg(long, value_parser = between(1, BUCKETS as u64))]
     pub shards: Option<usize>,
 }
@@ -124,7 +126,39 @@ fn most_per_machine(role: Role, total: usize) -> usize {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    crate::say(plan(arguments)?.to_text().trim_end())
+    let file = plan(arguments)?;
+    zone_warnings(&file.first_topology()?).iter().for_each(|warning| eprintln!("warning: {warning}"));
+    crate::say(file.to_text().trim_end())
+}
+
+/// One line for each zone whose loss would stop something, because it holds a quorum of it.
+fn zone_warnings(topology: &Topology) -> Vec<String> {
+    let journals = topology.journals.values().map(|journal| &journal.replicas);
+    let ranges = topology.ranges.values().map(|range| &range.replicas);
+    let kinds: [(&str, Vec<&Vec<NodeId>>); 4] = [
+        ("the sequencer", vec![&topology.sequencer]),
+        ("journals", journals.collect()),
+        ("router shards", topology.shards.values().collect()),
+        ("storage ranges", ranges.collect()),
+    ];
+    let zones: BTreeSet<_> = topology.nodes.values().filter_map(|node| node.zone.as_ref()).collect();
+    let warning = |zone: &String| {
+        let is_in_zone = |node: &&NodeId| topology.nodes[node].zone.as_ref() == Some(zone);
+        let has_quorum = |group: &&&Vec<NodeId>| 2 * group.iter().filter(is_in_zone).count() > group.len();
+        let at_risk = kinds.iter().filter_map(|(kind, groups)| match groups.iter().filter(has_quorum).count() {
+            0 => None,
+            _ if *kind == kinds[0].0 => Some((*kind).to_owned()),
+            count => Some(format!("{count} of {} {kind}", groups.len())),
+        });
+        let at_risk = at_risk.collect::<Vec<_>>().join(", ");
+        (!at_risk.is_empty()).then(|| {
+            format!(
+                "zone {zone} holds a quorum of {at_risk}, so the cluster would not survive its loss; \
+                 give each role hosts in three zones"
+            )
+        })
+    };
+    zones.into_iter().filter_map(warning).collect()
 }
 
 fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Result<ClusterFile> {
@@ -179,7 +213,6 @@ fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Resul
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::collections::BTreeSet;
 
     fn plan_for(
         hosts: impl IntoIterator<Item = String>,
@@ -251,6 +284,17 @@ mod tests {
             assert_eq!(leaders.len(), gateways.min(48));
             assert_eq!(leaders.into_values().max(), Some(48usize.div_ceil(gateways)));
         }
+    }
+
+    #[test]
+    fn a_zone_that_would_hold_a_quorum_is_warned_of() {
+        let warnings = |zones: usize| {
+            let hosts = (0..6).map(|index| format!("h{index},zone=z{}", index % zones));
+            zone_warnings(&plan_for(hosts, 2, 6).unwrap().first_topology().unwrap()).join("\n")
+        };
+        assert!(warnings(1).starts_with("zone z0 holds a quorum of the sequencer, 2 of 2 journals, "));
+        assert!(warnings(2).contains("holds a quorum of the sequencer"));
+        assert_eq!(warnings(3), "");
     }
 
     #[test]

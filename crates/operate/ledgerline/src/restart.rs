@@ -20,7 +20,7 @@ const STOP_TIME: Duration = Duration::from_secs(3);
 pub struct Restart {
     #[command(flatten)]
     directory: Directory,
-    /// Only this machine's processes
+    /// Only this machine's processes [default: every machine's]
     #[arg(long)]
     host: Option<String>,
     /// Leave the gateways running, and with them the clients' connections

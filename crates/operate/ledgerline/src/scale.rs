@@ -31,7 +31,7 @@ pub struct Arguments {
     directory: Directory,
     #[command(flatten)]
     counts: Counts,
-    /// On many machines: make the cluster what this changed cluster file says
+    /// On many machines: make the cluster what this changed cluster file says [default: go by the counts]
     #[arg(long, conflicts_with = "Counts")]
     file: Option<PathBuf>,
 }

@@ -17,10 +17,10 @@ const STALL_PATIENCE: Duration = Duration::from_secs(20);
 pub struct Arguments {
     #[command(flatten)]
     directory: Directory,
-    /// Print every process and its metrics, as JSON
+    /// Print every process and its metrics, as JSON. Without --wait it then exits with 0, healthy or not
     #[arg(long)]
     json: bool,
-    /// First wait this long for the cluster to be healthy, and fail if it is not
+    /// First wait this long for the cluster to be healthy, and fail if it is not [default: no wait]
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
 }
@@ -38,7 +38,7 @@ pub fn run(Arguments { directory, json, wait }: Arguments) -> Result<()> {
     })?;
     add_local_knowledge(&mut status, &directory)?;
     crate::say(if json { serde_json::to_string_pretty(&status)? } else { summary(&status).join("\n") })?;
-    ensure!(status.healthy || wait.is_none(), "the cluster is not healthy");
+    ensure!(status.healthy || (json && wait.is_none()), "the cluster is not healthy");
     Ok(())
 }
 

@@ -8,6 +8,7 @@ use crate::directory::{Directory, Place, Site, Tuning};
 use crate::plan::Counts;
 use crate::{machine, node, ports, scale};
 use anyhow::{Result, ensure};
+use console::Monitor;
 use protocol::{Role, Topology};
 use std::net::{Ipv4Addr, TcpListener};
 
@@ -20,7 +21,7 @@ pub struct Arguments {
     pub port: u16,
     #[command(flatten)]
     pub counts: Counts,
-    /// Use TLS and passwords, from this directory of `ledgerline certificates`
+    /// Use TLS and passwords, from this directory of `ledgerline certificates` [default: neither]
     #[arg(long, value_name = "DIR")]
     pub credentials: Option<Credentials>,
     #[command(flatten)]
@@ -35,7 +36,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "a restore into {} did not finish; delete it and restore again",
         directory.path().display()
     );
-    serve(arguments, async |directory| {
+    serve(arguments, async |directory, _| {
         let running = directory.running()?;
         println!("ready {}", running.urls.into_values().collect::<Vec<_>>().join(" "));
         eprintln!("The console is at {}", running.console);
@@ -44,7 +45,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Runs the cluster until it is told to stop, or `when_ready` returns.
-pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> Result<()>) -> Result<()> {
+pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory, &Monitor) -> Result<()>) -> Result<()> {
     let Arguments { directory, port, counts, credentials, tuning } = arguments;
     let _lock = directory.lock()?;
     drop(ports::listen(&format!("127.0.0.1:{port}"))?);
@@ -62,7 +63,7 @@ pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory) -> R
         if is_reopened && counts != Counts::default() {
             scale::resize(monitor, &directory.running()?.site.access()?, counts).await?;
         }
-        when_ready(&directory).await
+        when_ready(&directory, monitor).await
     })
 }
 

@@ -59,17 +59,17 @@ pub(crate) struct Load {
 
 #[derive(Debug, Args)]
 pub(crate) struct Sale {
-    /// Commits a second to offer, by all parts together. A list makes a round of each. Without it the loop is
-    /// closed, which measures only throughput
+    /// Commits a second to offer, by all parts together. A list makes a round of each [default: a closed
+    /// loop, which measures only throughput]
     #[arg(long, value_delimiter = ',')]
     pub rate: Vec<NonZeroU32>,
-    /// Search from --rate for the highest rate with every p99 within 100 ms, and then hold it this long
+    /// Search from --rate for the highest rate with every p99 within 100 ms, and then hold it this long [default: no search]
     #[arg(long, value_name = "SECONDS", requires = "rate", value_parser = value_parser!(u32).range(1..1 << 20))]
     pub hold: Option<u32>,
     /// The most tries at holding, each a tenth lower than the last
     #[arg(long, default_value_t = 2, requires = "hold")]
     pub holds: u8,
-    /// Raise the rate in steps up to this, and report the highest with every p99 within 100 ms
+    /// Raise the rate in steps up to this, and report the highest with every p99 within 100 ms [default: no ramp]
     #[arg(long, requires = "rate", conflicts_with = "hold")]
     pub ramp_to: Option<NonZeroU32>,
     /// Steps of the ramp, each the same multiple of the last
@@ -127,6 +127,7 @@ pub(crate) struct Client {
     #[arg(long)]
     pub name: Option<String>,
     /// Connect now, and start at this Unix time in seconds. A part then meets no others, and only divides the stock
+    /// [default: once all parts have met]
     #[arg(long)]
     pub start_at: Option<u32>,
     /// Seconds after which a fan gives up
@@ -138,7 +139,7 @@ pub(crate) struct Client {
     /// Skip the closing audit
     #[arg(long)]
     pub no_audit: bool,
-    /// Append the summary to this file, as one line of JSON
+    /// Append the summary to this file, as one line of JSON [default: none]
     #[arg(long, value_name = "FILE")]
     pub save: Option<PathBuf>,
     /// Print the summary, with its timeline, as one line of JSON

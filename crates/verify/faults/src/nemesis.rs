@@ -46,10 +46,10 @@ pub struct Arguments {
     /// Decides the order of the faults and their victims [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
-    /// Also run the on-sale's peak at this many commits a second, and audit it
+    /// Also run the on-sale's peak at this many commits a second, and audit it [default: no on-sale]
     #[arg(long)]
     rate: Option<u32>,
-    /// Also run this shell command, with the gateways in $URLS, and require it to succeed
+    /// Also run this shell command, with the gateways in $URLS, and require it to succeed [default: none]
     #[arg(long, value_name = "COMMAND")]
     alongside: Vec<String>,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=200))]

@@ -42,7 +42,7 @@ pub struct Clients {
     /// The longest pause between two transactions of one client
     #[arg(long, default_value_t = 10)]
     pause_ms: u64,
-    /// Also record this program at each gateway. `tests/clients/with-drivers` adds one for each stock driver
+    /// Also record this program at each gateway. `tests/clients/with-drivers` adds one for each stock driver [default: none]
     #[arg(long = "driver", value_name = "COMMAND")]
     drivers: Vec<String>,
 }

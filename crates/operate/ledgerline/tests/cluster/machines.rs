@@ -102,7 +102,7 @@ fn with_one_machine_gone_and_another_restarted_an_operator_restores_the_quorum()
     });
     psql(&fleet.url(1), "INSERT INTO t VALUES (0)").fails_with("40001");
     let nodes = waiting.iter().map(|node| format!("n{node}")).collect::<Vec<_>>().join(" ");
-    assert!(fleet.command("status", 1).succeeds().contains(&format!("rejoining  {nodes}")));
+    fleet.command("status", 1).fails_with(&format!("rejoining  {nodes}"));
     fleet.command(&format!("force-rejoin {nodes}"), 1).succeeds();
     assert_eq!(query(&fleet.url(1), "DELETE FROM t WHERE n = 1000; SELECT count(*) FROM t"), "999");
 }

@@ -6,8 +6,11 @@ use std::process::Command;
 use tempfile::tempdir;
 
 #[test]
-fn the_demo_sells_out_and_passes_its_audit() {
-    assert!(ledgerline("demo --port 0").succeeds().contains("psql postgres://"));
+fn the_demo_sells_through_its_faults_and_passes_its_audit() {
+    let story = ledgerline("demo --port 0 --seconds 4").succeeds();
+    for words in ["console, at http://", "Freezing all three replicas", ", 0 lost", "psql postgres://"] {
+        assert!(story.contains(words), "expected {words:?} in {story}");
+    }
 }
 
 #[test]
