@@ -217,7 +217,7 @@ async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
             let (sender, report) = oneshot::channel();
             network.notify(Event::WantsReport(sender));
             let role = topology.nodes.get(&me).map(|spec| spec.role.to_string()).unwrap_or_default();
-            let labels = format!(r#"node="{me}",role="{role}""#);
+            let labels = vec![("node", me.to_string()), ("role", role)];
             request.answer(labels, &report.await.map_err(io::Error::other)?).await?;
         }
     }

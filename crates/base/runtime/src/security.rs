@@ -1,8 +1,10 @@
-//! Mutual TLS between nodes. Whoever holds a certificate from the cluster's authority is trusted.
+//! Mutual TLS between nodes. Whoever holds a certificate from the cluster's authority is trusted,
+//! unless the authority has revoked it.
 
 use crate::transport::Stream;
+use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use std::error::Error;
@@ -20,25 +22,29 @@ impl Security {
     /// The name that a node's certificate must carry, whatever its host is called.
     pub const NODE_NAME: &str = "node.ledgerline.invalid";
 
-    /// All three are in PEM form.
+    /// All are in PEM form. `revoked` is the authority's revocation list, or empty.
     pub fn mutual_tls(
         authority: &[u8],
         certificate: &[u8],
         key: &[u8],
+        revoked: &[u8],
     ) -> Result<Security, Box<dyn Error + Send + Sync>> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority)?)?;
         let roots = Arc::new(roots);
         let chain = vec![CertificateDer::from_pem_slice(certificate)?];
         let key = PrivateKeyDer::from_pem_slice(key)?;
+        let revoked: Vec<_> = CertificateRevocationListDer::pem_slice_iter(revoked).collect::<Result<_, _>>()?;
         let provider = provider();
+        let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots.clone())
+            .with_webpki_verifier(callees.with_crls(revoked.clone()).build()?)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_client_cert_verifier(callers.with_crls(revoked).build()?)
             .with_single_cert(chain, key)?;
         Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())) })
     }

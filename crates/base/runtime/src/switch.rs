@@ -318,7 +318,7 @@ impl Board {
             Caller::Monitoring(request) => {
                 let metrics = self.state.borrow_mut().metrics(self.now());
                 let report = Report { ready: true, metrics, ..Report::default() };
-                request.answer(r#"role="switch""#.to_owned(), &report).await?;
+                request.answer(vec![("role", "switch".to_owned())], &report).await?;
             }
         }
         Ok(())

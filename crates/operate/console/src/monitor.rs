@@ -120,15 +120,6 @@ impl Monitor {
         }
         true
     }
-
-    /// Every node's metrics, for Prometheus. One that does not answer shows only as not ready.
-    pub fn metrics(&self) -> String {
-        let (state, silent) = (self.0.borrow(), Report::default());
-        runtime::prometheus(state.topology.nodes.iter().map(|(node, spec)| {
-            let labels = format!(r#"node="{node}",role="{}",machine="{}""#, spec.role, spec.machine);
-            (labels, state.report(*node).unwrap_or(&silent))
-        }))
-    }
 }
 
 impl State {

@@ -33,6 +33,16 @@ pub struct Guard {
     pub tls: TlsAcceptor,
     /// Of the user `ledgerline`.
     pub password: String,
+    /// A bearer token that opens `/metrics` and nothing else.
+    pub metrics_token: Option<String>,
+}
+
+/// Who has been let in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Visitor {
+    Operator,
+    /// Has the token for metrics, and so is shown nothing of any row.
+    Scraper,
 }
 
 struct Console {
@@ -96,8 +106,8 @@ impl Console {
         let response = Response::builder()
             .header(header::CACHE_CONTROL, "no-store")
             .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
-        let (response, kind, body) = if self.admits(&request) {
-            let (status, kind, body) = self.page(request.uri().path()).await;
+        let (response, kind, body) = if let Some(visitor) = self.admit(&request) {
+            let (status, kind, body) = self.page(request.uri().path(), visitor).await;
             (response.status(status), kind, body)
         } else {
             let response = response.status(StatusCode::UNAUTHORIZED).header(header::CONNECTION, "close");
@@ -108,15 +118,19 @@ impl Console {
         Ok(response.body(Full::new(body)).expect("the headers are valid"))
     }
 
-    fn admits(&self, request: &Request<Incoming>) -> bool {
-        self.guard.as_ref().is_none_or(|guard| {
-            let secret = base64::prelude::BASE64_STANDARD.encode(format!("ledgerline:{}", guard.password));
-            let offered = request.headers().get(header::AUTHORIZATION).map_or(&[][..], |it| it.as_bytes());
-            offered.ct_eq(format!("Basic {secret}").as_bytes()).into()
-        })
+    fn admit(&self, request: &Request<Incoming>) -> Option<Visitor> {
+        let Some(guard) = &self.guard else { return Some(Visitor::Operator) };
+        let offered = request.headers().get(header::AUTHORIZATION)?.as_bytes();
+        let offers = |expected: String| bool::from(offered.ct_eq(expected.as_bytes()));
+        let login = base64::prelude::BASE64_STANDARD.encode(format!("ledgerline:{}", guard.password));
+        if offers(format!("Basic {login}")) {
+            return Some(Visitor::Operator);
+        }
+        let token = guard.metrics_token.as_ref().filter(|_| request.uri().path() == "/metrics")?;
+        offers(format!("Bearer {token}")).then_some(Visitor::Scraper)
     }
 
-    async fn page(&self, path: &str) -> (StatusCode, &'static str, Bytes) {
+    async fn page(&self, path: &str, visitor: Visitor) -> (StatusCode, &'static str, Bytes) {
         let ok = |kind, body: Bytes| (StatusCode::OK, kind, body);
         // A balancer asks this of every machine. It must start no survey, and one machine's failure must not fail all.
         if path == "/health" {
@@ -136,7 +150,7 @@ impl Console {
             "/" => ok("text/html", include_str!("../page/index.html").into()),
             "/style.css" => ok("text/css", include_str!("../page/style.css").into()),
             "/console.js" => ok("text/javascript", include_str!("../page/console.js").into()),
-            "/metrics" => ok("text/plain; version=0.0.4", self.monitor.metrics().into()),
+            "/metrics" => ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(visitor == Visitor::Operator).into()),
             "/overview.json" => {
                 let (status, activity) = (self.monitor.status(), self.activity.borrow().summary());
                 ok(

@@ -136,7 +136,7 @@ impl Monitor {
 
 impl Process {
     /// Nothing depends on it. It may be new, or on a dead machine that has been relieved.
-    fn is_spare(&self, topology: &Topology) -> bool {
+    pub(crate) fn is_spare(&self, topology: &Topology) -> bool {
         match self.role {
             Role::Gateway | Role::Checker => self.draining,
             Role::Journal | Role::Sequencer => self.group.is_none(),

@@ -1,14 +1,24 @@
 //! `ledgerline certificates`, and the directory that it makes.
 //!
+//! ```text
+//! authority.pem, password, metrics-token, revoked.pem    what every machine needs
+//! node.pem, node.key                                     an operator's identity, and that of `up`
+//! authority.key                                          issues and revokes certificates
+//! machines/HOST/                                         all that one machine needs, with a key of its own
+//! revoked/                                               every certificate that has been revoked
+//! ```
+//!
 //! Invariant: a secret is only ever named by its path, so none reaches a log or a list of processes.
 
 use crate::cluster_file::ClusterFile;
 use crate::privacy;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rcgen::{BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, date_time_ymd};
 use runtime::Security;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::path::PathBuf;
@@ -20,18 +30,32 @@ const CERTIFICATE: &str = "node.pem";
 const KEY: &str = "node.key";
 /// Of the user `ledgerline`, in SQL and at the console.
 const PASSWORD: &str = "password";
+/// Opens the console's `/metrics`, and nothing else.
+const METRICS_TOKEN: &str = "metrics-token";
+const REVOCATION_LIST: &str = "revoked.pem";
+const MACHINES: &str = "machines";
+const REVOKED: &str = "revoked";
+/// How `--renew` names the certificate that is no machine's.
+const OPERATOR: &str = "operator";
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory to fill. An authority and a password that are already there are kept
+    /// The directory to fill. What is already there is kept
     #[arg(long, value_name = "DIR")]
     out: Credentials,
-    /// The cluster file, whose hosts the certificate will name for clients to verify
+    /// The cluster file. Each of its machines gets a key of its own [default: none, which is enough for `up`]
     #[arg(long)]
     file: Option<PathBuf>,
-    /// Another name by which clients know the cluster, such as a load balancer's
+    /// Another name by which clients know the cluster, such as a load balancer's, for the certificates that are
+    /// now issued [default: none]
     #[arg(long = "name", value_name = "HOST")]
     names: Vec<String>,
+    /// Give this machine, or `operator`, a new key, and revoke its old one [default: none]
+    #[arg(long, value_name = "HOST")]
+    renew: Vec<String>,
+    /// Revoke the key of this machine, which has left the cluster file [default: none]
+    #[arg(long, value_name = "HOST")]
+    revoke: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,19 +70,34 @@ impl std::str::FromStr for Credentials {
 }
 
 impl Credentials {
+    /// The machine's own, if this is a whole directory of `ledgerline certificates` and not just its part.
+    pub fn of_machine(&self, host: &str) -> Credentials {
+        Some(self.machine(host)).filter(|own| own.has(KEY)).unwrap_or_else(|| self.clone())
+    }
+
+    fn machine(&self, host: &str) -> Credentials {
+        Credentials(self.0.join(MACHINES).join(host))
+    }
+
     pub fn security(&self) -> Result<Security> {
+        let revoked = self.read_if_there(REVOCATION_LIST)?.unwrap_or_default();
         let [authority, certificate, key] = [self.read(AUTHORITY)?, self.read(CERTIFICATE)?, self.read(KEY)?];
-        Security::mutual_tls(authority.as_bytes(), certificate.as_bytes(), key.as_bytes())
+        Security::mutual_tls(authority.as_bytes(), certificate.as_bytes(), key.as_bytes(), revoked.as_bytes())
             .map_err(|error| anyhow!("cannot use the certificates in {}: {error}", self.0.display()))
     }
 
     pub fn console_guard(&self) -> Result<console::Guard> {
         let tls = runtime::tls_for_clients(self.read(CERTIFICATE)?.as_bytes(), self.read(KEY)?.as_bytes());
-        Ok(console::Guard { tls: tls.map_err(|error| anyhow!(error))?, password: self.password()? })
+        let token = self.read_if_there(METRICS_TOKEN)?.map(|token| token.trim_end().to_owned());
+        Ok(console::Guard {
+            tls: tls.map_err(|error| anyhow!(error))?,
+            password: self.password()?,
+            metrics_token: token.filter(|token| !token.is_empty()),
+        })
     }
 
     pub fn gateway_guard(&self, cluster: &protocol::Topology) -> Result<gateway::Guard> {
-        let console::Guard { tls, password } = self.console_guard()?;
+        let console::Guard { tls, password, .. } = self.console_guard()?;
         Ok(gateway::Guard::new(tls, &password, cluster))
     }
 
@@ -68,17 +107,21 @@ impl Credentials {
 
     fn read(&self, name: &str) -> Result<String> {
         let path = self.0.join(name);
-        if [KEY, AUTHORITY_KEY, PASSWORD].contains(&name) {
+        if [KEY, AUTHORITY_KEY, PASSWORD, METRICS_TOKEN].contains(&name) {
             // The operator may have chosen to share it with a group.
             privacy::withhold(&path, privacy::OUTSIDERS);
         }
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
+    fn read_if_there(&self, name: &str) -> Result<Option<String>> {
+        self.has(name).then(|| self.read(name)).transpose()
+    }
+
     fn write(&self, name: &str, text: &str) -> Result<()> {
         let path = self.0.join(name);
         privacy::withhold(&path, privacy::OUTSIDERS);
-        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+        fs::create_dir_all(&self.0).and_then(|()| fs::write(&path, text)).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn has(&self, name: &str) -> bool {
@@ -89,7 +132,7 @@ impl Credentials {
         let mut parameters = CertificateParams::default();
         parameters.distinguished_name.push(DnType::CommonName, "Ledgerline cluster authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         if !self.has(AUTHORITY) {
             let key = KeyPair::generate()?;
             self.write(AUTHORITY_KEY, &key.serialize_pem())?;
@@ -97,29 +140,113 @@ impl Credentials {
         }
         Ok(Issuer::new(parameters, KeyPair::from_pem(&self.read(AUTHORITY_KEY)?)?))
     }
+
+    /// Makes a key, and a certificate that is good for a node and for clients who know it by one of `names`.
+    fn issue(&self, owner: &str, names: &[String], authority: &Issuer<KeyPair>) -> Result<()> {
+        let always = [Security::NODE_NAME, "localhost", "127.0.0.1"].map(String::from);
+        let mut parameters = CertificateParams::new([names, &always].concat())?;
+        parameters.distinguished_name.push(DnType::CommonName, format!("Ledgerline {owner}"));
+        parameters.extended_key_usages = vec![ServerAuth, ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        // The certificate comes last, so an interrupted run leaves a key that the next one replaces.
+        self.write(KEY, &key.serialize_pem())?;
+        self.write(CERTIFICATE, &parameters.signed_by(&key, authority)?.pem())
+    }
+
+    /// Moves the certificate of `holder` among those that the revocation list is made from.
+    fn revoke(&self, holder: &Credentials) -> Result<()> {
+        let certificate = holder.read(CERTIFICATE)?;
+        let name: String = serial_number(&certificate)?.iter().map(|byte| format!("{byte:02x}")).collect();
+        Credentials(self.0.join(REVOKED)).write(&format!("{name}.pem"), &certificate)?;
+        Ok(fs::remove_file(holder.0.join(CERTIFICATE))?)
+    }
+
+    fn write_revocation_list(&self, authority: &Issuer<KeyPair>) -> Result<()> {
+        // Like the certificates it is valid at any date, so a wrong clock can neither cut a machine off nor let one in.
+        let (always, never) = (date_time_ymd(1975, 1, 1), date_time_ymd(4096, 1, 1));
+        let mut revoked_certs = Vec::new();
+        for name in self.entries(REVOKED)? {
+            revoked_certs.push(RevokedCertParams {
+                serial_number: serial_number(&self.read(&format!("{REVOKED}/{name}"))?)?.into(),
+                revocation_time: always,
+                reason_code: None,
+                invalidity_date: None,
+            });
+        }
+        let list = CertificateRevocationListParams {
+            this_update: always,
+            next_update: never,
+            crl_number: (revoked_certs.len() as u64 + 1).into(),
+            issuing_distribution_point: None,
+            revoked_certs,
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        self.write(REVOCATION_LIST, &list.signed_by(authority)?.pem()?)
+    }
+
+    fn entries(&self, folder: &str) -> Result<Vec<String>> {
+        if !self.has(folder) {
+            return Ok(Vec::new());
+        }
+        fs::read_dir(self.0.join(folder))?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
 }
 
-pub fn run(Arguments { out, file, mut names }: Arguments) -> Result<()> {
-    names.extend([Security::NODE_NAME, "localhost", "127.0.0.1"].map(String::from));
-    if let Some(file) = file {
-        names.extend(ClusterFile::read(&file)?.machines.into_iter().map(|machine| machine.host));
-    }
-    fs::create_dir_all(&out.0).with_context(|| format!("cannot create {}", out.0.display()))?;
+fn serial_number(certificate: &str) -> Result<Vec<u8>> {
+    let der = CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(|error| anyhow!("{error:?}"))?;
+    let parsed = webpki::EndEntityCert::try_from(&der).map_err(|error| anyhow!("{error:?}"))?;
+    Ok(parsed.serial().to_vec())
+}
 
-    let mut parameters = CertificateParams::new(names)?;
-    parameters.distinguished_name.push(DnType::CommonName, "Ledgerline node");
-    parameters.extended_key_usages = vec![ServerAuth, ClientAuth];
-    parameters.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
-    out.write(CERTIFICATE, &parameters.signed_by(&key, &out.authority()?)?.pem())?;
-    out.write(KEY, &key.serialize_pem())?;
-    if !out.has(PASSWORD) {
-        out.write(PASSWORD, &(Alphanumeric.sample_string(&mut rand::rng(), 32) + "\n"))?;
+pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<()> {
+    let machines = file.as_deref().map(ClusterFile::read).transpose()?.map(|file| file.machines);
+    let listed: Vec<_> = machines.into_iter().flatten().map(|machine| machine.host).collect();
+    let known = out.entries(MACHINES)?;
+    for host in renew.iter().filter(|host| *host != OPERATOR).chain(&revoke) {
+        ensure!(known.contains(host), "{} has no key for a machine {host}", out.0.display());
     }
+    for host in &revoke {
+        ensure!(!listed.contains(host), "{host} is still in the cluster file; --renew gives it a new key");
+    }
+
+    let authority = out.authority()?;
+    for host in renew.iter().chain(&revoke) {
+        out.revoke(&if known.contains(host) { out.machine(host) } else { out.clone() })?;
+    }
+    for host in &revoke {
+        fs::remove_dir_all(out.machine(host).0)?;
+    }
+    out.write_revocation_list(&authority)?;
+    for secret in [PASSWORD, METRICS_TOKEN].into_iter().filter(|secret| !out.has(secret)) {
+        out.write(secret, &(Alphanumeric.sample_string(&mut rand::rng(), 32) + "\n"))?;
+    }
+    if !out.has(CERTIFICATE) {
+        out.issue(OPERATOR, &names, &authority)?;
+    }
+    for host in out.entries(MACHINES)?.into_iter().chain(listed) {
+        let machine = out.machine(&host);
+        if !machine.has(CERTIFICATE) {
+            machine.issue(&host, &[&names[..], std::slice::from_ref(&host)].concat(), &authority)?;
+        }
+        for name in [AUTHORITY, PASSWORD, METRICS_TOKEN, REVOCATION_LIST] {
+            machine.write(name, &out.read(name)?)?;
+        }
+    }
+
     println!("In {}:", out.0.display());
-    println!("  {CERTIFICATE}, {KEY}  identify a machine or an operator; copy them to every machine");
-    println!("  {AUTHORITY}       lets anyone verify the cluster; copy it too, and give it to clients");
-    println!("  {PASSWORD}            is the user ledgerline's, in SQL and at the console; copy it too");
-    println!("  {AUTHORITY_KEY}       issues certificates; keep it off the machines");
+    for (name, purpose) in [
+        ("machines/HOST/", "is all that HOST needs, with a key of its own; copy it there"),
+        (AUTHORITY, "lets anyone verify the cluster; give it to clients"),
+        (PASSWORD, "is the user ledgerline's, in SQL and at the console"),
+        (METRICS_TOKEN, "lets Prometheus read the console's /metrics, and nothing else"),
+        ("node.pem, node.key", "identify an operator, or a cluster of `ledgerline up`"),
+        (AUTHORITY_KEY, "issues and revokes certificates; keep it off the machines"),
+    ] {
+        println!("  {name:<20}{purpose}");
+    }
+    if !(renew.is_empty() && revoke.is_empty()) {
+        println!("A revoked key works until every machine has its new {REVOCATION_LIST}, and has been restarted.");
+    }
     Ok(())
 }

@@ -59,7 +59,8 @@ impl Arguments {
             balancer_port: Some(file.ports.balancer),
             switch_port: file.ports.switch(),
         };
-        let site = Site { place, credentials: self.credentials.clone(), tuning: Tuning::default() };
+        let credentials = self.credentials.as_ref().map(|credentials| credentials.of_machine(&host));
+        let site = Site { place, credentials, tuning: Tuning::default() };
         site.access()?;
         Ok((file, host, site))
     }

@@ -56,7 +56,7 @@ enum Command {
     Restore(backups::Restore),
     /// Print a cluster file that spreads a cluster over many machines
     Plan(plan::Arguments),
-    /// Make the certificates and the password that protect a cluster
+    /// Make, renew or revoke the keys that protect a cluster
     Certificates(credentials::Arguments),
     /// Prepare this machine's disk for a cluster that has never run. Needed once on each machine
     Init(machine::Arguments),

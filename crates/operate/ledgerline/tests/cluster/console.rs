@@ -39,7 +39,7 @@ fn the_console_points_at_a_hot_row_and_at_a_paused_journal() {
 
     let journal = cluster.processes().into_iter().find(|process| process["group"] == "j1").unwrap();
     assert!(http_get(journal["address"].as_str().unwrap(), "/metrics").contains("ledgerline_raft_term{"));
-    assert!(http_get(&console, "/metrics").contains("# TYPE ledgerline_gateway_commits_total counter"));
+    assert!(http_get(&console, "/metrics").contains("# TYPE ledgerline_gateway_commits counter"));
     signal(&journal["pid"], Signal::STOP);
     shows(&console, &["Not healthy", &format!("journal n{} of j1", journal["node"]), "is not answering"]);
     assert!(http_get(&console, "/problems").starts_with("HTTP/1.1 503"));

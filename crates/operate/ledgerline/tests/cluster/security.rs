@@ -49,6 +49,11 @@ fn a_cluster_with_credentials_refuses_whoever_lacks_them() {
             .contains("ledgerline_ready")
     );
 
+    let token = format!("Authorization: Bearer {}", fs::read_to_string(ours.join("metrics-token")).unwrap().trim());
+    assert!(curl(&metrics, &["--header", &token]).succeeds().contains("ledgerline_ready"));
+    curl(&metrics, &["--header", "Authorization: Bearer wrong"]).fails_with("401");
+    curl(&metrics.replace("metrics", "overview.json"), &["--header", &token]).fails_with("401");
+
     // A process's own pages.
     let address = status["processes"][0]["address"].as_str().unwrap();
     assert!(http_get(address, "/health").starts_with("HTTP/1.1 200"));
@@ -72,6 +77,39 @@ fn a_cluster_with_credentials_refuses_whoever_lacks_them() {
     for pid in cluster.pids() {
         assert!(!fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains(&password));
     }
+}
+
+#[test]
+fn each_machine_has_a_key_of_its_own_which_can_be_renewed_and_revoked() {
+    let directory = tempdir().unwrap();
+    let [data, keys, file, stolen] = ["data", "keys", "file", "stolen"].map(|it| directory.path().join(it));
+    fs::write(&file, ledgerline("plan a b c").succeeds()).unwrap();
+    let certificates = |options: &str| {
+        let mut command = ledgerline(&format!("certificates {options} --out"));
+        command.arg(&keys);
+        command
+    };
+    certificates(&format!("--file {}", file.display())).succeeds();
+    Command::new("cp").arg("-r").arg(keys.join("machines")).arg(&stolen).succeeds();
+    certificates(&format!("--file {} --revoke c", file.display())).fails_with("still in the cluster file");
+    certificates("--revoke d").fails_with("has no key for a machine d");
+    certificates("--renew b --revoke c").succeeds();
+    assert!(!keys.join("machines/c").exists());
+
+    let cluster = Cluster::up(&data, &format!("--credentials {}", keys.join("machines/a").display()));
+    let address = cluster.processes()[0]["address"].as_str().unwrap().to_owned();
+    let is_let_in = |holder: &Path| {
+        let mut curl = Command::new("curl");
+        curl.args(["-sSk", "--fail", "--noproxy", "*", &format!("https://{address}/metrics")]);
+        curl.arg("--cert").arg(holder.join("node.pem")).arg("--key").arg(holder.join("node.key"));
+        curl.outcome().is_ok()
+    };
+    let holders = [stolen.join("a"), stolen.join("b"), stolen.join("c"), keys.join("machines/b")];
+    assert_eq!(holders.map(|holder| is_let_in(&holder)), [true, false, false, true]);
+
+    // Nor does anyone talk to a node that answers with a revoked key.
+    certificates("--renew a").succeeds();
+    cluster.command("verify").fails_with("none of it can be reached");
 }
 
 /// What `find` lists under `root` as readable or writable by another user, but for the gateway's socket.

@@ -1,0 +1,45 @@
+//! The whole cluster's page for Prometheus: every node's own metrics, and what only an onlooker can tell.
+
+use crate::{Monitor, Process};
+use protocol::{NodeId, Report, Role, Topology};
+use runtime::Exposition;
+use std::collections::BTreeSet;
+
+/// Its label holds the key of a row, which may be a customer's address.
+const HOT_ROWS: &str = "gateway_row_contentions_total";
+
+impl Monitor {
+    /// A node that does not answer shows only as not answering and not ready.
+    pub(crate) fn metrics(&self, may_see_data: bool) -> String {
+        let status = self.status();
+        let (state, silent, mut page) = (self.0.borrow(), Report::default(), Exposition::default());
+        page.add(&Vec::new(), "cluster_healthy", status.healthy.into());
+        for (role, ready) in fewest_ready_replicas(&state.topology, &status.processes) {
+            page.add(&vec![("role", role.to_string())], "cluster_ready_replicas", ready as u64);
+        }
+        for process in &status.processes {
+            let labels = vec![
+                ("node", process.node.to_string()),
+                ("role", process.role.to_string()),
+                ("machine", process.machine.clone()),
+            ];
+            let report = state.report(process.node);
+            page.add_report(&labels, report.unwrap_or(&silent), |name| may_see_data || !name.starts_with(HOT_ROWS));
+            page.add(&labels, "answering", report.is_some().into());
+            page.add(&labels, "needed", (!process.is_spare(&state.topology)).into());
+            process.lag_ms.into_iter().for_each(|lag_ms| page.add(&labels, "lag_milliseconds", lag_ms));
+        }
+        page.into_text()
+    }
+}
+
+/// For each role whose processes keep data, the ready replicas of its weakest group or range.
+fn fewest_ready_replicas(topology: &Topology, processes: &[Process]) -> [(Role, usize); 3] {
+    let ready: BTreeSet<_> = processes.iter().filter(|it| it.ready).map(|it| it.node).collect();
+    let count = |replicas: &[NodeId]| replicas.iter().filter(|node| ready.contains(node)).count();
+    [
+        (Role::Sequencer, count(&topology.sequencer)),
+        (Role::Journal, topology.journals.values().map(|it| count(&it.replicas)).min().unwrap_or(0)),
+        (Role::Storage, topology.ranges.values().map(|it| count(&it.replicas)).min().unwrap_or(0)),
+    ]
+}
