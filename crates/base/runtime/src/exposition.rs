@@ -37,7 +37,10 @@ enum Series {
     Gauge(u64),
     Counter(u64),
     /// Each bucket has its upper bound, and the count of all observations up to that.
-    Histogram { sum: u64, buckets: Vec<(f64, u64)> },
+    Histogram {
+        sum: u64,
+        buckets: Vec<(f64, u64)>,
+    },
 }
 
 /// Whether the metric of this name, with or without a label, only ever rises.
@@ -64,7 +67,8 @@ impl Exposition {
     }
 
     pub fn add(&mut self, labels: &Labels, name: &str, value: u64) {
-        let mut labels: Vec<_> = labels.iter().map(|(key, value)| ((*key).to_owned(), value.clone())).collect();
+        let mut labels: Vec<_> =
+            labels.iter().map(|(key, value)| ((*key).to_owned(), value.clone())).collect();
         let (name, own_label) = split_label(name);
         if let Some(name) = name.strip_suffix("_bucket").or(name.strip_suffix("_sum")) {
             let series = self.family(name).entry(labels);
@@ -112,7 +116,9 @@ impl Collector for Exposition {
                 let mut encoder = encoder.encode_family(labels)?;
                 match series {
                     // Prometheus's gauges are signed.
-                    Series::Gauge(value) => encoder.encode_gauge(&i64::try_from(*value).unwrap_or(i64::MAX))?,
+                    Series::Gauge(value) => {
+                        encoder.encode_gauge(&i64::try_from(*value).unwrap_or(i64::MAX))?
+                    }
                     Series::Counter(value) => encoder.encode_counter::<NoLabelSet, _, u64>(value, None)?,
                     Series::Histogram { sum, buckets } => {
                         let buckets = counts_of_each(buckets);

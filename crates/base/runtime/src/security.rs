@@ -34,7 +34,8 @@ impl Security {
         let roots = Arc::new(roots);
         let chain = vec![CertificateDer::from_pem_slice(certificate)?];
         let key = PrivateKeyDer::from_pem_slice(key)?;
-        let revoked: Vec<_> = CertificateRevocationListDer::pem_slice_iter(revoked).collect::<Result<_, _>>()?;
+        let revoked: Vec<_> =
+            CertificateRevocationListDer::pem_slice_iter(revoked).collect::<Result<_, _>>()?;
         let provider = provider();
         let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());

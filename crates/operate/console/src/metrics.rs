@@ -24,7 +24,9 @@ impl Monitor {
                 ("machine", process.machine.clone()),
             ];
             let report = state.report(process.node);
-            page.add_report(&labels, report.unwrap_or(&silent), |name| may_see_data || !name.starts_with(HOT_ROWS));
+            page.add_report(&labels, report.unwrap_or(&silent), |name| {
+                may_see_data || !name.starts_with(HOT_ROWS)
+            });
             page.add(&labels, "answering", report.is_some().into());
             page.add(&labels, "needed", (!process.is_spare(&state.topology)).into());
             process.lag_ms.into_iter().for_each(|lag_ms| page.add(&labels, "lag_milliseconds", lag_ms));

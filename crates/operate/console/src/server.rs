@@ -150,7 +150,9 @@ impl Console {
             "/" => ok("text/html", include_str!("../page/index.html").into()),
             "/style.css" => ok("text/css", include_str!("../page/style.css").into()),
             "/console.js" => ok("text/javascript", include_str!("../page/console.js").into()),
-            "/metrics" => ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(visitor == Visitor::Operator).into()),
+            "/metrics" => {
+                ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(visitor == Visitor::Operator).into())
+            }
             "/overview.json" => {
                 let (status, activity) = (self.monitor.status(), self.activity.borrow().summary());
                 ok(

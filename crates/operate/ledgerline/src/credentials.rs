@@ -15,7 +15,10 @@ use crate::privacy;
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-use rcgen::{BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, date_time_ymd};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer, KeyIdMethod,
+    KeyPair, KeyUsagePurpose, RevokedCertParams, date_time_ymd,
+};
 use runtime::Security;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -121,7 +124,9 @@ impl Credentials {
     fn write(&self, name: &str, text: &str) -> Result<()> {
         let path = self.0.join(name);
         privacy::withhold(&path, privacy::OUTSIDERS);
-        fs::create_dir_all(&self.0).and_then(|()| fs::write(&path, text)).with_context(|| format!("cannot write {}", path.display()))
+        fs::create_dir_all(&self.0)
+            .and_then(|()| fs::write(&path, text))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn has(&self, name: &str) -> bool {
@@ -189,7 +194,9 @@ impl Credentials {
         if !self.has(folder) {
             return Ok(Vec::new());
         }
-        fs::read_dir(self.0.join(folder))?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+        fs::read_dir(self.0.join(folder))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into()))
+            .collect()
     }
 }
 
@@ -246,7 +253,9 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
         println!("  {name:<20}{purpose}");
     }
     if !(renew.is_empty() && revoke.is_empty()) {
-        println!("A revoked key works until every machine has its new {REVOCATION_LIST}, and has been restarted.");
+        println!(
+            "A revoked key works until every machine has its new {REVOCATION_LIST}, and has been restarted."
+        );
     }
     Ok(())
 }

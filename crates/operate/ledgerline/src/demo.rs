@@ -53,7 +53,11 @@ pub fn run(Arguments { port, seconds, exit }: Arguments) -> Result<()> {
         async |directory, monitor| {
             let running = directory.running()?;
             let url = running.urls.into_values().next().expect("a cluster has a gateway");
-            println!("{} processes are up. Watch them in the console, at {}", running.pids.len(), running.console);
+            println!(
+                "{} processes are up. Watch them in the console, at {}",
+                running.pids.len(),
+                running.console
+            );
             sell(&url, seconds, monitor).await?;
             if stay {
                 println!("\nLook around:\n\n    psql {url}\n    {}\n", running.console);

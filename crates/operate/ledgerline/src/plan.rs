@@ -145,11 +145,12 @@ fn zone_warnings(topology: &Topology) -> Vec<String> {
     let warning = |zone: &String| {
         let is_in_zone = |node: &&NodeId| topology.nodes[node].zone.as_ref() == Some(zone);
         let has_quorum = |group: &&&Vec<NodeId>| 2 * group.iter().filter(is_in_zone).count() > group.len();
-        let at_risk = kinds.iter().filter_map(|(kind, groups)| match groups.iter().filter(has_quorum).count() {
-            0 => None,
-            _ if *kind == kinds[0].0 => Some((*kind).to_owned()),
-            count => Some(format!("{count} of {} {kind}", groups.len())),
-        });
+        let at_risk =
+            kinds.iter().filter_map(|(kind, groups)| match groups.iter().filter(has_quorum).count() {
+                0 => None,
+                _ if *kind == kinds[0].0 => Some((*kind).to_owned()),
+                count => Some(format!("{count} of {} {kind}", groups.len())),
+            });
         let at_risk = at_risk.collect::<Vec<_>>().join(", ");
         (!at_risk.is_empty()).then(|| {
             format!(

@@ -45,7 +45,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Runs the cluster until it is told to stop, or `when_ready` returns.
-pub fn serve(arguments: Arguments, when_ready: impl AsyncFnOnce(&Directory, &Monitor) -> Result<()>) -> Result<()> {
+pub fn serve(
+    arguments: Arguments,
+    when_ready: impl AsyncFnOnce(&Directory, &Monitor) -> Result<()>,
+) -> Result<()> {
     let Arguments { directory, port, counts, credentials, tuning } = arguments;
     let _lock = directory.lock()?;
     drop(ports::listen(&format!("127.0.0.1:{port}"))?);

@@ -15,7 +15,9 @@ pub(crate) use self::locks::blockers;
 pub(crate) use self::stop::stop;
 use crate::client::Canceller;
 use crate::context::Context;
-use crate::survey::{Answer, CancelKey, Question, SessionReport, Status, Survey};
+use crate::survey::{
+    Answer, CancelKey, Costs, Question, Runner, SessionReport, StatementReport, Status, Survey,
+};
 
 /// How much of a statement's text is shown, as with PostgreSQL's `track_activity_query_size`.
 const SHOWN_QUERY_BYTES: usize = 1023;
@@ -120,6 +122,8 @@ impl Sessions {
                 }
                 Answer::Done
             }
+            // Only a gateway times statements, and it answers these itself.
+            Question::Statements | Question::ResetStatements => Answer::Done,
         }
     }
 }
@@ -143,6 +147,27 @@ impl Context {
         answers
             .flat_map(|answer| if let Answer::Sessions(reports) = answer { reports } else { Vec::new() })
             .collect()
+    }
+
+    /// What each statement has cost on all gateways together.
+    pub(crate) async fn statement_costs(&self) -> BTreeMap<(Runner, String), Costs> {
+        let mut sums = BTreeMap::<_, Costs>::new();
+        for answer in self.survey(Question::Statements).await {
+            let Answer::Statements(reports) = answer else { continue };
+            for StatementReport { runner, query, costs } in governor::paced(reports) {
+                sums.entry((runner, query)).or_default().add(costs);
+            }
+        }
+        sums
+    }
+
+    /// `pg_stat_statements_reset()`.
+    pub(crate) async fn reset_statement_costs(&self) -> Result<()> {
+        if !self.is_true(&self.catalog(), |roles| roles.is_superuser(self.role())) {
+            return Err(catalog::denied("permission denied for function pg_stat_statements_reset"));
+        }
+        self.survey(Question::ResetStatements).await;
+        Ok(())
     }
 
     /// Fails if this session, which is listed already, is one too many for its role or its database. Of two

@@ -107,6 +107,8 @@ pub async fn run(
         Syntax::CreateExtensionStmt(create) if create.extname == "plpgsql" && create.if_not_exists => {
             "CREATE EXTENSION"
         }
+        // Its view and its function are built in.
+        Syntax::CreateExtensionStmt(create) if create.extname == "pg_stat_statements" => "CREATE EXTENSION",
         Syntax::CreateRoleStmt(create) => editor.create_role(create)?,
         Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
         Syntax::AlterRoleSetStmt(alter) => editor.set_role_default(alter)?,

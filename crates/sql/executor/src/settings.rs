@@ -94,6 +94,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("ledgerline.trace", "off", Kind::Boolean),
     (READ_COMMITTED, "snapshot", Kind::Text),
     ("lock_timeout", "0", Kind::Text),
+    ("log_min_duration_statement", "-1", Kind::Text),
     ("maintenance_work_mem", "64MB", Kind::Text),
     ("max_identifier_length", "63", Kind::ReadOnly),
     ("max_index_keys", "32", Kind::ReadOnly),
@@ -185,6 +186,8 @@ pub struct Settings {
     pub traces: bool,
     pub idle_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
+    /// `log_min_duration_statement`: a statement that takes this long is logged.
+    pub slow_statement_time: Option<Duration>,
     pub statement_memory_bytes: usize,
     pub temporary_file_bytes: u64,
     pub isolation: &'static str,
@@ -209,6 +212,7 @@ impl Settings {
             statement_time_limit: None,
             traces: false,
             lock_timeout: None,
+            slow_statement_time: None,
             idle_timeout: None,
             statement_memory_bytes: 1 << 30,
             temporary_file_bytes: 16 << 30,
@@ -344,6 +348,12 @@ impl Settings {
             "statement_time_limit" => self.statement_time_limit = timeout()?,
             "ledgerline.trace" => self.traces = value == "on",
             "lock_timeout" => self.lock_timeout = timeout()?,
+            "log_min_duration_statement" => {
+                self.slow_statement_time = match value.trim() {
+                    "-1" => None,
+                    _ => Some(Duration::from_millis(quantity(&name, &mut value, MILLISECONDS)?)),
+                }
+            }
             "statement_memory_limit" => {
                 self.statement_memory_bytes = (quantity(&name, &mut value, KILOBYTES)? << 10) as usize
             }
@@ -397,7 +407,7 @@ impl Settings {
 
 /// Whether only a superuser may change this setting, or its default.
 pub fn is_limit(name: &str) -> bool {
-    ["statement_memory_limit", "statement_time_limit", "temp_file_limit"]
+    ["log_min_duration_statement", "statement_memory_limit", "statement_time_limit", "temp_file_limit"]
         .iter()
         .any(|limit| limit.eq_ignore_ascii_case(name))
 }
@@ -422,7 +432,7 @@ pub fn proper_name(name: &str) -> &str {
 
 /// A value as `pg_settings` has it, and its unit.
 pub(crate) fn in_base_unit(name: &str, value: &str) -> (String, Option<&'static str>) {
-    let is_time = name.ends_with("_timeout") || name.ends_with("_time_limit");
+    let is_time = name.ends_with("_timeout") || name.ends_with("_time_limit") || name.contains("_duration_");
     let units = if is_time { MILLISECONDS } else { KILOBYTES };
     match quantity(name, &mut value.to_owned(), units) {
         Ok(amount) if is_time || name.contains("_mem") => {

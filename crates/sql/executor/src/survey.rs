@@ -23,6 +23,9 @@ pub enum Question {
         database: Oid,
     },
     Stop(CancelKey, Stop),
+    /// What each shape of statement has cost.
+    Statements,
+    ResetStatements,
 }
 
 /// What one engine says about its own sessions.
@@ -31,6 +34,7 @@ pub enum Answer {
     Sessions(Vec<SessionReport>),
     Locks { locks: Vec<LockReport>, are_all: bool },
     Count { of_role: u32, of_database: u32 },
+    Statements(Vec<StatementReport>),
     Done,
 }
 
@@ -89,6 +93,52 @@ pub enum Work {
     CreateIndex { index: Oid, is_online: bool },
 }
 
+/// One thread's share of a row of `pg_stat_statements`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StatementReport {
+    pub runner: Runner,
+    pub query: String,
+    pub costs: Costs,
+}
+
+/// Who runs a statement, and where.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Runner {
+    pub role: Oid,
+    pub database: Oid,
+}
+
+/// What some runs of a statement have cost together.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Costs {
+    pub calls: u64,
+    pub rows: u64,
+    pub total_micros: u64,
+    pub min_micros: u64,
+    pub max_micros: u64,
+    /// The sum of each run's microseconds squared, for the standard deviation.
+    pub squares: f64,
+}
+
+impl Costs {
+    #[inline]
+    pub fn of_one(micros: u64, rows: u64) -> Costs {
+        let squares = (micros as f64).powi(2);
+        Costs { calls: 1, rows, total_micros: micros, min_micros: micros, max_micros: micros, squares }
+    }
+
+    #[inline]
+    pub fn add(&mut self, more: Costs) {
+        self.min_micros =
+            if self.calls == 0 { more.min_micros } else { self.min_micros.min(more.min_micros) };
+        self.max_micros = self.max_micros.max(more.max_micros);
+        self.calls += more.calls;
+        self.rows += more.rows;
+        self.total_micros += more.total_micros;
+        self.squares += more.squares;
+    }
+}
+
 /// A row of `pg_locks`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LockReport {
@@ -134,7 +184,9 @@ impl Question {
         match self {
             Question::Sessions(process_id) => *process_id,
             Question::Stop(key, _) => Some(key.process_id),
-            Question::Locks | Question::Count { .. } => None,
+            Question::Locks | Question::Count { .. } | Question::Statements | Question::ResetStatements => {
+                None
+            }
         }
     }
 }

@@ -42,6 +42,11 @@ pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Valu
         "pg_stat_progress_copy" | "pg_stat_progress_create_index" => {
             context.sessions(None).await.into_iter().for_each(|it| sight.pg_stat_progress(it, &mut rows));
         }
+        "pg_stat_statements" => {
+            for ((runner, query), costs) in context.statement_costs().await {
+                sight.pg_stat_statements(runner, query, costs, &mut rows);
+            }
+        }
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
         _ if table.schema() == PG_CATALOG => sight.pg_catalog(&mut rows),
         _ => sight.information_schema(&mut rows),

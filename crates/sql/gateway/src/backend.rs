@@ -214,6 +214,7 @@ impl Client for Socket {
     }
 
     fn complete(&mut self, Completion { tag, rows }: Completion) {
+        self.row_count = rows.unwrap_or(0);
         self.message(b'C', |out| {
             out.put_slice(tag.as_bytes());
             if let Some(rows) = rows {

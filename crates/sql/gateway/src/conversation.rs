@@ -193,7 +193,8 @@ impl Conversation<'_> {
                 worker.counters.statements.update(|count| count + 1);
                 let (shape, started) = (worker.timings.shape_of(text), Instant::now());
                 let outcome = session.simple(text, socket).await;
-                worker.timings.record(&shape, started.elapsed(), session.status());
+                let rows = outcome.is_ok().then_some(std::mem::take(&mut socket.row_count));
+                worker.timings.record(&shape, started.elapsed(), rows, session);
                 outcome?;
             }
             Request::Parse { name, text, parameter_oids } => {
@@ -218,9 +219,8 @@ impl Conversation<'_> {
                 worker.counters.statements.update(|count| count + 1);
                 let (sync_follows, started) = (socket.peek() == Some(frontend::SYNC), Instant::now());
                 let outcome = session.execute(portal, max_rows, sync_follows, socket).await;
-                bound
-                    .iter()
-                    .for_each(|shape| worker.timings.record(shape, started.elapsed(), session.status()));
+                let rows = outcome.is_ok().then_some(std::mem::take(&mut socket.row_count));
+                bound.iter().for_each(|shape| worker.timings.record(shape, started.elapsed(), rows, session));
                 outcome?;
             }
             Request::Close(target) => {

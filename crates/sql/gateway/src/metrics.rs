@@ -1,18 +1,27 @@
-//! What the console shows of a gateway: latencies, and which statements and rows the time goes to.
+//! What a gateway measures: latencies, and which statements and rows the time goes to. The console,
+//! `pg_stat_statements` and the log of slow statements all draw on it.
 //!
 //! Invariant: no statement's literals are kept, since one may be a password.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::fmt::Write;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use protocol::HashMap;
-use session::Status;
+use session::{Costs, Runner, Session, StatementReport, Status};
 
 /// Shapes that one worker tells apart at a time. Further ones count only toward the histograms.
-const MAX_SHAPES: usize = 1024;
+const MAX_SHAPES: usize = 4096;
+/// Once the shapes have this many rows in `pg_stat_statements`, the half that has run least is forgotten.
+const MAX_STATISTICS: usize = MAX_SHAPES / 2;
+const MAX_SHAPE_BYTES: usize = 1024;
 const MAX_LABEL_BYTES: usize = 160;
+/// Stands for a literal in the key of a shape. No statement can hold it.
+const LITERAL: &str = "\0";
+/// An overload makes every statement slow, and logging them all would add to it. The rest are only counted.
+const SLOW_LINES_PER_SECOND: u32 = 20;
 /// The statements, or rows, that a gateway reports on. It keeps the heaviest lately.
 const MAX_RANKED: usize = 24;
 const BOUNDS_MICROS: [u64; 20] = [
@@ -27,13 +36,27 @@ pub struct Timings {
     scratch: RefCell<String>,
     reads: Histogram,
     commits: Histogram,
+    slow: RefCell<SlowLog>,
 }
 
-/// The statements that differ only in their literals, and what they have cost since it was last collected.
+/// The statements that differ only in their literals.
 pub struct Shape {
+    /// With a parameter in place of each literal.
+    text: String,
     kind: Kind,
+    /// Runs, failed ones too, since they were last collected for the console.
     calls: Cell<u64>,
     micros: Cell<u64>,
+    /// Of the runs that succeeded, since `pg_stat_statements_reset()`.
+    costs: RefCell<BTreeMap<Runner, Costs>>,
+}
+
+#[derive(Default)]
+struct SlowLog {
+    count: u64,
+    /// When the present second began, and how many lines it has had.
+    second: Option<(Instant, u32)>,
+    not_logged: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -45,7 +68,10 @@ enum Kind {
 }
 
 #[derive(Default)]
-struct Histogram([Cell<u64>; BOUNDS_MICROS.len() + 1]);
+struct Histogram {
+    counts: [Cell<u64>; BOUNDS_MICROS.len() + 1],
+    sum_micros: Cell<u64>,
+}
 
 impl Timings {
     pub fn shape_of(&self, statement: &str) -> Rc<Shape> {
@@ -61,48 +87,124 @@ impl Timings {
             "COMMIT" | "END" => Kind::Commit,
             _ => Kind::Other,
         };
-        let shape = Rc::new(Shape { kind, calls: Cell::new(0), micros: Cell::new(0) });
+        let (calls, micros, costs) = Default::default();
+        let shape = Rc::new(Shape { text: with_parameters(&text), kind, calls, micros, costs });
         if shapes.len() < MAX_SHAPES {
             shapes.insert(text.clone(), shape.clone());
         }
         shape
     }
 
-    /// `status` is the session's afterwards.
-    pub fn record(&self, shape: &Shape, time: Duration, status: Status) {
+    /// Called once the statement is over. `rows` is `None` if it failed.
+    pub fn record(&self, shape: &Shape, time: Duration, rows: Option<u64>, session: &Session) {
         let micros = time.as_micros() as u64;
         shape.calls.update(|calls| calls + 1);
         shape.micros.update(|sum| sum + micros);
-        let histogram = match (shape.kind, status) {
+        if let Some(rows) = rows {
+            shape.costs.borrow_mut().entry(session.runner()).or_default().add(Costs::of_one(micros, rows));
+        }
+        if session.is_slow(time) {
+            self.slow.borrow_mut().log(shape, time, rows, session);
+        }
+        let histogram = match (shape.kind, session.status()) {
             (Kind::Read, _) => &self.reads,
             (Kind::Commit, _) | (Kind::Write, Status::Idle) => &self.commits,
             _ => return,
         };
-        histogram.0[BOUNDS_MICROS.partition_point(|bound| *bound < micros)].update(|count| count + 1);
+        histogram.counts[BOUNDS_MICROS.partition_point(|bound| *bound < micros)].update(|count| count + 1);
+        histogram.sum_micros.update(|sum| sum + micros);
     }
 
-    pub fn histograms(&self) -> impl Iterator<Item = (String, u64)> {
-        [("read", &self.reads), ("commit", &self.commits)].into_iter().flat_map(|(kind, histogram)| {
+    pub fn metrics(&self) -> impl Iterator<Item = (String, u64)> {
+        let histograms = [("read", &self.reads), ("commit", &self.commits)].into_iter();
+        let histograms = histograms.flat_map(|(kind, histogram)| {
             let bounds = BOUNDS_MICROS.iter().map(u64::to_string).chain(["+Inf".to_owned()]);
-            bounds.zip(&histogram.0).scan(0, move |sum, (bound, count)| {
+            let buckets = bounds.zip(&histogram.counts).scan(0, move |sum, (bound, count)| {
                 *sum += count.get();
                 Some((format!("gateway_{kind}_microseconds_bucket{{le=\"{bound}\"}}"), *sum))
-            })
-        })
+            });
+            buckets.chain([(format!("gateway_{kind}_microseconds_sum"), histogram.sum_micros.get())])
+        });
+        histograms.chain([("gateway_slow_statements_total".to_owned(), self.slow.borrow().count)])
     }
 
-    /// Moves the shapes' costs to `rankings`, and forgets the shapes that no session is using.
+    /// This worker's share of `pg_stat_statements`.
+    pub fn statements(&self) -> Vec<StatementReport> {
+        let mut reports = Vec::new();
+        for shape in self.shapes.borrow().values() {
+            let report = |(&runner, &costs)| StatementReport { runner, query: shape.text.clone(), costs };
+            reports.extend(shape.costs.borrow().iter().map(report));
+        }
+        reports
+    }
+
+    pub fn reset_statements(&self) {
+        self.shapes.borrow().values().for_each(|shape| shape.costs.borrow_mut().clear());
+    }
+
+    /// Moves the shapes' recent costs to `rankings`, and makes room for new shapes.
     pub fn collect_into(&self, rankings: &mut Rankings) {
-        self.shapes.borrow_mut().retain(|text, shape| {
+        let mut shapes = self.shapes.borrow_mut();
+        let mut statistics = 0;
+        shapes.retain(|_, shape| {
             if shape.calls.get() > 0 {
-                rankings.statements.add(text, shape.calls.take(), shape.micros.take());
+                rankings.statements.add(label(&shape.text), shape.calls.take(), shape.micros.take());
             }
-            Rc::strong_count(shape) > 1
+            statistics += shape.costs.borrow().len();
+            Rc::strong_count(shape) > 1 || !shape.costs.borrow().is_empty()
         });
+        if statistics > MAX_STATISTICS {
+            let calls = |shape: &Rc<Shape>| Vec::from_iter(shape.costs.borrow().values().map(|it| it.calls));
+            let mut calls: Vec<_> = shapes.values().flat_map(calls).collect();
+            let median = *calls.select_nth_unstable(statistics / 2).1;
+            shapes.values().for_each(|shape| shape.costs.borrow_mut().retain(|_, it| it.calls > median));
+        }
     }
 }
 
-/// Writes the start of `statement` on one line, with `?` for each number and string. It stops at the
+impl SlowLog {
+    #[cold]
+    fn log(&mut self, shape: &Shape, time: Duration, rows: Option<u64>, session: &Session) {
+        self.count += 1;
+        self.second.take_if(|(began, _)| began.elapsed() >= Duration::from_secs(1));
+        let (_, lines) = self.second.get_or_insert_with(|| (Instant::now(), 0));
+        if *lines == SLOW_LINES_PER_SECOND {
+            self.not_logged += 1;
+            return;
+        }
+        *lines += 1;
+        let (pid, user, database) = session.names();
+        tracing::warn!(
+            duration_ms = time.as_micros() as f64 / 1000.0,
+            pid,
+            user,
+            database,
+            rows,
+            failed = rows.is_none(),
+            not_logged = Some(std::mem::take(&mut self.not_logged)).filter(|count| *count > 0),
+            statement = shape.text,
+            "slow statement"
+        );
+    }
+}
+
+fn label(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_LABEL_BYTES)]
+}
+
+/// Numbers the literals of a shape after its own parameters, as PostgreSQL does.
+fn with_parameters(shape: &str) -> String {
+    let number = |rest: &str| rest.split(|letter: char| !letter.is_ascii_digit()).next()?.parse::<u16>().ok();
+    let last = shape.split('$').skip(1).filter_map(number).max().unwrap_or(0);
+    let mut pieces = shape.split(LITERAL);
+    let mut text = pieces.next().unwrap_or_default().to_owned();
+    for (piece, number) in pieces.zip(u32::from(last) + 1..) {
+        let _ = write!(text, "${number}{piece}");
+    }
+    text
+}
+
+/// Writes the start of `statement` on one line, with [`LITERAL`] for each number and string. It stops at the
 /// first quoting that it would take a real lexer to see the end of.
 fn without_literals(statement: &str, out: &mut String) {
     out.clear();
@@ -112,7 +214,7 @@ fn without_literals(statement: &str, out: &mut String) {
         let run = |of: &dyn Fn(char) -> bool| rest.find(|letter| !of(letter)).unwrap_or(rest.len());
         let (length, token) = match first {
             '\'' => match rest[1..].find(['\'', '\\']).filter(|end| rest[1 + end..].starts_with('\'')) {
-                Some(end) => (end + 2, Some(if out.ends_with('?') { "" } else { "?" })),
+                Some(end) => (end + 2, Some(if out.ends_with(LITERAL) { "" } else { LITERAL })),
                 None => break,
             },
             '"' => (rest[1..].find('"').map_or(rest.len(), |end| end + 2), None),
@@ -124,7 +226,7 @@ fn without_literals(statement: &str, out: &mut String) {
                     None => break,
                 }
             }
-            '0'..='9' => (run(&|letter| letter.is_ascii_digit() || letter == '.'), Some("?")),
+            '0'..='9' => (run(&|letter| letter.is_ascii_digit() || letter == '.'), Some(LITERAL)),
             _ if first.is_whitespace() => {
                 (run(&char::is_whitespace), Some(if out.is_empty() { "" } else { " " }))
             }
@@ -132,7 +234,7 @@ fn without_literals(statement: &str, out: &mut String) {
             _ => (first.len_utf8(), None),
         };
         let token = token.unwrap_or(&rest[..length]);
-        if out.len() + token.len() > MAX_LABEL_BYTES {
+        if out.len() + token.len() > MAX_SHAPE_BYTES {
             break;
         }
         out.push_str(token);
@@ -163,7 +265,7 @@ struct Tally {
 
 impl Rankings {
     pub fn add_contention(&mut self, row: &str, count: u64) {
-        self.rows.add(&row[..row.floor_char_boundary(MAX_LABEL_BYTES)], count, count);
+        self.rows.add(label(row), count, count);
     }
 
     pub fn metrics(&self) -> impl Iterator<Item = (String, u64)> {
@@ -208,16 +310,16 @@ mod tests {
     #[test]
     fn no_literal_survives() {
         for (statement, shape) in [
-            ("  SELECT a1,\n\t$2 FROM \"t'9\" WHERE n = 3.5", "SELECT a1, $2 FROM \"t'9\" WHERE n = ?"),
-            ("CREATE ROLE r PASSWORD 'it''s secret' LOGIN", "CREATE ROLE r PASSWORD ? LOGIN"),
+            ("  SELECT a1,\n\t$2 FROM \"t'9\" WHERE n = 3.5", "SELECT a1, $2 FROM \"t'9\" WHERE n = $3"),
+            ("CREATE ROLE r PASSWORD 'it''s secret' LOGIN", "CREATE ROLE r PASSWORD $1 LOGIN"),
             ("CREATE ROLE r PASSWORD E'it\\'s secret'", "CREATE ROLE r PASSWORD E…"),
             ("CREATE ROLE r PASSWORD $x$secret$x$", "CREATE ROLE r PASSWORD …"),
-            ("/* don't */ ALTER ROLE r -- it's\nPASSWORD 'secret'", "ALTER ROLE r PASSWORD ?"),
+            ("/* don't */ ALTER ROLE r -- it's\nPASSWORD 'secret'", "ALTER ROLE r PASSWORD $1"),
             ("SELECT 'unfinished", "SELECT …"),
         ] {
             let mut out = String::new();
             without_literals(statement, &mut out);
-            assert_eq!(out, shape);
+            assert_eq!(with_parameters(&out), shape);
         }
     }
 

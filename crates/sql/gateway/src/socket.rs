@@ -65,6 +65,8 @@ pub struct Socket {
     sent: usize,
     /// How much was written before `output`.
     retired: u64,
+    /// The count in the last statement's command tag.
+    pub row_count: u64,
 }
 
 /// A message that there is no memory for, and which is being read only to be thrown away.
@@ -101,6 +103,7 @@ impl Socket {
             output: Vec::new(),
             sent: 0,
             retired: 0,
+            row_count: 0,
         }
     }
 

@@ -270,7 +270,7 @@ impl Worker {
                 Command::Serve(arrival) => serve(arrival, self.clone()),
                 // Whoever asked may have given up.
                 Command::Answer(_, asker) if asker.is_closed() => {}
-                Command::Answer(question, asker) => _ = asker.send(self.engine.answer(&question)),
+                Command::Answer(question, asker) => _ = asker.send(self.answer(&question)),
                 Command::Shed(balancer, count) => self.shed(balancer, count),
             }
         }
@@ -283,6 +283,18 @@ impl Worker {
             session.is_shed.set(true);
             session.task.wake_by_ref();
             self.counters.shed.update(|count| count + 1);
+        }
+    }
+
+    /// Statements are timed here, from socket to socket. The rest is the engine's to know.
+    fn answer(&self, question: &Question) -> Answer {
+        match question {
+            Question::Statements => Answer::Statements(self.timings.statements()),
+            Question::ResetStatements => {
+                self.timings.reset_statements();
+                Answer::Done
+            }
+            _ => self.engine.answer(question),
         }
     }
 
@@ -303,7 +315,7 @@ impl Worker {
             ("sessions_shed", shed),
         ];
         report.metrics.extend(counters.map(|(name, count)| (format!("gateway_{name}_total"), count.get())));
-        report.metrics.extend(self.timings.histograms().chain([("gateway_workers".to_owned(), 1)]));
+        report.metrics.extend(self.timings.metrics().chain([("gateway_workers".to_owned(), 1)]));
         *self.crew.members[self.index].status() = Status {
             is_drained: self.crew.is_stopping() && self.busy_sessions.get() == 0,
             report,

@@ -14,7 +14,9 @@ mod session;
 pub use catalog::Verifier;
 pub use executor::client::{BulkSizes, Canceller, Client, Completion, Formats, Host};
 pub use executor::context::Termination;
-pub use executor::survey::{Answer, CancelKey, Question, Status, Stop, Survey};
+pub use executor::survey::{
+    Answer, CancelKey, Costs, Question, Runner, StatementReport, Status, Stop, Survey,
+};
 pub use executor::temporary::TemporaryFile;
 pub use governor::STACK_BYTES;
 pub use planner::plan::OutputColumn;

@@ -32,7 +32,7 @@ use executor::context::Termination;
 use executor::failure::{Failure, Outcome, stoppable};
 use executor::services::TIMEOUTS;
 use executor::settings::{REPORTED, Settings};
-use executor::survey::Status;
+use executor::survey::{Runner, Status};
 use parser::{Syntax, syntax_error};
 use planner::plan::Program;
 use protocol::{HashMap, Time};
@@ -184,6 +184,23 @@ impl Session {
     /// How long the client may now stay silent.
     pub fn idle_timeout(&self) -> Option<std::time::Duration> {
         if self.status == Status::Idle { None } else { self.context.settings().idle_timeout }
+    }
+
+    /// Whom its statements count toward in `pg_stat_statements`.
+    #[inline]
+    pub fn runner(&self) -> Runner {
+        Runner { role: self.context.role(), database: self.context.database }
+    }
+
+    /// Whether a statement that took `time` is to be logged.
+    #[inline]
+    pub fn is_slow(&self, time: std::time::Duration) -> bool {
+        self.context.settings().slow_statement_time.is_some_and(|least| time >= least)
+    }
+
+    /// Its process id, user and database, for a log.
+    pub fn names(&self) -> (i32, &str, &str) {
+        (self.context.process_id, &self.context.user, &self.context.database_name)
     }
 
     pub fn canceller(&self) -> Canceller {

@@ -8,6 +8,7 @@ mod console;
 mod harness;
 mod limits;
 mod machines;
+mod monitoring;
 mod peer;
 mod promises;
 mod sale;

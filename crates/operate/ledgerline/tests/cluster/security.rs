@@ -49,7 +49,8 @@ fn a_cluster_with_credentials_refuses_whoever_lacks_them() {
             .contains("ledgerline_ready")
     );
 
-    let token = format!("Authorization: Bearer {}", fs::read_to_string(ours.join("metrics-token")).unwrap().trim());
+    let token =
+        format!("Authorization: Bearer {}", fs::read_to_string(ours.join("metrics-token")).unwrap().trim());
     assert!(curl(&metrics, &["--header", &token]).succeeds().contains("ledgerline_ready"));
     curl(&metrics, &["--header", "Authorization: Bearer wrong"]).fails_with("401");
     curl(&metrics.replace("metrics", "overview.json"), &["--header", &token]).fails_with("401");

@@ -102,6 +102,10 @@ impl Execution<'_> {
                     None => blockers.into_iter().collect(),
                 }
             }
+            Effect::ResetStatements => {
+                Box::pin(context.reset_statement_costs()).await?;
+                "".into()
+            }
             Effect::Size(what) => Box::pin(self.size(what, &arguments[0])).await?,
             Effect::Notify => {
                 let [channel, payload] =

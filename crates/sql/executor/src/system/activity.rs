@@ -1,11 +1,11 @@
-//! `pg_stat_activity`, `pg_stat_progress_*` and `pg_locks`, which are about the sessions of all gateways.
+//! `pg_stat_activity`, `pg_stat_progress_*`, `pg_stat_statements` and `pg_locks`, which are about the sessions of all gateways.
 
 use catalog::{Catalog, READ_ALL_STATS};
 use protocol::message::check::ClaimMode;
 use types::{Fixed, Result, Type, calendar};
 
 use super::{Rows, Sight, row};
-use crate::survey::{LockReport, LockTarget, Progress, SessionReport, Status, Work};
+use crate::survey::{Costs, LockReport, LockTarget, Progress, Runner, SessionReport, Status, Work};
 
 fn timestamp(micros: impl Into<Option<i64>>) -> Option<i64> {
     micros.into().map(|micros| micros + calendar::UNIX_EPOCH)
@@ -47,6 +47,21 @@ impl Sight<'_> {
             row!(rows + relid: table, command: command, bytes_processed: bytes as i64, bytes_total: 0i64,
                 tuples_processed: done as i64, tuples_excluded: 0i64);
             rows.set("type", "PIPE".into());
+        }
+    }
+
+    /// The columns about planning, blocks, WAL and JIT are zero.
+    pub(super) fn pg_stat_statements(&self, runner: Runner, query: String, costs: Costs, rows: &mut Rows) {
+        let (ms, calls) = (|micros: u64| micros as f64 / 1000.0, costs.calls as f64);
+        let mean = costs.total_micros as f64 / calls;
+        let deviation = (costs.squares / calls - mean * mean).max(0.0).sqrt();
+        row!(rows; userid: runner.role, dbid: runner.database, calls: costs.calls as i64, rows: costs.rows as i64,
+            total_exec_time: ms(costs.total_micros), min_exec_time: ms(costs.min_micros),
+            max_exec_time: ms(costs.max_micros), mean_exec_time: mean / 1000.0, stddev_exec_time: deviation / 1000.0);
+        if self.may_watch(runner.role) {
+            row!(rows + queryid: xxhash_rust::xxh3::xxh3_64(query.as_bytes()) as i64, query: query);
+        } else {
+            row!(rows + query: "<insufficient privilege>");
         }
     }
 

@@ -27,6 +27,7 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_cancel_backend", Effect::CancelBackend, &[Type::INT4], 1, Type::BOOL),
     ("pg_terminate_backend", Effect::TerminateBackend, &[Type::INT4, Type::INT8], 1, Type::BOOL),
     ("pg_blocking_pids", Effect::BlockingPids, &[Type::INT4], 1, Type::INT4),
+    ("pg_stat_statements_reset", Effect::ResetStatements, &[], 0, Type::VOID),
     ("pg_relation_size", Effect::Size(SizeOf::Relation), &[Type::REGCLASS], 1, Type::INT8),
     ("pg_table_size", Effect::Size(SizeOf::Relation), &[Type::REGCLASS], 1, Type::INT8),
     ("pg_indexes_size", Effect::Size(SizeOf::Indexes), &[Type::REGCLASS], 1, Type::INT8),

@@ -93,6 +93,7 @@ pub enum Effect {
     CancelBackend,
     TerminateBackend,
     BlockingPids,
+    ResetStatements,
     Size(SizeOf),
     /// Whether any of some sessions blocks another, which PostgreSQL's isolation tester asks.
     IsBlockedBy,

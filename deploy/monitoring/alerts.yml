@@ -1,0 +1,108 @@
+# Each rule takes the better word of the consoles that are scraped, so one that is cut off raises no alarm by itself.
+groups:
+  - name: ledgerline
+    rules:
+      - alert: LedgerlineUnreachable
+        expr: >-
+          max by (job) (up{job=~"ledgerline.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No console of {{ $labels.job }} can be scraped, so no other alert can fire."
+          runbook: docs/runbook.md#look
+      - alert: LedgerlineQuorumLost
+        expr: >-
+          max by (job, role) (ledgerline_cluster_ready_replicas) < 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "A {{ $labels.role }} group has fewer than two ready replicas."
+          runbook: docs/runbook.md#lost-quorum
+      - alert: LedgerlineReplicaLost
+        expr: >-
+          max by (job, node, role, machine) (ledgerline_answering) == 0
+          and max by (job, node, role, machine) (ledgerline_needed) == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} {{ $labels.node }} on {{ $labels.machine }} does not answer."
+          runbook: docs/runbook.md#replace-a-machine
+      - alert: LedgerlineUnderReplicated
+        expr: >-
+          max by (job, role) (ledgerline_cluster_ready_replicas) < 3
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A {{ $labels.role }} group has lacked a replica for ten minutes."
+          runbook: docs/runbook.md#replace-a-machine
+      - alert: LedgerlineLaggard
+        expr: >-
+          min by (job, node, role, machine) (ledgerline_lag_milliseconds) > 2000
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} {{ $labels.node }} on {{ $labels.machine }} is more than 2 s behind."
+          runbook: docs/runbook.md#size
+      - alert: LedgerlineWritesThrottled
+        expr: >-
+          max by (job) (ledgerline_sequencer_throttled) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes to a range wait, because two of its replicas are behind."
+          runbook: docs/runbook.md#size
+      - alert: LedgerlineDiskFilling
+        expr: >-
+          min by (job, machine) (ledgerline_storage_disk_free_bytes / ledgerline_storage_disk_total_bytes) < 0.15
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.machine }} has less than 15% free."
+          runbook: docs/runbook.md#disks
+      - alert: LedgerlineDiskFullSoon
+        expr: >-
+          min by (job, machine) (predict_linear(ledgerline_storage_disk_room_bytes[1h], 6 * 3600)) <= 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "At this rate the disk of {{ $labels.machine }} has no room within six hours."
+          runbook: docs/runbook.md#disks
+      - alert: LedgerlineCorruption
+        expr: >-
+          max by (job, node, machine) (increase(ledgerline_storage_corruptions_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage {{ $labels.node }} on {{ $labels.machine }} has found its files corrupt."
+          runbook: docs/runbook.md#replace-a-machine
+      - alert: LedgerlineOverloaded
+        expr: >-
+          max by (job) (sum by (job, instance) (rate(ledgerline_gateway_admission_refusals_total[1m]))) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateways are turning transactions away."
+          runbook: docs/runbook.md#size
+      - alert: LedgerlineSlowCommits
+        expr: >-
+          max by (job) (histogram_quantile(0.99,
+            sum by (job, instance, le) (rate(ledgerline_gateway_commit_microseconds_bucket[2m])))) > 100000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "One commit in a hundred takes more than 100 ms."
+          runbook: docs/runbook.md#look
+      - alert: LedgerlineMachineStarved
+        expr: >-
+          avg by (job, machine) (ledgerline_machine_lateness_microseconds) >= 500
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} is starved of processor time by its host."
+          runbook: docs/runbook.md#a-starved-machine
+      - alert: LedgerlineOldSnapshot
+        expr: >-
+          max by (job) (ledgerline_storage_oldest_snapshot_seconds) > 6 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A snapshot has been in use for six hours, and keeps old files on disk."
+          runbook: docs/runbook.md#long-snapshots
