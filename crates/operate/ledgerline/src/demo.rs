@@ -96,7 +96,7 @@ async fn disturb(monitor: &Monitor, sale: Duration) -> Result<()> {
     println!("  ▶ Freezing all three replicas of the busiest journal, {name}. Commits go to the other one.");
     signal(&replicas, Signal::STOP);
     sleep(sale / 5).await;
-    println!("  ▶ Waking {name}. What it held is too late to count, so nothing is committed twice.");
+    println!("  ▶ Waking {name}. Whatever it held has missed its deadline, so nothing commits twice.");
     signal(&replicas, Signal::CONT);
 
     sleep(sale / 4).await;
