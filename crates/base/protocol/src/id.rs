@@ -74,6 +74,11 @@ impl fmt::Display for NodeId {
 }
 
 impl Epoch {
+    /// The number after this one, which may be of no cut.
+    pub fn next(self) -> Epoch {
+        Epoch(self.0 + 1)
+    }
+
     /// The epoch that is expected about `time` from this one.
     pub fn after(self, time: Duration) -> Epoch {
         Epoch(self.0.saturating_add(time.as_millis() as u64))

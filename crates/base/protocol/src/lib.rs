@@ -9,6 +9,7 @@ pub mod codec;
 mod detours;
 mod id;
 mod key;
+mod key_set;
 pub mod message;
 mod node;
 mod range_map;
@@ -23,12 +24,13 @@ pub use change::{Change, Changes, ChangesBuilder, Operation};
 pub use detours::{Detours, Scout};
 pub use id::{AttemptId, Epoch, Generation, JournalId, NodeId, Position, RangeId, TransactionId};
 pub use key::{BUCKETS, Key, KeyRange, TableId};
+pub use key_set::KeySet;
 pub use message::Message;
 pub use node::{Context, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
 pub use throttled::Throttled;
 pub use topology::{
-    CheckerSeat, Join, JournalSpec, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeSpec, Role, Topology,
+    CheckerSeat, Join, JournalSpec, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeSpec, Role, Slot, Topology,
 };
 
 /// A hash map that iterates in the same order in every run, so that a simulation replays.

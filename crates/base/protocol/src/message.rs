@@ -9,6 +9,7 @@ pub mod load;
 pub mod probe;
 pub mod read;
 pub mod replication;
+pub mod row_log;
 pub mod stream;
 pub mod survey;
 pub mod tail;

@@ -1,6 +1,7 @@
 //! Who does what. The sequencer's log orders every change to it.
 
-use crate::{Epoch, Generation, JournalId, NodeId, RangeId, RangeMap};
+use crate::{AttemptId, Epoch, Generation, JournalId, NodeId, RangeId, RangeMap};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -33,6 +34,8 @@ pub struct Topology {
     pub ranges: RangeMap<RangeSpec>,
     /// The machines that may be down on purpose, each until some epoch. Their nodes are not replaced meanwhile.
     pub maintenance: BTreeMap<String, Epoch>,
+    /// By name. Storage keeps its row log only while there is one.
+    pub slots: BTreeMap<String, Slot>,
     /// The highest ids of all earlier versions, so that none is used again.
     pub spent: (NodeId, JournalId),
 }
@@ -93,6 +96,17 @@ pub struct Join {
     pub replaces: Option<NodeId>,
 }
 
+/// A reader's hold on the committed stream, as a replication slot is in PostgreSQL. Storage bounds what it may cost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    /// Tells it from any other that has had its name.
+    pub id: AttemptId,
+    /// The epochs after this one are kept. The sequencer fills it in for a new slot.
+    pub after: Epoch,
+    /// Whatever else its reader has to remember.
+    pub state: Bytes,
+}
+
 impl RangeSpec {
     /// The replicas, and those that are joining.
     pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
@@ -122,6 +136,7 @@ impl Topology {
             checkers: RangeMap::even(vec![None]),
             ranges: RangeMap::even(vec![range]),
             maintenance: BTreeMap::new(),
+            slots: BTreeMap::new(),
             spent: Default::default(),
         }
     }

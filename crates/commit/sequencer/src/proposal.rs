@@ -41,6 +41,11 @@ pub fn stamp(next: &mut Topology, current: &Topology, epoch: Epoch) {
     next.spent = current.highest_ids();
     next.generation =
         if next.checkers == current.checkers { current.generation } else { Generation(epoch.0) };
+    for (name, slot) in &mut next.slots {
+        if current.slots.get(name).is_none_or(|old| old.id != slot.id) {
+            slot.after = epoch;
+        }
+    }
     let since = |keys: &protocol::KeyRange| {
         let (old_keys, old) = current.ranges.get(&keys.start);
         if old_keys == keys { old.since } else { epoch }

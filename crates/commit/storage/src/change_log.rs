@@ -7,11 +7,10 @@
 //! away, and the saving of a snapshot. It has no rows, so it costs one small sequential write for each epoch.
 
 use crate::engine::{Engine, Result, Snapshot, Walk};
-use crate::key_set::KeySet;
 use crate::record::Record;
 use protocol::codec::{Malformed, put_bytes, take_bytes};
 use protocol::message::probe::LogPosition;
-use protocol::{Changes, Epoch, Key, KeyRange};
+use protocol::{Changes, Epoch, Key, KeyRange, KeySet};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;

@@ -9,12 +9,11 @@
 
 use crate::Config;
 use crate::engine::{Engine, Result};
-use crate::key_set::KeySet;
 use crate::scan;
 use crate::store::{Gap, Replica, Store};
 use protocol::message::probe::{Finding, Probe, Question};
 use protocol::message::read::{Lookup, Page, Read, Scan};
-use protocol::{Changes, Context, Epoch, KeyRange, Message, NodeId, Time, Topology};
+use protocol::{Changes, Context, Epoch, KeyRange, KeySet, Message, NodeId, Time, Topology};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;

@@ -5,9 +5,8 @@
 
 use crate::Config;
 use crate::engine::{Engine, Result};
-use crate::key_set::KeySet;
 use crate::store::Store;
-use protocol::{Context, Epoch, JournalId, Time, Topology};
+use protocol::{Context, Epoch, JournalId, KeySet, Time, Topology};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -8,7 +8,7 @@
 //! is assigned and does not hold. One that has only been away keeps its rows, and copies those that changed.
 //!
 //! ```text
-//! stream ──▶ Store ◀── Copier ──▶ sisters      Store = Cache over Engine, with its ChangeLog and Holds
+//! stream ──▶ Store ◀── Copier ──▶ sisters      Store = Cache over Engine, with its ChangeLog, RowLog and Holds
 //!            │  │
 //!      Flusher  Reader ◀── gateways, sisters, the Verifier
 //! ```
@@ -21,11 +21,11 @@ pub mod engine;
 mod flusher;
 mod fold;
 mod holds;
-mod key_set;
 mod load;
 mod node;
 mod reader;
 mod record;
+mod row_log;
 mod scan;
 mod store;
 mod verifier;
@@ -52,6 +52,12 @@ pub struct Config {
     pub change_log_retention: Duration,
     /// …unless remembering that takes more disk than this.
     pub change_log_bytes: u64,
+    /// How far behind a slot's reader may fall…
+    pub row_log_retention: Duration,
+    /// …unless keeping that takes more disk than this.
+    pub row_log_bytes: u64,
+    /// Each trimming of the row log is a range deletion, which the engine does not want many of.
+    pub row_log_trim_interval: Duration,
     /// About the most that is applied between two rounds of reads. An epoch is never divided.
     pub apply_bytes_per_turn: usize,
     /// For the newest rows, besides what the engine uses.
@@ -103,6 +109,9 @@ impl Default for Config {
             hold_lease: Duration::from_secs(60),
             change_log_retention: Duration::from_secs(6 * 3600),
             change_log_bytes: 1 << 30,
+            row_log_retention: Duration::from_secs(24 * 3600),
+            row_log_bytes: 16 << 30,
+            row_log_trim_interval: Duration::from_secs(10),
             apply_bytes_per_turn: 16 << 10,
             cache_bytes: 64 << 20,
             cache_block_bytes: 1024,

@@ -4,7 +4,6 @@ use crate::Config;
 use crate::copier::{Copier, Delivery};
 use crate::engine::{Engine, Error, Result, Space};
 use crate::flusher::Flusher;
-use crate::key_set::KeySet;
 use crate::load::{self, Meter};
 use crate::reader::{Asker, Reader, Subject};
 use crate::store::{Owner, Store};
@@ -12,7 +11,9 @@ use protocol::codec::FORMAT_VERSION;
 use protocol::message::load::{GetLoad, KeptRange, Load};
 use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
-use protocol::{Changes, Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, Report, Time, Topology};
+use protocol::{
+    Changes, Context, Epoch, Fatal, KeyRange, KeySet, Message, Node, NodeId, Report, Time, Topology,
+};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub struct Storage<E: Engine> {
     congestion: (bool, Time),
     space: Option<Space>,
     next_space_poll: Time,
+    next_row_log_trim: Time,
     /// The newest epoch that readers or the sequencer's topology have shown to exist.
     newest_known: Epoch,
     advanced_at: Option<Time>,
@@ -72,6 +74,7 @@ impl<E: Engine> Storage<E> {
             batch: None,
             space: None,
             next_space_poll: Time::ZERO,
+            next_row_log_trim: Time::ZERO,
             reader: Reader::new(config.clone()),
             copier: Copier::new(config.clone()),
             flusher: Flusher::new(config.clone()),
@@ -255,6 +258,11 @@ impl<E: Engine> Storage<E> {
                 self.store.holds.evict_oldest(&mut self.store.engine);
             }
         }
+        if now >= self.next_row_log_trim && self.store.row_log.is_wanted() {
+            self.next_row_log_trim = now + self.config.row_log_trim_interval;
+            let is_disk_full = self.room_bytes() == Some(0);
+            self.store.row_log.trim(applied, is_disk_full, &self.config, &mut self.store.engine);
+        }
     }
 
     /// How much more it may store before the disk is down to its reserve.
@@ -313,7 +321,7 @@ impl<E: Engine> Storage<E> {
             reads_per_second,
             reads,
             room_bytes: self.room_bytes(),
-            holds_snapshots: self.store.holds.count() > 0,
+            holds_history: self.store.holds.count() > 0 || self.store.row_log.is_needed(),
         }
     }
 
@@ -379,6 +387,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_durable_epoch", self.flusher.durable.epoch.0),
             ("storage_disk_bytes", self.stored_bytes()),
             ("storage_change_log_bytes", store.log.size_bytes(&store.engine)),
+            ("storage_row_log_bytes", store.row_log.size_bytes(&store.engine)),
             ("storage_snapshots_held", store.holds.count() as u64),
             ("storage_snapshots_saved", store.holds.saved() as u64),
             ("storage_oldest_snapshot_seconds", store.holds.oldest_age(store.applied()).as_secs()),

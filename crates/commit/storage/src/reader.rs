@@ -210,6 +210,10 @@ impl Reader {
                     PageLimit { rows: self.config.long_scan_rows_per_turn, bytes: self.config.page_bytes };
                 asker.tell(store.changes_in(gap, asker.snapshot, limit)?, context);
             }
+            (Subject::Probe(Question::RowLog(question)), _) => {
+                let page = store.read_row_log(&question, asker.snapshot, self.config.page_bytes)?;
+                asker.tell(page.map(Finding::RowLog), context);
+            }
             (Subject::Probe(_), None) => asker.tell(None, context),
         }
         Ok(())

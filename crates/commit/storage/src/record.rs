@@ -15,8 +15,10 @@ pub enum Record {
     Replica,
     Gaps,
     LogCoverage,
-    /// The entries of the change log, which are many. They come last.
+    RowLogCoverage,
+    /// The entries of the change log and of the row log, which are many. They come last.
     Log,
+    RowLog,
 }
 
 impl Record {
@@ -31,7 +33,7 @@ impl Record {
         KeyRange::with_prefix(self.key(&[]))
     }
 
-    /// The keys of every record but the change log's entries.
+    /// The keys of every record but the logs' entries.
     pub fn all_but_log() -> KeyRange {
         KeyRange { start: Key::end(), end: Record::Log.key(&[]) }
     }

@@ -2,12 +2,11 @@
 
 use crate::barren::{Barren, passes};
 use crate::engine::{Result, Snapshot, Walk};
-use crate::key_set::KeySet;
 use bytes::Bytes;
 use protocol::message::probe::Contents;
 use protocol::message::read::{Page, Scan};
 use protocol::reduce::{Fate, Reducer};
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, Key, KeyRange, KeySet};
 use std::ops::ControlFlow;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

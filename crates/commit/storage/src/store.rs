@@ -9,6 +9,7 @@
 //! one for each epoch that changed anything, so they need no encoding and no garbage collector.
 
 mod gaps;
+mod logging;
 
 pub use gaps::{Gap, PageLimit};
 
@@ -19,12 +20,12 @@ use crate::change_log::ChangeLog;
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::fold::{Operations, Outcome, bring_up_to_date, by_key, emptied, fold};
 use crate::holds::Holds;
-use crate::key_set::KeySet;
 use crate::record::Record;
+use crate::row_log::RowLog;
 use crate::version::Version;
 use bytes::Bytes;
 use gaps::Gaps;
-use protocol::{Changes, Epoch, Key, KeyRange, NodeId, TableId, Time, Topology, codec};
+use protocol::{Changes, Epoch, Key, KeyRange, KeySet, NodeId, TableId, Time, Topology, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
@@ -79,6 +80,7 @@ pub struct Store<E: Engine> {
     pub barren: Barren,
     pub holds: Holds<E>,
     pub log: ChangeLog,
+    pub row_log: RowLog,
     owner: Owner,
     applied: Epoch,
     held: Arc<KeySet>,
@@ -110,6 +112,7 @@ impl<E: Engine> Store<E> {
             versions,
             gaps,
             log,
+            row_log: RowLog::default(),
             holds: Holds::new(config.clone()),
             commits: 0,
             most_rows_deleted_singly: config.most_rows_deleted_singly,
@@ -130,6 +133,7 @@ impl<E: Engine> Store<E> {
         self.held = Record::Held.read(&[], &rows)?.unwrap_or_default();
         self.gaps = Gaps::new(Record::Gaps.read(&[], &rows)?.unwrap_or_default());
         self.log = ChangeLog::load(&rows)?;
+        self.row_log = RowLog::load(&rows)?;
         self.topology_version = Record::TopologyVersion.read(&[], &rows)?;
         let mut replicas = Vec::new();
         rows.scan(&Record::Replica.all(), Walk::default(), |_, value| {
@@ -159,6 +163,7 @@ impl<E: Engine> Store<E> {
         self.set_gaps(self.gaps.without(&KeySet::from_iter([damage.clone()])));
         if damage.end > Key::end() {
             self.log.forget_through(self.applied, &mut self.engine);
+            self.row_log.forget_through(self.applied, &mut self.engine);
         }
         self.engine.delete_range(&damage);
         self.commit()?;
@@ -168,7 +173,7 @@ impl<E: Engine> Store<E> {
 
     fn unload(&mut self) {
         (self.held, self.replicas, self.versions, self.topology_version) = Default::default();
-        (self.gaps, self.log) = Default::default();
+        (self.gaps, self.log, self.row_log) = Default::default();
         self.holds.unload();
         self.applied = Epoch(0);
         self.cache.forget(&KeyRange::all());
@@ -322,11 +327,16 @@ impl<E: Engine> Store<E> {
         self.topology_version = Some(topology.version);
         Record::TopologyVersion.write(&[], &topology.version, &mut self.engine);
         self.log.follow(&self.assigned(), self.applied, &mut self.engine);
+        let oldest_slot = topology.slots.values().map(|slot| slot.after).min();
+        self.row_log.want_after(oldest_slot, self.applied, &mut self.engine);
     }
 
     /// Applies all of one epoch's changes to the assigned keys, or none. Returns how many rows changed.
     pub fn apply(&mut self, epoch: Epoch, changes: &Changes) -> Result<u64> {
         assert!(self.applied < epoch, "{epoch} came after {}", self.applied);
+        if self.row_log.is_wanted() {
+            self.log_rows(epoch, changes)?;
+        }
         let mut written = 0;
         for (key, operations) in by_key(changes) {
             if let Some(table) = emptied(key, &operations) {
@@ -448,6 +458,7 @@ impl<E: Engine> Store<E> {
     fn set_held(&mut self, held: KeySet) {
         Record::Held.write(&[], &held, &mut self.engine);
         self.held = Arc::new(held);
+        self.review_logged_keys();
     }
 
     fn commit(&mut self) -> Result<E::Snapshot> {

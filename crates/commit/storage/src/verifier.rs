@@ -139,7 +139,7 @@ impl Round {
                     interview.questions.pop_front();
                 }
             }
-            Finding::Changed(_) | Finding::Forgotten(_) => return false,
+            Finding::Changed(_) | Finding::Forgotten(_) | Finding::RowLog(_) => return false,
         }
         (interview.id, interview.ask_at) = (None, now);
         true

@@ -2,10 +2,9 @@
 
 use crate::change_log::{self, ChangeLog};
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
-use crate::key_set::KeySet;
 use crate::record::Record;
 use protocol::message::probe::LogPosition;
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, Key, KeyRange, KeySet};
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 

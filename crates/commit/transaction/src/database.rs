@@ -13,6 +13,7 @@ use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::holds::{Holds, InUse};
 use crate::read::lookups::Reads;
+use crate::slots::Questions;
 use crate::state::precision::FilteredTables;
 use crate::stream::notifications::Listeners;
 use crate::stream::{SchemaLog, Stream};
@@ -21,6 +22,7 @@ use futures_util::future::{Either, select};
 use protocol::message::append::AppendReply;
 use protocol::message::check::{FromChecker, ToChecker};
 use protocol::message::cut::FromSequencer;
+use protocol::message::probe::{Finding, Question};
 use protocol::message::read::{Answer, Lookup};
 use protocol::{
     AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Scout, Time, Topology,
@@ -113,6 +115,7 @@ struct Parts {
     stream: Stream,
     reads: Reads,
     holds: Holds,
+    questions: Questions,
     checkers: Checkers,
     contested: Contested,
     attempts: Attempts,
@@ -174,6 +177,7 @@ impl Database {
             stream: Stream::new(me, seed, &config),
             reads: Reads::default(),
             holds: Holds::default(),
+            questions: Questions::default(),
             checkers: Checkers::default(),
             contested: Contested::default(),
             attempts: Attempts::default(),
@@ -301,6 +305,20 @@ impl Database {
         self.request(|parts, sender| parts.reads.start(snapshot, lookup, patience, sender))
     }
 
+    pub(crate) fn probe(
+        &self,
+        node: NodeId,
+        snapshot: Epoch,
+        question: Question,
+        timeout: Duration,
+    ) -> Receiver<Option<Finding>> {
+        self.request(|parts, sender| parts.questions.ask(node, snapshot, question, timeout, sender))
+    }
+
+    pub(crate) fn questions(&self, change: impl FnOnce(&mut Questions)) {
+        change(&mut self.parts_to_send().questions);
+    }
+
     pub(crate) fn use_snapshot(&self, snapshot: Epoch) -> InUse {
         self.parts().holds.track(snapshot)
     }
@@ -403,6 +421,7 @@ impl Node for Database {
         match message {
             Message::FromRouter(message) => parts.stream.subscriber.receive(from, message, context),
             Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
+            Message::ProbeReply(reply) => parts.questions.receive(reply),
             Message::FromSequencer(FromSequencer::Cut(cut)) => {
                 parts.stream.hear_cut(cut, &mut parts.attempts, context.now)
             }
@@ -441,6 +460,7 @@ impl Node for Database {
             parts.checkers.tick(parts.stream.topology().generation, early_deadline, config, context),
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
+            parts.questions.tick(context),
             parts.wake_sleepers(),
             parts.stream.tick(config, context),
             parts.scout.tick(parts.stream.topology(), context),
@@ -452,6 +472,7 @@ impl Node for Database {
         let parts = &mut *self.parts();
         parts.stream.subscriber.disconnected(peer, context);
         parts.reads.disconnected(peer, context.now);
+        parts.questions.disconnected(peer);
         if !parts.scout.goes_around(peer) {
             parts.journals.disconnected(peer, parts.stream.topology());
         }

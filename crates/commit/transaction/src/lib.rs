@@ -12,6 +12,7 @@ mod oneshot;
 mod poison;
 mod predict;
 mod read;
+mod slots;
 mod state;
 mod stopwatch;
 mod stream;
@@ -23,7 +24,9 @@ pub use database::{Config, Database};
 pub use locks::Wait;
 pub use locks::positions::RowLock;
 pub use predict::{Shapes, Values};
+pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};
+pub use slots::{LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
 pub use state::staged::KnownChanges;
 pub use state::{Isolation, Savepoint, Transaction, existence_key};
@@ -56,6 +59,9 @@ pub enum Error {
     /// 40001.
     #[error("snapshot too old")]
     SnapshotTooOld,
+    /// No storage node has the part of the row log that a reader needs next. 55000.
+    #[error("the changes that it needs are no longer kept")]
+    HistoryLost,
     /// A fault took the lock on this key away before the transaction ended. 40001.
     #[error("a lock was lost before the transaction ended")]
     LockLost(Key),

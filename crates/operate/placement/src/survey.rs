@@ -116,8 +116,8 @@ impl Survey {
         *lateness
     }
 
-    pub fn holds_snapshots(&self, node: NodeId) -> bool {
-        matches!(self.word(node), Some(Word::Load(Load { holds_snapshots: true, .. })))
+    pub fn holds_history(&self, node: NodeId) -> bool {
+        matches!(self.word(node), Some(Word::Load(Load { holds_history: true, .. })))
     }
 
     pub fn draining_rounds(&self, node: NodeId) -> u32 {

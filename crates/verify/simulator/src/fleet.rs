@@ -132,6 +132,10 @@ impl Run {
         self.stage.count("machines_destroyed_total");
         self.cluster.plan.machines.retain(|other| *other != machine);
         self.cluster.destroyed = Some(machine.clone());
+        self.stage
+            .damaged_stores
+            .borrow_mut()
+            .extend(topology.nodes_in(Role::Storage).filter(|id| topology.nodes[id].machine == machine));
         self.rush();
         self.kill(&self.on_machine(&machine), false, Time::NEVER);
         let is_lost = |run: &Run, id: &NodeId| run.cluster.topology().nodes[id].machine == machine;

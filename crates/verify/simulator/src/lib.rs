@@ -17,6 +17,7 @@ mod dice;
 mod disk;
 mod failover;
 mod fleet;
+mod follower;
 mod gateway;
 mod inspector;
 mod mutants;

@@ -354,6 +354,7 @@ impl Run {
             self.stage.count(name);
             self.excused.insert(id);
             self.damage.wounds.insert(id, Wound::Hidden);
+            self.stage.damaged_stores.borrow_mut().extend(disk.rows().map(|_| id));
             if replacement.is_none() {
                 disk.corrupt(&mut self.dice);
             }

@@ -31,6 +31,7 @@ use protocol::{
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use transaction::LogBatch;
 
 pub struct Oracle {
     pub history: History,
@@ -208,6 +209,18 @@ impl Oracle {
                 "wrong stream: {router} sends {subscriber} {batch:?} for {ranges:?}, and the truth is {truth:?}"
             );
         }
+    }
+
+    /// A reader of the row log, of all keys, has been given `batch` as what follows `after`.
+    pub fn check_row_log(&self, after: Epoch, batch: &LogBatch) {
+        assert!(batch.through <= self.newest_epoch(), "wrong row log: {} has not been cut", batch.through);
+        let epochs = self.epochs.range(after.next()..).take_while(|(epoch, _)| **epoch <= batch.through);
+        let truth = epochs.map(|(epoch, changes)| (*epoch, self.history.row_changes(*epoch, changes)));
+        let truth: Vec<_> = truth.filter(|(_, changes)| !changes.is_empty()).collect();
+        assert!(
+            truth == batch.epochs,
+            "wrong row log: {batch:?} follows {after}, and the truth is {truth:?}"
+        );
     }
 
     fn check_answer(&self, replica: NodeId, read: &Read, answer: &Answer) {

@@ -202,6 +202,11 @@ impl Shrinker {
             row_piece_bytes: count 4..=64,
             most_exact_reads: count 1..=8,
         };
+        storage.row_log_trim_interval = self.dice.millis(20..=500);
+        *storage = shrink! { self, storage.clone();
+            row_log_retention: millis 1_000..=8_000,
+            row_log_bytes: count 4_096..=262_144,
+        };
         settings
     }
 

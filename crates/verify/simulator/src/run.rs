@@ -8,6 +8,7 @@
 
 use crate::cluster::{Cluster, metric};
 use crate::dice::Dice;
+use crate::follower::follow;
 use crate::inspector::Inspector;
 use crate::nemesis::{Damage, Repair};
 use crate::plan::Plan;
@@ -23,6 +24,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use transaction::Database;
 
 /// How long anything may take once the faults have stopped.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -160,6 +162,7 @@ impl Run {
         self.open();
         let inspector = Inspector::idle(self.cluster.oracle.clone(), self.dice.fork());
         let inspector = self.visit(Box::new(inspector));
+        let follower = self.dice.percent(40).then(|| self.start_follower());
         self.storm();
         self.cluster.world.kill(inspector, true);
         self.recover();
@@ -178,6 +181,7 @@ impl Run {
             self.recover();
             self.close(None);
         }
+        follower.into_iter().for_each(|id| self.await_follower(id));
         self.audit();
         self.await_none("these hold on to work that is over", Run::hoarders);
     }
@@ -344,6 +348,23 @@ impl Run {
         });
         self.note(format_args!("gateway {gateway} starts on {machine} as {id}"));
         self.gateways.insert(id, GatewayProcess { machine, times });
+    }
+
+    fn start_follower(&mut self) -> NodeId {
+        let (drawn, usual) = (&self.cluster.plan.settings.storage, storage::Config::default());
+        let is_log_small =
+            drawn.row_log_bytes < usual.row_log_bytes || drawn.row_log_retention < usual.row_log_retention;
+        let (stage, dice) = (self.stage.clone(), self.dice.fork());
+        let task =
+            |database: &Database| vec![follow(database.clone(), stage, is_log_small, dice).boxed_local()];
+        self.cluster.start_gateway(None, task).0
+    }
+
+    fn await_follower(&mut self, id: NodeId) {
+        let is_busy = |run: &Run| run.cluster.world.report(id).is_some_and(|it| metric(&it, "clients") > 0);
+        self.await_none("the follower never finishes", |run| {
+            is_busy(run).then_some(id).into_iter().collect()
+        });
     }
 
     pub fn visit(&mut self, node: Box<dyn protocol::Node>) -> NodeId {

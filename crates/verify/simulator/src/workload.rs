@@ -10,9 +10,9 @@ use crate::dice::Dice;
 use crate::oracle::Oracle;
 use crate::trace::Trace;
 use futures_util::future::{Either, select};
-use protocol::{Epoch, Key, TableId, Time, TransactionId};
+use protocol::{Epoch, Key, NodeId, TableId, Time, TransactionId};
 use std::cell::{Cell, RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Arguments;
 use std::pin::pin;
 use std::rc::Rc;
@@ -95,6 +95,8 @@ pub struct Stage {
     /// Until then clients hardly pause. The nemesis crowds them around its faults.
     pub rush_until: Cell<Time>,
     pub closing: Cell<bool>,
+    /// The storage nodes that have ever lost their disks. A repair does not bring back the row log.
+    pub damaged_stores: RefCell<BTreeSet<NodeId>>,
     pub tally: RefCell<BTreeMap<&'static str, u64>>,
     published: RefCell<Vec<(u64, TransactionId)>>,
     /// A table's definition as it was under each schema version of each gateway.
@@ -110,6 +112,7 @@ impl Stage {
             mix,
             rush_until: Cell::default(),
             closing: Cell::default(),
+            damaged_stores: RefCell::default(),
             tally: RefCell::default(),
             published: RefCell::default(),
             definitions: RefCell::default(),
@@ -225,7 +228,11 @@ fn name_of(error: &Error) -> &'static str {
         Error::LockLost(_) => "client_lost_locks_total",
         Error::LockNotAvailable(_) => "client_locks_refused_total",
         Error::OutcomeUnknown => "client_unknown_outcomes_total",
-        Error::Rerun | Error::TooLarge(_) | Error::InTheFuture(_) | Error::NotificationsMissed(_) => {
+        Error::Rerun
+        | Error::TooLarge(_)
+        | Error::InTheFuture(_)
+        | Error::NotificationsMissed(_)
+        | Error::HistoryLost => {
             panic!("wrong error: {error:?}")
         }
     }

@@ -21,8 +21,8 @@ pub struct Load {
     pub reads: Vec<KeyRange>,
     /// How much more it may store before its disk is down to its reserve. `None` if that is not known.
     pub room_bytes: Option<u64>,
-    /// Some long reader depends on it, perhaps for ranges that have since moved away.
-    pub holds_snapshots: bool,
+    /// A long snapshot or a slot depends on it, perhaps for ranges that have since moved away.
+    pub holds_history: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

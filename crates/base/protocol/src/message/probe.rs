@@ -1,5 +1,6 @@
-//! Between a storage replica and whoever compares or copies replicas.
+//! Between a storage replica and whoever compares or copies replicas, or reads their logs.
 
+use super::row_log::{LogPage, ReadLog};
 use crate::{Epoch, Key, KeyRange};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,15 +16,23 @@ pub struct Probe {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
     /// The order digest of the range that got these bounds at `since`.
-    Digest { keys: KeyRange, since: Epoch },
+    Digest {
+        keys: KeyRange,
+        since: Epoch,
+    },
     /// The checksum of these rows, or of the first of them.
     Contents(KeyRange),
     /// The rows of these keys that changed between `from` and the end of epoch `through`, or the first of them.
-    Changes { keys: Vec<KeyRange>, from: LogPosition, through: Epoch },
+    Changes {
+        keys: Vec<KeyRange>,
+        from: LogPosition,
+        through: Epoch,
+    },
+    RowLog(ReadLog),
 }
 
 /// A place in the order of all changes, which is by epoch and then by key. It means the same to every replica.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPosition {
     pub epoch: Epoch,
     pub key: Key,
@@ -52,6 +61,7 @@ pub enum Finding {
     Changed(Changed),
     /// This replica has these keys, but cannot tell what changed in them so long ago.
     Forgotten(Vec<KeyRange>),
+    RowLog(LogPage),
 }
 
 /// What some changes were to, and what is there at the probe's snapshot.

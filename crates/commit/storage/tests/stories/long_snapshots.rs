@@ -89,7 +89,7 @@ fn a_hold_ends_before_it_fills_the_disk() {
     let old = world.commit([(1, Put(1))]);
     world.commit([(1, Put(2))]);
     hold_for(&mut world, old, 12);
-    assert!(world.load(0, 0).holds_snapshots);
+    assert!(world.load(0, 0).holds_history);
     disks[0].set_space(Space { total_bytes: 1 << 40, free_bytes: 1 << 20, saved_bytes: 1 << 39 });
     hold_for(&mut world, old, 6);
     assert_eq!(world.get(0, old, 1), "TooOld");

@@ -112,6 +112,7 @@ impl World {
             since: Epoch(0),
             generation: Generation(0),
             maintenance: BTreeMap::new(),
+            slots: BTreeMap::new(),
             spent: Default::default(),
             nodes: [(ROUTER, router)].into(),
             sequencer: Vec::new(),

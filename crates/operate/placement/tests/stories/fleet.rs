@@ -39,7 +39,7 @@ pub struct Fleet {
     /// Machines whose disks are down to their reserve.
     pub full: BTreeSet<String>,
     /// Whether a long reader has every storage node hold its snapshot.
-    pub holds_snapshots: bool,
+    pub holds_history: bool,
     /// Nodes that answer, but not that they are ready.
     pub unready: Vec<NodeId>,
     /// The others all say that they lead.
@@ -290,8 +290,8 @@ impl Fleet {
         let (topology, epoch) = (self.topology().clone(), self.epoch());
         let idle = |node| {
             let room_bytes = self.full.contains(&topology.nodes[&node].machine).then_some(0);
-            let holds_snapshots = self.holds_snapshots;
-            (node, Load { applied: epoch, durable: epoch, room_bytes, holds_snapshots, ..Load::default() })
+            let holds_history = self.holds_history;
+            (node, Load { applied: epoch, durable: epoch, room_bytes, holds_history, ..Load::default() })
         };
         let mut loads: BTreeMap<_, _> =
             topology.nodes_in(Role::Storage).filter(|it| self.answers(*it)).map(idle).collect();

@@ -91,12 +91,12 @@ fn a_full_disk_is_given_no_ranges() {
 fn a_drained_node_stays_while_a_long_reader_may_need_its_past() {
     let mut fleet = selling(6, 0, GB);
     let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
-    fleet.holds_snapshots = true;
+    fleet.holds_history = true;
     fleet.edit(|topology| topology.drain(leaver));
     fleet.run(60);
     assert!(!members(fleet.topology()).flatten().any(|node| *node == leaver));
     assert!(fleet.topology().nodes.contains_key(&leaver));
-    fleet.holds_snapshots = false;
+    fleet.holds_history = false;
     fleet.run(3);
     assert!(!fleet.topology().nodes.contains_key(&leaver));
 }

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
 use protocol::row::{self, Columns};
-use protocol::{Changes, Epoch, Key, KeyRange, Operation};
+use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
 use std::collections::BTreeMap;
+use transaction::RowChange;
 
 /// Later than any epoch: the state after everything that has been ordered so far.
 pub const NOW: Epoch = Epoch(u64::MAX);
@@ -53,6 +54,37 @@ impl History {
 
     pub fn rows(&self, range: &KeyRange, at: Epoch) -> impl Iterator<Item = (&Key, &Bytes)> {
         self.within(range).filter_map(move |(key, versions)| Some((key, visible(versions, at)?)))
+    }
+
+    /// What the `changes` of `epoch`, which has been applied, did to SQL's rows.
+    pub fn row_changes(&self, epoch: Epoch, changes: &Changes) -> Vec<RowChange> {
+        let mut resolved: Vec<RowChange> = Vec::new();
+        for change in changes.iter() {
+            let key = Key::from(change.key);
+            if key.table() < Some(TableId::FIRST_FOR_SQL) && KeyRange::emptied_by(&key).is_none() {
+                continue;
+            }
+            let before = match resolved.last().filter(|last| last.key == key) {
+                Some(last) => last.after.clone(),
+                None => self.row(&key, Epoch(epoch.0 - 1)).cloned(),
+            };
+            let after = match change.operation {
+                Operation::Mark | Operation::Touch | Operation::SharedTouch => continue,
+                Operation::Extend(piece) => {
+                    let begun =
+                        resolved.last_mut().and_then(|last| last.after.as_mut()).expect("it was applied");
+                    *begun = [begun, piece].concat().into();
+                    continue;
+                }
+                Operation::Put(row) => Some(Bytes::copy_from_slice(row)),
+                Operation::Add(delta) => {
+                    before.as_ref().and_then(|row| delta.apply(row).ok()).map(Bytes::from)
+                }
+                Operation::Delete => None,
+            };
+            resolved.push(RowChange { key, attempt: change.attempt, before, after });
+        }
+        resolved
     }
 
     pub fn versions_after(&self, key: &[u8], epoch: Epoch) -> &[Version] {

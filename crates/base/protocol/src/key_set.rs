@@ -1,8 +1,9 @@
 //! Invariant: the ranges of a [`KeySet`] are in order, and neither empty, overlapping nor adjacent.
 
-use protocol::{Key, KeyRange};
+use crate::{Key, KeyRange};
 use serde::{Deserialize, Serialize};
 
+/// Any set of keys, as ranges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeySet(Vec<KeyRange>);
 

@@ -1,0 +1,219 @@
+//! Keeps the committed stream on disk while the topology has a slot, for logical replication and continuous backup.
+//!
+//! Invariant: for the keys and epochs of each [`Span`], the log has every change, and the row that it found. An
+//! epoch's entries are committed with its rows, so this holds after a crash too.
+//!
+//! Nothing waits for a reader. The log is trimmed to the oldest slot, and beyond it if it outgrows its bounds.
+//! With no slot, nothing is read or written.
+
+use crate::Config;
+use crate::engine::{Engine, Result, Snapshot, Walk};
+use crate::record::Record;
+use bytes::Bytes;
+use protocol::codec::Malformed;
+use protocol::message::probe::LogPosition;
+use protocol::message::row_log::{FOUND, LogPage, ReadLog};
+use protocol::{Change, Changes, ChangesBuilder, Epoch, Key, KeyRange, KeySet, Operation, TableId};
+use serde::{Deserialize, Serialize};
+use std::ops::ControlFlow::{Break, Continue};
+
+/// A large epoch is divided into entries of about this size, so that a page can end in the middle of it.
+const ENTRY_BYTES: usize = 16 << 10;
+
+/// Some keys, and the epochs for which the node had their rows and logged their changes.
+#[derive(Serialize, Deserialize)]
+struct Span {
+    keys: KeySet,
+    after: Epoch,
+    /// `None` while it goes on. A span outlasts its range's stay on this node.
+    through: Option<Epoch>,
+}
+
+/// What the entries cover.
+#[derive(Default, Serialize, Deserialize)]
+pub struct RowLog {
+    /// The position of the oldest slot, if there is any.
+    wanted_after: Option<Epoch>,
+    /// The epochs up to here have been trimmed.
+    start: Epoch,
+    spans: Vec<Span>,
+    /// The keys of the spans that go on.
+    logged: KeySet,
+}
+
+impl RowLog {
+    pub fn load(rows: &impl Snapshot) -> Result<RowLog> {
+        Ok(Record::RowLogCoverage.read(&[], rows)?.unwrap_or_default())
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.wanted_after.is_some()
+    }
+
+    /// Whether it has anything that a slot has yet to pass.
+    pub fn is_needed(&self) -> bool {
+        let Some(wanted_after) = self.wanted_after else { return false };
+        self.spans.iter().any(|span| span.through.is_none_or(|through| through > wanted_after))
+    }
+
+    /// Notes the position of the oldest slot. With none, the whole log goes.
+    pub fn want_after(&mut self, oldest_slot: Option<Epoch>, applied: Epoch, engine: &mut impl Engine) {
+        let was_wanted = std::mem::replace(&mut self.wanted_after, oldest_slot).is_some();
+        match (was_wanted, oldest_slot) {
+            (false, None) => return,
+            (false, Some(_)) => {
+                tracing::info!(%applied, "starting the row log, because there is a slot");
+                self.start = applied;
+            }
+            (true, None) => {
+                tracing::info!(%applied, "deleting the row log, because the last slot is gone");
+                *self = RowLog::default();
+                engine.delete_range(&Record::RowLog.all());
+            }
+            (true, Some(_)) => {}
+        }
+        Record::RowLogCoverage.write(&[], self, engine);
+    }
+
+    /// From the epoch after `applied` on, it logs `keys` and no others.
+    pub fn follow(&mut self, keys: KeySet, applied: Epoch, engine: &mut impl Engine) {
+        if keys == self.logged {
+            return;
+        }
+        let mut changed = vec![Span { keys: keys.without(&self.logged), after: applied, through: None }];
+        for span in self.spans.iter_mut().filter(|span| span.through.is_none()) {
+            changed.push(Span { keys: span.keys.without(&keys), after: span.after, through: Some(applied) });
+            span.keys = span.keys.intersection(&keys);
+        }
+        self.spans.append(&mut changed);
+        self.spans.retain(|span| !span.keys.is_empty() && span.through != Some(span.after));
+        self.logged = keys;
+        Record::RowLogCoverage.write(&[], self, engine);
+    }
+
+    /// Whether this change belongs in the log.
+    pub fn takes(&self, change: &Change) -> bool {
+        let writes = !matches!(change.operation, Operation::Touch | Operation::SharedTouch | Operation::Mark);
+        let is_of_sql =
+            change.key.get(1..Key::PREFIX_LENGTH) >= Some(&TableId::FIRST_FOR_SQL.0.to_be_bytes());
+        writes
+            && (is_of_sql || KeyRange::emptied_by(change.key).is_some())
+            && self.logged.around(change.key).is_some()
+    }
+
+    /// The entries for one epoch. `found` gives a key's row as the epoch before left it.
+    pub fn entries(
+        &self,
+        epoch: Epoch,
+        changes: &Changes,
+        found: impl Fn(&[u8]) -> Result<Option<Bytes>>,
+    ) -> Result<Vec<(Key, Changes)>> {
+        let mut changes = changes.iter().filter(|change| self.takes(change)).peekable();
+        let (mut entries, mut entry) = (Vec::new(), ChangesBuilder::default());
+        while let Some(&Change { key, .. }) = changes.peek() {
+            if let Some(row) = found(key)? {
+                entry.push(Change { key, attempt: FOUND, operation: Operation::Put(&row) });
+            }
+            while let Some(change) = changes.next_if(|change| change.key == key) {
+                entry.push(change);
+            }
+            if entry.offset() >= ENTRY_BYTES || changes.peek().is_none() {
+                entries.push((entry_key(epoch, key), std::mem::take(&mut entry).finish()));
+            }
+        }
+        Ok(entries)
+    }
+
+    pub fn forget_through(&mut self, epoch: Epoch, engine: &mut impl Engine) {
+        self.start = self.start.max(epoch);
+        self.spans.retain(|span| span.through.is_none_or(|through| through > self.start));
+        engine.delete_range(&KeyRange { start: Record::RowLog.key(&[]), end: end_of(self.start) });
+        Record::RowLogCoverage.write(&[], self, engine);
+    }
+
+    /// Drops what no slot needs, and what is beyond the bounds. It takes effect with the next commit.
+    pub fn trim(&mut self, applied: Epoch, is_disk_full: bool, config: &Config, engine: &mut impl Engine) {
+        let Some(wanted_after) = self.wanted_after else { return };
+        let unwanted = wanted_after.min(applied);
+        let length = applied.since(self.start);
+        let (bound, reason) = if is_disk_full {
+            (applied.before(length / 2), "the disk is nearly full")
+        } else if self.size_bytes(engine) > config.row_log_bytes {
+            (applied.before(length * 7 / 8), "it has reached its largest size")
+        } else {
+            (applied.before(config.row_log_retention), "it has reached its greatest age")
+        };
+        if self.start <= unwanted && unwanted < bound {
+            tracing::warn!(%wanted_after, reason, "trimming the row log past a slot");
+        }
+        if bound.max(unwanted) > self.start {
+            self.forget_through(bound.max(unwanted), engine);
+        }
+    }
+
+    pub fn size_bytes(&self, engine: &impl Engine) -> u64 {
+        engine.size_bytes(&KeyRange { start: end_of(self.start), ..Record::RowLog.all() })
+    }
+
+    /// Answers `question` up to the end of epoch `through`, which must be applied in `rows`. The page ends once
+    /// `most_bytes` have been looked at.
+    pub fn read(
+        &self,
+        rows: &impl Snapshot,
+        question: &ReadLog,
+        mut through: Epoch,
+        most_bytes: usize,
+    ) -> Result<LogPage> {
+        let ReadLog { keys: asked, tables, from } = question;
+        let mut keys = KeySet::default();
+        for span in self.spans.iter().filter(|span| self.start.max(span.after) < from.epoch) {
+            let (covered, end) = (span.keys.intersection(asked), span.through.unwrap_or(through));
+            if from.epoch <= end && !covered.is_empty() {
+                (keys, through) = (keys.union(&covered), through.min(end));
+            }
+        }
+        let mut page = LogPage { keys, changes: Vec::new(), rest: LogPosition::start_of(through.next()) };
+        if page.keys.is_empty() {
+            return Ok(page);
+        }
+        let mut seen_bytes = 0;
+        let mut visit = |name: &[u8], entry: &[u8]| {
+            let (epoch, last) = name[Record::RowLog.key(&[]).len()..].split_first_chunk().ok_or(Malformed)?;
+            let (epoch, changes) = (Epoch(u64::from_be_bytes(*epoch)), Bytes::copy_from_slice(entry));
+            let is_wanted = |key: &[u8]| {
+                (epoch, key) >= (from.epoch, &from.key[..])
+                    && page.keys.around(key).is_some()
+                    && tables.include(key)
+            };
+            let mut wanted = ChangesBuilder::default();
+            Changes::try_from(changes)?.iter().filter(|it| is_wanted(it.key)).for_each(|it| wanted.push(it));
+            if wanted.offset() > 0 {
+                page.changes.push((epoch, wanted.finish()));
+            }
+            seen_bytes += entry.len();
+            if seen_bytes < most_bytes {
+                return Ok(Continue(()));
+            }
+            page.rest = LogPosition { epoch, key: Key::from(last).successor() };
+            Ok::<_, Malformed>(Break(()))
+        };
+        let entries = KeyRange { start: entry_key(from.epoch, &from.key), end: end_of(through) };
+        let mut outcome = Ok(Continue(()));
+        rows.scan(&entries, Walk { reverse: false, bulk: true }, |name, entry| {
+            outcome = visit(name, entry);
+            *outcome.as_ref().unwrap_or(&Break(()))
+        })?;
+        Ok(outcome.map(|_| page)?)
+    }
+}
+
+/// An entry is filed under its last key, so a search for any position finds the entry that has it.
+fn entry_key(epoch: Epoch, last: &[u8]) -> Key {
+    let mut key = Record::RowLog.key(&epoch.0.to_be_bytes());
+    key.extend(last);
+    key
+}
+
+fn end_of(epoch: Epoch) -> Key {
+    entry_key(epoch, &[]).prefix_end()
+}

@@ -1,0 +1,238 @@
+//! Merges the row logs of storage nodes into one stream of whole epochs.
+//!
+//! Invariant: the cursors' keys divide the query's among them, and each cursor has fetched every change to its keys
+//! before its position. So an epoch is whole once every cursor has passed it.
+//!
+//! Only the cursors that are furthest behind fetch, so the reader holds about a page for each node, besides the
+//! epoch that it is putting together. A reader that is not called costs nobody anything.
+
+use crate::{Database, Error, Result};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use protocol::message::probe::{Finding, LogPosition, Question};
+use protocol::message::row_log::{FOUND, LogPage, ReadLog, Tables};
+use protocol::{
+    AttemptId, Change, Changes, Epoch, Key, KeyRange, KeySet, Node, NodeId, Operation, Role, Topology,
+};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// How long a node is first given for a page. It doubles with each failure, since a page may have a very long row.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
+const MOST_DOUBLINGS: u32 = 4;
+
+/// The part of the stream that a reader wants.
+#[derive(Clone, Debug)]
+pub struct LogQuery {
+    pub keys: KeyRange,
+    pub tables: Tables,
+}
+
+/// What one transaction made of one row. Both sides are `None` for the deletion of a key that had no row, such as
+/// [`Key::to_empty`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowChange {
+    pub key: Key,
+    /// The same for all the changes of one transaction.
+    pub attempt: AttemptId,
+    pub before: Option<Bytes>,
+    pub after: Option<Bytes>,
+}
+
+/// Everything from the end of the last batch to the end of epoch `through`.
+#[derive(Debug)]
+pub struct LogBatch {
+    pub through: Epoch,
+    /// Only those with changes, which are in the order of their keys, and for one key in the order of commits.
+    pub epochs: Vec<(Epoch, Vec<RowChange>)>,
+}
+
+struct Cursor {
+    keys: KeySet,
+    next: LogPosition,
+    /// The nodes that have no log of these keys at this position.
+    lacking: BTreeSet<NodeId>,
+}
+
+/// Reads the row log in order. It may be dropped, or a call to it cancelled, at any time.
+pub struct LogReader {
+    database: Database,
+    tables: Tables,
+    yielded: Epoch,
+    cursors: Vec<Cursor>,
+    /// The parts of the epochs after `yielded`. Two parts of an epoch have no key in common.
+    fetched: BTreeMap<Epoch, Vec<Changes>>,
+    /// How often in a row each node has failed to answer.
+    failures: BTreeMap<NodeId, u32>,
+}
+
+impl Database {
+    /// Reads the epochs after `after`, which some slot must be keeping.
+    pub fn read_log(&self, query: LogQuery, after: Epoch) -> LogReader {
+        let (keys, next) = (KeySet::from_iter([query.keys]), LogPosition::start_of(after.next()));
+        LogReader {
+            database: self.clone(),
+            tables: query.tables,
+            yielded: after,
+            cursors: vec![Cursor { keys, next, lacking: BTreeSet::new() }],
+            fetched: BTreeMap::new(),
+            failures: BTreeMap::new(),
+        }
+    }
+}
+
+impl LogReader {
+    /// The epoch at which the last batch ended.
+    pub fn position(&self) -> Epoch {
+        self.yielded
+    }
+
+    /// The next whole epochs, up to `through` at most, which must be committed. After [`Error::Unavailable`] it may be
+    /// called again. [`Error::HistoryLost`] is final.
+    pub async fn next(&mut self, through: Epoch) -> Result<LogBatch> {
+        // Then the topology names every node that may have logged these epochs.
+        self.database.reach(through).await?;
+        let mut give_up_at = None;
+        while self.yielded < through && self.whole_through() == self.yielded {
+            if self.fetch(through).await? {
+                give_up_at = None;
+                continue;
+            }
+            let config = self.database.config();
+            if self.database.now() >= *give_up_at.get_or_insert(self.database.now() + config.read_patience) {
+                return Err(Error::Unavailable("the row log"));
+            }
+            self.database.sleep(config.hedge_after).await;
+        }
+        self.yielded = self.whole_through().min(through).max(self.yielded);
+        let whole = self.fetched.extract_if(..=self.yielded, |_, _| true);
+        let epochs = whole.map(|(epoch, parts)| (epoch, resolve(&parts))).collect();
+        Ok(LogBatch { through: self.yielded, epochs })
+    }
+
+    fn whole_through(&self) -> Epoch {
+        Epoch(self.cursors.iter().map(|cursor| cursor.next.epoch.0 - 1).min().expect("there is a cursor"))
+    }
+
+    /// Asks for a page for each cursor that holds up the next epoch. Returns whether every node answered.
+    async fn fetch(&mut self, through: Epoch) -> Result<bool> {
+        let topology = self.database.topology();
+        let mut questions = Vec::new();
+        let is_behind = |cursor: &Cursor| cursor.next.epoch == self.yielded.next();
+        for (index, cursor) in self.cursors.iter().enumerate().filter(|(_, cursor)| is_behind(cursor)) {
+            questions
+                .extend(self.assign(cursor, &topology)?.into_iter().map(|(node, keys)| (index, node, keys)));
+        }
+        let answers = questions.iter().map(|(index, node, keys)| {
+            let from = self.cursors[*index].next.clone();
+            let question =
+                Question::RowLog(ReadLog { keys: keys.clone(), tables: self.tables.clone(), from });
+            let timeout = FIRST_TIMEOUT * (1 << self.failures_of(*node).min(MOST_DOUBLINGS));
+            self.database.probe(*node, through, question, timeout)
+        });
+        let answers = join_all(answers).await;
+
+        let mut all_answered = true;
+        for ((index, node, keys), answer) in questions.into_iter().zip(answers) {
+            if let Some(Finding::RowLog(page)) = answer {
+                self.failures.remove(&node);
+                self.take_page(index, node, &keys, page);
+            } else {
+                *self.failures.entry(node).or_default() += 1;
+                all_answered = false;
+            }
+        }
+        self.merge_cursors();
+        Ok(all_answered)
+    }
+
+    fn failures_of(&self, node: NodeId) -> u32 {
+        self.failures.get(&node).copied().unwrap_or(0)
+    }
+
+    /// Chooses whom to ask about each of a cursor's keys. A range's replicas are the likeliest to have its log, but
+    /// any node may, since the log stays behind when a range moves. Each node that is asked reads all of its log, so
+    /// few are chosen.
+    fn assign(&self, cursor: &Cursor, topology: &Topology) -> Result<BTreeMap<NodeId, KeySet>> {
+        let mut chosen = BTreeMap::<NodeId, Vec<KeyRange>>::new();
+        for (keys, range) in topology.ranges.pieces().iter().filter(|(keys, _)| cursor.keys.overlaps(keys)) {
+            let may_have = |node: &NodeId| !cursor.lacking.contains(node);
+            let healthy =
+                range.replicas.iter().copied().filter(|node| may_have(node) && self.failures_of(*node) == 0);
+            let any = topology.nodes_in(Role::Storage).filter(may_have);
+            let node = healthy
+                .min_by_key(|node| Reverse(chosen.contains_key(node)))
+                .or_else(|| any.min_by_key(|node| (self.failures_of(*node), !range.replicas.contains(node))))
+                .ok_or(Error::HistoryLost)?;
+            chosen.entry(node).or_default().push(keys.clone());
+        }
+        Ok(chosen
+            .into_iter()
+            .map(|(node, keys)| (node, cursor.keys.intersection(&keys.into_iter().collect())))
+            .collect())
+    }
+
+    /// Moves the keys that `node` was `asked` about out of their cursor, into ones that have learned from its answer.
+    fn take_page(&mut self, index: usize, node: NodeId, asked: &KeySet, page: LogPage) {
+        let cursor = &mut self.cursors[index];
+        cursor.keys = cursor.keys.without(asked);
+        let lacking = cursor.lacking.iter().copied().chain([node]).collect();
+        let refused = Cursor { keys: asked.without(&page.keys), next: cursor.next.clone(), lacking };
+        self.cursors.extend([refused, Cursor { keys: page.keys, next: page.rest, lacking: BTreeSet::new() }]);
+        for (epoch, changes) in page.changes {
+            assert!(epoch > self.yielded, "{node} sent changes of {epoch}, after {} was whole", self.yielded);
+            self.fetched.entry(epoch).or_default().push(changes);
+        }
+    }
+
+    fn merge_cursors(&mut self) {
+        self.cursors.retain(|cursor| !cursor.keys.is_empty());
+        self.cursors.sort_by(|left, right| (&left.next, &left.lacking).cmp(&(&right.next, &right.lacking)));
+        self.cursors.dedup_by(|later, earlier| {
+            let is_level = (&later.next, &later.lacking) == (&earlier.next, &earlier.lacking);
+            if is_level {
+                earlier.keys = earlier.keys.union(&later.keys);
+            }
+            is_level
+        });
+    }
+}
+
+/// Works out every version of every row in one epoch, from the rows that it found.
+fn resolve(parts: &[Changes]) -> Vec<RowChange> {
+    let mut changes: Vec<(&Changes, Change)> =
+        parts.iter().flat_map(|part| part.iter().map(move |change| (part, change))).collect();
+    changes.sort_by_key(|(_, change)| change.key);
+    let mut resolved = Vec::with_capacity(changes.len());
+    for of_key in changes.chunk_by(|(_, left), (_, right)| left.key == right.key) {
+        let mut row: Option<Bytes> = None;
+        for of_attempt in of_key.chunk_by(|(_, left), (_, right)| left.attempt == right.attempt) {
+            let (part, Change { key, attempt, operation }) = of_attempt[0];
+            let after = match operation {
+                Operation::Put(whole) if of_attempt.len() == 1 => Some(part.as_bytes().slice_ref(whole)),
+                Operation::Put(_) => Some(join_pieces(of_attempt.iter().map(|(_, change)| change.operation))),
+                Operation::Add(delta) => {
+                    let sum = row.as_ref().and_then(|row| delta.apply(row).ok());
+                    Some(sum.expect("storage has applied this delta to this row").into())
+                }
+                Operation::Delete => None,
+                other => panic!("{other:?} of {:?} does not belong in the row log", Key::from(key)),
+            };
+            let before = std::mem::replace(&mut row, after.clone());
+            if attempt != FOUND {
+                resolved.push(RowChange { key: key.into(), attempt, before, after });
+            }
+        }
+    }
+    resolved
+}
+
+fn join_pieces<'a>(operations: impl Iterator<Item = Operation<'a>>) -> Bytes {
+    let piece = |operation| match operation {
+        Operation::Put(piece) | Operation::Extend(piece) => piece,
+        other => panic!("{other:?} is no piece of a row"),
+    };
+    operations.map(piece).collect::<Vec<_>>().concat().into()
+}
