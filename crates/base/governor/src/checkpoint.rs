@@ -58,6 +58,13 @@ pub fn memory_left() -> usize {
     fiber::with_running(left).unwrap_or(usize::MAX)
 }
 
+/// Returns what `code` returns, and about how much memory that holds.
+pub fn measured<T>(code: impl FnOnce() -> T) -> (T, usize) {
+    let before = memory_left();
+    let result = code();
+    (result, before.saturating_sub(memory_left()))
+}
+
 /// Runs `code` without counting what it allocates and frees against the session. That is for work whose size is
 /// bounded, and whose memory is freed by somebody else.
 pub fn uncharged<T>(code: impl FnOnce() -> T) -> T {

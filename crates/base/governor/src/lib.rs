@@ -33,7 +33,7 @@ use std::cell::Cell;
 use std::pin::Pin;
 use std::time::Duration;
 
-pub use checkpoint::{is_governed, memory_left, paced, reserve, stoppable, uncharged, work, work_on_bytes};
+pub use checkpoint::{is_governed, measured, memory_left, paced, reserve, stoppable, uncharged, work, work_on_bytes};
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, offload};
 pub use memory::{Allocator, process_bytes, process_has_room, release_free_memory, set_process_limit};
@@ -107,6 +107,19 @@ impl Governor {
     pub fn begin_statement(&self, limits: Limits) {
         self.limits.set(limits);
         self.account.begin_statement();
+    }
+
+    /// Forgets what the session has allocated so far. Whatever outlives a transaction is for [`Self::count_kept`].
+    #[inline]
+    pub fn end_transaction(&self) {
+        self.account.end_transaction();
+    }
+
+    /// Call this before each statement. `kept_bytes` says how much the session keeps from earlier transactions,
+    /// and is called only while memory is scarce.
+    #[inline]
+    pub fn count_kept(&self, kept_bytes: impl FnOnce() -> usize) {
+        self.account.set_kept(if memory::is_scarce() { kept_bytes() } else { 0 });
     }
 
     /// Those of the statement that began last.

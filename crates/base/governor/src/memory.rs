@@ -2,7 +2,8 @@
 //!
 //! The process's count is exact, to within [`BATCH_BYTES`] for each thread. A session's is an estimate: it is
 //! charged for what its thread allocates and frees while it runs, but rows from storage are allocated
-//! between its turns, and requests are freed there.
+//! between its turns, and requests are freed there. The error adds up, so the estimate starts afresh with each
+//! transaction. What a session keeps from one to the next, it must count itself.
 
 #![expect(unsafe_code, reason = "an allocator is unsafe to implement")]
 
@@ -204,6 +205,7 @@ pub(crate) fn is_scarce() -> bool {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Usage {
     pub statement_bytes: usize,
+    /// Since its last transaction ended, and what it has [kept](Account::set_kept) from before.
     pub session_bytes: usize,
 }
 
@@ -241,6 +243,8 @@ pub(crate) struct Account {
     usage: Cell<Usage>,
     /// While the session runs, the thread's count when `usage` was last brought up to date.
     mark: Cell<Option<isize>>,
+    /// What the session has kept from earlier transactions. It is not part of `usage`.
+    kept_bytes: Cell<usize>,
 }
 
 impl Account {
@@ -251,12 +255,18 @@ impl Account {
 
     #[inline]
     pub fn close(&self) {
-        self.usage();
+        self.update();
         self.mark.set(None);
     }
 
     #[inline]
     pub fn usage(&self) -> Usage {
+        let usage = self.update();
+        Usage { session_bytes: usage.session_bytes.saturating_add(self.kept_bytes.get()), ..usage }
+    }
+
+    #[inline]
+    fn update(&self) -> Usage {
         if let Some(mark) = self.mark.get() {
             self.usage.set(self.usage.get().plus(thread_bytes().wrapping_sub(mark)));
             self.open();
@@ -266,6 +276,16 @@ impl Account {
 
     #[inline]
     pub fn begin_statement(&self) {
-        self.usage.set(Usage { statement_bytes: 0, ..self.usage() });
+        self.usage.set(Usage { statement_bytes: 0, ..self.update() });
+    }
+
+    #[inline]
+    pub fn end_transaction(&self) {
+        self.usage.set(Usage { session_bytes: 0, ..self.update() });
+    }
+
+    #[inline]
+    pub fn set_kept(&self, bytes: usize) {
+        self.kept_bytes.set(bytes);
     }
 }

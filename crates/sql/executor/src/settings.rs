@@ -261,6 +261,11 @@ impl Settings {
         self.set("search_path", &path)
     }
 
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.values.iter().map(|(name, value)| name.len() + value.len()).sum()
+    }
+
     pub fn session_user(&self) -> &str {
         self.get("session_authorization").unwrap_or_default()
     }

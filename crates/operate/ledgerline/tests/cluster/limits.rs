@@ -73,6 +73,11 @@ fn a_gateway_that_is_short_of_memory_refuses_those_who_hold_it() {
     let cluster = Cluster::up(directory.path(), &format!("{SHAPE} --gateway-memory 256"));
     runtime::block_on(async {
         let (mut hoarder, mut bystander) = (connect(&cluster).await, connect(&cluster).await);
+        // What these transactions allocate is freed by the commit path, and must not be held against their session.
+        bystander.run("CREATE TABLE orders (note text)").await.unwrap();
+        for _ in 0..40 {
+            bystander.run("INSERT INTO orders VALUES (repeat('x', 200000))").await.unwrap();
+        }
         assert_eq!(failure(&mut hoarder, "SELECT length(repeat('x', 200000000))").await, "53200");
         // None of these statements is large, but together they would come to 400 MB.
         let mut outcome = String::new();
@@ -90,5 +95,13 @@ fn a_gateway_that_is_short_of_memory_refuses_those_who_hold_it() {
         assert_eq!(failure(&mut bystander, "SELECT 1").await, "none");
         hoarder.run("CLOSE ALL").await.unwrap();
         assert_eq!(failure(&mut hoarder, "SELECT length(repeat('x', 3000000))").await, "none");
+        for number in 0..1000 {
+            outcome = failure(&mut hoarder, &format!("PREPARE p{number} AS SELECT repeat('x', 400000)")).await;
+            if outcome != "none" {
+                break;
+            }
+        }
+        assert_eq!(outcome, "53200");
+        assert_eq!(failure(&mut bystander, "INSERT INTO orders VALUES ('small')").await, "none");
     });
 }

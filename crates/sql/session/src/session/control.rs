@@ -163,6 +163,7 @@ impl Session {
         self.context.locks.in_use.set(false);
         self.context.deferred.borrow_mut().clear();
         self.context.learn_from_inserts();
+        self.governor.end_transaction();
     }
 
     /// To be called after any error. It frees the transaction's claims, if no savepoint can save it.

@@ -68,9 +68,13 @@ impl Engine {
             return Ok(statements.clone());
         }
         let of_text = foldhash::fast::FixedState::default().hash_one(text);
-        let numbered = |(syntax, place): (_, u64)| Statement::new(syntax, of_text.wrapping_add(place));
-        let statements: Rc<[_]> =
-            stoppable(|| Ok(governor::paced(parse(text)?).zip(0..).map(numbered).collect()))?;
+        let statements: Rc<[_]> = stoppable(|| {
+            let (parsed, bytes) = governor::measured(|| parse(text));
+            let parsed = parsed?;
+            let share = bytes / parsed.len().max(1);
+            let numbered = |(syntax, place): (_, u64)| Statement::new(syntax, share, of_text.wrapping_add(place));
+            Ok(governor::paced(parsed).zip(0..).map(numbered).collect())
+        })?;
         if self.make_room_for(text) {
             self.statements.borrow_mut().insert(text.into(), statements.clone());
         }

@@ -9,8 +9,10 @@ use std::time::Duration;
 use executor::failure::Outcome;
 use executor::services::Services;
 use governor::{Governor, Limits, Pause, Stop};
+use protocol::HashMap;
 
 use super::Session;
+use super::portal::Portal;
 use crate::Canceller;
 
 /// A session's thread, as its governor sees it.
@@ -59,6 +61,21 @@ impl Session {
                 .map(|time| self.context.services.host.now_micros() + time.as_micros() as i64),
             memory_bytes: settings.statement_memory_bytes,
         });
+        self.governor.count_kept(|| self.kept_bytes());
+    }
+
+    /// About how much the session holds that outlives a transaction: prepared statements, held cursors and settings.
+    #[cold]
+    fn kept_bytes(&self) -> usize {
+        let cursors = || self.portals.iter().filter(|portal| portal.committed);
+        let prepared = || self.prepared.values().chain(cursors().map(|portal| &portal.prepared));
+        // Sessions that have prepared the same text share one copy.
+        let statements = prepared().filter_map(|it| Some(it.statement.as_ref()?.bytes() / Rc::strong_count(it)));
+        let lasting_settings = self.context.state.borrow().lasting_settings.clone();
+        let all_settings = prepared().map(|it| &it.settings).chain([&lasting_settings]);
+        let distinct_settings: HashMap<_, _> = all_settings.map(|it| (Rc::as_ptr(it), it)).collect();
+        let settings = distinct_settings.into_values().map(|it| it.bytes());
+        statements.chain(settings).chain(cursors().map(Portal::stored_bytes)).sum()
     }
 
     /// A script of many short statements can be preempted and cancelled too.

@@ -44,6 +44,11 @@ impl Portal {
         matches!(&self.progress, Progress::Fetching(rest, _) if rest.is_running())
     }
 
+    /// The size of the rows that were made ahead of their fetching.
+    pub fn stored_bytes(&self) -> usize {
+        if let Progress::Fetching(rest, _) = &self.progress { rest.stored_bytes() } else { 0 }
+    }
+
     pub fn is_running(&self) -> bool {
         matches!(self.progress, Progress::Running)
     }

@@ -3,7 +3,7 @@
 //! Invariant: a paused query never sees a later write of its transaction, since it is run ahead to its
 //! end before one. The client cannot tell: an error waits for its row, and a side effect is refused.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -30,6 +30,8 @@ const LONGEST_RUN_MICROS: i64 = 180_000_000;
 #[derive(Default)]
 pub struct Rest {
     rows: VecDeque<Vec<Value>>,
+    /// Worked out when it is first wanted, which is only after all have been made.
+    stored_bytes: OnceCell<usize>,
     /// What comes after those.
     sequel: Option<Box<Sequel>>,
     /// Those under which rows were made ahead of time.
@@ -85,6 +87,12 @@ impl Rest {
 
     pub fn is_running(&self) -> bool {
         matches!(self.sequel.as_deref(), Some(Sequel::Running { .. }))
+    }
+
+    /// Fetched rows count until the last is gone.
+    pub fn stored_bytes(&self) -> usize {
+        let size = || self.rows.iter().flatten().map(Value::size_bytes).sum();
+        if self.rows.is_empty() { 0 } else { *self.stored_bytes.get_or_init(size) }
     }
 
     fn fail(&mut self, failure: Failure) {

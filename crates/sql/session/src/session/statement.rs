@@ -28,6 +28,8 @@ pub(crate) struct Statement {
     pub note: OnceCell<Rc<dyn Any>>,
     /// As `pg_stat_activity` shows it. Set when it is first prepared.
     pub shown: OnceCell<Rc<str>>,
+    /// About how much memory `syntax` takes.
+    syntax_bytes: usize,
     plans: RefCell<Vec<CachedPlan>>,
 }
 
@@ -35,12 +37,24 @@ struct CachedPlan {
     circumstances: Circumstances,
     declared: Vec<Type>,
     program: Rc<Program>,
+    bytes: usize,
 }
 
 impl Statement {
-    pub fn new(syntax: Syntax, fingerprint: u64) -> Rc<Statement> {
+    pub fn new(syntax: Syntax, syntax_bytes: usize, fingerprint: u64) -> Rc<Statement> {
         let (prepared, note, shown, plans) = Default::default();
-        Rc::new(Statement { syntax, fingerprint, prepared, note, shown, plans })
+        Rc::new(Statement { syntax, fingerprint, prepared, note, shown, syntax_bytes, plans })
+    }
+
+    /// For a statement that is a part of another, and outlives it.
+    pub fn copy_of(syntax: &Syntax, fingerprint: u64) -> Rc<Statement> {
+        let (syntax, bytes) = governor::measured(|| syntax.clone());
+        Statement::new(syntax, bytes, fingerprint)
+    }
+
+    /// About how much memory it takes, with its plans.
+    pub fn bytes(&self) -> usize {
+        self.syntax_bytes + self.plans.borrow().iter().map(|plan| plan.bytes).sum::<usize>()
     }
 
     /// The query or write that this statement is, or is about.
@@ -107,9 +121,9 @@ impl Statement {
         if let Some(program) = self.cached_plan(parameters, &catalog, context) {
             return Ok(program);
         }
-        let (query, memory_before) = (self.query().unwrap_or(&self.syntax), governor::memory_left());
-        let program = Rc::new(stoppable(|| bind::compile(query, parameters, context))?);
-        let plan_bytes = memory_before.saturating_sub(governor::memory_left());
+        let query = self.query().unwrap_or(&self.syntax);
+        let (program, plan_bytes) = governor::measured(|| stoppable(|| bind::compile(query, parameters, context)));
+        let program = Rc::new(program?);
         context.services.planned_bytes.update(|bytes| bytes + plan_bytes);
         if context.rights.are_reduced() {
             return Ok(program);
@@ -123,6 +137,7 @@ impl Statement {
             circumstances: Circumstances::of(context),
             declared: parameters.to_vec(),
             program: program.clone(),
+            bytes: plan_bytes,
         });
         Ok(program)
     }

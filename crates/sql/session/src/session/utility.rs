@@ -294,8 +294,8 @@ impl Session {
             Ok(Binder::new(&*self.context, &catalog).type_name(unpack!(name, TypeName)?)?.0)
         };
         let types = prepare.argtypes.iter().map(type_of).collect::<Result<_>>()?;
-        let statement = Statement::new(
-            required(&required(&prepare.query)?.node)?.clone(),
+        let statement = Statement::copy_of(
+            required(&required(&prepare.query)?.node)?,
             foldhash::fast::FixedState::default().hash_one(&prepare.name),
         );
         self.define(&prepare.name, Some(statement), types, false).await?;
@@ -349,7 +349,7 @@ impl Session {
         let (rest, completion) = self.open_cursor(call, held, sink.client).await?;
         let prepared = Rc::new(Prepared {
             is_deferred: false,
-            statement: Some(Statement::new(call.statement.syntax.clone(), call.statement.fingerprint)),
+            statement: Some(Statement::copy_of(&call.statement.syntax, call.statement.fingerprint)),
             parameters: Vec::new(),
             columns,
             settings: self.context.settings().clone(),
