@@ -51,6 +51,8 @@ struct Editor<'a> {
     catalog: Catalog,
     /// The edits to other databases than the session's.
     elsewhere: Difference,
+    /// What has been dropped or changed because it depended on something else. As in PostgreSQL, it may be anybody's.
+    cascaded: HashSet<Oid>,
     /// What must be done once the catalog is published.
     tasks: Vec<Task>,
     /// The statement may leave one task until after its commit.
@@ -196,6 +198,7 @@ impl<'a> Editor<'a> {
             transaction,
             catalog,
             elsewhere: Difference::default(),
+            cascaded: HashSet::default(),
             tasks: Vec::new(),
             online: false,
             unchecked_routine: None,

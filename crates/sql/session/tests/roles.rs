@@ -118,6 +118,38 @@ fn only_an_owner_changes_an_object_and_only_a_superuser_a_role() {
 }
 
 #[test]
+fn a_cascade_takes_along_what_others_have_built() {
+    check("
+        root:    GRANT CREATE ON SCHEMA public TO clerk                         => GRANT
+        manager: GRANT ALL ON SCHEMA office TO clerk                            => GRANT
+        manager: CREATE TABLE office.desks (id int PRIMARY KEY, floor int)      => CREATE TABLE
+        manager: CREATE SEQUENCE office.numbers                                 => CREATE SEQUENCE
+        manager: CREATE TYPE office.mood AS ENUM ('busy')                       => CREATE TYPE
+        manager: CREATE FUNCTION office.one() RETURNS int LANGUAGE sql AS 'SELECT 1'    => CREATE FUNCTION
+        manager: GRANT ALL ON office.desks TO clerk                             => GRANT
+        clerk:   CREATE VIEW floors AS SELECT floor FROM office.desks           => CREATE VIEW
+        clerk:   CREATE VIEW ids AS SELECT id FROM office.desks                 => CREATE VIEW
+        clerk:   CREATE TABLE chairs (id int PRIMARY KEY DEFAULT nextval('office.numbers'), desk int REFERENCES office.desks, mood office.mood, legs int DEFAULT office.one()) => CREATE TABLE
+        clerk:   CREATE TABLE office.mugs (id serial)                           => CREATE TABLE
+        manager: DROP TABLE office.desks                                        => ERROR 2BP01
+        manager: DROP VIEW ids CASCADE                                          => denied
+        manager: DROP TABLE office.desks, chairs CASCADE                        => denied
+        manager: ALTER TABLE office.desks DROP floor CASCADE                    => ALTER TABLE
+        clerk:   TABLE floors                                                   => ERROR 42P01
+        manager: DROP TABLE office.desks CASCADE                                => DROP TABLE
+        clerk:   TABLE ids                                                      => ERROR 42P01
+        manager: DROP SEQUENCE office.numbers CASCADE                           => DROP SEQUENCE
+        manager: DROP FUNCTION office.one CASCADE                               => DROP FUNCTION
+        manager: DROP TYPE office.mood CASCADE                                  => DROP TYPE
+        clerk:   INSERT INTO chairs VALUES (1, 7) RETURNING *                   => 1 | 7 | NULL
+        clerk:   INSERT INTO chairs (desk) VALUES (7)                           => ERROR 23502
+        manager: DROP SCHEMA office CASCADE                                     => DROP SCHEMA
+        clerk:   DROP TABLE chairs                                              => DROP TABLE
+        root:    REVOKE CREATE ON SCHEMA public FROM clerk; DROP ROLE clerk     => REVOKE; DROP ROLE
+    ");
+}
+
+#[test]
 fn a_dropped_role_does_not_inherit_from_its_namesake() {
     let mut world = World::new();
     let (mut root, mut clerk) = (world.set_up(SETUP), world.connect_as("clerk"));

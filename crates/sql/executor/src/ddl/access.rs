@@ -55,6 +55,7 @@ impl Editor<'_> {
         for old in before.objects().filter(is_ordinary).filter(|old| self.catalog.get(old.oid()) != Some(old))
         {
             match (old, self.catalog.get(old.oid())) {
+                _ if self.cascaded.contains(&old.oid()) => {}
                 (Object::Table(table), Some(Object::Table(new)))
                     if self.tasks.is_empty() && is_emptied(table, new) =>
                 {

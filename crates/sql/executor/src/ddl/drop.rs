@@ -133,6 +133,7 @@ impl Editor<'_> {
         self.drop_dependants(&what, dependants, cascade, doomed)?;
         self.catalog.remove(oid);
         let owned = self.owned_sequences(oid, None);
+        self.cascaded.extend(owned.iter().map(|sequence| sequence.oid));
         owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, doomed))
     }
 
@@ -161,7 +162,7 @@ impl Editor<'_> {
                     edited.columns[place].default = None;
                 }
             }
-            self.catalog.put(edited);
+            self.cascade_to(edited);
         }
         Ok(callers.iter().filter(|caller| !matches!(caller, Object::Table(_))).map(Object::oid).collect())
     }
@@ -176,9 +177,16 @@ impl Editor<'_> {
         for oid in dependants {
             let Some(dependant) = self.catalog.get(oid) else { continue };
             depended_on(cascade || doomed.contains(&oid), what, &dependant.description())?;
+            self.cascaded.insert(oid);
             self.drop_object(oid, cascade, doomed)?;
         }
         Ok(())
+    }
+
+    /// Puts back a table that has lost a part, which depended on what is being dropped.
+    fn cascade_to(&mut self, table: Table) {
+        self.cascaded.insert(table.oid);
+        self.catalog.put(table);
     }
 
     fn drop_references(
@@ -198,7 +206,7 @@ impl Editor<'_> {
             let mut child = Table::clone(&child);
             let oid = child.oid;
             child.foreign_keys.retain(|key| !depends(oid, key));
-            self.catalog.put(child);
+            self.cascade_to(child);
         }
         Ok(())
     }
@@ -215,7 +223,7 @@ impl Editor<'_> {
         let likely = columns
             .filter(|(.., column)| column.default.as_ref().is_some_and(|text| text.contains("nextval")));
         let users = likely.filter(|(table, _, column)| {
-            self.binder().default_value(table, column).is_ok_and(|value| value.any(names_it))
+            self.binder().unrestricted().default_value(table, column).is_ok_and(|value| value.any(names_it))
         });
         users.map(|(table, place, _)| (table.oid, place)).collect()
     }
@@ -229,7 +237,7 @@ impl Editor<'_> {
                 &format!("default value for column {} of table {}", table.columns[place].name, table.name),
             )?;
             (table.columns[place].default, table.columns[place].generated) = (None, Generated::No);
-            self.catalog.put(table);
+            self.cascade_to(table);
         }
         Ok(())
     }
@@ -251,7 +259,7 @@ impl Editor<'_> {
                 let is_key = table.indexes[0].columns().is_some_and(|key| key.contains(&place));
                 parser::refuse([(is_key, "dropping the type of a primary key before its table")])?;
                 self.drop_column(&mut table, place, true)?;
-                self.catalog.put(table.clone());
+                self.cascade_to(table.clone());
             }
         }
         Ok(())
@@ -303,7 +311,7 @@ impl Editor<'_> {
     /// The cells stay in old rows, unread.
     pub(super) fn drop_column(&mut self, table: &mut Table, place: usize, cascade: bool) -> Result<()> {
         let what = format!("column {} of table {}", table.columns[place].name, table.name);
-        let layout = self.binder().layout(&Rc::new(table.clone()))?;
+        let layout = self.binder().unrestricted().layout(&Rc::new(table.clone()))?;
         let reads = |expr: &Expr| expr.reads(|slot| slot == place);
         self.drop_dependants(&what, self.views_using(table.oid, Some(place)), cascade, &[])?;
         let watching = layout.table.triggers.iter().zip(&layout.trigger_conditions);
@@ -336,6 +344,7 @@ impl Editor<'_> {
             Column { state: ColumnState::Dropped, ..Column::new("", Type::BOOL, types::NO_MODIFIER) };
         self.catalog.put(table.clone());
         let owned = self.owned_sequences(table.oid, Some(place));
+        self.cascaded.extend(owned.iter().map(|sequence| sequence.oid));
         owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, &[]))
     }
 
