@@ -33,7 +33,9 @@ use std::cell::Cell;
 use std::pin::Pin;
 use std::time::Duration;
 
-pub use checkpoint::{is_governed, measured, memory_left, paced, reserve, stoppable, uncharged, work, work_on_bytes};
+pub use checkpoint::{
+    is_governed, measured, memory_left, paced, reserve, stoppable, uncharged, work, work_on_bytes,
+};
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, offload};
 pub use memory::{Allocator, process_bytes, process_has_room, release_free_memory, set_process_limit};

@@ -8,6 +8,8 @@ use crate::row::Columns;
 pub enum LockMode {
     /// Before `put` or `delete`.
     Write,
+    /// Goes with a write elsewhere, and any number may hold it at once. As with `Write`, the commit does not depend on it.
+    SharedWrite,
     /// `FOR UPDATE`: counts as a write of the row even if none follows.
     Update,
     /// `FOR SHARE`: the commit fails if the row changes first.
@@ -22,7 +24,7 @@ impl LockMode {
     pub fn claim_mode(self) -> ClaimMode {
         match self {
             LockMode::Write | LockMode::Update => ClaimMode::Exclusive,
-            LockMode::Share => ClaimMode::Share,
+            LockMode::Share | LockMode::SharedWrite => ClaimMode::Share,
             LockMode::SharedUpdate => ClaimMode::Add,
         }
     }

@@ -129,7 +129,7 @@ impl Transaction {
 
     fn note_locked(&self, key: &Key, mode: LockMode) {
         match mode {
-            LockMode::Write => {}
+            LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => self.state().writes.touch(key),
             LockMode::Share => self.require(key.clone(), Columns::ALL),
             LockMode::SharedUpdate => self.state().writes.touch_shared(key),

@@ -143,6 +143,8 @@ impl State {
     pub fn undo_statement(&mut self) {
         self.reads.forget_since(self.statement_reads);
         self.writes.undo_to(self.statement_writes);
+        let (writes, reads) = (self.statement_writes, self.statement_reads);
+        self.statements.undo_to(Savepoint { writes, reads, ..Savepoint::default() });
     }
 
     pub fn check_size(&self) -> Result<()> {
@@ -244,6 +246,7 @@ impl Transaction {
         let mut state = self.state();
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
         state.places.begin_statement();
+        state.statements.begin();
         self.leave_unwanted_places(&mut state);
     }
 

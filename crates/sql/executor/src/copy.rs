@@ -18,7 +18,7 @@ use crate::execute::{Execution, complete_row, pace};
 use crate::failure::Outcome;
 use crate::load::{Load, Writing};
 use crate::survey::Work;
-use crate::table_locks::{self, Mode};
+use crate::table_locks;
 
 /// Returns how many rows were copied.
 pub async fn run(
@@ -75,9 +75,7 @@ pub async fn lock_table(context: &Context, transaction: &Transaction, copy: &ast
         .table_for(Privileges::INSERT, required(&copy.relation)?)?
         .table
         .oid;
-    table_locks::lock(context, transaction, table, Mode::RowExclusiveLock, context.lock_wait())
-        .await
-        .map(drop)
+    table_locks::lock_for_writing(context, transaction, table).await
 }
 
 fn places(table: &Table, copy: &ast::CopyStmt) -> types::Result<Vec<usize>> {
@@ -167,7 +165,8 @@ async fn copy_in(
         // Its routines may lock rows. The data cannot be read twice, so a call to start again will fail the statement.
         transaction.begin_statement();
     }
-    let defaults = Execution::new(context, transaction, &defaults, &[]);
+    let mut defaults = Execution::new(context, transaction, &defaults, &[]);
+    defaults.can_start_again = false;
     let operation = defaults.begin_operation(&layout, catalog::Event::Insert, Vec::new).await?;
     let mut load = Load::new(&defaults, layout.clone(), Writing::InBatches);
     let mut memory = defaults.reservation();

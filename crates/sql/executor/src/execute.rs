@@ -95,6 +95,11 @@ pub struct Execution<'a> {
     has_found_a_row: Cell<bool>,
     /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
     pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
+    /// False if its input cannot be read twice.
+    pub can_start_again: bool,
+    /// It or one of its routines [may have missed](Transaction::may_have_missed_sharers) the commit of one who shared
+    /// a row that it has locked. It goes on to take all of its locks, and then starts again, once for them all.
+    has_missed_sharers: Cell<bool>,
     /// Present if this is a routine's statement.
     caller: Option<nesting::Caller<'a>>,
     interference: nesting::Interference,
@@ -157,6 +162,8 @@ impl<'a> Execution<'a> {
             lookout: None,
             has_found_a_row: Cell::new(false),
             counts: None,
+            can_start_again: true,
+            has_missed_sharers: Cell::new(false),
             caller: None,
             interference: Default::default(),
             agenda: Default::default(),
@@ -184,6 +191,9 @@ impl<'a> Execution<'a> {
         }
         if !self.agenda.is_empty() {
             Box::pin(self.fire_after_triggers()).await?;
+        }
+        if self.has_missed_sharers.take() && self.can_start_again {
+            Box::pin(self.transaction.catch_up_with_sharers_of_rows()).await?;
         }
         self.context.locks.settle(&self.lock_tally);
         Ok(())

@@ -53,7 +53,17 @@ pub async fn lock_for_statement(
         key(table, users, own_stripe(context))
     };
     let keys: Vec<Key> = program.row_uses.iter().map(of_use).collect();
-    Ok(transaction.lock(&keys, LockMode::Share, context.lock_wait()).await?)
+    Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
+}
+
+/// The same for a write of `table` that has no plan.
+pub(crate) async fn lock_for_writing(
+    context: &Context,
+    transaction: &Transaction,
+    table: Oid,
+) -> Outcome<()> {
+    let keys = [key(table, Users::Writers, own_stripe(context))];
+    Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 
 /// Locks a table as `LOCK TABLE` does, and returns the keys that stand for the lock. The statement is run again at
@@ -81,6 +91,8 @@ pub(crate) async fn lock(
         }
     };
     transaction.lock(&keys, how, wait).await?;
-    transaction.catch_up_with_sharers(&keys).await?;
+    if transaction.may_have_missed_sharers(&keys) {
+        return Err(transaction.catch_up_with_sharers().await.into());
+    }
     Ok(keys)
 }

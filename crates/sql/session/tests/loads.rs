@@ -183,6 +183,24 @@ fn a_load_outlives_the_checkers_and_unrelated_changes_of_schema() {
 }
 
 #[test]
+fn so_does_one_at_read_committed_unless_it_has_locked_its_table() {
+    let few = "INSERT INTO t SELECT n, -n FROM generate_series(1, 10) n";
+    let (after_truncate, under_lock) = (format!("TRUNCATE t; {LOAD}"), format!("LOCK t; {LOAD}"));
+    for (load, outcome) in
+        [(few, "COMMIT"), (LOAD, "COMMIT"), (&after_truncate, "COMMIT"), (&under_lock, "ERROR 40001")]
+    {
+        let (mut world, mut owner, other) = start();
+        world.ask(&mut owner, "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'");
+        let mut loader = world.connect();
+        world.ask(&mut loader, &format!("BEGIN; {load}"));
+        tidy(&mut world, &[&loader, &other], 10);
+        world.cluster.restart(Role::Checker);
+        tidy(&mut world, &[&loader, &other], 3);
+        assert_eq!(world.ask(&mut loader, "COMMIT"), outcome, "{load}");
+    }
+}
+
+#[test]
 fn a_load_takes_no_privilege_but_insert() {
     let (mut world, mut owner, _) = start();
     world.ask(&mut owner, "CREATE ROLE clerk LOGIN; GRANT INSERT ON t TO clerk");

@@ -2,7 +2,9 @@
 
 mod support;
 
-use futures_util::future::join_all;
+use std::cell::Cell;
+
+use futures_util::future::{Either, join_all, select};
 use protocol::Role;
 use support::World;
 use support::story::tell_at;
@@ -39,11 +41,69 @@ fn only_the_owner_sets_it_and_only_for_a_whole_database() {
 }
 
 #[test]
-fn a_routine_may_not_lock_rows_for_update() {
+fn a_routine_that_locks_a_row_sees_what_its_sharers_committed() {
     tell(
         "
-        a CREATE FUNCTION hold() RETURNS int LANGUAGE sql AS 'SELECT id FROM t WHERE id = 1 FOR UPDATE'
-        a SELECT hold() => ERROR 0A000",
+        a CREATE FUNCTION census() RETURNS bigint LANGUAGE sql AS 'SELECT FROM t WHERE id = 1 FOR UPDATE; SELECT count(*) FROM child'
+        a BEGIN; INSERT INTO child VALUES (1, 1)
+        b BEGIN
+        b SELECT census()                           => …
+        a COMMIT
+        b …                                         => 1
+        a INSERT INTO child VALUES (2, 1)           => …
+        b COMMIT
+        a …                                         => INSERT 0 1
+        a BEGIN; SELECT FROM t WHERE id = 1 FOR SHARE; INSERT INTO child VALUES (3, 2)
+        b SELECT census()                           => …
+        a COMMIT
+        b …                                         => 3",
+    );
+}
+
+#[test]
+fn a_routine_that_locks_many_rows_one_by_one_is_run_only_twice() {
+    tell(
+        "
+        a INSERT INTO t SELECT generate_series(3, 40); CREATE SEQUENCE runs
+        a DO $$ begin PERFORM nextval('runs'); FOR i IN 1..40 LOOP PERFORM FROM t WHERE id = i FOR UPDATE; END LOOP; end $$
+        a SELECT currval('runs')                    => 2",
+    );
+}
+
+#[test]
+fn a_delete_of_parents_ends_however_many_more_are_inserted() {
+    for level in ["READ COMMITTED", "REPEATABLE READ"] {
+        let mut world = World::new();
+        world.set_up(SETUP);
+        let (mut deleter, mut inserters) = (world.connect(), [(); 8].map(|()| world.connect()));
+        let last_id = Cell::new(2);
+        let inserts = inserters.iter_mut().map(async |inserter| {
+            while last_id.get() < 2000 {
+                last_id.update(|id| id + 1);
+                inserter.ask(&format!("INSERT INTO t VALUES ({})", last_id.get())).await;
+            }
+        });
+        let delete = format!("BEGIN ISOLATION LEVEL {level}; DELETE FROM t; COMMIT");
+        let first = world.cluster.block_on(select(Box::pin(deleter.ask(&delete)), join_all(inserts)));
+        assert!(matches!(first, Either::Left((answer, _)) if answer.ends_with("COMMIT")), "at {level}");
+    }
+}
+
+#[test]
+fn a_cascade_that_waits_for_a_child_row_finds_every_child() {
+    tell(
+        "
+        a INSERT INTO dependant VALUES (1, 1, 0)
+        a BEGIN; INSERT INTO dependant VALUES (2, 1, 0)
+        b BEGIN; UPDATE dependant SET n = 1 WHERE id = 1
+        c BEGIN; UPDATE t SET n = 21 WHERE id = 2
+        c DELETE FROM t WHERE id = 1                => …
+        a COMMIT
+        c …                                         => …
+        b COMMIT
+        c …                                         => DELETE 1
+        c COMMIT                                    => COMMIT
+        a SELECT count(*), (SELECT n FROM t) FROM dependant     => 0 | 21",
     );
 }
 

@@ -9,7 +9,7 @@
 use crate::{Error, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
 use protocol::message::check::{Question, Reply};
-use protocol::{Key, Node, NodeId};
+use protocol::{Key, Node, NodeId, TableId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -18,6 +18,11 @@ impl Transaction {
     pub fn promise_locks(&self, keys: &[Key]) {
         let places = &mut self.state().places;
         keys.iter().for_each(|key| places.promise(key));
+    }
+
+    /// Whether the client has asked for any lock on a key of `table`.
+    pub fn has_promised_locks_in(&self, table: TableId) -> bool {
+        self.state().places.promised().any(|(key, _)| key.table() == Some(table))
     }
 
     /// Stands in for the check at commit, when there is nothing to write.

@@ -23,6 +23,9 @@ const ASKED_AT_ONCE: usize = 256;
 /// share of its time on them.
 const DELAY_FOR_EACH_WRITE: Duration = Duration::from_micros(50);
 
+/// A statement that finds new rows to lock at each fresh snapshot would otherwise never end.
+const MOST_CATCH_UPS: u32 = 16;
+
 /// What a transaction's earlier statements have left to be confirmed.
 #[derive(Default)]
 pub(crate) struct Statements {
@@ -33,6 +36,8 @@ pub(crate) struct Statements {
     /// The mark of the locks that were held before the present snapshot was asked for.
     locks_before_snapshot: u32,
     has_moved_on: bool,
+    /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
+    catch_ups: u32,
 }
 
 /// The snapshot on which some writes and required reads rest: those after the previous base's, up to these marks.
@@ -47,6 +52,16 @@ impl Statements {
     /// Whether the transaction has ever left a snapshot on which something of it was based.
     pub fn has_moved_on(&self) -> bool {
         self.has_moved_on
+    }
+
+    pub(super) fn begin(&mut self) {
+        self.catch_ups = 0;
+    }
+
+    /// All that was done at earlier snapshots is known to be unchanged at the present one.
+    pub(super) fn forget_bases(&mut self) {
+        self.bases.clear();
+        self.outcome_base = None;
     }
 
     pub(super) fn undo_to(&mut self, savepoint: Savepoint) {
@@ -77,7 +92,7 @@ impl State {
     }
 
     /// One for each base and checker.
-    fn earlier_footprints(&self, topology: &Topology) -> Vec<(NodeId, Footprint)> {
+    pub(super) fn earlier_footprints(&self, topology: &Topology) -> Vec<(NodeId, Footprint)> {
         let (mut footprints, mut previous) = (Vec::new(), Base::default());
         for &base in &self.statements.bases {
             let keys = self.writes.accesses_between(previous.writes..base.writes).collect();
@@ -114,27 +129,44 @@ impl Transaction {
         Ok(())
     }
 
-    /// Fails with [`Error::Rerun`] at a fresh snapshot if any of these keys has been locked
-    /// since the present one was taken. Those who shared such a lock may have committed meanwhile, and the lock
-    /// does not tell of it, since they left the key alone.
-    pub async fn catch_up_with_sharers(&self, keys: &[Key]) -> Result<()> {
-        let is_behind = {
-            let state = self.state();
-            let is_new = |key| state.places.is_granted_since(key, state.statements.locks_before_snapshot);
-            keys.iter().any(is_new)
-        };
-        if !is_behind {
-            return Ok(());
+    /// Whether any of these keys has been locked since the snapshot was taken. Those who shared such a lock may
+    /// have committed meanwhile, and the lock does not tell of it, since they left the key alone.
+    pub fn may_have_missed_sharers(&self, keys: &[Key]) -> bool {
+        let state = self.state();
+        keys.iter().any(|key| state.places.is_granted_since(key, state.statements.locks_before_snapshot))
+    }
+
+    /// Under READ COMMITTED, for a statement that has found all of its rows: what it reads from here on shows the
+    /// commits of [those sharers](Self::may_have_missed_sharers). PostgreSQL checks foreign keys in the same way.
+    pub async fn look_past_sharers(&self) -> Result<()> {
+        assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
+        self.take_fresh_snapshot().await
+    }
+
+    /// As [`Self::catch_up_with_sharers`], for a statement that may lock other rows each time that it runs.
+    pub async fn catch_up_with_sharers_of_rows(&self) -> Result<()> {
+        self.state().statements.catch_ups += 1;
+        if self.state().statements.catch_ups <= MOST_CATCH_UPS {
+            return Err(self.catch_up_with_sharers().await);
         }
+        match self.isolation() {
+            Isolation::ReadCommitted => Err(Error::Conflict(Key::default())),
+            // These levels promise one snapshot and no more. The commit finds out whether a sharer has added a child.
+            Isolation::Snapshot | Isolation::Serializable => Ok(()),
+        }
+    }
+
+    /// Returns [`Error::Rerun`], having moved to a snapshot that [misses no sharer](Self::may_have_missed_sharers).
+    pub async fn catch_up_with_sharers(&self) -> Error {
         let rerun = self.restart_statement();
         match self.take_fresh_snapshot().await {
             // At a stronger level, what the transaction has seen may keep the snapshot where it is.
             Err(Error::Conflict(_) | Error::SnapshotTooOld)
                 if self.isolation() != Isolation::ReadCommitted =>
             {
-                Err(rerun)
+                rerun
             }
-            taken => taken.and(Err(rerun)),
+            taken => taken.err().unwrap_or(rerun),
         }
     }
 
@@ -181,9 +213,7 @@ impl Transaction {
                     continue 'asking;
                 }
             }
-            let statements = &mut self.state().statements;
-            statements.bases.clear();
-            statements.outcome_base = None;
+            self.state().statements.forget_bases();
             return Ok(());
         }
     }

@@ -108,8 +108,12 @@ impl Transaction {
         let give_up = self.database.now() + config.commit_patience;
         loop {
             let topology = self.database.seated_topology().await?;
-            let mut footprints = self.state().footprints(&topology, is_serializable, config);
-            footprints.values_mut().try_for_each(|it| known.settle(it)).map_err(|_| Error::SchemaChanged)?;
+            let mut footprints = self.state().earlier_footprints(&topology);
+            footprints.extend(self.state().footprints(&topology, is_serializable, config));
+            footprints
+                .iter_mut()
+                .try_for_each(|(_, it)| known.settle(it))
+                .map_err(|_| Error::SchemaChanged)?;
             match self.confirm_footprints(footprints, to).await {
                 Ok(()) => break,
                 Err(Refusal::Changed(key)) => return Err(Error::changed(key)),
@@ -119,6 +123,7 @@ impl Transaction {
             }
         }
         let state = &mut *self.state();
+        state.statements.forget_bases();
         let staged_deltas = state.writes.iter().filter_map(|(key, write)| match write {
             Write::Add { counters, .. } if state.staged.contains(key) => {
                 Some((key.clone(), counters.iter().map(|it| Counter { as_of: to, ..*it }).collect()))

@@ -96,7 +96,8 @@ fn a_gateway_that_is_short_of_memory_refuses_those_who_hold_it() {
         hoarder.run("CLOSE ALL").await.unwrap();
         assert_eq!(failure(&mut hoarder, "SELECT length(repeat('x', 3000000))").await, "none");
         for number in 0..1000 {
-            outcome = failure(&mut hoarder, &format!("PREPARE p{number} AS SELECT repeat('x', 400000)")).await;
+            outcome =
+                failure(&mut hoarder, &format!("PREPARE p{number} AS SELECT repeat('x', 400000)")).await;
             if outcome != "none" {
                 break;
             }

@@ -17,7 +17,7 @@ use planner::optimize;
 use planner::plan::{Layout, Node, Plan, Program};
 use protocol::row::Columns;
 use protocol::{Key, TableId};
-use transaction::{LockMode, Reading, Transaction, Wait, existence_key};
+use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Type, Value, code};
 
 use super::Execution;
@@ -82,7 +82,7 @@ pub(super) async fn enforce(
     while done < changes.len() {
         for (child, key) in catalog.references_to(changes[done].layout.table.oid) {
             if let Some(wait) = wait {
-                keep_out_children(context, transaction, key, &changes[done], wait).await?;
+                keep_out_children(statement, key, &changes[done], wait).await?;
             }
             let cascaded = act(statement, child, key, &changes[done], wait).await?;
             changes.extend(cascaded);
@@ -117,12 +117,12 @@ pub(super) async fn enforce(
 
 /// Waits for those who are adding children to the keys that `changes` remove, and keeps others from doing so.
 async fn keep_out_children(
-    context: &Context,
-    transaction: &Transaction,
+    statement: &Execution<'_>,
     key: &ForeignKey,
     changes: &Changes,
     wait: Wait,
 ) -> Outcome<()> {
+    let Execution { context, transaction, .. } = *statement;
     let removed = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
     let removed: Keys = removed.filter(|values| !values.iter().any(Value::is_null)).collect();
     if removed.is_empty() {
@@ -130,7 +130,16 @@ async fn keep_out_children(
     }
     let locks: Vec<Key> = parent_keys(context, key, &removed)?.iter().map(existence_key).collect();
     transaction.lock(&locks, LockMode::Write, wait).await?;
-    Ok(transaction.catch_up_with_sharers(&locks).await?)
+    if !transaction.may_have_missed_sharers(&locks) {
+        return Ok(());
+    }
+    // To start again could find more parents to remove, and so on without end. But a routine's caller has more to read.
+    if statement.caller.is_none() && transaction.isolation() == Isolation::ReadCommitted {
+        transaction.look_past_sharers().await?;
+    } else {
+        statement.outermost().has_missed_sharers.set(true);
+    }
+    Ok(())
 }
 
 /// Checks what was put off, but for constraints that are `still_deferred`. It counts as a statement.

@@ -16,11 +16,14 @@ pub fn candidates_for(wanted: usize) -> usize {
 impl Execution<'_> {
     pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
         let mode = lock.mode;
-        // The routine's next statement would have to see what the lock's sharers committed during the wait, but it
-        // has the snapshot of the statement that called it.
+        // A routine's next statement must see what the lock's sharers have committed, but it has the snapshot of the
+        // statement that called it.
         let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
-        if self.caller.is_some() && is_read_committed && mode != LockMode::Share {
-            return Err(Error::unsupported("FOR UPDATE in a routine at READ COMMITTED").into());
+        let must_see_sharers = self.caller.is_some() && is_read_committed && mode != LockMode::Share;
+        if must_see_sharers && !self.outermost().can_start_again {
+            return Err(
+                Error::unsupported("FOR UPDATE in a routine that COPY calls at READ COMMITTED").into()
+            );
         }
         let mut wanted = self.rows_wanted(&lock.limit).await?;
         let mut batch = if lock.wait == LockWait::Skip { candidates_for(wanted) } else { wanted };
@@ -42,7 +45,11 @@ impl Execution<'_> {
             };
             wanted -= taken.len();
             for place in taken {
-                self.transaction.promise_locks(&self.in_scope(keys[place].clone(), lock.scope));
+                let locked = self.in_scope(keys[place].clone(), lock.scope);
+                self.transaction.promise_locks(&locked);
+                if must_see_sharers && self.transaction.may_have_missed_sharers(&locked) {
+                    self.outermost().has_missed_sharers.set(true);
+                }
                 // A row that is never fetched would be kept from the rivals that it is meant for.
                 if lock.wait == LockWait::Skip {
                     self.context.check_effect()?;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED};
+use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, TABLE_LOCKS};
 use protocol::row::Columns;
 use protocol::{HashSet, TableId};
 use transaction::{Error, KnownChanges, Reading, Transaction};
@@ -60,8 +60,10 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
     // Nobody else writes the transaction's own storage. Nor can anybody retire the same storage without changing
     // the same table, or end a lease that has just been found in place.
     let own_storage = staged.own_storage.iter().map(|&storage| TableId(storage));
+    // Unless the client has asked for one, a table's lock only spares others a failure.
+    let table_locks = Some(TABLE_LOCKS).filter(|&locks| !transaction.has_promised_locks_in(locks));
     let known = KnownChanges {
-        tables: own_storage.chain([CATALOG, NAMES, RETIRED, LEASES]).collect(),
+        tables: own_storage.chain([CATALOG, NAMES, RETIRED, LEASES]).chain(table_locks).collect(),
         keys: ddl::keys_changed_between(before, &latest),
     };
     transaction.catch_up(present.snapshot().await?, known).await?;

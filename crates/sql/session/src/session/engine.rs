@@ -72,7 +72,8 @@ impl Engine {
             let (parsed, bytes) = governor::measured(|| parse(text));
             let parsed = parsed?;
             let share = bytes / parsed.len().max(1);
-            let numbered = |(syntax, place): (_, u64)| Statement::new(syntax, share, of_text.wrapping_add(place));
+            let numbered =
+                |(syntax, place): (_, u64)| Statement::new(syntax, share, of_text.wrapping_add(place));
             Ok(governor::paced(parsed).zip(0..).map(numbered).collect())
         })?;
         if self.make_room_for(text) {

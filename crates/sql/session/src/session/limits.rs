@@ -70,7 +70,8 @@ impl Session {
         let cursors = || self.portals.iter().filter(|portal| portal.committed);
         let prepared = || self.prepared.values().chain(cursors().map(|portal| &portal.prepared));
         // Sessions that have prepared the same text share one copy.
-        let statements = prepared().filter_map(|it| Some(it.statement.as_ref()?.bytes() / Rc::strong_count(it)));
+        let statements =
+            prepared().filter_map(|it| Some(it.statement.as_ref()?.bytes() / Rc::strong_count(it)));
         let lasting_settings = self.context.state.borrow().lasting_settings.clone();
         let all_settings = prepared().map(|it| &it.settings).chain([&lasting_settings]);
         let distinct_settings: HashMap<_, _> = all_settings.map(|it| (Rc::as_ptr(it), it)).collect();

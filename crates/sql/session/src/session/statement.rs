@@ -122,7 +122,8 @@ impl Statement {
             return Ok(program);
         }
         let query = self.query().unwrap_or(&self.syntax);
-        let (program, plan_bytes) = governor::measured(|| stoppable(|| bind::compile(query, parameters, context)));
+        let (program, plan_bytes) =
+            governor::measured(|| stoppable(|| bind::compile(query, parameters, context)));
         let program = Rc::new(program?);
         context.services.planned_bytes.update(|bytes| bytes + plan_bytes);
         if context.rights.are_reduced() {

@@ -18,6 +18,8 @@ pub struct Conduct {
     pub snapshot: Epoch,
     pub reads: Vec<Read>,
     pub writes: BTreeMap<Key, Write>,
+    /// The rows that it has locked `FOR SHARE`, each with the snapshot under which it did.
+    pub shared_rows: Vec<(Key, Epoch)>,
 }
 
 #[derive(Clone, Debug)]
@@ -173,13 +175,10 @@ impl Conduct {
 
     /// With nothing to write, a transaction commits only if nobody had written under its locks by `epoch`.
     pub fn check_locks(&self, history: &History, epoch: Epoch) -> Result<(), String> {
-        for (key, write) in &self.writes {
-            if let Some(rival) = history.versions_after(key, write.at).first().filter(|it| it.epoch <= epoch)
-            {
-                return Err(format!(
-                    "lost lock: {key:?} was locked at {} and written at {}",
-                    write.at, rival.epoch
-                ));
+        let exclusive = self.writes.iter().map(|(key, write)| (key, write.at));
+        for (key, at) in exclusive.chain(self.shared_rows.iter().map(|(key, at)| (key, *at))) {
+            if let Some(rival) = history.versions_after(key, at).first().filter(|it| it.epoch <= epoch) {
+                return Err(format!("lost lock: {key:?} was locked at {at} and written at {}", rival.epoch));
             }
         }
         Ok(())

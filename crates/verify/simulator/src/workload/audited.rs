@@ -24,6 +24,7 @@ pub struct Savepoint {
     inner: transaction::Savepoint,
     writes: BTreeMap<Key, Write>,
     reads: usize,
+    shared_rows: usize,
 }
 
 fn blank_conduct(isolation: Isolation, snapshot: Epoch) -> Conduct {
@@ -261,6 +262,7 @@ impl<'a> Audited<'a> {
             inner: self.inner.savepoint(),
             writes: conduct.writes.clone(),
             reads: conduct.reads.len(),
+            shared_rows: conduct.shared_rows.len(),
         }
     }
 
@@ -269,6 +271,7 @@ impl<'a> Audited<'a> {
         self.inner.rollback_to(savepoint.inner);
         let mut conduct = self.conduct.borrow_mut();
         conduct.writes = savepoint.writes;
+        conduct.shared_rows.truncate(savepoint.shared_rows);
         if conduct.read_committed {
             conduct.reads.truncate(savepoint.reads);
         }
@@ -372,9 +375,13 @@ impl<'a> Audited<'a> {
 
     fn note_locked(&self, key: &Key, mode: LockMode) {
         match mode {
-            LockMode::Write => {}
+            LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => _ = self.conduct.borrow_mut().write_exclusively(key),
-            LockMode::Share => self.note_read(KeyRange::only(key.clone()), Reading::Required(Columns::ALL)),
+            LockMode::Share => {
+                self.note_read(KeyRange::only(key.clone()), Reading::Required(Columns::ALL));
+                let shared = (key.clone(), self.snapshot());
+                self.conduct.borrow_mut().shared_rows.push(shared);
+            }
             LockMode::SharedUpdate => {
                 let mut conduct = self.conduct.borrow_mut();
                 if !conduct.writes.contains_key(key) {
