@@ -24,6 +24,9 @@ const CACHED_TEXT_BYTES: usize = 256 << 10;
 /// It is also emptied once plans of this size have been made. A short text can fold into a huge constant.
 const PLANNED_BYTES: usize = 16 << 20;
 
+/// A text this short is parsed whatever its session holds, since it may be the one that lets go: `CLOSE ALL`, say.
+const SHORT_TEXT_BYTES: usize = 128;
+
 /// There is one for each thread that runs sessions.
 pub struct Engine {
     pub(super) services: Rc<Services>,
@@ -68,14 +71,15 @@ impl Engine {
             return Ok(statements.clone());
         }
         let of_text = foldhash::fast::FixedState::default().hash_one(text);
-        let statements: Rc<[_]> = stoppable(|| {
+        let parse_all = || -> Result<Script> {
             let (parsed, bytes) = governor::measured(|| parse(text));
             let parsed = parsed?;
             let share = bytes / parsed.len().max(1);
             let numbered =
                 |(syntax, place): (_, u64)| Statement::new(syntax, share, of_text.wrapping_add(place));
             Ok(governor::paced(parsed).zip(0..).map(numbered).collect())
-        })?;
+        };
+        let statements = if text.len() <= SHORT_TEXT_BYTES { parse_all()? } else { stoppable(parse_all)? };
         if self.make_room_for(text) {
             self.statements.borrow_mut().insert(text.into(), statements.clone());
         }
