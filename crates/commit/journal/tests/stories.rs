@@ -228,6 +228,17 @@ fn a_router_without_credit_is_sent_nothing_and_holds_up_nobody() {
 }
 
 #[test]
+fn answers_that_were_lost_unnoticed_use_up_no_credit() {
+    let mut rig = Rig::new(Config::default());
+    for _ in 0..10 {
+        rig.tail(0, KeyRange::all(), 0, 500);
+        rig.run(2);
+    }
+    rig.append(0, 1, "a");
+    assert_eq!(rig.heard(), ["a", "durable 1"]);
+}
+
+#[test]
 fn a_follower_serves_what_matches_the_cut_and_nothing_else() {
     let mut rig = Rig::new(Config::default());
     rig.append(0, 1, "a");

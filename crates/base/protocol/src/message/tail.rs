@@ -27,7 +27,12 @@ pub struct Slice {
 
 impl Slice {
     /// What it costs in credit. Even an empty slice costs some, so that a frozen router is sent few.
+    ///
+    /// One that covers no index is free. Its loss would show as no gap, and so its credit would never come back.
     pub fn cost_bytes(&self) -> u64 {
+        if self.through.index == self.after {
+            return 0;
+        }
         128 + self.entries.iter().map(|(_, entry)| entry.changes.cost_bytes()).sum::<u64>()
     }
 }
