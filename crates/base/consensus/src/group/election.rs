@@ -145,7 +145,10 @@ impl Group {
     /// Whether a follower answers, and lacks no more of the log than one message holds.
     pub(super) fn keeps_up(&self, replica: NodeId) -> bool {
         let progress = self.raft.prs().get(raft_id(replica));
-        let progress = progress.filter(|progress| progress.state == ProgressState::Replicate);
+        // The library leaves a follower on probation until it accepts another entry, and an idle log has none.
+        let progress = progress.filter(|progress| {
+            progress.state == ProgressState::Replicate || progress.matched == self.last().index
+        });
         let lag =
             |matched| self.log().bytes_after(matched) - self.log().bytes_after(matched.max(self.committed()));
         self.peers.get(&replica).is_some_and(|peer| peer.unanswered <= 2)

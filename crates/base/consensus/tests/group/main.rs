@@ -167,6 +167,19 @@ fn a_dead_replica_is_replaced_and_then_another_may_die() {
 }
 
 #[test]
+fn a_newcomer_joins_an_idle_group_whose_log_is_trimmed_to_its_end() {
+    let mut world = running();
+    world.kill(2);
+    let new = world.add_machine();
+    world.wanted = (1, ids(&[0, 1, new]));
+    world.run(1000);
+    let end = world.group(0).last();
+    (0..2).for_each(|node| world.trim(node, end.index));
+    world.start(new);
+    world.run_until(|world| world.is_ready(new));
+}
+
+#[test]
 fn what_a_leaver_helped_to_commit_survives_one_lost_disk() {
     let mut world = running();
     // Replica 2 falls silent, so its replacement begins with its removal.
