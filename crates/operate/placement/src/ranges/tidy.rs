@@ -1,7 +1,7 @@
 //! Undoes what a rush left behind, once it has been over for a while: extra replicas are dropped,
 //! cool slivers move in with their neighbours, and neighbours that live together merge.
 
-use super::draft::Draft;
+use super::draft::{Draft, buckets};
 use super::{History, bulk, heat};
 use protocol::{Join, NodeId, REPLICAS};
 
@@ -61,10 +61,17 @@ fn narrow(draft: &mut Draft, index: usize) {
     }
 }
 
-/// Half the most, so that a merged range is not split again at once.
+/// Whether two pieces would make a range that is not split again at once.
 fn fit_together(draft: &Draft, lower: usize, upper: usize) -> bool {
-    draft.pieces[lower].size_bytes + draft.pieces[upper].size_bytes
-        <= draft.config.most_range_bytes as f64 / 2.0
+    let pieces = [lower, upper].map(|index| &draft.pieces[index]);
+    let [lower_buckets, upper_buckets] = pieces.map(|piece| buckets(&piece.keys).len() as f64);
+    let (size_bytes, all_buckets) =
+        (pieces[0].size_bytes + pieces[1].size_bytes, lower_buckets + upper_buckets);
+    // Balancing takes a range's buckets to be equally full. If a merger hid that they are not, it would cut the
+    // range, move the wrong amount, and so on for ever.
+    let hidden_bytes = (pieces[0].size_bytes - size_bytes * lower_buckets / all_buckets).abs();
+    size_bytes <= draft.config.most_range_bytes as f64 / 2.0
+        && (all_buckets <= 1.0 || hidden_bytes <= draft.mean_bulk * SLIVER_BULK)
 }
 
 /// No node's load changes by it, so the ranges need not be cool. They only must not have been cut

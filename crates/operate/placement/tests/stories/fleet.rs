@@ -30,7 +30,11 @@ fn key_at(position: f64) -> Key {
 #[derive(Default)]
 pub struct Fleet {
     pub topology: Option<Arc<Topology>>,
+    /// For the next placement that takes over.
+    pub config: Config,
     pub data_bytes: f64,
+    /// More data, which is not spread: each lump has a bucket and a size.
+    pub lumps: Vec<(u8, f64)>,
     pub reads_per_second: f64,
     /// Of the reads. A tenth of it is of the event's inventory row, and the rest of 400 seat maps.
     pub hot_share: f64,
@@ -104,7 +108,7 @@ impl Fleet {
     /// A new placement takes over, and knows only the topology.
     pub fn fail_over(&mut self) {
         let placement =
-            Placement::new(self.topology().sequencer[0], self.topology().clone(), Config::default());
+            Placement::new(self.topology().sequencer[0], self.topology().clone(), self.config.clone());
         self.placement = Some((placement, Context::new(NodeId::visitor(1), 1, Waker::noop().clone())));
     }
 
@@ -297,8 +301,11 @@ impl Fleet {
             topology.nodes_in(Role::Storage).filter(|it| self.answers(*it)).map(idle).collect();
         for (keys, range) in topology.ranges.pieces() {
             let middle = Some(key_at(position(&keys.start) + width(keys) / 2.0));
-            let kept =
-                KeptRange { keys: keys.clone(), size_bytes: (self.data_bytes * width(keys)) as u64, middle };
+            let lumps =
+                self.lumps.iter().filter(|(bucket, _)| keys.contains(&Key::new(*bucket, TableId(22), &[])));
+            let lump_bytes: f64 = lumps.map(|(_, bytes)| bytes).sum();
+            let size_bytes = (self.data_bytes * width(keys) + lump_bytes) as u64;
+            let kept = KeptRange { keys: keys.clone(), size_bytes, middle };
             for node in range.keepers().filter(|node| !self.is_copying(*node, keys)) {
                 loads.entry(node).and_modify(|load| load.ranges.push(kept.clone()));
             }

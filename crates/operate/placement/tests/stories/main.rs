@@ -5,6 +5,8 @@ mod starvation;
 
 use fleet::{Fleet, spec};
 use protocol::{Epoch, Join, JournalId, NodeId, NodeSpec, Role, Topology};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::collections::BTreeSet;
 
 const GB: f64 = 1e9;
@@ -47,6 +49,24 @@ fn a_healthy_even_cluster_is_left_alone() {
         fleet.reads_per_second = reads_each * machines as f64;
         fleet.run(100);
         assert_eq!(fleet.topology().version, 0, "{machines} machines: {:?}", fleet.steps());
+    }
+}
+
+#[test]
+fn balancing_comes_to_an_end_although_some_buckets_are_far_fuller_than_the_rest() {
+    for seed in 0..40 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut fleet = Fleet::new(random.random_range(4..=7), 1, 1);
+        (fleet.config.least_node_bytes, fleet.config.rounds_until_cool) =
+            (random.random_range(1..400) << 20, 5);
+        fleet.lumps = (0..random.random_range(1..=6))
+            .map(|_| (random.random(), random.random_range(0.0..0.15 * GB)))
+            .collect();
+        fleet.fail_over();
+        fleet.run(400);
+        let version = fleet.topology().version;
+        fleet.run(50);
+        assert_eq!(fleet.topology().version, version, "seed {seed}: {:?}", fleet.steps());
     }
 }
 
