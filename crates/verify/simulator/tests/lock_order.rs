@@ -98,6 +98,64 @@ fn a_delta_and_then_a_lock_is_a_conflict_and_no_deadlock() {
     assert!(matches!(outcomes, (Err(Error::Conflict(_)), Ok(()))), "{outcomes:?}");
 }
 
+async fn lock_as_asked(transaction: &Transaction, account: u8, mode: LockMode) -> Result<()> {
+    transaction.lock(&[key(account)], mode, Wait::Forever).await?;
+    transaction.promise_locks(&[key(account)]);
+    Ok(())
+}
+
+#[test]
+fn a_lock_that_the_client_asked_for_is_not_given_away() {
+    let (mut cluster, database) = open_bank();
+    let clock = cluster.clock();
+    let [mixed, rival] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    cluster.block_on(async {
+        add(&mixed, 0).await.unwrap();
+        lock_as_asked(&mixed, 1, LockMode::Update).await.unwrap();
+        update(&rival, &[0]).await.unwrap();
+        let fail = async move {
+            assert_eq!(update(&mixed, &[0]).await, Err(Error::Conflict(key(0))));
+            clock.sleep(Duration::from_secs(1)).await;
+            assert!(mixed.holds_exclusively(&key(1)));
+        };
+        assert_eq!(join(fail, update(&rival, &[1])).await.1, Ok(()));
+    });
+}
+
+#[test]
+fn of_two_that_both_lock_late_and_can_give_nothing_away_one_fails() {
+    let (mut cluster, database) = open_bank();
+    let cross = async |own: u8| {
+        let transaction = database.begin(Isolation::Snapshot);
+        add(&transaction, 1 - own).await?;
+        lock_as_asked(&transaction, own, LockMode::Update).await?;
+        update(&transaction, &[1 - own]).await
+    };
+    let outcomes = cluster.block_on(join(cross(0), cross(1)));
+    assert!(matches!(outcomes, (Err(Error::Conflict(_)), _) | (_, Err(Error::Conflict(_)))), "{outcomes:?}");
+}
+
+#[test]
+fn a_delta_that_queues_at_commit_lets_a_sharer_pass_for_whom_the_holder_waits() {
+    let (mut cluster, database) = open_bank();
+    let clock = cluster.clock();
+    let [holder, deltas, sharer] = [(); 3].map(|()| database.begin(Isolation::Snapshot));
+    let began = clock.now();
+    cluster.block_on(async {
+        lock_as_asked(&holder, 0, LockMode::Share).await.unwrap();
+        update(&sharer, &[1]).await.unwrap();
+        add(&deltas, 0).await.unwrap();
+        let share = async {
+            clock.sleep(Duration::from_millis(50)).await;
+            lock_as_asked(&sharer, 0, LockMode::Share).await.map(|()| drop(sharer))
+        };
+        let go_on = async move { update(&holder, &[1]).await };
+        let (committed, others) = join(deltas.commit(), join(share, go_on)).await;
+        assert_eq!((committed.map(drop), others), (Ok(()), (Ok(()), Ok(()))));
+    });
+    assert!(clock.now() - began < Duration::from_secs(4), "{:?}", clock.now() - began);
+}
+
 /// Runs a statement that locks accounts 0 and 1 while a rival holds account 0, and then wants account `next`.
 /// The statement's transaction has already written account 3.
 fn lock_two_against_a_rival_who_wants(next: u8) -> (Result<()>, Result<()>) {

@@ -50,6 +50,7 @@ fn seeds_that_once_failed_keep_every_promise() {
         Scenario::Storm,
         [2_025_086, 2_043_168, 3_003_178, 3_079_737, 4_028_674, 8_002_154, 8_004_629, 8_016_062, 9_024_535],
     );
+    check(Scenario::Storm, [205_083, 5_012_619, 5_015_398, 5_038_975, 5_057_547, 5_060_562, 6_000_440]);
     check(Scenario::Failover, [3389]);
     check(Scenario::Nonsense, [116, 1253, 1691, 400_040]);
 }

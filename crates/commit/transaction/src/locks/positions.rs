@@ -236,11 +236,15 @@ impl Transaction {
         self.leave(state, left);
     }
 
-    /// Keeps only its position in the queue of `awaited`, unless it holds that row in a weaker mode.
-    pub(super) fn leave_rows_but_keep_waiting(&self, state: &mut State, awaited: &Key) {
-        let left =
-            state.places.remove_if(|key, place| is_row(key) && (key != awaited || place.held.is_some()));
+    /// Keeps the locks that the client has asked for, and its position in the queue of `awaited`, unless it holds that
+    /// row in a weaker mode. Returns whether there was anything else.
+    pub(super) fn leave_unpromised_rows_but_keep_waiting(&self, state: &mut State, awaited: &Key) -> bool {
+        let left = state.places.remove_if(|key, place| {
+            is_row(key) && !place.is_promised && (key != awaited || place.held.is_some())
+        });
+        let has_left_any = !left.is_empty();
         self.leave(state, left);
+        has_left_any
     }
 
     pub(crate) fn leave_place(&self, key: &Key) {

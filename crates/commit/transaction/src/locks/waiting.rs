@@ -52,6 +52,9 @@ struct Vigil<'a> {
     is_known_to_queue: bool,
     /// How long it had waited when it began to meet itself in its chain, which may be a deadlock.
     suspicious_from: Option<Duration>,
+    /// How long it had waited when it last gave way, or found that it had nothing to give. Unlike the suspicion, this
+    /// outlives a chain without it: two who both hold back their chains see their cycle only now and then.
+    gave_way_at: Option<Duration>,
     inquiry: Inquiry,
 }
 
@@ -72,6 +75,12 @@ impl Vigil<'_> {
             (false, true) => 8 * self.config.ask_again_after,
             (false, false) => request::gap(waited, self.config),
         }
+    }
+
+    /// Whether a cycle of so many `steps`, which has been seen `since` then, must be real. The chain of one that has
+    /// just ended lives on, for a question and a renewal at each step.
+    fn has_outlasted_hearsay(&self, since: Duration, steps: usize) -> bool {
+        self.waited - since >= (self.config.ask_again_after + self.config.renew_claims_every) * steps as u32
     }
 
     fn is_over(&self) -> bool {
@@ -177,6 +186,7 @@ impl Transaction {
             holds_nothing: self.state().places.held() == 0,
             is_known_to_queue: came_back,
             suspicious_from: None,
+            gave_way_at: None,
             inquiry,
         };
         let mut patience = if wait == Wait::No { Patience::None } else { patient };
@@ -199,11 +209,11 @@ impl Transaction {
                     let is_in_cycle = chain.contains(&self.id());
                     match is_in_cycle.then(|| self.disorder(&key, statement)).flatten() {
                         None => self.wait_behind(key, chain, &mut vigil)?,
-                        Some(disorder) => {
-                            self.give_way(&key, statement, disorder)?;
-                            if let Disorder::KeyOrder = disorder {
-                                return Ok(Waited::GaveWay(key));
-                            }
+                        Some(Disorder::LateLock) => self.give_way_late(&key, &chain, &mut vigil)?,
+                        Some(Disorder::KeyOrder) => {
+                            self.database.set_chain(self.id(), Vec::new());
+                            self.leave_unwritten_among(&mut self.state(), statement);
+                            return self.count_giving_way(&key).map(|()| Waited::GaveWay(key));
                         }
                     }
                     patient
@@ -288,20 +298,34 @@ impl Transaction {
         }
     }
 
-    /// Gives back the locks that the client's own order would not have had held during the wait for `key`.
-    /// That is always safe, so hearsay is reason enough: if a rival then changes one of the rows, the commit fails.
-    fn give_way(&self, key: &Key, statement: &[Key], disorder: Disorder) -> Result<()> {
+    /// Breaks a cycle that runs through a [late lock](Disorder::LateLock) on `key`, at the least cost.
+    ///
+    /// First go the locks that merely go with writes. That is always safe, so hearsay is reason enough: if a rival
+    /// then changes one of the rows, the commit fails. If the cycle outlasts that, it runs through a lock that the
+    /// client has asked for, which is never taken from a living transaction. Or else it runs through our position in
+    /// the queue, behind which waits somebody who could share the row with its holder.
+    fn give_way_late(&self, key: &Key, chain: &[TransactionId], vigil: &mut Vigil) -> Result<()> {
         self.database.set_chain(self.id(), Vec::new());
-        let state = &mut *self.state();
-        match disorder {
-            Disorder::KeyOrder => self.leave_unwritten_among(state, statement),
-            Disorder::LateLock => self.leave_rows_but_keep_waiting(state, key),
+        vigil.suspicious_from = Some(vigil.waited);
+        let since = *vigil.gave_way_at.get_or_insert(vigil.waited);
+        if !self.leave_unpromised_rows_but_keep_waiting(&mut self.state(), key) {
+            let steps = chain.iter().take_while(|&&other| other != self.id()).count() + 1;
+            if !vigil.has_outlasted_hearsay(since, steps) {
+                return Ok(());
+            }
+            if self.state().places.promised().next().is_some() {
+                return Err(Error::Conflict(key.clone()));
+            }
+            self.leave_place(key);
         }
-        state.places.times_given_way += 1;
-        if state.places.times_given_way > MOST_TIMES_TO_GIVE_WAY {
-            return Err(Error::Conflict(key.clone()));
-        }
-        Ok(())
+        vigil.gave_way_at = Some(vigil.waited);
+        self.count_giving_way(key)
+    }
+
+    fn count_giving_way(&self, key: &Key) -> Result<()> {
+        let times = &mut self.state().places.times_given_way;
+        *times += 1;
+        if *times > MOST_TIMES_TO_GIVE_WAY { Err(Error::Conflict(key.clone())) } else { Ok(()) }
     }
 
     /// Fails if it is no use. Otherwise those who wait for this transaction will hear of the chain.
@@ -312,10 +336,7 @@ impl Transaction {
         }
         let since = vigil.suspicious_from.unwrap_or(vigil.waited);
         vigil.suspicious_from = chain.contains(&self.id()).then_some(since);
-        // The chain of a deadlock that has just ended lives on, for a question and a renewal at each step.
-        let step = vigil.config.ask_again_after + vigil.config.renew_claims_every;
-        if cycle_to_break(self.id(), &chain).is_some_and(|steps| vigil.waited - since >= step * steps as u32)
-        {
+        if cycle_to_break(self.id(), &chain).is_some_and(|steps| vigil.has_outlasted_hearsay(since, steps)) {
             return Err(Error::Deadlock(key));
         }
         self.database.set_chain(self.id(), chain);
