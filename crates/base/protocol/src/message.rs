@@ -16,6 +16,15 @@ pub mod tail;
 
 use serde::{Deserialize, Serialize};
 
+/// How far the sender of a stream may run ahead of its receiver, counted from the start of their session.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Credit {
+    /// The cost of the messages that the receiver has dealt with.
+    pub consumed_bytes: u64,
+    /// The sender stops once it has sent this much more.
+    pub window_bytes: u64,
+}
+
 macro_rules! messages {
     ($($variant:ident($body:ty),)*) => {
         #[derive(Clone, Debug, Serialize, Deserialize)]

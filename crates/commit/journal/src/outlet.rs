@@ -5,30 +5,28 @@
 
 use crate::{Config, batch};
 use consensus::Group;
+use flow::{TokenBucket, credit};
 use protocol::message::append::Entry;
 use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail};
 use protocol::{Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 /// Any more in one turn are refused.
 const FETCHES_PER_TURN: usize = 64;
-/// How far replay may run ahead of its quota.
-const REPLAY_BURST: Duration = Duration::from_millis(20);
 
 pub struct Outlet {
     config: Config,
     cursors: BTreeMap<NodeId, Cursor>,
     fetches: Vec<(NodeId, Fetch)>,
-    /// When the old log that has been read so far will have been paid for at the allowed rate.
-    replay_paid_at: Time,
+    /// For reading the old log.
+    replay_quota: TokenBucket,
     counters: Counters,
 }
 
 struct Cursor {
     /// As last renewed, except that `after` moves on.
     tail: Tail,
-    sent_bytes: u64,
+    credit: credit::Sender,
     is_owed_answer: bool,
     expires: Time,
 }
@@ -85,31 +83,26 @@ impl Stretch {
     }
 }
 
-impl Cursor {
-    fn has_credit(&self) -> bool {
-        self.sent_bytes < self.tail.consumed_bytes.saturating_add(self.tail.window_bytes)
-    }
-}
-
 impl Outlet {
     pub fn new(config: &Config) -> Outlet {
         Outlet {
             config: config.clone(),
             cursors: BTreeMap::new(),
             fetches: Vec::new(),
-            replay_paid_at: Time::ZERO,
+            replay_quota: TokenBucket::new(config.replay_bytes_per_second),
             counters: Counters::default(),
         }
     }
 
     pub fn tail(&mut self, router: NodeId, mut tail: Tail, now: Time) {
-        let mut sent_bytes = tail.consumed_bytes;
-        if let Some(old) = self.cursors.get(&router).filter(|old| old.tail.session == tail.session) {
-            (tail.after, sent_bytes) = (old.tail.after, old.sent_bytes);
-            tail.consumed_bytes = tail.consumed_bytes.max(old.tail.consumed_bytes);
+        let mut credit = credit::Sender::new(tail.credit);
+        if let Some(old) = self.cursors.remove(&router).filter(|old| old.tail.session == tail.session) {
+            tail.after = old.tail.after;
+            credit = old.credit;
+            credit.update(tail.credit);
         }
         let expires = now + self.config.tail_lifetime;
-        self.cursors.insert(router, Cursor { tail, sent_bytes, is_owed_answer: true, expires });
+        self.cursors.insert(router, Cursor { tail, credit, is_owed_answer: true, expires });
     }
 
     pub fn drop_tails(&mut self) {
@@ -161,7 +154,7 @@ impl Outlet {
         let mut shared: Option<Stretch> = None;
         for (router, cursor) in &mut self.cursors {
             let after = cursor.tail.after;
-            let through = if cursor.has_credit() { finished } else { after };
+            let through = if cursor.credit.has_credit() { finished } else { after };
             if !std::mem::take(&mut cursor.is_owed_answer) && through == after {
                 continue;
             }
@@ -172,8 +165,8 @@ impl Outlet {
                 };
             let slice = shared.insert(stretch).slice(journal, &cursor.tail.range, Some(cursor.tail.passed));
             cursor.tail.after = slice.through.index;
-            cursor.sent_bytes = cursor.sent_bytes.saturating_add(slice.cost_bytes());
-            if cursor.tail.after < finished && cursor.has_credit() {
+            cursor.credit.note_sent(slice.cost_bytes());
+            if cursor.tail.after < finished && cursor.credit.has_credit() {
                 context.waker.wake_by_ref();
             }
             self.counters.slices += 1;
@@ -192,15 +185,14 @@ impl Outlet {
         let holds = group.term_at(through.index) == Some(through.term);
         // The quota is for laggards. A router that lacks recent entries is holding up everyone.
         let is_old = group.bytes_after(after) > self.config.group.cache_bytes;
-        if !holds || after >= through.index || (is_old && self.replay_paid_at > now + REPLAY_BURST) {
+        if !holds || after >= through.index || (is_old && now < self.replay_quota.ready_at()) {
             return Ok(Err(Missing::Unavailable));
         }
         let stretch =
             Stretch::read(group, after, through.index, self.config.batch_bytes.min(fetch.limit_bytes))?;
         if is_old {
             let bytes = group.bytes_after(after) - group.bytes_after(stretch.through.index);
-            let cost = Duration::from_secs_f64(bytes as f64 / self.config.replay_bytes_per_second as f64);
-            self.replay_paid_at = self.replay_paid_at.max(now) + cost;
+            self.replay_quota.spend(bytes, now);
         }
         Ok(Ok(Slice { committed: stretch.through, ..stretch.slice(fetch.journal, &fetch.range, None) }))
     }

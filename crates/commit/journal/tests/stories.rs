@@ -2,6 +2,7 @@
 
 use consensus::MemoryDisk;
 use journal::{Config, Journal};
+use protocol::message::Credit;
 use protocol::message::append::{Append, AppendReply, Entry};
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail, ToJournal, Trim};
@@ -99,8 +100,7 @@ impl Rig {
                 range,
                 after: 0,
                 passed: Epoch(0),
-                consumed_bytes,
-                window_bytes,
+                credit: Credit { consumed_bytes, window_bytes },
             }),
         );
     }

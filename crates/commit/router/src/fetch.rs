@@ -2,6 +2,7 @@
 
 use crate::Config;
 use crate::merge::Merger;
+use flow::Backoff;
 use protocol::message::cut::Cut;
 use protocol::message::tail::{Fetch, Missing, Slice, ToJournal};
 use protocol::{Context, JournalId, NodeId, Time};
@@ -103,8 +104,8 @@ impl Fetcher {
                 limit_bytes: config.fetch_bytes(cut.positions.len()),
             };
             context.send(sources[(first + pending.tries) % sources.len()], ToJournal::Fetch(fetch));
-            pending.retry_at =
-                context.now + config.retry_interval * (1 << (pending.tries / sources.len()).min(4));
+            let backoff = Backoff { first: config.retry_interval, longest: config.replica_patience };
+            pending.retry_at = now + backoff.after_tries((pending.tries / sources.len()) as u32);
             pending.tries += 1;
         }
         Ok(self.pending.values().map(|pending| pending.retry_at).min().unwrap_or(Time::NEVER))

@@ -63,6 +63,7 @@ impl Router {
     pub fn new(me: NodeId, seed: Arc<Topology>, config: Config) -> Router {
         Router {
             me,
+            replay: Replay::new(&config),
             config,
             topology: seed,
             uplink: Uplink::default(),
@@ -70,7 +71,6 @@ impl Router {
             snapshots: Snapshots::default(),
             tails: Tails::default(),
             live: None,
-            replay: Replay::new(),
             sessions: Sessions::default(),
             stirred: false,
             restarts: 0,

@@ -10,6 +10,7 @@ use crate::fetch::{Fetcher, Gone};
 use crate::merge::Merger;
 use crate::run::Run;
 use crate::sessions::{Cursor, Sessions};
+use flow::TokenBucket;
 use protocol::message::cut::{Cut, ToSequencer};
 use protocol::message::tail::{Missing, Slice};
 use protocol::{Context, Epoch, JournalId, KeyRange, NodeId, Time};
@@ -17,21 +18,29 @@ use rand::Rng;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// Merging more than this in one turn would hold up the live stream.
 const TURN_BYTES: u64 = 128 << 10;
 
 enum State {
     Idle,
-    Resting { until: Time },
-    AwaitingCuts { request: u64, after: Epoch, give_up_at: Time },
-    Building { merger: Box<Merger>, chunk: Run },
+    /// Between two chunks.
+    Resting,
+    AwaitingCuts {
+        request: u64,
+        after: Epoch,
+        give_up_at: Time,
+    },
+    Building {
+        merger: Box<Merger>,
+        chunk: Run,
+    },
 }
 
 pub struct Replay {
     state: State,
     fetcher: Fetcher,
+    quota: TokenBucket,
     chunks: VecDeque<Run>,
     /// The furthest behind and the least behind take turns. The first gathers the others as it
     /// goes, and the second keeps a short lapse from waiting for a long one.
@@ -49,10 +58,11 @@ pub struct Sources<'a> {
 }
 
 impl Replay {
-    pub fn new() -> Replay {
+    pub fn new(config: &Config) -> Replay {
         Replay {
             state: State::Idle,
             fetcher: Fetcher::default(),
+            quota: TokenBucket::new(config.replay_bytes_per_second),
             chunks: VecDeque::new(),
             oldest_next: true,
             sequencer: 0,
@@ -82,7 +92,7 @@ impl Replay {
         let Some(base) = cuts.first().filter(|_| answers == request).cloned() else { return };
         if base.epoch > after {
             sessions.end_before(base.epoch, ring, context);
-            self.state = State::Resting { until: context.now };
+            self.state = State::Resting;
             return;
         }
         let entries = |cut: &Cut| cut.positions.iter().map(|(_, position)| position.index).sum::<u64>();
@@ -99,7 +109,7 @@ impl Replay {
             end: hull.end.max(span.end),
         };
         self.state = match passing.map(|cursor| cursor.span.clone()).reduce(hull) {
-            None => State::Resting { until: context.now },
+            None => State::Resting,
             Some(range) => {
                 let chunk = Run::new(range.clone(), base.epoch);
                 let mut merger = Box::new(Merger::after(base, range));
@@ -125,18 +135,15 @@ impl Replay {
         context: &mut Context,
     ) -> Time {
         match &self.state {
-            State::Resting { until: due } | State::AwaitingCuts { give_up_at: due, .. }
-                if context.now < *due =>
-            {
-                *due
-            }
-            State::Idle | State::Resting { .. } | State::AwaitingCuts { .. } => {
+            State::Resting if context.now < self.quota.ready_at() => self.quota.ready_at(),
+            State::AwaitingCuts { give_up_at, .. } if context.now < *give_up_at => *give_up_at,
+            State::Idle | State::Resting | State::AwaitingCuts { .. } => {
                 self.begin(sessions, ring, sources, config, context)
             }
             State::Building { .. } => self.build(sources, config, context).unwrap_or_else(|oldest| {
                 sessions.end_before(oldest, ring, context);
                 self.fetcher.cancel();
-                self.state = State::Resting { until: context.now };
+                self.state = State::Resting;
                 context.now
             }),
         }
@@ -202,14 +209,12 @@ impl Replay {
                 return Ok(wake);
             }
         }
-        let rest = Duration::from_secs_f64(chunk.size_bytes as f64 / config.replay_bytes_per_second as f64);
-        if let State::Building { chunk, .. } =
-            std::mem::replace(&mut self.state, State::Resting { until: context.now + rest })
-        {
+        self.quota.spend(chunk.size_bytes, context.now);
+        if let State::Building { chunk, .. } = std::mem::replace(&mut self.state, State::Resting) {
             self.keep(chunk, config);
         }
         self.fetcher.cancel();
-        Ok(context.now + rest)
+        Ok(self.quota.ready_at().max(context.now))
     }
 
     fn keep(&mut self, chunk: Run, config: &Config) {

@@ -5,6 +5,7 @@
 
 use crate::Config;
 use crate::run::Run;
+use flow::credit;
 use protocol::message::stream::{Batch, FromRouter, Place, Subscribe};
 use protocol::{Context, Epoch, KeyRange, NodeId, Time, Topology};
 use std::collections::BTreeMap;
@@ -18,8 +19,7 @@ pub struct Cursor {
     /// From the first key of `ranges` to the last.
     pub span: KeyRange,
     pub place: Place,
-    sent_bytes: u64,
-    limit_bytes: u64,
+    credit: credit::Sender,
     may_replay: bool,
     is_storage: bool,
     topology_version: u64,
@@ -28,7 +28,7 @@ pub struct Cursor {
 
 impl Cursor {
     pub fn has_credit(&self) -> bool {
-        self.sent_bytes < self.limit_bytes
+        self.credit.has_credit()
     }
 }
 
@@ -53,29 +53,28 @@ impl Sessions {
         config: &Config,
         now: Time,
     ) {
-        let Subscribe { session, ranges, after, consumed_bytes, window_bytes, may_replay, topology_version } =
-            subscribe;
+        let Subscribe { session, ranges, after, mut credit, may_replay, topology_version } = subscribe;
         let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return };
         let is_full = self.len() >= MOST_SESSIONS && !self.cursors.contains_key(&(node, session));
         if is_full || !ranges.iter().flat_map(|range| [&range.start, &range.end]).is_sorted() {
             return;
         }
         // What is sent and not consumed may be waiting in our sockets, so it has a share of memory.
-        let window_bytes = window_bytes.min(config.unconsumed_bytes() / (self.len() as u64 + 1) + 1);
+        credit.window_bytes =
+            credit.window_bytes.min(config.unconsumed_bytes() / (self.len() as u64 + 1) + 1);
         let span = KeyRange { start: first.start.clone(), end: last.end.clone() };
         let cursor = self.cursors.entry((node, session)).or_insert(Cursor {
             ranges,
             span,
             place: after,
-            sent_bytes: consumed_bytes,
-            limit_bytes: 0,
+            credit: credit::Sender::new(credit),
             is_storage,
             may_replay,
             topology_version,
             expires: now,
         });
         cursor.place = cursor.place.max(after);
-        cursor.limit_bytes = consumed_bytes.saturating_add(window_bytes);
+        cursor.credit.update(credit);
         (cursor.may_replay, cursor.topology_version) = (may_replay, topology_version);
         cursor.expires = now + config.session_lease;
     }
@@ -136,9 +135,9 @@ impl Sessions {
                     throttled: Default::default(),
                     exhausted: false,
                 };
-                run.fill(&mut batch, &cursor.ranges, cursor.limit_bytes - cursor.sent_bytes);
+                run.fill(&mut batch, &cursor.ranges, cursor.credit.available_bytes());
                 cursor.place = batch.end();
-                cursor.sent_bytes = cursor.sent_bytes.saturating_add(batch.cost_bytes());
+                cursor.credit.note_sent(batch.cost_bytes());
                 batch.exhausted = !cursor.has_credit();
                 self.batches += 1;
                 self.sent_bytes += batch.cost_bytes();

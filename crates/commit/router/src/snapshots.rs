@@ -8,12 +8,12 @@
 //! who leads, so reads go on while the leader is paused.
 
 use crate::Config;
+use flow::Latency;
 use protocol::message::cut::{ReadIndex, Snapshot, ToSequencer};
 use protocol::message::stream::FromRouter;
 use protocol::{Context, Epoch, NodeId, Time, Topology};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 /// Beyond this many in flight, the next waits for an answer or until patience runs out.
 const MOST_IN_FLIGHT: usize = 4;
@@ -47,8 +47,8 @@ pub struct Snapshots {
     in_flight: VecDeque<Request>,
     /// The newest cut that we know to be committed.
     committed: Snapshot,
-    /// How long an answer usually takes.
-    usual: Duration,
+    /// How long an answer takes.
+    latency: Latency,
     pub requests: u64,
 }
 
@@ -78,8 +78,7 @@ impl Snapshots {
         else {
             return;
         };
-        let took = (context.now - self.in_flight[last].sent).min(4 * self.usual + Duration::from_millis(1));
-        self.usual = (7 * self.usual + took) / 8;
+        self.latency.observe(context.now - self.in_flight[last].sent);
         for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
             context.send(node, FromRouter::Snapshot { request, snapshot });
         }
@@ -103,7 +102,7 @@ impl Snapshots {
         }
         let spacing = if self.in_flight.len() < MOST_IN_FLIGHT {
             // More requests in a round trip would cost more in packets than they save in waiting.
-            config.snapshot_spacing(askers).max(self.usual / MOST_IN_FLIGHT as u32)
+            config.snapshot_spacing(askers).max(self.latency.mean() / MOST_IN_FLIGHT as u32)
         } else {
             config.retry_interval
         };

@@ -5,6 +5,7 @@
 
 use crate::Config;
 use crate::merge::Merger;
+use flow::credit;
 use protocol::message::tail::{Slice, Tail, ToJournal};
 use protocol::{Context, JournalId, NodeId, Time, Topology};
 use rand::Rng;
@@ -13,9 +14,7 @@ use std::collections::BTreeMap;
 struct Session {
     replica: NodeId,
     number: u64,
-    received_bytes: u64,
-    acknowledged_bytes: u64,
-    renew_at: Time,
+    credit: credit::Receiver,
     /// When to try the next replica, if this one has not answered.
     give_up_at: Time,
 }
@@ -23,8 +22,7 @@ struct Session {
 impl Session {
     fn open(replica: NodeId, context: &mut Context) -> Session {
         let number = context.random.random::<u64>() >> 32;
-        let (renew_at, give_up_at) = (Time::ZERO, Time::NEVER);
-        Session { replica, number, received_bytes: 0, acknowledged_bytes: 0, renew_at, give_up_at }
+        Session { replica, number, credit: credit::Receiver::default(), give_up_at: Time::NEVER }
     }
 }
 
@@ -59,7 +57,7 @@ impl Tails {
     pub fn receive(&mut self, number: u64, slice: Slice, merger: &mut Merger, context: &mut Context) {
         let session = self.sessions.get_mut(&slice.journal).filter(|session| session.number == number);
         let Some(session) = session else { return };
-        session.received_bytes += slice.cost_bytes();
+        session.credit.note_received(slice.cost_bytes());
         session.give_up_at = Time::NEVER;
         // The pieces of a large entry earn credit as they come, not when they are merged.
         if slice.unfinished {
@@ -76,7 +74,7 @@ impl Tails {
         let Some(session) = self.sessions.get_mut(&journal).filter(|_| term >= known) else { return };
         self.leaders.insert(journal, (term, leader));
         // A leader that was asked before it could serve has forgotten the question.
-        if term > known || session.replica != leader || session.received_bytes == 0 {
+        if term > known || session.replica != leader || !session.credit.has_received() {
             *session = Session::open(leader, context);
             self.review();
         }
@@ -110,32 +108,25 @@ impl Tails {
                 let next = spec.replicas.iter().skip_while(|replica| **replica != session.replica).nth(1);
                 *session = Session::open(next.copied().unwrap_or(first), context);
             }
-            if session.renew_at == Time::ZERO {
+            if session.credit.renew_at == Time::ZERO {
                 // A new session may be with a new leader. Entries of the old one must not use up its credit.
                 merger.drop_uncommitted(journal);
             }
             let unmerged_bytes = merger.unmerged_bytes(journal);
-            let consumed_bytes = session.received_bytes.saturating_sub(unmerged_bytes);
-            if context.now >= session.renew_at
-                || consumed_bytes > session.acknowledged_bytes + window_bytes / 4
+            if let Some(credit) =
+                session.credit.renew(unmerged_bytes, window_bytes, config.renew_interval, context.now)
             {
                 let tail = Tail {
                     session: session.number,
                     range: merger.range.clone(),
-
                     after: merger.committed(journal),
                     passed: merger.merged().epoch,
-                    consumed_bytes,
-                    // Or each fresh session would add a window to what is waiting.
-                    window_bytes: window_bytes
-                        .saturating_sub(unmerged_bytes.saturating_sub(session.received_bytes)),
+                    credit,
                 };
                 context.send(session.replica, ToJournal::Tail(tail));
-                session.acknowledged_bytes = consumed_bytes;
-                session.renew_at = context.now + config.renew_interval;
                 session.give_up_at = session.give_up_at.min(context.now + config.replica_patience);
             }
-            self.due = self.due.min(session.renew_at).min(session.give_up_at);
+            self.due = self.due.min(session.credit.renew_at).min(session.give_up_at);
         }
         self.due
     }

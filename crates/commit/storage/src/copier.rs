@@ -11,18 +11,16 @@ use crate::Config;
 use crate::engine::{Engine, Result};
 use crate::scan;
 use crate::store::{Gap, Replica, Store};
+use flow::{ReplicaSelector, TokenBucket};
 use protocol::message::probe::{Finding, Probe, Question};
 use protocol::message::read::{Lookup, Page, Read, Scan};
 use protocol::{Changes, Context, Epoch, KeyRange, KeySet, Message, NodeId, Time, Topology};
 use rand::Rng;
-use rand::seq::IteratorRandom;
-use std::collections::BTreeMap;
+use rand::seq::{IteratorRandom, SliceRandom};
 use std::time::Duration;
 
 /// After a refusal, so that peers who cannot help yet are not asked in a tight loop.
 const PAUSE: Duration = Duration::from_millis(20);
-const SHUNNED_FOR_REFUSING: Duration = Duration::from_millis(200);
-const SHUNNED_FOR_SILENCE: Duration = Duration::from_secs(10);
 /// A page is installed in one go, and reads wait meanwhile. So only one is installed in each turn.
 const PAGE_ROWS: u32 = 512;
 /// Each is about other keys. With only one, the node would stand idle while a peer reads and the page travels.
@@ -79,12 +77,14 @@ pub struct Copier {
     config: Config,
     /// Oldest first. No two are about the same key.
     requests: Vec<Request>,
-    /// Peers that have failed us, each with the time until which others are asked first.
-    shunned: BTreeMap<NodeId, Time>,
+    selector: ReplicaSelector<NodeId>,
+    /// Ids rise from a random start, so that an answer to an earlier incarnation is not taken for ours.
+    last_id: Option<u64>,
     /// Keys whose changes one peer has forgotten. If the next has too, they are copied in full.
     forgotten: KeySet,
-    /// When the throttle, or the pause after a refusal, allows another request.
-    next_request: Time,
+    throttle: TokenBucket,
+    /// Nothing is asked before this, because nobody could help.
+    paused_until: Time,
     /// There was nothing more to ask for, and no request has ended since.
     is_idle: bool,
     pub copied_bytes: u64,
@@ -94,13 +94,14 @@ pub struct Copier {
 
 impl Copier {
     pub fn new(config: Config) -> Copier {
-        let (requests, shunned, forgotten, next_request) = Default::default();
         Copier {
+            throttle: TokenBucket::new(config.copy_bytes_per_second),
             config,
-            requests,
-            shunned,
-            forgotten,
-            next_request,
+            requests: Vec::new(),
+            selector: ReplicaSelector::default(),
+            last_id: None,
+            forgotten: KeySet::default(),
+            paused_until: Time::ZERO,
             is_idle: false,
             copied_bytes: 0,
             copied_pages: 0,
@@ -110,7 +111,7 @@ impl Copier {
 
     /// To be called when the store is erased, skips, or has its assignment changed.
     pub fn reconsider(&mut self) {
-        (self.requests, self.forgotten, self.next_request, self.is_idle) = Default::default();
+        (self.requests, self.forgotten, self.paused_until, self.is_idle) = Default::default();
     }
 
     pub fn note_applied(&mut self, epoch: Epoch, changes: Changes) {
@@ -123,27 +124,28 @@ impl Copier {
     /// `None` is a refusal.
     pub fn receive(&mut self, id: u64, delivery: Option<Delivery>, now: Time) {
         if delivery.is_none() {
-            self.give_up(|request| request.id == id, SHUNNED_FOR_REFUSING, now);
+            self.give_up(|request| request.id == id, now);
         } else if let Some(request) = self.requests.iter_mut().find(|request| request.id == id) {
             request.delivery = delivery;
+            self.selector.answered(request.peer, id, now);
         }
     }
 
     pub fn disconnected(&mut self, peer: NodeId, now: Time) {
-        self.give_up(|request| request.peer == peer, SHUNNED_FOR_SILENCE, now);
+        self.give_up(|request| request.peer == peer, now);
     }
 
-    fn give_up(&mut self, has_failed: impl Fn(&Request) -> bool, shun_for: Duration, now: Time) {
+    fn give_up(&mut self, has_failed: impl Fn(&Request) -> bool, now: Time) {
         while let Some(place) = self.requests.iter().position(&has_failed) {
             let peer = self.requests.remove(place).peer;
-            self.shun(peer, shun_for, now);
+            self.note_failure(peer, now);
         }
     }
 
-    fn shun(&mut self, peer: NodeId, time: Duration, now: Time) {
-        self.shunned.retain(|_, until| now < *until);
-        self.shunned.insert(peer, now + time);
-        (self.next_request, self.is_idle) = (self.next_request.max(now + PAUSE), false);
+    fn note_failure(&mut self, peer: NodeId, now: Time) {
+        self.selector.failed(peer);
+        self.paused_until = self.paused_until.max(now + PAUSE);
+        self.is_idle = false;
     }
 
     pub fn tick<E: Engine>(
@@ -162,16 +164,18 @@ impl Copier {
         let due = |request: &Request| if request.delivery.is_some() { now } else { request.sent + timeout };
         let is_late =
             |it: &Request| it.delivery.is_none() && (now >= due(it) || it.missed_bytes > most_missed_bytes);
-        self.give_up(is_late, SHUNNED_FOR_SILENCE, now);
-        while self.wants_to_ask() && now >= self.next_request {
+        self.give_up(is_late, now);
+        while now >= self.next_request() {
             self.ask(store, topology, context);
         }
-        let next_request = if self.wants_to_ask() { self.next_request } else { Time::NEVER };
-        Ok(self.requests.iter().map(due).fold(next_request, Time::min))
+        Ok(self.requests.iter().map(due).fold(self.next_request(), Time::min))
     }
 
-    fn wants_to_ask(&self) -> bool {
-        !self.is_idle && self.requests.len() < MOST_REQUESTS
+    fn next_request(&self) -> Time {
+        if self.is_idle || self.requests.len() >= MOST_REQUESTS {
+            return Time::NEVER;
+        }
+        self.paused_until.max(self.throttle.ready_at())
     }
 
     fn install<E: Engine>(&mut self, request: Request, store: &mut Store<E>, now: Time) -> Result<()> {
@@ -190,7 +194,7 @@ impl Copier {
                 store.narrow_gap(gap, changed, &missed)
             }
             (Want::Changes(gap), Some(Delivery::Finding(Finding::Forgotten(keys)))) => {
-                self.shun(peer, SHUNNED_FOR_REFUSING, now);
+                self.note_failure(peer, now);
                 let keys = KeySet::from_iter(keys).intersection(&gap.keys);
                 let hopeless = keys.intersection(&self.forgotten);
                 self.forgotten = self.forgotten.union(&keys);
@@ -210,9 +214,7 @@ impl Copier {
     /// Puts off the next request by what rows of these sizes are allowed to take. Returns their sum.
     fn throttle(&mut self, sizes: impl ExactSizeIterator<Item = usize>, sent: Time) -> u64 {
         let (rows, bytes) = (sizes.len() as u64, sizes.sum::<usize>() as u64);
-        let cost = bytes.max(LEAST_ROW_BYTES * rows);
-        let allowance = Duration::from_micros(cost * 1_000_000 / self.config.copy_bytes_per_second);
-        self.next_request = self.next_request.max(sent) + allowance;
+        self.throttle.spend(bytes.max(LEAST_ROW_BYTES * rows), sent);
         bytes
     }
 
@@ -221,17 +223,16 @@ impl Copier {
             self.is_idle = true;
             return;
         };
-        let (me, spec) = (context.me, &topology.ranges.get(&replica.keys.start).1);
-        let peers = spec.replicas.iter().copied().filter(move |node| *node != me);
-        let turn = |peer: &NodeId| {
-            let until = self.shunned.get(peer).copied().unwrap_or_default().max(context.now);
-            (until, context.random.random::<u32>())
-        };
-        let Some(peer) = peers.min_by_key(turn) else {
-            self.next_request = context.now + self.config.copy_patience;
+        let mut peers = topology.ranges.get(&replica.keys.start).1.replicas.clone();
+        peers.retain(|node| *node != context.me);
+        peers.shuffle(&mut context.random);
+        let Some(peer) = self.selector.choose(&peers, context.now) else {
+            self.paused_until = context.now + self.config.copy_patience;
             return;
         };
-        let id = context.random.random();
+        let id = self.last_id.unwrap_or_else(|| context.random.random::<u64>() >> 1) + 1;
+        self.last_id = Some(id);
+        self.selector.sent(peer, id, context.now);
         context.send(peer, want.message(id, store.applied()));
         let (missed, missed_bytes, delivery) = Default::default();
         self.requests.push(Request { id, peer, want, sent: context.now, missed, missed_bytes, delivery });

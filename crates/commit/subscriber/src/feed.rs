@@ -3,21 +3,15 @@
 //! Invariant: the feed has every change up to `through`. Any router of the shard yields the same
 //! stream, so a batch from anywhere is taken if it starts at or before `through` and ends after it.
 //!
-//! The main session is always open. When the stream falls silent, a backup is opened beside it, and
-//! closed once the main one has drawn level again. So a false alarm costs three messages.
-//!
-//! A router that is only slow sounds no alarm. So now and then a backup is opened for a race, and
-//! the winner is the main session from then on. It is streaming already, so a move costs no time.
-//! The home router wins a close race, so the load goes back to where it belongs by itself.
+//! The main session, at the home router, is always open. When the stream falls silent it is hedged: a backup is
+//! opened beside it, and closed once the main one has drawn level again. So a false alarm costs three messages.
 
-use crate::race::{Race, Runner};
 use crate::restarts::Restarts;
-use crate::routers::{Patience, Routers};
+use crate::routers::Routers;
 use crate::session::Session;
+use flow::Latency;
 use protocol::message::stream::{Batch, Place};
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time};
-use rand::Rng;
-use rand::seq::IteratorRandom;
 use std::collections::VecDeque;
 
 pub struct Feed {
@@ -32,17 +26,13 @@ pub struct Feed {
     unfinished_bytes: u64,
     main: Option<Session>,
     backup: Option<Session>,
-    /// Between these very two sessions.
-    race: Option<Race>,
-    cuts_until_race: u32,
-    /// The router that has won us away from home.
-    refuge: Option<NodeId>,
     /// The router that last moved us on.
     pub serving: Option<NodeId>,
     advanced_at: Time,
     /// When to try something else, unless the stream moves first.
     alarm_at: Time,
-    patience: Patience,
+    /// The time from one batch to the next.
+    gaps: Latency,
     /// Alarms since the stream last moved.
     alarms: usize,
     pub restarts: Restarts,
@@ -59,13 +49,10 @@ impl Feed {
             unfinished_bytes: 0,
             main: None,
             backup: None,
-            race: None,
-            cuts_until_race: 0,
-            refuge: None,
             serving: None,
             advanced_at: Time::ZERO,
             alarm_at: Time::NEVER,
-            patience: Patience::default(),
+            gaps: Latency::default(),
             alarms: 0,
             restarts: Restarts::new(),
         }
@@ -97,69 +84,23 @@ impl Feed {
             session.broken = true;
             return;
         }
-        session.received_bytes += batch.cost_bytes();
-        session.exhausted = batch.exhausted;
+        session.credit.note_received(batch.cost_bytes());
+        session.credit.sender_is_blocked = batch.exhausted;
         routers.received_bytes += batch.cost_bytes();
         let (router, level) = (session.router, batch.end() >= place);
         let from_main = self.main.as_ref().is_some_and(|main| main.number == batch.session);
-        if let Some(race) = &mut self.race {
-            race.note(if from_main { Runner::Main } else { Runner::Backup }, batch.through, context.now);
-        }
         if batch.end() > place {
-            routers.switches += u64::from(!from_main && self.race.is_none() && self.serving != Some(router));
+            routers.switches += u64::from(!from_main && self.serving != Some(router));
             self.serving = Some(router);
             self.advance(batch, routers, context.now);
         }
-        if self.race.is_some() {
-            self.judge_race(routers, context.me);
-        } else if from_main && level {
-            self.close_backup(routers);
-        }
-    }
-
-    fn close_backup(&mut self, routers: &mut Routers) {
-        if let Some(backup) = self.backup.take() {
+        if from_main
+            && level
+            && let Some(backup) = self.backup.take()
+        {
             routers.close(backup.router, backup.number);
-            self.serving = self.main.as_ref().map(|main| main.router);
+            self.serving = Some(router);
         }
-        self.race = None;
-    }
-
-    /// A rival that never speaks costs nothing, and is left until the next race.
-    fn start_race(&mut self, routers: &mut Routers, context: &mut Context) {
-        let main = self.main.as_ref().map(|main| main.router);
-        // A backup that carries the stream is not to be disturbed.
-        if self.backup.as_ref().is_none_or(|backup| self.serving != Some(backup.router)) {
-            let rivals = routers.staying(&self.ranges[0].start).filter(|router| Some(*router) != main);
-            let rival = rivals.choose(&mut context.random);
-            replace(&mut self.backup, rival, routers, context);
-            self.backup.iter_mut().for_each(|backup| backup.may_replay = false);
-        }
-        self.race = self.backup.as_ref().map(|_| Race::default());
-        self.schedule_race(routers, context);
-    }
-
-    /// Everybody counts the same cuts, and must not all race at once.
-    fn schedule_race(&mut self, routers: &Routers, context: &mut Context) {
-        let cuts = routers.config.cuts_between_races;
-        self.cuts_until_race = cuts / 2 + context.random.random_range(1..=cuts);
-    }
-
-    fn judge_race(&mut self, routers: &mut Routers, me: NodeId) {
-        let (Some(race), Some(backup)) = (&self.race, &mut self.backup) else { return };
-        let is_home = routers.home(&self.ranges[0].start, me) == Some(backup.router);
-        let backup_wins = match is_home {
-            true => race.is_won_by(Runner::Main, routers.config.worthwhile_lead / 2).map(|won| !won),
-            false => race.is_won_by(Runner::Backup, routers.config.worthwhile_lead),
-        };
-        let Some(backup_wins) = backup_wins else { return };
-        if backup_wins {
-            backup.allow_replay();
-            self.refuge = (!is_home).then_some(backup.router);
-            std::mem::swap(&mut self.main, &mut self.backup);
-            routers.moves += 1;
-        }
-        self.close_backup(routers);
     }
 
     fn advance(&mut self, batch: Batch, routers: &Routers, now: Time) {
@@ -180,11 +121,11 @@ impl Feed {
             }
         }
         self.through = batch.through;
-        self.patience.observe(now - self.advanced_at, &routers.config);
+        self.gaps.observe(now - self.advanced_at);
         self.advanced_at = now;
-        self.alarm_at = now + self.patience.limit(&routers.config);
+        self.alarm_at = now + routers.config.patience(&self.gaps);
         self.alarms = 0;
-        self.cuts_until_race = self.cuts_until_race.saturating_sub(1);
+        self.restarts.note_progress();
     }
 
     /// Hands over the changes up to `through`.
@@ -219,19 +160,13 @@ impl Feed {
     }
 
     pub fn tick(&mut self, routers: &mut Routers, context: &mut Context) -> Time {
-        let key = &self.ranges[0].start;
-        self.refuge = self.refuge.filter(|refuge| routers.staying(key).any(|router| router == *refuge));
-        let wanted = self.refuge.or_else(|| routers.home(key, context.me));
-        if self.main.as_ref().map(|session| session.router) != wanted {
-            replace(&mut self.main, wanted, routers, context);
-            self.alarm_at = context.now + self.patience.limit(&routers.config);
-            self.race = None;
-            self.schedule_race(routers, context);
-        } else if self.cuts_until_race == 0 {
-            self.restarts.forget_delays();
-            self.start_race(routers, context);
+        let home = routers.home(&self.ranges[0].start, context.me);
+        if self.main.as_ref().map(|session| session.router) != home {
+            replace(&mut self.main, home, routers, context);
+            self.alarm_at = context.now + routers.config.patience(&self.gaps);
         }
-        let is_exhausted = self.main.iter().chain(&self.backup).any(|session| session.exhausted);
+        let is_exhausted =
+            self.main.iter().chain(&self.backup).any(|session| session.credit.sender_is_blocked);
         if self.buffered_bytes >= routers.config.window_bytes / 2 || (is_exhausted && self.buffered_bytes > 0)
         {
             // The silence is of our own making.
@@ -247,7 +182,6 @@ impl Feed {
         for slot in [&mut self.main, &mut self.backup] {
             if let Some(Session { router, broken: true, .. }) = *slot {
                 replace(slot, Some(router), routers, context);
-                self.race = None;
             }
             if let Some(session) = slot {
                 wake = wake.min(session.renew(&self.ranges, place, self.buffered_bytes, routers, context));
@@ -265,8 +199,7 @@ impl Feed {
         let start = shard.iter().position(|router| Some(*router) == last).map_or(0, |index| index + 1);
         let next = shard.iter().cycle().skip(start).take(shard.len()).find(|router| Some(**router) != main);
         let next = next.copied();
-        let was_racing = self.race.take().is_some() && self.serving == main;
-        let is_first = self.alarms == 0 && (self.backup.is_none() || was_racing);
+        let is_first = self.alarms == 0 && self.backup.is_none();
         self.alarms += 1;
         self.alarm_at = context.now + routers.config.most_patience;
         if !is_first || next.is_none() {
@@ -279,7 +212,7 @@ impl Feed {
         }
         replace(&mut self.backup, next, routers, context);
         // A router that has been delivering is more likely to be between two chunks of a replay than dead.
-        let trusts_main = is_first && self.main.as_ref().is_some_and(|main| main.received_bytes > 0);
+        let trusts_main = is_first && self.main.as_ref().is_some_and(|main| main.credit.has_received());
         self.backup.iter_mut().for_each(|backup| backup.may_replay = !trusts_main);
     }
 }

@@ -9,13 +9,13 @@
 //! ```
 
 mod feed;
-mod race;
 mod restarts;
 mod routers;
 mod session;
 mod snapshots;
 mod subscription;
 
+use flow::Latency;
 use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, ToRouter};
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Throttled, Time, Topology};
@@ -36,10 +36,6 @@ pub struct Config {
     pub least_patience: Duration,
     /// …and no later than this, which must be more than the time between an idle cluster's cuts.
     pub most_patience: Duration,
-    /// About how many cuts go by between two races of a stream's router against its twin.
-    pub cuts_between_races: u32,
-    /// A router is left for one that is this much earlier. A stream goes home once it gains only half.
-    pub worthwhile_lead: Duration,
     /// While one request for a snapshot is in flight, the next waits this long for company.
     pub snapshot_spacing: Duration,
     pub checker_report_interval: Duration,
@@ -53,12 +49,17 @@ impl Default for Config {
             renew_interval: Duration::from_secs(1),
             least_patience: Duration::from_millis(10),
             most_patience: Duration::from_millis(250),
-            cuts_between_races: 256,
-            worthwhile_lead: Duration::from_millis(2),
             snapshot_spacing: Duration::from_micros(500),
             checker_report_interval: Duration::from_millis(50),
             storage_report_interval: Duration::from_millis(400),
         }
+    }
+}
+
+impl Config {
+    /// How long to wait for something that has this `latency`.
+    fn patience(&self, latency: &Latency) -> Duration {
+        latency.timeout().clamp(self.least_patience, self.most_patience)
     }
 }
 
@@ -102,7 +103,7 @@ pub struct Subscriber {
 impl Subscriber {
     pub fn new(seed: Arc<Topology>, config: Config) -> Subscriber {
         Subscriber {
-            snapshots: Snapshots::new(&config),
+            snapshots: Snapshots::default(),
             routers: Routers::new(seed, config),
             subscriptions: BTreeMap::new(),
             next_subscription: 0,
@@ -176,7 +177,6 @@ impl Subscriber {
     pub fn metrics(&self) -> Vec<(String, u64)> {
         vec![
             ("subscriber_switches_total".into(), self.routers.switches),
-            ("subscriber_moves_total".into(), self.routers.moves),
             ("subscriber_received_bytes_total".into(), self.routers.received_bytes),
             ("subscriber_gaps_total".into(), self.routers.gaps),
             ("subscriber_snapshot_hedges_total".into(), self.snapshots.hedges),
@@ -236,7 +236,7 @@ impl Subscriber {
     }
 
     fn receive_snapshot(&mut self, from: NodeId, request: u64, snapshot: Snapshot, now: Time) {
-        let Some(answered) = self.snapshots.answer(from, request, now) else { return };
+        let Some(answered) = self.snapshots.answer(from, request, &self.routers.config, now) else { return };
         let epoch = snapshot.epoch;
         for subscription in self.subscriptions.values_mut() {
             subscription

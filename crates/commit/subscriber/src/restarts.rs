@@ -13,6 +13,8 @@ use std::time::Duration;
 const MOST_REMEMBERED: usize = 64;
 /// The longest wait, in multiples of the usual one.
 const MOST_SLOWDOWN: u32 = 16;
+/// Each batch that does arrive in time takes one part in this many off the wait.
+const RECOVERY: u32 = 64;
 
 pub struct Restarts {
     /// The numbers of the sessions that were given up, and when, oldest first.
@@ -45,7 +47,11 @@ impl Restarts {
         }
     }
 
-    /// The stream has been flowing for a while, or messages really were lost.
+    pub fn note_progress(&mut self) {
+        self.patience -= self.patience / RECOVERY;
+    }
+
+    /// Messages really were lost.
     pub fn forget_delays(&mut self) {
         self.patience = Duration::ZERO;
     }

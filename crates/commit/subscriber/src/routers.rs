@@ -5,7 +5,6 @@ use protocol::message::stream::ToRouter;
 use protocol::{Context, NodeId, Topology};
 use rand::Rng;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub struct Routers {
     pub config: Config,
@@ -13,14 +12,13 @@ pub struct Routers {
     /// Sessions to be closed at the end of this turn.
     farewells: Vec<(NodeId, u64)>,
     pub switches: u64,
-    pub moves: u64,
     pub gaps: u64,
     pub received_bytes: u64,
 }
 
 impl Routers {
     pub fn new(topology: Arc<Topology>, config: Config) -> Routers {
-        Routers { config, topology, farewells: Vec::new(), switches: 0, moves: 0, gaps: 0, received_bytes: 0 }
+        Routers { config, topology, farewells: Vec::new(), switches: 0, gaps: 0, received_bytes: 0 }
     }
 
     pub fn all(&self) -> impl Iterator<Item = NodeId> {
@@ -32,7 +30,7 @@ impl Routers {
     }
 
     /// Those of `key` that are not being drained.
-    pub fn staying(&self, key: &[u8]) -> impl Iterator<Item = NodeId> + Clone {
+    fn staying(&self, key: &[u8]) -> impl Iterator<Item = NodeId> + Clone {
         let stays = |router: &NodeId| self.topology.nodes.get(router).is_some_and(|spec| !spec.draining);
         self.of_shard(key).iter().copied().filter(stays)
     }
@@ -60,22 +58,5 @@ impl Routers {
         for (router, session) in self.farewells.drain(..) {
             context.send(router, ToRouter::Unsubscribe { session });
         }
-    }
-}
-
-/// How long something usually takes, and so how long to wait for it.
-#[derive(Default)]
-pub struct Patience {
-    pub usual: Duration,
-}
-
-impl Patience {
-    /// One stall must not blunt us to the next, so a sample counts for no more than twice the limit.
-    pub fn observe(&mut self, delay: Duration, config: &Config) {
-        self.usual = (self.usual * 7 + delay.min(self.limit(config) * 2)) / 8;
-    }
-
-    pub fn limit(&self, config: &Config) -> Duration {
-        (self.usual * 4).clamp(config.least_patience, config.most_patience)
     }
 }

@@ -1,6 +1,8 @@
 //! A feed's connection to one router, and the credit that the router has been given.
 
+use crate::Config;
 use crate::routers::Routers;
+use flow::credit;
 use protocol::message::stream::{Place, Subscribe, ToRouter};
 use protocol::{Context, KeyRange, NodeId, Time};
 
@@ -8,33 +10,15 @@ pub struct Session {
     pub router: NodeId,
     pub number: u64,
     pub may_replay: bool,
-    pub received_bytes: u64,
-    /// The router has said that it waits for credit.
-    pub exhausted: bool,
+    pub credit: credit::Receiver,
     /// Something was lost, so its credit cannot be trusted and it must be replaced.
     pub broken: bool,
-    /// What the router was last told that we have consumed.
-    acknowledged_bytes: u64,
-    renew_at: Time,
 }
 
 impl Session {
     pub fn open(router: NodeId, context: &mut Context) -> Session {
         let number = Routers::fresh_number(context);
-        Session {
-            router,
-            number,
-            may_replay: true,
-            received_bytes: 0,
-            exhausted: false,
-            broken: false,
-            acknowledged_bytes: 0,
-            renew_at: Time::ZERO,
-        }
-    }
-
-    pub fn allow_replay(&mut self) {
-        (self.may_replay, self.renew_at) = (true, Time::ZERO);
+        Session { router, number, may_replay: true, credit: credit::Receiver::default(), broken: false }
     }
 
     /// Speaks only when the lease or the credit needs it, and returns when the lease next does.
@@ -46,24 +30,18 @@ impl Session {
         routers: &Routers,
         context: &mut Context,
     ) -> Time {
-        let consumed_bytes = self.received_bytes.saturating_sub(buffered_bytes);
-        let worth_telling = if self.exhausted { 0 } else { routers.config.window_bytes / 4 };
-        if context.now >= self.renew_at || consumed_bytes > self.acknowledged_bytes + worth_telling {
-            // Or each fresh session would add a window to what the owner has not polled.
-            let from_other_sessions = buffered_bytes.saturating_sub(self.received_bytes);
+        let Config { window_bytes, renew_interval, .. } = routers.config;
+        if let Some(credit) = self.credit.renew(buffered_bytes, window_bytes, renew_interval, context.now) {
             let subscribe = Subscribe {
                 session: self.number,
                 ranges: ranges.to_vec(),
                 after,
-                consumed_bytes,
-                window_bytes: routers.config.window_bytes.saturating_sub(from_other_sessions),
+                credit,
                 may_replay: self.may_replay,
                 topology_version: routers.topology.version,
             };
             context.send(self.router, ToRouter::Subscribe(subscribe));
-            self.acknowledged_bytes = consumed_bytes;
-            self.renew_at = context.now + routers.config.renew_interval;
         }
-        self.renew_at
+        self.credit.renew_at
     }
 }

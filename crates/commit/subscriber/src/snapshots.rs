@@ -3,17 +3,14 @@
 //! Invariant: a ticket is answered only by a request that left after the ticket was issued. That is
 //! what makes a read see every commit that was acknowledged before it began.
 //!
-//! A gateway asks its own proxy, which is a round trip nearer. Otherwise, or beside a proxy that has
-//! fallen silent, any router will do. We begin with the one that serves our stream, and send a copy of a request to
-//! another now and then. A router that overtakes a request with a head start is asked from then on,
-//! until there is a lull. With no requests to overtake we could not tell if it became slow itself.
+//! A gateway asks its own proxy, which is a round trip nearer. Otherwise, or beside a proxy that is overdue, any
+//! router will do, and the one that serves our stream is preferred. A request that stays unanswered is hedged.
 
 use crate::Config;
-use crate::routers::{Patience, Routers};
+use crate::routers::Routers;
+use flow::{Backoff, ReplicaSelector};
 use protocol::message::stream::ToRouter;
 use protocol::{Context, NodeId, Time};
-use rand::Rng;
-use rand::seq::IteratorRandom;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -21,9 +18,8 @@ use std::time::Duration;
 const MOST_IN_FLIGHT: usize = 16;
 /// Beyond this many the oldest request is forgotten, and a later one answers its tickets.
 const MOST_REMEMBERED: usize = 64;
-/// One request in this many is copied.
-const TRIAL_ODDS: u32 = 32;
-const LULL: Duration = Duration::from_secs(1);
+/// More requests to routers in one round trip would cost more in packets than they save in waiting.
+const REQUESTS_PER_ROUND_TRIP: u32 = 4;
 
 struct Request {
     number: u64,
@@ -39,46 +35,24 @@ pub struct Answered {
     pub for_owner: bool,
 }
 
+#[derive(Default)]
 pub struct Snapshots {
-    config: Config,
     issued: u64,
     issued_to_owner: u64,
     answered: u64,
     in_flight: VecDeque<Request>,
+    /// Numbers rise from a random start, so that an answer to an earlier incarnation is not taken for ours.
+    last_number: Option<u64>,
     pub proxy: Option<NodeId>,
-    /// The proxy has not answered since a request was last hedged.
-    proxy_is_silent: bool,
-    /// The last to have overtaken another.
-    quickest: Option<NodeId>,
-    /// When a request was last copied.
-    tried_at: Time,
+    selector: ReplicaSelector<NodeId>,
     /// When to ask another router, if nothing is answered first.
-    hedge_at: Time,
-    patience: Patience,
-    /// Hedges since the last answer. Each doubles the wait for the next.
+    hedge_at: Option<Time>,
+    /// Hedges since the last answer.
     misses: u32,
     pub hedges: u64,
 }
 
 impl Snapshots {
-    pub fn new(config: &Config) -> Snapshots {
-        Snapshots {
-            config: config.clone(),
-            issued: 0,
-            issued_to_owner: 0,
-            answered: 0,
-            in_flight: VecDeque::new(),
-            proxy: None,
-            proxy_is_silent: false,
-            quickest: None,
-            tried_at: Time::ZERO,
-            hedge_at: Time::NEVER,
-            patience: Patience::default(),
-            misses: 0,
-            hedges: 0,
-        }
-    }
-
     pub fn issue_ticket(&mut self) -> u64 {
         self.issued += 1;
         self.issued
@@ -89,84 +63,110 @@ impl Snapshots {
         self.issued_to_owner
     }
 
-    pub fn answer(&mut self, from: NodeId, number: u64, now: Time) -> Option<Answered> {
-        self.proxy_is_silent &= Some(from) != self.proxy;
-        let &Request { ticket, sent, router, .. } =
-            self.in_flight.iter().find(|request| request.number == number)?;
-        if self.in_flight[0].sent + self.config.worthwhile_lead < sent {
-            self.quickest = Some(router);
-        }
-        self.patience.observe(now - sent, &self.config);
+    pub fn answer(&mut self, from: NodeId, number: u64, config: &Config, now: Time) -> Option<Answered> {
+        self.selector.answered(from, number, now);
+        let ticket = self.in_flight.iter().find(|request| request.number == number)?.ticket;
         self.in_flight.retain(|request| request.ticket > ticket);
         self.misses = 0;
-        self.hedge_at = if self.in_flight.is_empty() { Time::NEVER } else { self.next_hedge(now) };
+        self.hedge_at = (!self.in_flight.is_empty()).then(|| self.next_hedge(config, now));
         let for_owner = self.issued_to_owner > self.answered;
         self.answered = ticket;
         Some(Answered { ticket, for_owner })
     }
 
     pub fn lost(&mut self, router: NodeId, now: Time) {
+        self.selector.failed(router);
         if self.misses == 0 && self.in_flight.iter().any(|request| request.router == router) {
-            self.hedge_at = now;
+            self.hedge_at = Some(now);
         }
     }
 
     pub fn tick(&mut self, serving: Option<NodeId>, routers: &Routers, context: &mut Context) -> Time {
-        let now = context.now;
-        if now >= self.hedge_at {
-            // Each is tried before any is tried again, for a whole machine of them may be out of reach.
-            let last_tried = |router: NodeId| self.in_flight.iter().rposition(|it| it.router == router);
-            let next =
-                routers.all().min_by_key(|router| (last_tried(*router), context.random.random::<u32>()));
-            self.hedges += 1;
-            self.proxy_is_silent = true;
-            self.misses += 1;
-            self.hedge_at = self.next_hedge(now);
-            self.send(next, context);
+        if self.hedge_at.is_some_and(|due| due <= context.now) {
+            self.hedge(routers, context);
         }
-        let last = self.in_flight.back();
+        let next_request = self.ask(serving, routers, context);
+        next_request.min(self.hedge_at.unwrap_or(Time::NEVER))
+    }
+
+    /// Sends a request for the newest tickets. Returns when to call again, if they must first wait for company.
+    fn ask(&mut self, serving: Option<NodeId>, routers: &Routers, context: &mut Context) -> Time {
+        let (now, last) = (context.now, self.in_flight.back());
         if last.map_or(self.answered, |request| request.ticket) == self.issued
             || self.in_flight.len() >= MOST_IN_FLIGHT
         {
-            return self.hedge_at;
+            return Time::NEVER;
         }
-        // More requests in a round trip would cost more in packets than they save in waiting.
-        // Those to a proxy cost no packets.
-        let proxy_alone = self.proxy.is_some() && !self.proxy_is_silent;
-        let each_round_trip = if proxy_alone { MOST_IN_FLIGHT as u32 } else { 4 };
-        let spacing = self.config.snapshot_spacing.max(self.patience.usual / each_round_trip);
-        let due = last.map_or(now, |request| request.sent + spacing);
-        if now < due {
-            return due.min(self.hedge_at);
+        let is_healthy = |proxy| self.selector.silence(proxy, now) < self.patience(&routers.config);
+        let proxy_alone = self.proxy.is_some_and(is_healthy);
+        // Requests to a proxy cost no packets.
+        let each_round_trip = if proxy_alone { MOST_IN_FLIGHT as u32 } else { REQUESTS_PER_ROUND_TRIP };
+        let spacing = routers.config.snapshot_spacing.max(self.selector.usual().mean() / each_round_trip);
+        if let Some(due) = last.map(|request| request.sent + spacing).filter(|due| now < *due) {
+            return due;
         }
-        self.hedge_at = self.hedge_at.min(self.next_hedge(now));
-        self.send(self.proxy, context);
-        if proxy_alone {
-            return self.hedge_at;
+        self.hedge_at = self.hedge_at.or(Some(self.next_hedge(&routers.config, now)));
+        if let Some(proxy) = self.proxy {
+            self.send(proxy, context);
         }
-        self.quickest.take_if(|_| now - self.tried_at > LULL);
-        let quickest = routers.all().find(|router| Some(*router) == self.quickest);
-        let router = quickest.or(serving).or_else(|| routers.all().choose(&mut context.random));
+        if !proxy_alone {
+            self.ask_router(&by_preference(serving, routers, context.me), context);
+        }
+        Time::NEVER
+    }
+
+    fn ask_router(&mut self, candidates: &[NodeId], context: &mut Context) {
+        let Some(router) = self.selector.choose(candidates, context.now) else { return };
         self.send(router, context);
-        if self.in_flight.len() > 1 && context.random.random_ratio(1, TRIAL_ODDS) {
-            self.tried_at = now;
-            let others = routers.all().filter(|other| Some(*other) != router);
-            self.send(others.choose(&mut context.random), context);
+        if let Some(other) = self.selector.choose_probe(candidates, router, context.now) {
+            let request = self.next_number(context);
+            self.selector.probed(other, request, context.now);
+            context.send(other, ToRouter::GetSnapshot { request });
         }
-        self.hedge_at
     }
 
-    fn next_hedge(&self, now: Time) -> Time {
-        now + (self.patience.limit(&self.config) * (1 << self.misses.min(8))).min(self.config.most_patience)
+    /// Each router is tried before any is tried again, for a whole machine of them may be out of reach.
+    fn hedge(&mut self, routers: &Routers, context: &mut Context) {
+        let last_tried = |router: &NodeId| self.in_flight.iter().rposition(|it| it.router == *router);
+        let mut candidates = by_preference(None, routers, context.me);
+        let longest_ago = candidates.iter().map(last_tried).min();
+        candidates.retain(|router| Some(last_tried(router)) == longest_ago);
+        self.hedges += 1;
+        self.misses += 1;
+        self.hedge_at = Some(self.next_hedge(&routers.config, context.now));
+        if let Some(router) = self.selector.choose(&candidates, context.now) {
+            self.send(router, context);
+        }
     }
 
-    fn send(&mut self, router: Option<NodeId>, context: &mut Context) {
-        let Some(router) = router else { return };
+    fn patience(&self, config: &Config) -> Duration {
+        config.patience(self.selector.usual())
+    }
+
+    fn next_hedge(&self, config: &Config, now: Time) -> Time {
+        now + Backoff { first: self.patience(config), longest: config.most_patience }.after_tries(self.misses)
+    }
+
+    fn next_number(&mut self, context: &mut Context) -> u64 {
+        *self.last_number.insert(self.last_number.unwrap_or_else(|| Routers::fresh_number(context)) + 1)
+    }
+
+    fn send(&mut self, router: NodeId, context: &mut Context) {
         if self.in_flight.len() == MOST_REMEMBERED {
             self.in_flight.pop_front();
         }
-        let number = Routers::fresh_number(context);
+        let number = self.next_number(context);
+        self.selector.sent(router, number, context.now);
         self.in_flight.push_back(Request { number, ticket: self.issued, router, sent: context.now });
         context.send(router, ToRouter::GetSnapshot { request: number });
     }
+}
+
+/// Every router, beginning with the one that is `serving`. Askers that leave it go to different ones.
+fn by_preference(serving: Option<NodeId>, routers: &Routers, me: NodeId) -> Vec<NodeId> {
+    let mut all: Vec<NodeId> = routers.all().collect();
+    let own_start = me.0 as usize % all.len().max(1);
+    all.rotate_left(own_start);
+    all.sort_by_key(|router| Some(*router) != serving);
+    all
 }

@@ -49,7 +49,7 @@ pub struct Config {
     pub admission: admission::Config,
     /// A read fails after this long, the wait for its snapshot included.
     pub read_patience: Duration,
-    /// A replica that says nothing for three times the usual, and at least this long, is passed over.
+    /// A lookup is hedged once its replica has said nothing for much longer than usual, and at least this long.
     pub hedge_after: Duration,
     /// A request that may have been lost is repeated after this long.
     pub ask_again_after: Duration,

@@ -4,4 +4,3 @@ pub(crate) mod holds;
 mod homes;
 pub(crate) mod lookups;
 pub(crate) mod prefetch;
-mod suspects;

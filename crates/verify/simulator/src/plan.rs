@@ -191,19 +191,12 @@ impl Shrinker {
             placement: self.dice.percent(35).then(|| self.placement()),
         };
         // Newer settings are drawn last, so that the seeds that once failed keep the older ones.
-        let Settings { checker, storage, gateway, .. } = &mut settings;
-        for subscriber in [&mut checker.subscriber, &mut storage.subscriber, &mut gateway.subscriber] {
-            *subscriber = shrink! { self, subscriber.clone();
-                cuts_between_races: count 8..=64,
-                worthwhile_lead: millis 0..=1,
-            };
-        }
-        *gateway = shrink! { self, gateway.clone();
+        settings.gateway = shrink! { self, settings.gateway.clone();
             row_piece_bytes: count 4..=64,
             most_exact_reads: count 1..=8,
         };
-        storage.row_log_trim_interval = self.dice.millis(20..=500);
-        *storage = shrink! { self, storage.clone();
+        settings.storage.row_log_trim_interval = self.dice.millis(20..=500);
+        settings.storage = shrink! { self, settings.storage.clone();
             row_log_retention: millis 1_000..=8_000,
             row_log_bytes: count 4_096..=262_144,
         };

@@ -1,5 +1,6 @@
 //! Between a subscriber and a router. The `subscriber` crate speaks this for every role.
 
+use super::Credit;
 use super::cut::Snapshot;
 use crate::{Changes, Epoch, KeyRange, Throttled, Topology};
 use serde::{Deserialize, Serialize};
@@ -23,10 +24,8 @@ pub struct Subscribe {
     pub ranges: Vec<KeyRange>,
     /// The subscriber has everything up to here, perhaps from another router.
     pub after: Place,
-    /// The sum of [`Batch::cost_bytes`] that the subscriber has dealt with in this session.
-    pub consumed_bytes: u64,
-    /// The router stops once it has sent this much more.
-    pub window_bytes: u64,
+    /// In [`Batch::cost_bytes`].
+    pub credit: Credit,
     /// If not, the router serves it only from its ring. That spares a backup session the work of
     /// a replay that the first is already getting.
     pub may_replay: bool,

@@ -4,6 +4,7 @@
 //! or from a twin. Either way the entries are cut down to the keys that it names. A tail runs ahead of
 //! the journal's replication, so what it brings may yet be replaced by another leader's entries.
 
+use super::Credit;
 use super::append::Entry;
 use crate::{Epoch, JournalId, KeyRange, NodeId, Position, Topology};
 use serde::{Deserialize, Serialize};
@@ -40,9 +41,9 @@ impl Slice {
 /// Opens a tail, or renews it (about once a second, and whenever credit runs low).
 ///
 /// A leader keeps one cursor for each router. If `session` is not that cursor's, it starts a new one
-/// at `after`, with `consumed_bytes` counted as sent. It pushes a slice, even an empty one, whenever
-/// its log goes past the cursor and `sent < consumed_bytes + window_bytes`. It also answers
-/// each `Tail` with a slice, if only an empty one from the cursor, so that a loss shows as a gap.
+/// at `after`. It pushes a slice, even an empty one, whenever its log goes past the cursor and it has
+/// credit. It also answers each `Tail` with a slice, if only an empty one from the cursor, so that a
+/// loss shows as a gap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tail {
     pub session: u64,
@@ -51,9 +52,8 @@ pub struct Tail {
     /// No cut up to this epoch covers anything past `after`. So an entry whose deadline is no later
     /// is void, and is left out. That way a backlog which has made entries late also clears quickly.
     pub passed: Epoch,
-    /// The sum of [`Slice::cost_bytes`] that the router has dealt with in this session.
-    pub consumed_bytes: u64,
-    pub window_bytes: u64,
+    /// In [`Slice::cost_bytes`].
+    pub credit: Credit,
 }
 
 /// Answered by whoever has `through`, which some cut names, in its log.

@@ -110,49 +110,11 @@ fn a_frozen_router_costs_its_subscribers_little_and_gets_them_back() {
     cluster.frozen.clear();
     cluster.sell_for(1000);
     let sessions = |cluster: &Cluster| SHARDS[0].map(|router| cluster.metric(router, "router_sessions"));
-    let mut undisturbed = 0;
     for _ in 0..500 {
         cluster.sell_for(2);
-        let sessions = sessions(&cluster);
-        assert!(sessions[0] >= 4 && sessions[1] >= 2, "{sessions:?}");
-        undisturbed += usize::from(sessions == [4, 2]);
+        assert_eq!(sessions(&cluster), [4, 2]);
     }
-    assert!(undisturbed > 250, "only a race adds a session, and most of the time there is none");
-    assert!(cluster.run_until(|cluster| sessions(cluster) == [4, 2]) < 200, "a session was left behind");
     wait_until_storage_agrees(&mut cluster, 7201);
-}
-
-#[test]
-fn a_slow_router_is_left_once_and_gets_its_subscribers_back() {
-    let mut cluster = Cluster::start();
-    let moves = |cluster: &Cluster| STORAGE.map(|node| cluster.metric(node, "subscriber_moves_total"));
-    cluster.slow.insert(SHARDS[0][0], 1);
-    cluster.sell_for(2000);
-    assert_eq!(moves(&cluster), [0, 0, 0]);
-    cluster.slow.insert(SHARDS[0][0], 5);
-    cluster.sell_for(2000);
-    let batches = |cluster: &Cluster| SHARDS[0].map(|router| cluster.metric(router, "router_batches_total"));
-    let before = batches(&cluster);
-    cluster.sell_for(4000);
-    let after = batches(&cluster);
-    assert!(8 * (after[0] - before[0]) < after[1] - before[1], "from {before:?} to {after:?}");
-    assert_eq!(moves(&cluster), [1, 0, 1]);
-    cluster.slow.clear();
-    cluster.sell_for(2000);
-    assert_eq!(moves(&cluster), [2, 0, 2]);
-    wait_until_storage_agrees(&mut cluster, 10_000);
-}
-
-#[test]
-fn a_laggard_is_replayed_by_the_router_that_it_moved_to() {
-    let mut cluster = with_small_routers();
-    cluster.slow.insert(SHARDS[0][0], 5);
-    cluster.sell_for(1000);
-    cluster.listener(STORAGE[0]).polls = false;
-    cluster.sell_for(1000);
-    assert_eq!(cluster.metric(SHARDS[0][1], "router_laggards"), 1);
-    cluster.listener(STORAGE[0]).polls = true;
-    wait_until_storage_agrees(&mut cluster, 2000);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use crate::stream::Stream;
 use crate::{Config, Trace};
+use flow::{Backoff, Latency};
 use protocol::message::append::Entry;
 use protocol::message::check::{Footprint, Grant, Refusal, ToChecker};
 use protocol::message::cut::Cut;
@@ -58,6 +59,7 @@ pub struct Attempts {
     granted: VecDeque<AttemptId>,
     /// Where entries are in their journals, until a cut goes that far.
     placed: Vec<(AttemptId, JournalId, Position)>,
+    /// How long an attempt takes to be ordered, by the epochs.
     latency: Latency,
     /// Only a commit shows the latency, so if it outgrows every deadline nothing would ever tell us.
     /// While nothing commits, new transactions therefore inherit the doubling of those before them.
@@ -95,24 +97,6 @@ struct Live {
     trace: Trace,
 }
 
-/// How many epochs an attempt takes to be ordered, smoothed as TCP smooths a round trip.
-#[derive(Default)]
-struct Latency {
-    mean: Duration,
-    deviation: Duration,
-}
-
-impl Latency {
-    fn observe(&mut self, sample: Duration) {
-        self.deviation = (15 * self.deviation + sample.abs_diff(self.mean)) / 16;
-        self.mean = (15 * self.mean + sample) / 16;
-    }
-
-    fn allowance(&self) -> Duration {
-        2 * self.mean + 6 * self.deviation
-    }
-}
-
 impl Attempts {
     pub fn submit(&mut self, attempt: Attempt, sender: Sender<Fate>) {
         self.submitted.push_back((attempt, sender, None));
@@ -146,7 +130,7 @@ impl Attempts {
 
     /// How long an ordinary attempt is given.
     pub fn usual_time(&self, config: &Config) -> Duration {
-        self.latency.allowance().clamp(config.least_deadline.min(LONGEST_DEADLINE), LONGEST_DEADLINE)
+        self.latency.timeout().clamp(config.least_deadline.min(LONGEST_DEADLINE), LONGEST_DEADLINE)
     }
 
     pub fn checked(
@@ -317,7 +301,7 @@ impl Attempts {
             self.placed.retain(|(id, ..)| self.live.contains_key(id));
             self.next_review = now + REVIEW_INTERVAL;
         }
-        self.append_granted(journals, stream, context);
+        self.append_granted(journals, stream, config, context);
         self.next_review.min(journals.survey(stream.topology(), config, context))
     }
 
@@ -346,11 +330,11 @@ impl Attempts {
         let keys_checked: usize = footprints.values().map(Footprint::size).sum();
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
-        let doublings = voids.max(self.doublings).min(8);
-        let usual = self.usual_time(config);
+        let doublings = voids.max(self.doublings);
+        let usual =
+            Backoff { first: self.usual_time(config), longest: LONGEST_DEADLINE }.after_tries(doublings);
         // A large attempt queues behind other large ones, and costs much more to repeat than to wait for.
-        let allowed =
-            (usual * (1 << doublings) + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
+        let allowed = (usual + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
         let (due, deadline) = (present.after(for_size), present.after(allowed));
         let mut grants = self.close_early(id).unwrap_or_else(|| Grants::new(id, transaction));
         for checker in grants.drop_others(|checker| footprints.contains_key(&checker)) {
@@ -389,10 +373,16 @@ impl Attempts {
         );
     }
 
-    fn append_granted(&mut self, journals: &mut Journals, stream: &Stream, context: &mut Context) {
+    fn append_granted(
+        &mut self,
+        journals: &mut Journals,
+        stream: &Stream,
+        config: &Config,
+        context: &mut Context,
+    ) {
         while let Some(id) = self.granted.front() {
             if let Some(live) = self.live.get_mut(id) {
-                let Some(journal) = journals.choose(stream.topology(), context.now) else { return };
+                let Some(journal) = journals.choose(stream.topology(), config, context) else { return };
                 let changes = live.changes.take().expect("an attempt is sent once");
                 let entry = Entry { deadline: live.deadline, generation: live.generation, changes };
                 live.trace

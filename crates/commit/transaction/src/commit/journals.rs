@@ -4,14 +4,14 @@
 //! a journal pauses, only the appends already on their way are caught. Choosing afresh for each
 //! append would walk into every pause in the cluster, and would send more, smaller messages.
 //!
-//! It takes the journal that should make an append durable soonest. As a rule that is one whose leader is on
-//! the gateway's own machine, but only for as long as the measurements say so.
+//! It prefers a journal whose leader is on the gateway's own machine, unless that is clearly slower than another.
 
 use crate::Config;
 use crate::stopwatch::Stopwatch;
+use flow::ReplicaSelector;
 use protocol::message::append::{Append, AppendReply, Entry};
 use protocol::{AttemptId, Context, JournalId, JournalSpec, NodeId, Time, Topology};
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -25,14 +25,15 @@ const URGENT_SURVEY_INTERVAL: Duration = Duration::from_millis(5);
 const JOURNALS_SURVEYED: usize = 2;
 /// Moving on now and then evens out the load.
 const LONGEST_STAY: Duration = Duration::from_millis(200);
-/// Silence counts as a pause after three times the usual latency and this much.
-const SLACK: Duration = Duration::from_millis(2);
+/// An append makes a second round trip, to the followers, which a probe does not.
+const PROBES_PER_APPEND: u32 = 2;
 /// A journal with this many unanswered appends gets no more.
 const MAX_UNANSWERED: usize = 4096;
 
-#[derive(Default)]
 pub struct Journals {
     journals: BTreeMap<JournalId, Journal>,
+    selector: ReplicaSelector<JournalId>,
+    /// The one in use, and since when.
     current: Option<(JournalId, Time)>,
     surveyed: Time,
     last_number: u64,
@@ -41,15 +42,13 @@ pub struct Journals {
 
 #[derive(Default)]
 struct Journal {
-    /// A guess, unless `answered`.
+    /// A guess, until it answers.
     leader: NodeId,
     term: u64,
-    answered: Option<Time>,
     /// The appends since its last answer, by rising number.
     unanswered: VecDeque<Unanswered>,
-    probe: Option<(u64, Time)>,
-    /// How long an append takes to become durable.
-    latency: Duration,
+    /// A refusal of a request up to this number is old news.
+    settled: u64,
 }
 
 struct Unanswered {
@@ -58,41 +57,44 @@ struct Unanswered {
     attempt: AttemptId,
 }
 
-impl Journal {
-    fn is_awake(&self, now: Time) -> bool {
-        self.answered.is_some_and(|answered| now - answered < KNOWN_AWAKE_FOR)
-            && self.unanswered.len() < MAX_UNANSWERED
-    }
-
-    fn silence(&self, now: Time) -> Duration {
-        let oldest = self.unanswered.front().map(|append| append.sent).or(self.probe.map(|(_, sent)| sent));
-        oldest.map_or(Duration::ZERO, |sent| now - sent)
-    }
-
-    fn lose_leader(&mut self) {
-        (self.answered, self.probe) = (None, None);
-        self.unanswered.clear();
+impl Default for Journals {
+    fn default() -> Journals {
+        let (journals, current, surveyed, last_number, stopwatch) = Default::default();
+        let selector = ReplicaSelector::with_probe_weight(PROBES_PER_APPEND);
+        Journals { journals, selector, current, surveyed, last_number, stopwatch }
     }
 }
 
 impl Journals {
     /// `None` until some journal has answered a survey.
-    pub fn choose(&mut self, topology: &Topology, now: Time) -> Option<JournalId> {
-        let usable = |id: &JournalId, journal: &Journal| {
-            journal.is_awake(now) && topology.journals.get(id).is_some_and(|spec| spec.open)
+    pub fn choose(
+        &mut self,
+        topology: &Topology,
+        config: &Config,
+        context: &mut Context,
+    ) -> Option<JournalId> {
+        let now = context.now;
+        let is_usable = |id: &JournalId| {
+            self.is_awake(*id, now) && topology.journals.get(id).is_some_and(|spec| spec.open)
         };
         if let Some((id, since)) = self.current
-            && let Some(journal) = self.journals.get(&id)
-            && usable(&id, journal)
-            && journal.silence(now) < 3 * journal.latency + SLACK
+            && is_usable(&id)
+            && !self.selector.is_overdue(id, now)
             && now - since < LONGEST_STAY
         {
             return Some(id);
         }
-        let candidates = self.journals.iter().filter(|(id, journal)| usable(id, journal));
-        let (&best, _) = candidates.min_by_key(|(_, journal)| journal.latency.max(journal.silence(now)))?;
-        self.current = Some((best, now));
-        Some(best)
+        let mut candidates: Vec<JournalId> = self.journals.keys().copied().filter(is_usable).collect();
+        candidates.shuffle(&mut context.random);
+        candidates.sort_by_key(|id| !is_local(&topology.journals[id], topology, config));
+        let chosen = self.selector.choose(&candidates, now)?;
+        self.current = Some((chosen, now));
+        Some(chosen)
+    }
+
+    fn is_awake(&self, id: JournalId, now: Time) -> bool {
+        self.selector.answered_at(id).is_some_and(|answered| now - answered < KNOWN_AWAKE_FOR)
+            && self.journals.get(&id).is_some_and(|journal| journal.unanswered.len() < MAX_UNANSWERED)
     }
 
     pub fn append(
@@ -106,6 +108,7 @@ impl Journals {
         let journal = self.journals.get_mut(&id).expect("a chosen journal is known");
         self.last_number += 1;
         journal.unanswered.push_back(Unanswered { number: self.last_number, sent: context.now, attempt });
+        self.selector.sent(id, self.last_number, context.now);
         let append =
             Append { number: self.last_number, term: journal.term, entry: Some(entry), wants_position };
         context.send(journal.leader, append);
@@ -114,27 +117,22 @@ impl Journals {
     /// Called while attempts are under way. The first survey overlaps their checks.
     pub fn survey(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Time {
         let now = context.now;
-        let any_awake =
-            self.current.and_then(|(id, _)| self.journals.get(&id)).is_some_and(|it| it.is_awake(now));
+        let any_awake = self.current.is_some_and(|(id, _)| self.is_awake(id, now));
         let interval = if any_awake { SURVEY_INTERVAL } else { URGENT_SURVEY_INTERVAL };
         if now >= self.surveyed + interval {
             self.surveyed = now;
             self.journals.retain(|id, _| topology.journals.contains_key(id));
             let open = topology.journals.iter().filter(|(_, spec)| spec.open);
-            let machine = |replica: &NodeId| topology.nodes.get(replica).map(|spec| &spec.machine);
-            let is_local = |(_, spec): &(_, &JournalSpec)| {
-                config.machine.is_some() && spec.replicas.first().and_then(machine) == config.machine.as_ref()
-            };
-            let local = open.clone().filter(is_local).choose(&mut context.random);
+            let local = open.clone().filter(|(_, spec)| is_local(spec, topology, config));
+            let local = local.choose(&mut context.random);
             for (&id, spec) in
                 open.choose_multiple(&mut context.random, JOURNALS_SURVEYED).into_iter().chain(local)
             {
-                let journal = self.journals.entry(id).or_default();
-                if !spec.replicas.contains(&journal.leader) || journal.silence(now) >= GIVE_UP_ON_LEADER {
-                    journal.leader = successor(topology, id, journal.leader);
-                    journal.lose_leader();
+                let leader = self.journals.entry(id).or_default().leader;
+                if !spec.replicas.contains(&leader) || self.selector.silence(id, now) >= GIVE_UP_ON_LEADER {
+                    self.turn_to(id, successor(topology, id, leader));
                 }
-                if journal.probe.is_none() && journal.unanswered.is_empty() {
+                if !self.selector.is_awaited(id) {
                     self.probe(id, context);
                 }
             }
@@ -142,10 +140,18 @@ impl Journals {
         self.surveyed + interval
     }
 
+    /// Takes `leader` for the journal's leader. It is given no appends until it has answered.
+    fn turn_to(&mut self, id: JournalId, leader: NodeId) {
+        let journal = self.journals.entry(id).or_default();
+        *journal =
+            Journal { leader, term: journal.term, unanswered: VecDeque::new(), settled: self.last_number };
+        self.selector.forget(id);
+    }
+
     fn probe(&mut self, id: JournalId, context: &mut Context) {
         let journal = self.journals.get_mut(&id).expect("a probed journal is known");
         self.last_number += 1;
-        journal.probe = Some((self.last_number, context.now));
+        self.selector.probed(id, self.last_number, context.now);
         context.send(
             journal.leader,
             Append { number: self.last_number, term: journal.term, entry: None, wants_position: false },
@@ -182,32 +188,20 @@ impl Journals {
         match reply {
             AppendReply::Placed { .. } => {}
             AppendReply::Durable { number, term } => {
-                (journal.term, journal.answered) = (term, Some(context.now));
-                let probe = journal.probe.take_if(|(probe, _)| *probe <= number);
-                let answered = journal.unanswered.partition_point(|append| append.number <= number);
-                for append in journal.unanswered.range(..answered) {
+                journal.term = term;
+                journal.settled = journal.settled.max(number);
+                self.selector.answered(id, number, context.now);
+                while let Some(append) = journal.unanswered.pop_front_if(|append| append.number <= number) {
                     self.stopwatch.add(context.now - append.sent);
                     on_durable(append.attempt);
                 }
-                let of_append =
-                    journal.unanswered.drain(..answered).next().map(|append| context.now - append.sent);
-                // An append makes a second round trip, to the followers, which a probe does not.
-                let of_probe = probe.map(|(_, sent)| 2 * (context.now - sent));
-                if let Some(sample) = of_append.or(of_probe) {
-                    let is_first = journal.latency.is_zero();
-                    journal.latency = if is_first { sample } else { (3 * journal.latency + sample) / 4 };
-                }
             }
-            AppendReply::Refused { number, leader, term } => {
-                let appends = journal.unanswered.iter().map(|append| append.number);
-                if !appends.chain(journal.probe.map(|(probe, _)| probe)).any(|own| own == number) {
-                    return;
-                }
-                journal.lose_leader();
-                let learned = leader.is_some_and(|leader| (leader, term) != (from, journal.term));
-                journal.leader = leader.unwrap_or_else(|| successor(topology, id, from));
+            AppendReply::Refused { number, .. } if number <= journal.settled => {}
+            AppendReply::Refused { leader, term, .. } => {
+                let has_learned = leader.is_some_and(|leader| (leader, term) != (from, journal.term));
                 journal.term = term;
-                if learned {
+                self.turn_to(id, leader.unwrap_or_else(|| successor(topology, id, from)));
+                if has_learned {
                     self.probe(id, context);
                 }
             }
@@ -215,11 +209,16 @@ impl Journals {
     }
 
     pub fn disconnected(&mut self, peer: NodeId, topology: &Topology) {
-        for (&id, journal) in self.journals.iter_mut().filter(|(_, journal)| journal.leader == peer) {
-            journal.lose_leader();
-            journal.leader = successor(topology, id, peer);
+        if let Some((&id, _)) = self.journals.iter().find(|(_, journal)| journal.leader == peer) {
+            self.turn_to(id, successor(topology, id, peer));
         }
     }
+}
+
+/// Whether the replica that should lead the journal is on our machine.
+fn is_local(journal: &JournalSpec, topology: &Topology, config: &Config) -> bool {
+    let first = journal.replicas.first().and_then(|replica| topology.nodes.get(replica));
+    first.is_some_and(|spec| Some(&spec.machine) == config.machine.as_ref())
 }
 
 /// The replica to try after `replica`.

@@ -16,6 +16,7 @@
 use super::attempts::Fate;
 use crate::state::buffer::{Write, Writes};
 use crate::{Config, Error, Isolation, Result};
+use flow::Backoff;
 use protocol::message::check::Refusal;
 use protocol::{Epoch, Key};
 use std::time::Duration;
@@ -69,8 +70,8 @@ pub struct Machine {
     pub obstacle: Error,
     /// Every read has been recorded, so the snapshot can be refreshed.
     knows_all_reads: bool,
-    next_pause: Duration,
-    longest_pause: Duration,
+    backoff: Backoff,
+    pauses: u32,
 }
 
 impl Machine {
@@ -81,8 +82,8 @@ impl Machine {
             voids: 0,
             obstacle: Error::Unavailable("a journal"),
             knows_all_reads,
-            next_pause: config.retry_after,
-            longest_pause: config.ask_again_after,
+            backoff: Backoff { first: config.retry_after, longest: config.ask_again_after },
+            pauses: 0,
         }
     }
 
@@ -141,9 +142,8 @@ impl Machine {
 
     fn pause(&mut self, obstacle: Error) -> Step {
         self.obstacle = obstacle;
-        let pause = self.next_pause;
-        self.next_pause = (2 * pause).min(self.longest_pause);
-        Step::Pause(pause)
+        self.pauses += 1;
+        Step::Pause(self.backoff.after_tries(self.pauses - 1))
     }
 }
 

@@ -6,10 +6,10 @@
 use crate::oneshot::Sender;
 use crate::read::holds::Holds;
 use crate::read::homes::homes;
-use crate::read::suspects::Suspects;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
-use protocol::message::read::{Answer, Lookup, Read, ReadReply};
+use flow::{Backoff, ReplicaSelector};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
 use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Time, Topology};
 use rand::Rng;
 use smallvec::SmallVec;
@@ -35,18 +35,16 @@ pub struct Reads {
     to_send: Vec<u64>,
     /// When to look at each pending read again, soonest first.
     reviews: VecDeque<(Time, u64)>,
-    nodes: HashMap<NodeId, Load>,
-    suspects: Suspects,
+    selector: ReplicaSelector<NodeId>,
     homes: HashMap<RangeId, NodeId>,
     /// Oldest first. Beyond the most, only those of the oldest snapshots in use are kept.
     topologies: VecDeque<Arc<Topology>>,
     last_id: u64,
-    turn: u64,
+    /// Drawn afresh in each turn.
+    shuffle: u64,
     sent: u64,
     merged: u64,
     hedged: u64,
-    /// How long a lookup has lately taken.
-    usual: Duration,
     pub stopwatch: Stopwatch,
 }
 
@@ -63,7 +61,6 @@ struct Pending {
 
 struct Ask {
     node: NodeId,
-    range: RangeId,
     sent: Time,
     state: AskState,
 }
@@ -72,13 +69,13 @@ impl Ask {
     /// How long the same replica is left alone before it is asked again. The pause grows with the age of the
     /// lookup, or thousands that wait for an overloaded replica would bury it under copies of themselves.
     fn pause(&self, began: Time, config: &Config) -> Duration {
-        let age = self.sent.max(began) - began;
-        match self.state {
-            AskState::Waiting => age.max(config.ask_again_after),
+        let backoff = match self.state {
+            AskState::Waiting => Backoff { first: config.ask_again_after, longest: Duration::MAX },
             AskState::Declined | AskState::TooOld => {
-                (age / 4).min(config.ask_again_after).max(config.hedge_after)
+                Backoff { first: config.hedge_after, longest: config.ask_again_after }
             }
-        }
+        };
+        backoff.after_waiting(self.sent - began)
     }
 }
 
@@ -87,18 +84,6 @@ enum AskState {
     Waiting,
     Declined,
     TooOld,
-}
-
-#[derive(Default)]
-struct Load {
-    outstanding: u32,
-    /// Its `outstanding` when this turn first sent it a read. The rest of the turn's reads ride in
-    /// the same message, so they count only from the next.
-    before_turn: (u64, u32),
-    answered: Time,
-    /// When it was first asked since it last did more than decline.
-    owes_since: Option<Time>,
-    latency: Duration,
 }
 
 impl Reads {
@@ -126,30 +111,21 @@ impl Reads {
     }
 
     pub fn receive(&mut self, from: NodeId, ReadReply { id, answer }: ReadReply, now: Time) {
-        if let Some(load) = self.nodes.get_mut(&from).filter(|_| !matches!(answer, Answer::Elsewhere)) {
-            load.owes_since = None;
+        match answer {
+            Answer::Elsewhere => self.selector.failed(from),
+            _ => self.selector.answered(from, id, now),
         }
-        let Some(pending) = self.pending.get_mut(&id) else {
-            if let Answer::Row(_) | Answer::Page(_) | Answer::Size { .. } = answer {
-                self.suspects.answered(id, now);
-            }
-            return;
-        };
+        let Some(pending) = self.pending.get_mut(&id) else { return };
         let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
-        let (replica, load) = ((ask.range, from), self.nodes.entry(from).or_default());
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_))
             | (Answer::Page(_), Lookup::Scan(_))
             | (Answer::Size { .. }, Lookup::Size(_)) => {
-                (load.answered, load.latency) = (now, (7 * load.latency + (now - ask.sent)) / 8);
-                self.usual = (63 * self.usual + (now - ask.sent)) / 64;
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
                 return self.finish(id, Ok(answer));
             }
             (Answer::AskAgain, _) => {
                 // That was a whole exchange with a replica that is working for us, so the time limit starts anew.
-                load.answered = now;
-                load.outstanding -= u32::from(ask.state == AskState::Waiting);
                 pending.asks.retain(|ask| ask.node != from);
                 pending.began = Some(now);
                 return self.to_send.push(id);
@@ -158,23 +134,15 @@ impl Reads {
             _ => AskState::Declined,
         };
         if std::mem::replace(&mut ask.state, state) == AskState::Waiting {
-            load.outstanding -= 1;
             self.to_send.push(id);
-        }
-        if state == AskState::Declined {
-            self.suspects.accuse(replica, now);
         }
     }
 
     pub fn disconnected(&mut self, peer: NodeId, now: Time) {
-        if self.nodes.get(&peer).is_some_and(|load| load.outstanding > 0) {
-            let waits = |read: &Pending| {
-                read.asks.iter().any(|ask| ask.node == peer && ask.state == AskState::Waiting)
-            };
-            let lost: Vec<u64> =
-                self.pending.iter().filter(|(_, read)| waits(read)).map(|(id, _)| *id).collect();
-            lost.into_iter()
-                .for_each(|id| self.receive(peer, ReadReply { id, answer: Answer::Elsewhere }, now));
+        let is_lost = |ask: &Ask| ask.node == peer && ask.state == AskState::Waiting;
+        let lost = self.pending.iter().filter(|(_, read)| read.asks.iter().any(is_lost));
+        for id in lost.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.receive(peer, ReadReply { id, answer: Answer::Elsewhere }, now);
         }
     }
 
@@ -186,7 +154,7 @@ impl Reads {
         context: &mut Context,
     ) -> Time {
         self.remember(topology, holds, config);
-        self.turn += 1;
+        self.shuffle = context.random.random();
         let mut to_send = std::mem::take(&mut self.to_send);
         to_send.drain(..).for_each(|id| self.send(id, topology, config, context));
         self.to_send = to_send;
@@ -205,7 +173,7 @@ impl Reads {
 
     /// On a crowded machine everyone is slow, and a fixed limit would send every read twice.
     fn patience(&self, config: &Config) -> Duration {
-        (3 * self.usual).min(config.ask_again_after).max(config.hedge_after)
+        self.selector.usual().timeout().min(config.ask_again_after).max(config.hedge_after)
     }
 
     /// A replica that is answering others is busy, not frozen, and hedging would only add load.
@@ -218,12 +186,9 @@ impl Reads {
             return self.finish(id, Err(NO_REPLICA_REMEMBERS));
         }
         if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
-            let silent = now - self.nodes[&ask.node].answered.max(ask.sent) >= self.patience(config);
-            if !silent && now - ask.sent < config.ask_again_after {
+            let heard = self.selector.answered_at(ask.node).unwrap_or_default().max(ask.sent);
+            if now - heard < self.patience(config) && now - ask.sent < config.ask_again_after {
                 return;
-            }
-            if silent {
-                self.suspects.accuse((ask.range, ask.node), now);
             }
         }
         let before = self.sent;
@@ -235,9 +200,7 @@ impl Reads {
     /// for them would hold its locks meanwhile, until the snapshots of those in line behind it had expired too.
     fn is_hopeless(&self, read: &Pending, topology: &Topology, config: &Config, now: Time) -> bool {
         let is_too_old = |ask: &Ask| ask.state == AskState::TooOld;
-        let is_gone = |node: &NodeId| {
-            self.nodes[node].owes_since.is_some_and(|since| now - since >= config.read_patience)
-        };
+        let is_gone = |node: &NodeId| self.selector.silence(*node, now) >= config.read_patience;
         let has_failed = |node: &NodeId| {
             read.asks.iter().any(|ask| ask.node == *node && (is_too_old(ask) || is_gone(node)))
         };
@@ -246,7 +209,7 @@ impl Reads {
     }
 
     fn send(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
-        let (now, patience) = (context.now, self.patience(config));
+        let now = context.now;
         let Some(read) = self.pending.get_mut(&id) else { return };
         if read.began.is_none() {
             read.began = Some(now);
@@ -255,42 +218,45 @@ impl Reads {
         let read = &self.pending[&id];
         let began = read.began.unwrap_or(now);
         let range = range_for(&read.lookup, topology);
-        let replicas = self.replicas_for(read, range, topology);
+        let mut replicas = self.replicas_for(read, range, topology);
         let ask_of = |node: NodeId| read.asks.iter().find(|ask| ask.node == node);
         if replicas.iter().all(|&node| ask_of(node).is_some_and(|ask| ask.state == AskState::TooOld)) {
             return self.finish(id, Err(Error::SnapshotTooOld));
         }
-        let may_ask =
-            |node: &&NodeId| ask_of(**node).is_none_or(|ask| now - ask.sent >= ask.pause(began, config));
-        // Starting at random breaks ties.
-        let (head, tail) = replicas.split_at(context.random.random_range(0..replicas.len().max(1)));
-        let cost = |node: &&NodeId| (ask_of(**node).map(|ask| ask.sent), self.cost(range.id, **node, now));
-        let Some(&node) = tail.iter().chain(head).filter(may_ask).min_by_key(cost) else { return };
-
-        context.send(node, Read { id, snapshot: read.snapshot, lookup: read.lookup.clone() });
-        // A lookup that has had to be repeated may be slow because its answer is huge, and is no fair trial.
-        for &suspect in range.replicas.iter().filter(|_| read.asks.is_empty()) {
-            if self.suspects.contains((range.id, suspect)) {
-                self.last_id += 1;
-                self.suspects.try_out(
-                    (range.id, suspect),
-                    self.last_id,
-                    (read.snapshot, &read.lookup),
-                    patience,
-                    context,
-                );
-            }
+        if !read.asks.is_empty() {
+            // Every replica is asked before any is asked again.
+            replicas
+                .retain(|node| ask_of(*node).is_none_or(|ask| now - ask.sent >= ask.pause(began, config)));
+            let last_asked = |node: NodeId| ask_of(node).map(|ask| ask.sent);
+            let longest_ago = replicas.iter().map(|node| last_asked(*node)).min();
+            replicas.retain(|node| Some(last_asked(*node)) == longest_ago);
         }
-        let (range, load) = (range.id, self.nodes.entry(node).or_default());
-        load.owes_since.get_or_insert(now);
-        if load.before_turn.0 != self.turn {
-            load.before_turn = (self.turn, load.outstanding);
+        self.sort_by_preference(range.id, &mut replicas);
+        let Some(node) = self.selector.choose(&replicas, now) else { return };
+        context.send(node, Read { id, snapshot: read.snapshot, lookup: read.lookup.clone() });
+        self.selector.sent(node, id, now);
+        self.sent += 1;
+
+        if read.asks.is_empty()
+            && let Some(other) = self.selector.choose_probe(&replicas, node, now)
+        {
+            // Not a copy of the lookup, whose answer may be huge. It still shows whether the replica keeps up.
+            let first_key = piece_for(&read.lookup, topology).0.start.clone();
+            let lookup = Lookup::Scan(Scan::whole(KeyRange::only(first_key)));
+            self.last_id += 1;
+            self.selector.probed(other, self.last_id, now);
+            context.send(other, Read { id: self.last_id, snapshot: read.snapshot, lookup });
         }
         let asks = &mut self.pending.get_mut(&id).expect("found above").asks;
-        let earlier = asks.iter().position(|ask| ask.node == node).map(|place| asks.remove(place));
-        load.outstanding += u32::from(earlier.is_none_or(|ask| ask.state != AskState::Waiting));
-        asks.push(Ask { node, range, sent: now, state: AskState::Waiting });
-        self.sent += 1;
+        asks.retain(|ask| ask.node != node);
+        asks.push(Ask { node, sent: now, state: AskState::Waiting });
+    }
+
+    /// Our home comes first. The others are in an order that is the same for a whole turn, so that its reads share
+    /// messages, and changes with each turn, so that the load is even.
+    fn sort_by_preference(&self, range: RangeId, replicas: &mut [NodeId]) {
+        let (home, hasher) = (self.homes.get(&range), self.homes.hasher());
+        replicas.sort_unstable_by_key(|node| (Some(node) != home, hasher.hash_one((self.shuffle, node))));
     }
 
     /// A replica that joined after a snapshot cannot read it, and one that left after it still can.
@@ -325,34 +291,9 @@ impl Reads {
         }
     }
 
-    /// Prefers a replica that is not a suspect, then one that is not slower than most, then our home,
-    /// then the least loaded, then one that this turn is writing to anyway.
-    fn cost(&self, range: RangeId, node: NodeId, now: Time) -> (bool, bool, bool, u32, bool) {
-        const WORTH_ANOTHER_MESSAGE: u32 = 64;
-        const SLOWNESS_REMEMBERED: Duration = Duration::from_millis(200);
-        let is_suspect = self.suspects.contains((range, node));
-        let is_away = self.homes.get(&range) != Some(&node);
-        let Some(load) = self.nodes.get(&node) else { return (is_suspect, false, is_away, 0, true) };
-        let is_slow = load.latency > self.usual * 5 / 4 + Duration::from_micros(200)
-            && now - load.answered < SLOWNESS_REMEMBERED;
-        match load.before_turn {
-            (turn, before) if turn == self.turn => (
-                is_suspect,
-                is_slow,
-                is_away,
-                before.max(load.outstanding.saturating_sub(WORTH_ANOTHER_MESSAGE)),
-                false,
-            ),
-            _ => (is_suspect, is_slow, is_away, load.outstanding, true),
-        }
-    }
-
     fn finish(&mut self, id: u64, result: Result<Answer>) {
         let Some(mut read) = self.pending.remove(&id) else { return };
         self.by_hash.remove(&read.hash);
-        for ask in read.asks.iter().filter(|ask| ask.state == AskState::Waiting) {
-            self.nodes.entry(ask.node).or_default().outstanding -= 1;
-        }
         let last = read.waiters.pop().expect("a read has a waiter");
         read.waiters.into_iter().for_each(|waiter| waiter.send(result.clone()));
         last.send(result);
@@ -368,16 +309,20 @@ impl Reads {
     }
 }
 
-/// The range that holds the first key in the lookup's direction.
 fn range_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a RangeSpec {
+    &piece_for(lookup, topology).1
+}
+
+/// The range that holds the first key in the lookup's direction.
+fn piece_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a (KeyRange, RangeSpec) {
     match lookup {
-        Lookup::Key(key) => &topology.ranges.get(key).1,
-        Lookup::Size(keys) => &topology.ranges.get(&keys.start).1,
-        Lookup::Scan(scan) if !scan.reverse => &topology.ranges.get(&scan.range.start).1,
+        Lookup::Key(key) => topology.ranges.get(key),
+        Lookup::Size(keys) => topology.ranges.get(&keys.start),
+        Lookup::Scan(scan) if !scan.reverse => topology.ranges.get(&scan.range.start),
         Lookup::Scan(scan) => {
             let pieces = topology.ranges.pieces();
             let starts_before_end = |(piece, _): &(KeyRange, RangeSpec)| piece.start < scan.range.end;
-            &pieces[pieces.partition_point(starts_before_end) - 1].1
+            &pieces[pieces.partition_point(starts_before_end) - 1]
         }
     }
 }

@@ -1,0 +1,48 @@
+//! A limit on the rate of background work, such as replays and copies.
+
+use protocol::Time;
+use std::time::Duration;
+
+/// A full bucket holds the tokens of this much time.
+const BURST: Duration = Duration::from_millis(20);
+
+/// Work is paid for afterwards, since its size is seldom known before. So the bucket may go into debt.
+#[derive(Clone, Copy, Debug)]
+pub struct TokenBucket {
+    per_second: u64,
+    /// When the bucket is out of debt, and empty. It fills from then on.
+    ready_at: Time,
+}
+
+impl TokenBucket {
+    pub fn new(per_second: u64) -> TokenBucket {
+        assert!(per_second > 0, "a bucket that never fills would stop its work for ever");
+        TokenBucket { per_second, ready_at: Time::ZERO }
+    }
+
+    /// When more work may begin.
+    pub fn ready_at(&self) -> Time {
+        self.ready_at
+    }
+
+    /// Pays for work that `began` then. The time that it took counts towards its price.
+    pub fn spend(&mut self, tokens: u64, began: Time) {
+        let full_since = Time { micros: began.micros.saturating_sub(BURST.as_micros() as u64) };
+        let price = Duration::from_secs_f64(tokens as f64 / self.per_second as f64);
+        self.ready_at = self.ready_at.max(full_since) + price;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_rest_saves_up_only_one_burst() {
+        let (mut bucket, now) = (TokenBucket::new(1_000), Time::ZERO + Duration::from_secs(60));
+        bucket.spend(20, now);
+        assert_eq!(bucket.ready_at(), now);
+        bucket.spend(500, now);
+        assert_eq!(bucket.ready_at(), now + Duration::from_millis(500));
+    }
+}
