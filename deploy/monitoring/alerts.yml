@@ -93,7 +93,7 @@ groups:
           runbook: docs/runbook.md#look
       - alert: LedgerlineMachineStarved
         expr: >-
-          avg by (job, machine) (ledgerline_machine_lateness_microseconds) >= 500
+          avg by (job, machine) (ledgerline_machine_lateness_microseconds) >= 400
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -72,6 +72,8 @@ messages! {
     Detour(detour::Detour),
 
     Survey(survey::Survey),
+
+    Seating(load::Seating),
 }
 
 impl Message {
@@ -91,6 +93,7 @@ impl Message {
                 | ReadReply(_)
                 | ProbeReply(_)
                 | Survey(_)
+                | Seating(load::Seating::Load { .. } | load::Seating::Prepared { .. })
         );
         !(is_for_members_only && sender.is_visitor())
     }

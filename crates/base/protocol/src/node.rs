@@ -114,9 +114,10 @@ pub struct Report {
 
 impl Report {
     /// The metric that says how late the machine's host has lately woken a sleeping thread, on average.
+    /// Only the machine's [lookout](Topology::lookout) reports it.
     pub const LATENESS: &str = "machine_lateness_microseconds";
     /// A machine that is this late is *starved*: its host has too little processor time for it.
-    pub const STARVED: Duration = Duration::from_micros(500);
+    pub const STARVED: Duration = Duration::from_micros(400);
 
     /// The value of the metric with this name.
     pub fn metric(&self, name: &str) -> Option<u64> {
@@ -127,10 +128,5 @@ impl Report {
         let micros = self.metric(Report::LATENESS)?;
         // It is multiplied and added up, and may be nonsense.
         Some(Duration::from_micros(micros).min(Duration::from_secs(1)))
-    }
-
-    /// A machine's lateness, from that of each of its processes.
-    pub fn machine_lateness(processes: Vec<Duration>) -> Option<Duration> {
-        processes.iter().sum::<Duration>().checked_div(processes.len() as u32)
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::{BUCKETS, Key, KeyRange};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<(KeyRange, T)>", into = "Vec<(KeyRange, T)>")]
@@ -20,6 +21,32 @@ impl<T> RangeMap<T> {
         };
         let ranges = (0..count).map(|index| KeyRange { start: boundary(index), end: boundary(index + 1) });
         RangeMap(ranges.zip(values).collect())
+    }
+
+    /// Each piece starts at its bucket. They must rise from 0.
+    pub fn from_buckets(pieces: Vec<(u8, T)>) -> RangeMap<T> {
+        let starts = pieces.iter().skip(1).map(|(bucket, _)| Key::from(&[*bucket][..]));
+        let bounds: Vec<Key> = [Key::start()].into_iter().chain(starts).chain([Key::end()]).collect();
+        let ranges = bounds.windows(2).map(|pair| KeyRange { start: pair[0].clone(), end: pair[1].clone() });
+        let pieces: Vec<_> = ranges.zip(pieces).map(|(range, (_, value))| (range, value)).collect();
+        RangeMap::try_from(pieces).expect("the buckets rise")
+    }
+
+    /// Maps every key as `value_at` does, which may change only at `bounds`. Equal neighbours become one piece.
+    pub fn between(mut bounds: BTreeSet<Key>, value_at: impl Fn(&Key) -> T) -> RangeMap<T>
+    where
+        T: PartialEq,
+    {
+        bounds.insert(Key::start());
+        let mut pieces = Vec::<(KeyRange, T)>::new();
+        for start in bounds.into_iter().take_while(|bound| *bound < Key::end()) {
+            let value = value_at(&start);
+            if pieces.last().is_none_or(|(_, last)| *last != value) {
+                pieces.last_mut().into_iter().for_each(|(last, _)| last.end = start.clone());
+                pieces.push((KeyRange { start, end: Key::end() }, value));
+            }
+        }
+        RangeMap(pieces)
     }
 
     /// The pieces, in key order.

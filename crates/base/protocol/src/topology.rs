@@ -179,6 +179,15 @@ impl Topology {
         id
     }
 
+    /// The node that measures how starved `machine` is. Where there is a checker or a replica of the sequencer,
+    /// it is one of those, since placement asks them often.
+    pub fn lookout(&self, machine: &str) -> Option<NodeId> {
+        let here = self.nodes.iter().filter(|(_, spec)| spec.machine == machine);
+        let rank =
+            |spec: &NodeSpec| (spec.draining, spec.role != Role::Checker, spec.role != Role::Sequencer);
+        here.min_by_key(|(_, spec)| rank(spec)).map(|(id, _)| *id)
+    }
+
     pub fn nodes_in(&self, role: Role) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(move |(_, spec)| spec.role == role).map(|(id, _)| *id)
     }

@@ -62,7 +62,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
     let (listener, mut alarm) = (endpoint.listener.map(register).transpose()?, Alarm::new()?);
     let network = Network::new(endpoint.me, endpoint.access, node.topology());
     if let Some(listener) = listener {
-        lateness::start_watching();
+        lateness::follow(&node.topology(), endpoint.me);
         let host = network.clone();
         network.spawn(listen(listener, move |socket| greet(socket, host.clone())));
     }
@@ -150,7 +150,11 @@ impl<N: Node> Driver<N> {
             }
         }
         let wanted = node.tick(context)?;
-        network.topology.replace(node.topology());
+        let topology = node.topology();
+        if network.topology.replace(topology.clone()).version != topology.version && !context.me.is_visitor()
+        {
+            lateness::follow(&topology, context.me);
+        }
         metrics::count_turn(context.outbox.len());
         for (to, message) in context.outbox.drain(..) {
             network.send(to, message);

@@ -2,52 +2,89 @@
 //!
 //! Unlike steal time, this does not depend on how busy the machine is, so an idle one can be
 //! compared with a busy one. Time spent in our own kernel's queue is left out for the same reason.
+//!
+//! Only one process of each machine measures, and reports: the one that [`Topology::lookout`] names.
 
+use protocol::{NodeId, Role, Topology};
+use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::Once;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Condvar, Mutex, MutexGuard, Once};
 use std::time::{Duration, Instant};
 
-const NAP: Duration = Duration::from_millis(20);
-/// The mean is of about this many naps.
-const MEMORY: u32 = 100;
+/// Where there is a role that should leave a starved machine within a second.
+const SHORT_NAP: Duration = Duration::from_millis(5);
+/// Elsewhere the figure is only for operators, and each wake-up costs processor time.
+const LONG_NAP: Duration = Duration::from_millis(40);
+/// One long pause is not starvation, so no wake-up counts as later than this.
+const MAX_LATENESS: Duration = Duration::from_millis(10);
+/// The mean is of this many naps.
+const SAMPLES: usize = 64;
 
-static MEAN_MICROS: AtomicU64 = AtomicU64::new(0);
-
-/// A process needs only one such thread, however many nodes it drives.
-pub fn start_watching() {
-    static STARTED: Once = Once::new();
-    STARTED.call_once(|| {
-        if let Err(error) = std::thread::Builder::new().name("lateness".into()).spawn(watch) {
-            tracing::warn!(%error, "cannot measure how starved this machine is");
-        }
-    });
+struct Watch {
+    /// `None` while this process is not the lookout.
+    nap: Option<Duration>,
+    samples: VecDeque<Duration>,
 }
 
-/// The recent mean.
-pub fn micros() -> u64 {
-    MEAN_MICROS.load(Relaxed)
+static WATCH: Mutex<Watch> = Mutex::new(Watch { nap: None, samples: VecDeque::new() });
+static APPOINTED: Condvar = Condvar::new();
+
+fn watch() -> MutexGuard<'static, Watch> {
+    WATCH.lock().expect("a panic ends the process")
 }
 
-fn watch() {
-    let statistics = File::open("/proc/thread-self/schedstat").ok();
-    let clocks = || (statistics.as_ref().and_then(time_queued).unwrap_or_default(), Instant::now());
-    let (mut mean, mut before) = (Duration::ZERO, clocks());
-    loop {
-        std::thread::sleep(NAP);
-        let after = clocks();
-        let late = (after.1 - before.1).saturating_sub(NAP + after.0.saturating_sub(before.0));
-        // One long pause is not starvation.
-        mean = (mean * (MEMORY - 1) + late.min(NAP)) / MEMORY;
-        MEAN_MICROS.store(mean.as_micros() as u64, Relaxed);
-        before = after;
+/// Starts or stops measuring, as `topology` would have it of the node `me`.
+pub fn follow(topology: &Topology, me: NodeId) {
+    let lookout = topology.nodes.get(&me).filter(|spec| topology.lookout(&spec.machine) == Some(me));
+    let can_move = |role| matches!(role, Role::Checker | Role::Sequencer);
+    watch().nap = lookout.map(|spec| if can_move(spec.role) { SHORT_NAP } else { LONG_NAP });
+    if lookout.is_some() {
+        static STARTED: Once = Once::new();
+        STARTED.call_once(|| {
+            if let Err(error) = std::thread::Builder::new().name("lateness".into()).spawn(measure) {
+                tracing::warn!(%error, "cannot measure how starved this machine is");
+            }
+        });
+        APPOINTED.notify_one();
     }
 }
 
-/// For how long the thread has been ready to run, and found no processor free.
-fn time_queued(statistics: &File) -> Option<Duration> {
-    let mut text = [0; 64];
-    let length = statistics.read_at(&mut text, 0).ok()?;
-    str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+/// The recent mean, if this process is the lookout and has been for long enough.
+pub fn mean() -> Option<Duration> {
+    let Watch { nap, samples } = &*watch();
+    (nap.is_some() && samples.len() == SAMPLES).then(|| samples.iter().sum::<Duration>() / SAMPLES as u32)
+}
+
+fn measure() {
+    let queue = RunQueue::of_this_thread();
+    loop {
+        let appointed = APPOINTED.wait_while(watch(), |watch| watch.nap.is_none());
+        let nap = appointed.ok().and_then(|watch| watch.nap).unwrap_or(LONG_NAP);
+        let (queued, began) = (queue.time_waited(), Instant::now());
+        std::thread::sleep(nap);
+        let (slept, queued) = (began.elapsed(), queue.time_waited().saturating_sub(queued));
+        let samples = &mut watch().samples;
+        samples.push_front(slept.saturating_sub(nap + queued).min(MAX_LATENESS));
+        samples.truncate(SAMPLES);
+    }
+}
+
+/// The kernel's account of one thread's waits for a processor.
+pub struct RunQueue(Option<File>);
+
+impl RunQueue {
+    pub fn of_this_thread() -> RunQueue {
+        RunQueue(File::open("/proc/thread-self/schedstat").ok())
+    }
+
+    /// For how long the thread has been ready to run, and found no processor free. Zero if the kernel does not say.
+    pub fn time_waited(&self) -> Duration {
+        let read = |file: &File| {
+            let mut text = [0; 64];
+            let length = file.read_at(&mut text, 0).ok()?;
+            str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+        };
+        Duration::from_nanos(self.0.as_ref().and_then(read).unwrap_or(0))
+    }
 }

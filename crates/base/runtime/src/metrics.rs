@@ -1,6 +1,7 @@
 //! What every process measures of itself, and the two pages that every node serves on its own port.
 
 use crate::exposition::{Exposition, Labels, METRICS_CONTENT_TYPE};
+use crate::lateness::{self, RunQueue};
 use crate::transport::Stream;
 use protocol::Report;
 use std::io;
@@ -27,23 +28,17 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
         ("messages_sent_total", MESSAGES_SENT.load(Relaxed)),
         ("process_cpu_microseconds_total", cpu_micros),
         // The time for which the node's thread was ready to run, and found no processor free.
-        (
-            "process_cpu_wait_microseconds_total",
-            second_field("/proc/thread-self/schedstat").unwrap_or(0) / 1000,
-        ),
-        (Report::LATENESS, crate::lateness::micros()),
+        ("process_cpu_wait_microseconds_total", RunQueue::of_this_thread().time_waited().as_micros() as u64),
         ("process_resident_bytes", resident_bytes() as u64),
     ];
-    metrics.into_iter().map(|(name, value)| (name.to_owned(), value))
-}
-
-fn second_field(path: &str) -> Option<u64> {
-    std::fs::read_to_string(path).ok()?.split(' ').nth(1)?.parse().ok()
+    let lateness = lateness::mean().map(|mean| (Report::LATENESS, mean.as_micros() as u64));
+    metrics.into_iter().chain(lateness).map(|(name, value)| (name.to_owned(), value))
 }
 
 /// The memory that this process has, as the system counts it.
 pub fn resident_bytes() -> usize {
-    second_field("/proc/self/statm").unwrap_or(0) as usize * rustix::param::page_size()
+    let pages = || std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse::<usize>().ok();
+    pages().unwrap_or(0) * rustix::param::page_size()
 }
 
 /// An HTTP request whose `GET ` has been read.

@@ -9,7 +9,7 @@ use crate::keys::{Keys, Slot};
 use protocol::message::check::{
     self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Refusal, Reply,
 };
-use protocol::{Context, Epoch, HashMap, HashSet, Key, Time, TransactionId};
+use protocol::{Context, Epoch, HashMap, HashSet, Key, KeyRange, Time, TransactionId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -309,6 +309,18 @@ impl Claims {
         for slot in released {
             slot.queue.borrow_mut().leave(transaction);
             self.stir(&slot);
+        }
+    }
+
+    /// Drops the claims on all other keys. Should those come back, another checker has had them meanwhile.
+    pub fn keep_only(&mut self, ranges: &[KeyRange]) {
+        let is_gone = |key: &Key| !ranges.iter().any(|range| range.contains(key));
+        let gone = |(transaction, claimant): (&TransactionId, &Claimant)| {
+            (*transaction, claimant.slots.iter().map(|slot| slot.key.clone()).filter(is_gone).collect())
+        };
+        let all: Vec<(_, Vec<Key>)> = self.claimants.iter().map(gone).collect();
+        for (transaction, keys) in all.into_iter().filter(|(_, keys)| !keys.is_empty()) {
+            self.release(transaction, Some(keys));
         }
     }
 

@@ -3,6 +3,8 @@
 //! Invariant: every change up to `position` is either remembered, or no later than the floor of its
 //! table in its bucket. A snapshot below a floor is refused, never guessed at, unless a single key is
 //! asked about and [`Traces`] reach back far enough.
+//!
+//! Invariant: nothing is said of a key for a time in which the stream did not bring its changes.
 
 use crate::Config;
 use crate::keys::{Footprint, Keys, Prefix, Slot};
@@ -11,7 +13,7 @@ use crate::traces::Traces;
 use bytes::Bytes;
 use protocol::message::check::{Access, Allowance, Counter, RangeRead, Refusal};
 use protocol::row::Columns;
-use protocol::{Epoch, Operation};
+use protocol::{Epoch, Key, KeyRange, Operation, RangeMap};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -37,6 +39,8 @@ pub struct History {
     pub recent: Recent,
     highest_floor: Epoch,
     traces: Traces,
+    /// The epoch after which each key has been in the stream without a break. `None` if it is not now.
+    followed_after: RangeMap<Option<Epoch>>,
     start: Epoch,
     position: Epoch,
 }
@@ -125,6 +129,7 @@ impl History {
             recent: Recent::default(),
             highest_floor: start,
             traces: Traces::starting_after(start),
+            followed_after: RangeMap::even(vec![None]),
             start,
             position: start,
         }
@@ -133,6 +138,25 @@ impl History {
     pub fn restart_after(&mut self, start: Epoch) {
         self.changes.drain(..).for_each(|(_, slot)| drop(slot.record.take()));
         *self = History::starting_after(start);
+    }
+
+    /// From `position` on, the stream brings the changes of just these keys.
+    pub fn follow(&mut self, ranges: &[KeyRange]) {
+        let old = self.followed_after.pieces().iter().map(|(range, _)| range);
+        let bounds = old.chain(ranges).flat_map(|range| [range.start.clone(), range.end.clone()]).collect();
+        self.followed_after = RangeMap::between(bounds, |key| {
+            let after = self.followed_after.get(key).1.unwrap_or(self.position);
+            ranges.iter().any(|range| range.contains(key)).then_some(after)
+        });
+    }
+
+    /// Whether the stream has brought every change to `range` since `epoch`.
+    pub fn has_followed(&self, range: &KeyRange, epoch: Epoch) -> bool {
+        self.followed_after.divide(range).all(|(_, after)| after.is_some_and(|after| after <= epoch))
+    }
+
+    fn has_followed_key(&self, key: &Key, epoch: Epoch) -> bool {
+        self.followed_after.get(key).1.is_some_and(|after| after <= epoch)
     }
 
     pub fn position(&self) -> Epoch {
@@ -202,7 +226,8 @@ impl History {
     /// The row as of `position`, if it has changed since `snapshot` and is still at hand.
     pub fn row_if_newer(&self, slot: &Slot, snapshot: Epoch) -> Option<Option<Bytes>> {
         let record = slot.record.borrow();
-        record.changed_after(snapshot).then(|| self.recent.row_at(record.offset))?
+        let is_last_change = self.has_followed_key(&slot.key, record.changed);
+        (record.changed_after(snapshot) && is_last_change).then(|| self.recent.row_at(record.offset))?
     }
 
     /// Confirms that nothing in the footprint has changed since its snapshot, and that its counters
@@ -216,6 +241,7 @@ impl History {
             }
         }
         for read @ RangeRead { range, .. } in &footprint.ranges {
+            self.has_followed(range, snapshot).then_some(()).ok_or(Refusal::TooOld)?;
             self.remembers(Prefix::all_in(range), snapshot)?;
             let disturbs = |slot: &Slot| self.disturbs_range(&slot.record.borrow(), read, snapshot, epoch);
             if let Some(slot) = keys.within(range, |table| table.changed.get() > snapshot, disturbs).next() {
@@ -270,6 +296,7 @@ impl History {
 
     /// A forgotten change of the key itself counts as a change of all of it.
     fn remembers_key(&self, slot: &Slot, snapshot: Epoch) -> Result<(), Refusal> {
+        self.has_followed_key(&slot.key, snapshot).then_some(()).ok_or(Refusal::TooOld)?;
         let prefix = slot.table.prefix;
         self.remembers(prefix..=prefix, snapshot).or_else(|too_old| {
             match self.traces.show_change(slot.hash, snapshot) {

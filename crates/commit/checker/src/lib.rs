@@ -6,6 +6,7 @@
 
 mod backlog;
 mod claims;
+mod following;
 mod history;
 mod huge;
 mod intents;
@@ -15,14 +16,15 @@ mod traces;
 
 use backlog::Backlog;
 use claims::{Claim, Claims};
+use following::Prospect;
 use history::{History, Values};
 use huge::Huge;
 use intents::{Intent, Intents};
 use keys::{Footprint, Keys};
 use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, ToChecker};
 use protocol::{
-    AttemptId, Changes, CheckerSeat, Context, Detours, Epoch, Fatal, Generation, KeyRange, Message, Node,
-    NodeId, Operation, Report, Time, Topology,
+    AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, KeyRange, Message, Node, NodeId,
+    Operation, Report, Time, Topology,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,7 +72,11 @@ pub struct Checker {
     subscriber: Subscriber,
     /// A spare subscribes to no keys, so as to hear of a seat at once. `None` after a gap.
     subscription: Option<SubscriptionId>,
+    /// Those of its seats.
     ranges: Vec<KeyRange>,
+    /// What it subscribes to: those, and the prospect's.
+    followed: Vec<KeyRange>,
+    prospect: Option<Prospect>,
     /// The newest generation known. No other is granted.
     generation: Generation,
     keys: Keys,
@@ -104,6 +110,8 @@ impl Checker {
             subscription: Some(subscriber.subscribe(Vec::new(), None)),
             subscriber,
             ranges: Vec::new(),
+            followed: Vec::new(),
+            prospect: None,
             generation,
             keys: Keys::default(),
             next_tidying: Time::ZERO,
@@ -123,29 +131,11 @@ impl Checker {
         }
     }
 
-    fn take_seats(&mut self, topology: &Topology, me: NodeId) {
-        let mine = Some(CheckerSeat { node: me, incarnation: self.incarnation });
-        let seats = topology.checkers.pieces().iter().filter(|(_, seat)| *seat == mine);
-        let ranges: Vec<KeyRange> = seats.map(|(range, _)| range.clone()).collect();
-        self.generation = topology.generation;
-        if ranges != self.ranges {
-            self.ranges = ranges;
-            self.restart_history(self.generation.first_epoch().before(self.config.takeover_history));
-        }
-    }
-
-    fn restart_history(&mut self, after: Epoch) {
-        self.subscription.take().into_iter().for_each(|old| self.subscriber.unsubscribe(old));
-        self.history.restart_after(after);
-        let after = (!self.ranges.is_empty()).then_some(after);
-        self.subscription = Some(self.subscriber.subscribe(self.ranges.clone(), after));
-    }
-
     fn follow_stream(&mut self, context: &mut Context) {
         while let Some(event) = self.subscriber.poll() {
             (self.progressed, self.streamed) = (true, true);
             match event {
-                Event::Topology(topology) => self.take_seats(&topology, context.me),
+                Event::Topology(topology) => self.take_seats(&topology, context),
                 Event::Batch { through, epochs, .. } => {
                     epochs.iter().for_each(|(epoch, changes)| self.apply(*epoch, changes));
                     self.history.advance(through);
@@ -345,6 +335,7 @@ impl Node for Checker {
                 self.subscriber.receive(from, message, context);
                 return self.follow_stream(context);
             }
+            Message::Seating(message) => return self.hear_placement(from, message, context),
             _ => return,
         };
         match message {
@@ -384,6 +375,7 @@ impl Node for Checker {
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         self.follow_stream(context);
         self.backlog.observe(context);
+        self.attend_to_prospect(context);
         self.history.forget_some(&self.config);
         if std::mem::take(&mut self.streamed) {
             self.drop_void_intents();

@@ -10,6 +10,8 @@
 //! | `lock a@10 x` | a claim that carries a check of its row |
 //! | `revise a@10 write:x` | a check of a higher revision than `check` has |
 //! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
+//! | `seat p` | the checker's seat now has just the keys before `p` |
+//! | `prepare z` | it may be about to get those before `z` |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
 //! `b turn at 11 +x` is news of a change: `b` has its turn if it moves to epoch 11, and is sent the row `x`.
@@ -17,6 +19,7 @@
 
 use checker::{Checker, Config};
 use protocol::message::check::*;
+use protocol::message::load::Seating;
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
 use protocol::row::{self, Cell, Columns, Delta, Filter, Test};
 use protocol::*;
@@ -299,6 +302,59 @@ fn a_whole_table_is_judged_whatever_is_forgotten_of_the_next() {
     );
 }
 
+#[test]
+fn keys_that_were_prepared_for_come_with_their_history_and_the_others_keep_theirs() {
+    check(
+        "
+        check a@10 write:g      => a granted
+        check b@10 write:x      => b granted
+        cut 11 a b              =>
+        seat p                  =>
+        wait 2000               =>
+        cut 20                  =>
+        prepare z               =>
+        cut 21 b                =>
+        seat z                  =>
+        check c@10 write:g      => c changed g
+        check d@10 write:h      => d granted
+        check e@20 write:x      => e changed x
+        check f@20 write:y      => f granted
+        check g@19 write:w      => g too old
+        check h@19 scan:q-t     => h too old
+    ",
+    );
+}
+
+#[test]
+fn a_row_is_not_passed_on_if_it_may_have_changed_unseen() {
+    check(
+        "
+        check a@10 put:x:7      => a granted
+        cut 11 a                =>
+        seat p                  =>
+        wait 2000               =>
+        cut 20                  =>
+        claim b@10 x            => b turn at 20
+        release b               =>
+        prepare z               =>
+        seat z                  =>
+        claim c@10 x            => c turn at 20
+    ",
+    );
+}
+
+#[test]
+fn a_lock_does_not_come_back_with_its_key() {
+    check(
+        "
+        claim a@10 x            => a turn
+        seat p                  =>
+        seat z                  =>
+        claim b@10 x            => b turn
+    ",
+    );
+}
+
 fn check(story: &str) {
     World::new(Config::default()).tell(story);
 }
@@ -349,6 +405,17 @@ impl World {
         if words[0] == "wait" {
             self.context.now = self.context.now + Duration::from_millis(words[1].parse().unwrap());
             return None;
+        }
+        if words[0] == "prepare" {
+            let ranges = vec![KeyRange { start: Key::start(), end: key(words[1]) }];
+            return Some((GATEWAY, Seating::Prepare { ranges, through: self.position }.into()));
+        }
+        if words[0] == "seat" {
+            let (old, end) = (self.checker.topology(), key(words[1]));
+            let seat = CheckerSeat { node: CHECKER, incarnation: 7 };
+            let checkers = RangeMap::between([end.clone()].into(), |key| (*key < end).then_some(seat));
+            let next = Topology { version: old.version + 1, checkers, ..Topology::clone(&old) };
+            return Some((ROUTER, FromRouter::Topology(Arc::new(next)).into()));
         }
         if words[0] == "cut" {
             return Some((ROUTER, self.cut(Epoch(words[1].parse().unwrap()), &words[2..]).into()));

@@ -8,6 +8,7 @@ use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 /// A node further than this behind the sequencer has not caught up.
 const MAX_LAG_MS: u64 = 2000;
@@ -180,14 +181,14 @@ fn throttled(topology: &Topology, processes: &BTreeMap<NodeId, Process>) -> Opti
 
 /// One line for each starved machine, with what it runs.
 fn starved(state: &State) -> Vec<String> {
-    let mut machines = BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new();
+    let mut machines = BTreeMap::<_, (BTreeSet<_>, Option<_>)>::new();
     for (node, spec) in &state.topology.nodes {
-        let (roles, readings) = machines.entry(&spec.machine).or_default();
+        let (roles, lateness) = machines.entry(&spec.machine).or_default();
         roles.insert(spec.role.to_string());
-        readings.extend(state.report(*node).and_then(Report::lateness));
+        *lateness = lateness.or(state.report(*node).and_then(Report::lateness));
     }
-    let line = |(machine, (roles, readings))| {
-        let lateness = Report::machine_lateness(readings).filter(|it| *it >= Report::STARVED)?;
+    let line = |(machine, (roles, lateness)): (_, (_, Option<Duration>))| {
+        let lateness = lateness.filter(|it| *it >= Report::STARVED)?;
         let (roles, ms) = (Vec::from_iter(roles).join(", "), lateness.as_secs_f64() * 1000.0);
         Some((
             Reverse(lateness),

@@ -13,8 +13,8 @@
 mod groups;
 mod node;
 mod ranges;
+mod seats;
 mod sites;
-mod starvation;
 mod survey;
 
 pub use groups::{checkers_for, seats_for, spares};
@@ -33,10 +33,12 @@ pub struct Config {
     /// A range must be cool for this many before it gives back replicas or is merged. A machine that was
     /// starved must be calm for as long before it is given seats just to even them out.
     pub rounds_until_cool: u32,
-    /// A machine must be starved for this many rounds in a row before anything leaves it.
-    pub rounds_until_starved: u32,
-    /// Seats and the sequencer's leadership move at most once in this many, since each move holds up commits.
-    pub rounds_between_moves: u32,
+    /// How often the checkers and the sequencer's replicas are asked how starved their machines are.
+    pub glance: Duration,
+    /// A machine must be starved at this many glances in a row before anything leaves it.
+    pub glances_until_starved: u32,
+    /// The least time between two moves off starved machines, since each voids the commits in flight.
+    pub between_moves: Duration,
     /// A draining gateway has this many in which to finish its transactions.
     pub rounds_of_grace: u32,
     /// A storage node that is further behind than this is not counted on.
@@ -48,6 +50,8 @@ pub struct Config {
     pub least_node_bytes: u64,
     /// A node is hot only if it serves this many reads per second more than the mean.
     pub least_excess_reads: u64,
+    /// The seats' bounds stay as they are until some checker looks up this many keys a second.
+    pub least_checker_lookups: u64,
 }
 
 impl Default for Config {
@@ -57,14 +61,23 @@ impl Default for Config {
             rounds_until_dead: 30,
             rounds_until_hot: 2,
             rounds_until_cool: 60,
-            rounds_until_starved: 5,
-            rounds_between_moves: 10,
+            glance: Duration::from_millis(100),
+            glances_until_starved: 5,
+            between_moves: Duration::from_secs(1),
             rounds_of_grace: 5,
             most_lag: Duration::from_secs(2),
             most_range_bytes: 512 << 20,
             least_node_bytes: 1 << 30,
             least_excess_reads: 100,
+            // About a tenth of a core, and as much again for the sockets.
+            least_checker_lookups: 250_000,
         }
+    }
+}
+
+impl Config {
+    fn cooling_time(&self) -> Duration {
+        self.round * self.rounds_until_cool
     }
 }
 

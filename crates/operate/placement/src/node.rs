@@ -1,6 +1,6 @@
-//! The rounds: ask, wait for the answers, plan, propose.
+//! The rounds: ask, wait for the answers, plan, propose. Between them, glances at what has to move quickly.
 
-use crate::starvation::{Move, Starvation};
+use crate::seats::Seats;
 use crate::survey::Survey;
 use crate::{Config, groups, ranges};
 use protocol::message::admin::Admin;
@@ -28,8 +28,11 @@ pub struct Placement {
     /// `None` while the host does not lead.
     survey: Option<Survey>,
     history: ranges::History,
-    starvation: Starvation,
+    seats: Seats,
     next_round: Time,
+    next_glance: Time,
+    /// The host has yet to answer in this round. Its later answers, to glances, would make storage look behind.
+    awaits_host: bool,
     /// When to stop waiting for this round's answers.
     plan_at: Time,
     steps: Steps,
@@ -37,15 +40,17 @@ pub struct Placement {
 
 impl Placement {
     pub fn new(host: NodeId, seed: Arc<Topology>, config: Config) -> Placement {
-        let (survey, history, starvation, next_round, steps) = Default::default();
+        let (survey, history, seats, next_round, steps) = Default::default();
         Placement {
             config,
             host,
             topology: seed,
             survey,
             history,
-            starvation,
+            seats,
             next_round,
+            next_glance: Time::ZERO,
+            awaits_host: false,
             plan_at: Time::NEVER,
             steps,
         }
@@ -53,9 +58,11 @@ impl Placement {
 
     fn ask(&mut self, context: &mut Context) {
         self.next_round = context.now + self.config.round;
-        context.send(self.host, Admin::Inspect);
         let Some(survey) = &mut self.survey else { return };
+        context.send(self.host, Admin::Inspect);
+        self.awaits_host = true;
         survey.open_round(&self.topology);
+        self.seats.review_load(&self.topology, &self.config, context);
         self.plan_at = context.now + self.config.round / 2;
         for (&node, spec) in self.topology.nodes.iter().filter(|(node, _)| **node != self.host) {
             match spec.role {
@@ -65,11 +72,20 @@ impl Placement {
         }
     }
 
+    fn glance(&mut self, context: &mut Context) {
+        self.next_glance = context.now + self.config.glance;
+        context.send(self.host, Admin::Inspect);
+        if self.survey.is_some() {
+            self.seats.glance(self.host, &self.topology, &self.config, &mut self.steps, context);
+        }
+    }
+
     fn hear_host(&mut self, report: &Report, topology_version: u64, context: &mut Context) {
         if !report.leader {
-            (self.survey, self.history, self.starvation) = Default::default();
+            (self.survey, self.history) = Default::default();
         } else if self.survey.is_none() {
             self.survey = Some(Survey::new(&self.config));
+            self.seats.take_over(self.host, &self.topology, context.now);
         }
         if topology_version > self.topology.version {
             context.send(self.host, Admin::GetTopology);
@@ -85,15 +101,6 @@ impl Placement {
         next.maintenance.retain(|_, until| survey.epoch < *until);
         groups::plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
-        match self.starvation.plan(&mut next, self.host, survey, &self.config) {
-            Some(Move::Leader(heir)) => {
-                tracing::info!(%heir, "asking the sequencer's leader to leave its starved machine");
-                context.send(self.host, Admin::HandOver(heir));
-                steps.count("leader_moves");
-            }
-            Some(Move::Seats) => steps.count("seat_moves"),
-            None => {}
-        }
         if next == *self.topology {
             // Only the sequencer knows whether it is time, so this must not hold up anything else.
             groups::remove_closed_journals(&mut next);
@@ -115,7 +122,14 @@ impl Node for Placement {
                 if from == self.host {
                     self.hear_host(&report, topology_version, context);
                 }
-                self.survey.iter_mut().for_each(|survey| survey.hear_report(from, &report));
+                let Some(survey) = &mut self.survey else { return };
+                self.seats.hear_report(from, &report, &self.topology);
+                if from != self.host || std::mem::take(&mut self.awaits_host) {
+                    survey.hear_report(from, &report);
+                }
+            }
+            Message::Seating(message) if self.survey.is_some() => {
+                self.seats.hear_checker(from, message, self.host, &self.topology, &mut self.steps, context);
             }
             Message::Admin(Admin::Topology(topology)) if topology.version > self.topology.version => {
                 self.topology = topology;
@@ -138,7 +152,10 @@ impl Node for Placement {
         if context.now >= self.next_round {
             self.ask(context);
         }
-        Ok(self.next_round.min(self.plan_at))
+        if context.now >= self.next_glance {
+            self.glance(context);
+        }
+        Ok(self.next_round.min(self.next_glance).min(self.plan_at))
     }
 
     fn topology(&self) -> Arc<Topology> {

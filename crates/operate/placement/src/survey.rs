@@ -13,7 +13,7 @@ use std::time::Duration;
 const MOST_UNFLUSHED: Duration = Duration::from_secs(120);
 
 enum Word {
-    Report { ready: bool, leader: bool, epoch: Option<Epoch>, lateness: Option<Duration> },
+    Report { ready: bool, leader: bool, epoch: Option<Epoch> },
     Load(Load),
 }
 
@@ -58,10 +58,10 @@ impl Survey {
     }
 
     pub fn hear_report(&mut self, node: NodeId, report: &Report) {
-        let (&Report { ready, leader, epoch, .. }, lateness) = (report, report.lateness());
+        let &Report { ready, leader, epoch, .. } = report;
         self.contacts
             .entry(node)
-            .and_modify(|contact| contact.word = Some(Word::Report { ready, leader, epoch, lateness }));
+            .and_modify(|contact| contact.word = Some(Word::Report { ready, leader, epoch }));
     }
 
     pub fn hear_load(&mut self, node: NodeId, load: Load) {
@@ -109,11 +109,6 @@ impl Survey {
 
     pub fn is_ready(&self, node: NodeId) -> bool {
         matches!(self.word(node), Some(Word::Report { ready: true, .. }))
-    }
-
-    pub fn lateness(&self, node: NodeId) -> Option<Duration> {
-        let Some(Word::Report { lateness, .. }) = self.word(node) else { return None };
-        *lateness
     }
 
     pub fn holds_history(&self, node: NodeId) -> bool {

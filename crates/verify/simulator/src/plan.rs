@@ -350,8 +350,10 @@ impl Shrinker {
             most_range_bytes: dice.spread(500..=50_000),
             least_node_bytes: dice.spread(500..=50_000),
             least_excess_reads: dice.spread(2..=500),
-            rounds_until_starved: dice.between(1..=3),
-            rounds_between_moves: dice.between(3..=10),
+            glances_until_starved: dice.between(1..=3),
+            between_moves: dice.millis(100..=1_000),
+            glance: dice.millis(20..=100),
+            least_checker_lookups: dice.spread(10..=5_000),
         }
     }
 

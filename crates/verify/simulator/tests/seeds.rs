@@ -19,7 +19,8 @@ fn the_fixed_seeds_keep_every_promise() {
 
 #[test]
 fn roles_leave_starved_machines_among_the_other_faults() {
-    let mut awaited = vec!["placement_seat_moves_total", "placement_leader_moves_total"];
+    let mut awaited =
+        vec!["placement_seat_moves_total", "placement_leader_moves_total", "placement_seat_reshapes_total"];
     for seed in 0..300 {
         let counters = simulate(Scenario::Storm, seed, Verbosity::Silent).unwrap().counters;
         awaited.retain(|name| !counters.contains_key(*name));

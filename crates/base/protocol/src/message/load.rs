@@ -1,4 +1,4 @@
-//! Between placement and storage.
+//! Between placement and the nodes that it gives keys to: storage and checkers.
 
 use crate::{Epoch, Key, KeyRange};
 use serde::{Deserialize, Serialize};
@@ -31,4 +31,23 @@ pub struct KeptRange {
     pub size_bytes: u64,
     /// The key that halves its size, if it is large.
     pub middle: Option<Key>,
+}
+
+/// Between placement and a checker. None of it bears on safety.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Seating {
+    GetLoad,
+    /// The keys that the checker has looked up since it was last asked, by bucket.
+    Load {
+        lookups_per_second: Vec<(u8, u64)>,
+    },
+    /// The checker may soon be given these keys, and should gather their history. It lapses unless it is repeated.
+    Prepare {
+        ranges: Vec<KeyRange>,
+        through: Epoch,
+    },
+    /// It has their recent history, at least as far as it was asked.
+    Prepared {
+        ranges: Vec<KeyRange>,
+    },
 }

@@ -5,7 +5,7 @@
 use placement::{Config, Placement};
 use protocol::message::admin::Admin;
 use protocol::message::cut::ToSequencer;
-use protocol::message::load::{KeptRange, Load};
+use protocol::message::load::{KeptRange, Load, Seating};
 use protocol::*;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -52,6 +52,10 @@ pub struct Fleet {
     pub lateness: BTreeMap<String, u64>,
     /// To whom the sequencer's leader has been asked to hand over.
     pub heirs: Vec<NodeId>,
+    /// The keys a second that checkers look up in each bucket.
+    pub lookups: Vec<u64>,
+    /// In these tenths of each second, every machine says that it is not late at all.
+    pub calm_tenths: std::ops::Range<u8>,
     /// A node that serves more reads than this answers only after the plan has been made.
     pub overload: Option<f64>,
     /// What each storage node served in the last second.
@@ -60,6 +64,7 @@ pub struct Fleet {
     copying: BTreeMap<(NodeId, Key), f64>,
     placement: Option<(Placement, Context)>,
     seconds: u64,
+    tenth: u8,
 }
 
 impl Fleet {
@@ -180,8 +185,8 @@ impl Fleet {
         let mut loads = self.loads();
         let (mut placement, mut context) = self.placement.take().unwrap();
         let mut late = Vec::new();
-        for _ in 0..4 {
-            context.now = context.now + Duration::from_millis(250);
+        for tenth in 0..10 {
+            (context.now, self.tenth) = (context.now + Duration::from_millis(100), tenth);
             placement.tick(&mut context).unwrap();
             for (to, message) in std::mem::take(&mut context.outbox) {
                 if let Some(reply) = self.answers(to).then(|| self.answer(to, message, &mut loads)).flatten()
@@ -208,6 +213,7 @@ impl Fleet {
             Message::Admin(Admin::GetTopology) => Some(Admin::Topology(self.topology().clone()).into()),
             Message::Admin(Admin::Inspect) => {
                 let lateness = self.lateness.get(&self.topology().nodes[&node].machine);
+                let lateness = if self.calm_tenths.contains(&self.tenth) { Some(&0) } else { lateness };
                 let report = Report {
                     ready: !self.unready.contains(&node),
                     leader: !self.followers.contains(&node),
@@ -215,6 +221,15 @@ impl Fleet {
                     metrics: Vec::from_iter(lateness.map(|micros| (Report::LATENESS.to_owned(), *micros))),
                 };
                 Some(Admin::Report { report, pid: 0, topology_version: self.topology().version }.into())
+            }
+            Message::Seating(Seating::GetLoad) => {
+                let owner = |bucket| self.topology().checkers.get(&[bucket]).1.map(|seat| seat.node);
+                let all = (0..=u8::MAX).zip(self.lookups.iter().copied());
+                let lookups_per_second = all.filter(|(bucket, _)| owner(*bucket) == Some(node)).collect();
+                Some(Seating::Load { lookups_per_second }.into())
+            }
+            Message::Seating(Seating::Prepare { ranges, .. }) if !self.unready.contains(&node) => {
+                Some(Seating::Prepared { ranges }.into())
             }
             Message::Admin(Admin::HandOver(heir)) => {
                 self.heirs.push(heir);
@@ -274,6 +289,7 @@ impl Fleet {
                 );
             }
         }
+        next.generation = Generation(old.generation.0 + u64::from(next.checkers != old.checkers));
         (next.ranges, next.spent) = (pieces.try_into().unwrap(), old.highest_ids());
         (self.topology, self.copying) = (Some(Arc::new(next)), copying);
     }

@@ -1,7 +1,7 @@
 //! What placement promises, on a model of a fleet. Run with `--nocapture` for the figures.
 
 mod fleet;
-mod starvation;
+mod seats;
 
 use fleet::{Fleet, spec};
 use protocol::{Epoch, Join, JournalId, NodeId, NodeSpec, Role, Topology};

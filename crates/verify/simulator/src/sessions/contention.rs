@@ -12,10 +12,11 @@ use crate::plan::Plan;
 use futures_util::FutureExt;
 use protocol::message::check::{FromChecker, Question, Reply, ToChecker};
 use protocol::message::stream::{FromRouter, ToRouter};
-use protocol::{Message, NodeId, Role, Time};
+use protocol::{Message, NodeId, NodeSpec, Role, Time};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use types::Result;
 
@@ -27,8 +28,8 @@ const EVENTS: i64 = 100;
 /// How many of the real cluster's requests, clients or messages each one here stands for.
 const SCALE: f64 = REAL_PAIRS / PAIRS as f64;
 const GATEWAYS: usize = 4;
-/// Long enough for the gateways to learn what to read ahead.
-const WARM_UP: Duration = Duration::from_secs(3);
+/// Long enough for the gateways to learn what to read ahead, and for placement to draw the seats.
+const WARM_UP: Duration = Duration::from_secs(8);
 
 /// Runs the benchmark's peak on a simulated network, and reports its latencies.
 #[derive(Clone, Debug, clap::Parser)]
@@ -61,6 +62,9 @@ pub struct Contention {
     /// What a checker of the real cluster spends on each message to or from a gateway
     #[arg(long, default_value_t = 0.0)]
     message_micros: f64,
+    /// Lets placement draw the checkers' seats by load
+    #[arg(long)]
+    placement: bool,
     /// The connections of the real cluster
     #[arg(long, default_value_t = 30_000)]
     clients: usize,
@@ -89,7 +93,7 @@ struct Tally {
 impl Contention {
     pub fn run(&self) -> String {
         let mut dice = Dice::new(self.seed);
-        let mut cluster = Cluster::start_with(Plan::wide(self.checkers, self.round_trip_micros / 3));
+        let mut cluster = Cluster::start_with(self.plan());
         let tally = Rc::new(RefCell::new(Tally::default()));
         let (length, clock) = (WARM_UP + Duration::from_secs(self.seconds), cluster.clock());
         let (mut requests, unsold_pairs) = self.requests(length, &mut dice);
@@ -122,6 +126,27 @@ impl Contention {
         let rates = tally.borrow().rates(self.seconds);
         cluster.block_on(clock.sleep(Duration::from_secs(2)));
         format!("{}\n{rates}", tally.take().report())
+    }
+
+    fn plan(&self) -> Plan {
+        let mut plan = Plan::wide(self.checkers, self.round_trip_micros / 3);
+        if self.placement {
+            let (topology, shipped) = (Arc::make_mut(&mut plan.topology), placement::Config::default());
+            for standby in self.checkers..placement::checkers_for(self.checkers) {
+                topology.add_node(NodeSpec::new(
+                    Role::Checker,
+                    "",
+                    &plan.machines[standby % plan.machines.len()],
+                ));
+            }
+            let least_checker_lookups = shipped.least_checker_lookups / SCALE as u64;
+            plan.settings.placement = Some(placement::Config {
+                least_checker_lookups,
+                least_excess_reads: u64::MAX / 2,
+                ..shipped
+            });
+        }
+        plan
     }
 
     /// In order of arrival, with the number of uncontested pairs that they buy.

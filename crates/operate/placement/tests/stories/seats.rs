@@ -1,7 +1,7 @@
-//! What leaves a starved machine, and when.
+//! What leaves a starved machine and when, and how the checkers share a hot event.
 
 use crate::fleet::{Fleet, spec};
-use protocol::{CheckerSeat, RangeMap, Role};
+use protocol::{CheckerSeat, Generation, RangeMap, Role};
 
 const CALM: u64 = 150;
 const STARVED: u64 = 1200;
@@ -46,7 +46,7 @@ fn moves(fleet: &Fleet) -> u64 {
 fn all_seats_leave_in_one_move_and_some_return_after_a_calm_minute() {
     let mut fleet = calm();
     set(&mut fleet, [3], STARVED);
-    fleet.run(6);
+    fleet.run(1);
     assert_eq!((seats(&fleet), moves(&fleet)), ([0, 4, 3, 3, 3, 3], 1));
     set(&mut fleet, [3], CALM);
     fleet.run(55);
@@ -67,17 +67,35 @@ fn when_standbys_run_short_the_worst_machine_is_relieved_first() {
 #[test]
 fn short_spells_move_nothing() {
     let mut fleet = calm();
-    for micros in [STARVED, CALM].repeat(20) {
-        set(&mut fleet, [0, 3], micros);
-        fleet.run(4);
-    }
+    fleet.calm_tenths = 4..10;
+    set(&mut fleet, [0, 3], STARVED);
+    fleet.run(100);
     assert_eq!(moves(&fleet), 0);
+}
+
+#[test]
+fn machines_that_are_starved_in_turns_are_each_relieved_at_once_and_only_once() {
+    for seconds in [4, 10, 70] {
+        let mut fleet = calm();
+        for (turn, machine) in (1..).zip([3, 7, 4, 8, 5, 6, 4, 3, 8, 6, 7, 5].repeat(3)) {
+            set(&mut fleet, 3..9, CALM);
+            set(&mut fleet, [machine], STARVED);
+            fleet.run(1);
+            assert_eq!(seats(&fleet)[machine - 3], 0, "in turn {turn} of {seconds} s");
+            fleet.run(seconds - 1);
+            // In a long turn, the machine of the last one also gets its share back.
+            assert!(
+                moves(&fleet) <= turn * if seconds > 60 { 2 } else { 1 },
+                "in turn {turn} of {seconds} s"
+            );
+        }
+    }
 }
 
 #[test]
 fn nothing_moves_among_machines_that_are_about_as_bad() {
     let mut fleet = calm();
-    for (all, worst) in [(CALM / 3, CALM * 3), (400, 700), (STARVED, STARVED * 2), (9000, 9000)] {
+    for (all, worst) in [(CALM / 3, CALM * 5 / 2), (400, 700), (STARVED, STARVED * 2), (9000, 9000)] {
         set(&mut fleet, 0..9, all);
         set(&mut fleet, [0, 3], worst);
         fleet.run(100);
@@ -121,8 +139,10 @@ fn the_leader_is_sent_to_the_calmest_replica_and_is_not_pestered() {
     let mut fleet = calm();
     set(&mut fleet, [0], STARVED);
     set(&mut fleet, [1], CALM * 2);
-    fleet.run(14);
+    fleet.run(1);
     assert_eq!(fleet.heirs, [fleet.topology().sequencer[2]]);
+    fleet.run(120);
+    assert!(fleet.heirs.len() <= 7, "a leader that stays is asked {} times", fleet.heirs.len());
 }
 
 #[test]
@@ -131,4 +151,57 @@ fn a_starved_follower_moves_nothing() {
     set(&mut fleet, [1, 2], STARVED);
     fleet.run(100);
     assert_eq!(moves(&fleet), 0);
+}
+
+/// An even load of `each` in every bucket, and as much as 32 buckets' more in `hot`.
+fn sell(fleet: &mut Fleet, hot: usize, each: u64) {
+    fleet.lookups = (0..256).map(|bucket| if bucket == hot { 33 * each } else { each }).collect();
+}
+
+/// How many buckets each seat has.
+fn widths(fleet: &Fleet) -> Vec<usize> {
+    let places: Vec<_> = (0..=u8::MAX).map(|bucket| fleet.topology().checkers.index_of(&[bucket])).collect();
+    places.chunk_by(|one, next| one == next).map(<[_]>::len).collect()
+}
+
+#[test]
+fn a_hot_bucket_keeps_its_checker_and_gets_it_to_itself_in_one_move() {
+    let mut fleet = calm();
+    let owner = |fleet: &Fleet| fleet.topology().checkers.get(&[77]).1;
+    let before = (owner(&fleet), seats(&fleet));
+    sell(&mut fleet, 77, 20_000);
+    fleet.run(5);
+    let widths = widths(&fleet);
+    assert_eq!(widths[fleet.topology().checkers.index_of(&[77])], 1, "{widths:?}");
+    assert!(widths.iter().all(|width| *width <= 20), "{widths:?}");
+    assert_eq!((owner(&fleet), seats(&fleet)), before);
+    fleet.run(100);
+    assert_eq!(fleet.topology().generation, Generation(2));
+}
+
+#[test]
+fn bounds_stay_while_the_load_is_light_or_even_or_wanders() {
+    let mut fleet = calm();
+    sell(&mut fleet, 77, 2_000);
+    fleet.run(20);
+    fleet.lookups = vec![100_000; 256];
+    fleet.run(20);
+    for second in 0..100 {
+        sell(&mut fleet, second / 2 * 37 % 256, 20_000);
+        fleet.run(1);
+    }
+    assert_eq!(fleet.topology().generation, Generation(1));
+}
+
+#[test]
+fn keys_are_not_handed_to_a_checker_that_is_not_prepared() {
+    let mut fleet = calm();
+    let neighbour = fleet.topology().checkers.get(&[80]).1.unwrap().node;
+    fleet.unready = vec![neighbour];
+    sell(&mut fleet, 77, 20_000);
+    fleet.run(30);
+    assert_eq!(fleet.topology().generation, Generation(1));
+    fleet.unready.clear();
+    fleet.run(10);
+    assert_eq!(fleet.topology().generation, Generation(2));
 }

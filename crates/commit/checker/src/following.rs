@@ -1,0 +1,103 @@
+//! Which keys a checker follows in the stream: those of its seats, and those that it is told to expect.
+//!
+//! A checker that is given keys which it has been following can answer at once, and running transactions do not
+//! notice. Any other has to read their recent history first, and starts afresh for all of its keys.
+
+use crate::Checker;
+use protocol::message::load::Seating;
+use protocol::{CheckerSeat, Context, Epoch, KeyRange, NodeId, Time, Topology};
+use std::time::Duration;
+
+/// Keys that are not of its seats are followed for this long after they were last asked for.
+const LAPSE: Duration = Duration::from_secs(1);
+
+/// Keys that may be about to come.
+pub struct Prospect {
+    ranges: Vec<KeyRange>,
+    until: Time,
+    /// Who is to be told once the stream has reached this epoch, with enough history behind it.
+    asker: Option<(NodeId, Epoch)>,
+}
+
+impl Checker {
+    pub(crate) fn take_seats(&mut self, topology: &Topology, context: &Context) {
+        let mine = Some(CheckerSeat { node: context.me, incarnation: self.incarnation });
+        let seats = topology.checkers.pieces().iter().filter(|(_, seat)| *seat == mine);
+        let ranges: Vec<KeyRange> = seats.map(|(range, _)| range.clone()).collect();
+        self.generation = topology.generation;
+        if ranges == self.ranges {
+            return;
+        }
+        self.ranges = ranges;
+        self.claims.keep_only(&self.ranges);
+        if self.ranges.iter().all(|range| self.followed.iter().any(|followed| followed.covers(range))) {
+            // Narrowing the subscription takes a round trip, and just now commits are waiting for the stream.
+            self.prospect =
+                Some(Prospect { ranges: self.followed.clone(), until: context.now + LAPSE, asker: None });
+        } else {
+            (self.followed, self.prospect) = (KeyRange::coalesce(self.ranges.clone()), None);
+            self.restart_history(self.generation.first_epoch().before(self.config.takeover_history));
+        }
+    }
+
+    pub(crate) fn hear_placement(&mut self, from: NodeId, message: Seating, context: &mut Context) {
+        match message {
+            Seating::GetLoad => {
+                context.send(from, Seating::Load { lookups_per_second: self.keys.take_load(context.now) });
+            }
+            Seating::Prepare { ranges, through } => {
+                self.prospect =
+                    Some(Prospect { ranges, until: context.now + LAPSE, asker: Some((from, through)) });
+                self.review_followed();
+            }
+            Seating::Load { .. } | Seating::Prepared { .. } => {}
+        }
+    }
+
+    /// Says when it is prepared, and lets go of keys that have not come. The stream gives it turns enough for both.
+    pub(crate) fn attend_to_prospect(&mut self, context: &mut Context) {
+        let Some(Prospect { ranges, until, asker }) = &mut self.prospect else { return };
+        let position = self.history.position();
+        let has_history =
+            |range| self.history.has_followed(range, position.before(self.config.takeover_history));
+        if let Some((asker, _)) =
+            asker.take_if(|(_, through)| position >= *through && ranges.iter().all(has_history))
+        {
+            context.send(asker, Seating::Prepared { ranges: ranges.clone() });
+        }
+        if context.now >= *until {
+            self.prospect = None;
+            self.review_followed();
+        }
+    }
+
+    fn review_followed(&mut self) {
+        let expected = self.prospect.iter().flat_map(|prospect| &prospect.ranges);
+        let wanted = self.ranges.iter().chain(expected).filter_map(|it| it.intersection(&KeyRange::all()));
+        let wanted = KeyRange::coalesce(wanted.collect());
+        // After a gap in the stream, everything is about to start afresh anyway.
+        if std::mem::replace(&mut self.followed, wanted) == self.followed || self.subscription.is_none() {
+            return;
+        }
+        if self.ranges.is_empty() {
+            // With no history to lose, it can go back, and need not wait for history to gather.
+            self.restart_history(self.history.position().before(self.config.takeover_history));
+        } else {
+            self.history.follow(&self.followed);
+            self.subscribe();
+        }
+    }
+
+    pub(crate) fn restart_history(&mut self, after: Epoch) {
+        self.history.restart_after(after);
+        self.history.follow(&self.followed);
+        self.subscribe();
+    }
+
+    /// Goes on from the history's position.
+    fn subscribe(&mut self) {
+        self.subscription.take().into_iter().for_each(|old| self.subscriber.unsubscribe(old));
+        let after = (!self.followed.is_empty()).then_some(self.history.position());
+        self.subscription = Some(self.subscriber.subscribe(self.followed.clone(), after));
+    }
+}

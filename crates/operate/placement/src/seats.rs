@@ -1,0 +1,184 @@
+//! Decides which checker should have which keys, and hands them over without a cold start.
+//!
+//! Nobody can go around a checker, so its keys move: off a machine that is [starved](starvation), and away from
+//! a bucket that is [hot](heat). Either way the checkers that gain keys first *prepare*: they follow those keys in
+//! the stream until they have their recent history. Only then is the new generation proposed.
+//!
+//! None of this bears on safety. A checker that is seated unprepared reads the history then, and commits wait.
+
+mod heat;
+mod starvation;
+
+use crate::Config;
+use crate::node::Steps;
+use heat::Heat;
+use protocol::message::admin::Admin;
+use protocol::message::cut::ToSequencer;
+use protocol::message::load::Seating;
+use protocol::{
+    CheckerSeat, Context, Epoch, Generation, KeyRange, NodeId, RangeMap, Report, Role, Time, Topology,
+};
+use starvation::{Move, Starvation};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A hand-over for which the checkers are not prepared by then is given up.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+type SeatMap = RangeMap<Option<CheckerSeat>>;
+
+/// The part of placement that acts between its rounds, at each *glance* at the checkers and the sequencer.
+#[derive(Default)]
+pub struct Seats {
+    starvation: Starvation,
+    heat: Heat,
+    handover: Option<Handover>,
+    /// The checkers and replicas of the sequencer that have said since the last glance that they are ready.
+    ready: BTreeSet<NodeId>,
+    /// The newest that any of them has named.
+    epoch: Epoch,
+}
+
+struct Handover {
+    /// What it counts as, among placement's steps.
+    step: &'static str,
+    /// The generation whose seats it was worked out from.
+    generation: Generation,
+    seats: SeatMap,
+    unprepared: BTreeSet<NodeId>,
+    deadline: Time,
+    is_proposed: bool,
+}
+
+impl Seats {
+    /// `leader` has just come to lead the sequencer, so whatever we knew is stale.
+    pub fn take_over(&mut self, leader: NodeId, topology: &Topology, now: Time) {
+        *self = Seats { starvation: std::mem::take(&mut self.starvation), ..Seats::default() };
+        self.starvation.take_over(topology.nodes.get(&leader).map(|spec| &spec.machine[..]), now);
+    }
+
+    pub fn hear_report(&mut self, node: NodeId, report: &Report, topology: &Topology) {
+        let is_watched = |role| matches!(role, Role::Checker | Role::Sequencer);
+        let Some(spec) = topology.nodes.get(&node).filter(|spec| is_watched(spec.role)) else { return };
+        self.epoch = self.epoch.max(report.epoch.unwrap_or_default());
+        self.ready.extend((report.ready && !spec.draining).then_some(node));
+        report.lateness().into_iter().for_each(|lateness| self.starvation.hear(&spec.machine, lateness));
+    }
+
+    /// `leader` is the sequencer's.
+    pub fn hear_checker(
+        &mut self,
+        checker: NodeId,
+        message: Seating,
+        leader: NodeId,
+        topology: &Topology,
+        steps: &mut Steps,
+        context: &mut Context,
+    ) {
+        match (message, &mut self.handover) {
+            (Seating::Load { lookups_per_second }, _) => self.heat.hear(checker, lookups_per_second),
+            (Seating::Prepared { ranges }, Some(handover)) => {
+                let is_news =
+                    ranges == ranges_of(checker, &handover.seats) && handover.unprepared.remove(&checker);
+                if is_news {
+                    handover.propose_if_prepared(leader, topology, steps, context);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// To be called once a round. It weighs the last round's answers, and asks again.
+    pub fn review_load(&mut self, topology: &Topology, config: &Config, context: &mut Context) {
+        if let Some(seats) = self.heat.plan(topology, config).filter(|_| self.handover.is_none()) {
+            self.handover = Some(Handover::new("seat_reshapes", seats, topology, context.now));
+        }
+        owners(&topology.checkers).into_iter().for_each(|checker| context.send(checker, Seating::GetLoad));
+    }
+
+    /// Acts on the answers to the last glance, and asks again. `leader` is the sequencer's, and is asked anyway.
+    pub fn glance(
+        &mut self,
+        leader: NodeId,
+        topology: &Topology,
+        config: &Config,
+        steps: &mut Steps,
+        context: &mut Context,
+    ) {
+        let is_over = |it: &mut Handover| it.generation != topology.generation || context.now >= it.deadline;
+        if let Some(handover) = self.handover.take_if(is_over).filter(|it| !it.is_proposed) {
+            tracing::info!(handover.step, unprepared = ?handover.unprepared, "giving up a hand-over of seats");
+        }
+        let ready = std::mem::take(&mut self.ready);
+        self.starvation.observe(config, context.now);
+        if self.handover.is_none() {
+            match self.starvation.plan(topology, leader, &ready, config, context.now) {
+                Some(Move::Leader(heir)) => {
+                    tracing::info!(%heir, "asking the sequencer's leader to leave its starved machine");
+                    context.send(leader, Admin::HandOver(heir));
+                    steps.count("leader_moves");
+                }
+                Some(Move::Seats(seats)) => {
+                    self.handover = Some(Handover::new("seat_moves", seats, topology, context.now));
+                }
+                None => {}
+            }
+        }
+        if let Some(handover) = &mut self.handover {
+            // Those that are prepared are asked again too, or they would soon stop following.
+            for checker in gainers(&handover.seats, topology) {
+                let ranges = ranges_of(checker, &handover.seats);
+                context.send(checker, Seating::Prepare { ranges, through: self.epoch });
+            }
+            handover.propose_if_prepared(leader, topology, steps, context);
+        }
+        let watched = topology.nodes_in(Role::Checker).chain(topology.sequencer.iter().copied());
+        watched.filter(|node| *node != leader).for_each(|node| context.send(node, Admin::Inspect));
+    }
+}
+
+impl Handover {
+    fn new(step: &'static str, seats: SeatMap, topology: &Topology, now: Time) -> Handover {
+        let (generation, unprepared) = (topology.generation, gainers(&seats, topology));
+        Handover { step, generation, seats, unprepared, deadline: now + HANDOVER_TIMEOUT, is_proposed: false }
+    }
+
+    /// It may lose to another proposal, so it is repeated until the generation changes.
+    fn propose_if_prepared(
+        &mut self,
+        leader: NodeId,
+        topology: &Topology,
+        steps: &mut Steps,
+        context: &mut Context,
+    ) {
+        if !self.unprepared.is_empty() || self.generation != topology.generation {
+            return;
+        }
+        if !std::mem::replace(&mut self.is_proposed, true) {
+            tracing::info!(self.step, gainers = ?gainers(&self.seats, topology), "handing over checkers' keys");
+            steps.count(self.step);
+        }
+        let next =
+            Topology { version: topology.version + 1, checkers: self.seats.clone(), ..topology.clone() };
+        context.send(leader, ToSequencer::Propose(Arc::new(next)));
+    }
+}
+
+fn owners(seats: &SeatMap) -> BTreeSet<NodeId> {
+    seats.values().flatten().map(|seat| seat.node).collect()
+}
+
+fn ranges_of(checker: NodeId, seats: &SeatMap) -> Vec<KeyRange> {
+    let own = seats.pieces().iter().filter(|(_, seat)| seat.is_some_and(|seat| seat.node == checker));
+    own.map(|(range, _)| range.clone()).collect()
+}
+
+/// The checkers to which `seats` gives some key that they do not have in `topology`.
+fn gainers(seats: &SeatMap, topology: &Topology) -> BTreeSet<NodeId> {
+    let gainer = |(range, seat): &(KeyRange, Option<CheckerSeat>)| {
+        let node = (*seat)?.node;
+        topology.checkers.divide(range).any(|(_, old)| old.is_none_or(|old| old.node != node)).then_some(node)
+    };
+    seats.pieces().iter().filter_map(gainer).collect()
+}
