@@ -110,7 +110,8 @@ impl Group {
     /// Says who the replicas should be, the preferred leader first. Older versions are ignored.
     pub fn want(&mut self, version: u64, replicas: &[NodeId]) {
         if version >= self.wanted.version {
-            self.wanted = membership::Wanted { version, replicas: replicas.to_vec() };
+            let heartbeats = if self.wanted.replicas == replicas { self.wanted.heartbeats } else { 0 };
+            self.wanted = membership::Wanted { version, replicas: replicas.to_vec(), heartbeats };
         }
     }
 

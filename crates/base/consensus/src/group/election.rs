@@ -175,6 +175,7 @@ impl Group {
             peer.unanswered = peer.unanswered.saturating_add(1);
         }
         self.timers.committed_at_beat = self.committed();
+        self.wanted.heartbeats = self.wanted.heartbeats.saturating_add(1);
         self.timers.beats_without_sync += u32::from(self.log().unsynced_bytes() > 0);
         // The library waits for the answer to a base for ever, and it may have been lost.
         let stuck =

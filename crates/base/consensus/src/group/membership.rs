@@ -15,6 +15,8 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 pub struct Wanted {
     pub version: u64,
     pub replicas: Vec<NodeId>,
+    /// How many this replica has sent, as a leader, since it was given that list.
+    pub heartbeats: u32,
 }
 
 impl Wanted {
@@ -53,7 +55,11 @@ impl Group {
         let mut next =
             Members { version: self.wanted.version, voters: voters.clone(), learners: missing.clone() };
         if let Some(dead) = unwanted.clone().find(|voter| self.is_silent(**voter) && voters.len() > 2) {
-            // It goes first, because nobody can restart for as long as a voter is silent.
+            // It goes first, because nobody can restart for as long as a voter is silent. But two voters survive no
+            // loss, so it has one more heartbeat in which to show that it has come back.
+            if self.wanted.heartbeats < 2 {
+                return None;
+            }
             next.voters.retain(|voter| voter != dead);
         } else if let Some(ready) = missing.iter().find(|id| learners.contains(id) && self.keeps_up(**id)) {
             next.learners.retain(|learner| learner != ready);

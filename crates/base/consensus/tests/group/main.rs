@@ -180,6 +180,20 @@ fn a_newcomer_joins_an_idle_group_whose_log_is_trimmed_to_its_end() {
 }
 
 #[test]
+fn a_voter_that_comes_back_as_it_is_replaced_still_covers_for_another() {
+    let mut world = running();
+    world.isolate(2);
+    world.run(400);
+    let new = world.add_machine();
+    world.start(new);
+    world.wanted = (1, ids(&[0, 1, new]));
+    world.cut.clear();
+    world.kill(1);
+    world.run(1000);
+    world.commit("later");
+}
+
+#[test]
 fn what_a_leaver_helped_to_commit_survives_one_lost_disk() {
     let mut world = running();
     // Replica 2 falls silent, so its replacement begins with its removal.
@@ -187,9 +201,11 @@ fn what_a_leaver_helped_to_commit_survives_one_lost_disk() {
     world.run(400);
     let newcomer = world.add_machine();
     world.wanted = (1, ids(&[0, 1, newcomer]));
+    let before = world.group(0).last();
+    world.run_until(|world| world.group(0).last() > before);
     // Replica 1 syncs the removal, and its answer is slow.
     let mut slow = Vec::new();
-    for _ in 0..5 {
+    for _ in 0..4 {
         world.step();
         slow.extend(world.network.extract_if(.., |packet| (packet.from, packet.to) == (1, 0)));
     }
