@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::{History, Operation, Outcome, Status, Tables};
 use crate::workloads::{
     Call, bank, batons, builds, chores, families, guards, lists, names, notifications, offices, prices,
-    seats, stock, tallies, tenants, tenures,
+    rolls, seats, stock, tallies, tenants, tenures,
 };
 pub use report::Report;
 
@@ -292,6 +292,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     check_workload!(Notifications, notifications);
     check_workload!(Batons, batons);
     check_workload!(Builds, builds);
+    check_workload!(Rolls, rolls);
     history.backups.iter().for_each(|backup| backups::check(backup, history, &marks, &mut judge));
     judge.violations
 }

@@ -20,7 +20,7 @@ use self::drivers::Driver;
 use crate::check::{Promise, Violation};
 use crate::history::{Event, Operation, Outcome, Status, Tables, Writer};
 use crate::transaction::Transaction;
-use crate::workloads::{self, Call, Sizes, chores, offices, tallies};
+use crate::workloads::{self, Call, Sizes, chores, offices, rolls, tallies};
 
 pub const OPERATION_LIMIT: Duration = Duration::from_secs(15);
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
@@ -30,6 +30,7 @@ const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 const PROBE_PAUSE: Duration = Duration::from_millis(10);
 const GLANCE_PAUSE: Duration = Duration::from_millis(200);
 const CHORE_PAUSE: Duration = Duration::from_millis(500);
+const READ_COMMITTED_CLIENTS: usize = 6;
 const SILENCE_MICROSECONDS: u64 = 200_000;
 /// Besides every transaction in doubt, one in this many has its status asked for.
 const STATUS_SAMPLE: i64 = 50;
@@ -112,6 +113,9 @@ impl Recorder<'_> {
             try_join_all(
                 (0..count * tallies::ROWS).map(|number| self.glance(number % count, number / count))
             ),
+            try_join_all(
+                (0..READ_COMMITTED_CLIENTS).map(|number| self.work_at_read_committed(number % count))
+            ),
             try_join_all(drivers.into_iter().map(|driver| self.drive(driver))),
             self.do_chores(),
             self.run_errands(),
@@ -128,17 +132,20 @@ impl Recorder<'_> {
 
     async fn create_tables(&self) -> Result<()> {
         let url = &self.urls[0];
-        let mut connection = Connection::open(url).await.with_context(|| format!("connecting to {url}"))?;
-        for statement in
-            workloads::schema(self.sizes).into_iter().chain(offices::hire_clerk(&self.clerk_password))
-        {
-            let began = Instant::now();
-            while let Err(error) = within(RECOVERY_LIMIT, connection.run(&statement)).await {
-                if !error.is_retryable() || began.elapsed() > RECOVERY_LIMIT {
-                    return Err(error).context(statement);
-                }
-                sleep(RETRY_PAUSE).await;
-            }
+        let tables = workloads::schema(self.sizes).into_iter();
+        set_up(url, tables.chain(offices::hire_clerk(&self.clerk_password)).chain(rolls::create_database()))
+            .await?;
+        set_up(&url.clone().with_database(rolls::DATABASE), rolls::schema(self.sizes)).await
+    }
+
+    async fn work_at_read_committed(&self, gateway: usize) -> Result<()> {
+        let mut client = self.client(gateway);
+        client.url = client.url.with_database(rolls::DATABASE);
+        while self.stopped_at.get().is_none() {
+            let call =
+                Call::draw_for_read_committed(&mut self.random.borrow_mut(), self.last_id.get(), self.sizes);
+            self.perform(&mut client, call).await?;
+            sleep(PROBE_PAUSE).await;
         }
         Ok(())
     }
@@ -360,12 +367,32 @@ impl Recorder<'_> {
     }
 }
 
-/// Every workload's tables, at one snapshot.
+async fn set_up(url: &Url, statements: impl IntoIterator<Item = String>) -> Result<()> {
+    let mut connection = Connection::open(url).await.with_context(|| format!("connecting to {url}"))?;
+    for statement in statements {
+        let began = Instant::now();
+        while let Err(error) = within(RECOVERY_LIMIT, connection.run(&statement)).await {
+            if !error.is_retryable() || began.elapsed() > RECOVERY_LIMIT {
+                return Err(error).context(statement);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+    Ok(())
+}
+
+/// Every workload's tables, at one snapshot of each database.
 pub async fn read_tables(url: &Url) -> client::Result<Tables> {
+    let mut tables = Tables::new();
+    read_database(url, &workloads::TABLES, &mut tables).await?;
+    read_database(&url.clone().with_database(rolls::DATABASE), &rolls::TABLES, &mut tables).await?;
+    Ok(tables)
+}
+
+async fn read_database(url: &Url, names: &[&str], tables: &mut Tables) -> client::Result<()> {
     let mut connection = Connection::open(url).await?;
     connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
-    let mut tables = Tables::new();
-    for table in workloads::TABLES {
+    for &table in names {
         let rows = tables.entry(table.to_owned()).or_default();
         let keep = |row: client::Row| {
             let cells = (0..row.columns()).map(|column| row.text(column).unwrap_or("0"));
@@ -374,5 +401,5 @@ pub async fn read_tables(url: &Url) -> client::Result<Tables> {
         connection.query(&format!("SELECT * FROM {table}"), keep).await?;
         rows.sort();
     }
-    Ok(tables)
+    Ok(())
 }

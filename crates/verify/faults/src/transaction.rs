@@ -52,6 +52,11 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// By the history's clock.
+    pub fn now(&self) -> u64 {
+        self.clock.now()
+    }
+
     pub async fn begin(&mut self, level: Level) -> Result<()> {
         let begin = match level {
             Level::Default => "BEGIN",

@@ -14,6 +14,7 @@ pub mod names;
 pub mod notifications;
 pub mod offices;
 pub mod prices;
+pub mod rolls;
 pub mod seats;
 pub mod stock;
 pub mod tallies;
@@ -112,6 +113,7 @@ pub enum Call {
     Tenants(tenants::Call),
     Batons(batons::Call),
     Builds(builds::Call),
+    Rolls(rolls::Call),
     Notifications(notifications::Call),
 }
 
@@ -132,6 +134,20 @@ impl Call {
         }
     }
 
+    /// One for [`rolls::DATABASE`].
+    pub fn draw_for_read_committed(random: &mut SmallRng, operations_so_far: i64, sizes: Sizes) -> Call {
+        let race = rolls::FIRST_PARENT + operations_so_far / OPERATIONS_PER_RACE % sizes.races();
+        match families::Call::draw(random, race) {
+            // A visit needs one snapshot for several statements.
+            call @ (families::Call::Adopt { .. } | families::Call::Delete { .. })
+                if random.random_bool(0.3) =>
+            {
+                Call::Families(call)
+            }
+            _ => Call::Rolls(rolls::Call::draw(random, sizes.round(operations_so_far))),
+        }
+    }
+
     pub async fn run(&mut self, transaction: &mut Transaction<'_>) -> client::Result<()> {
         match self {
             Call::Lists(call) => call.run(transaction).await,
@@ -149,6 +165,7 @@ impl Call {
             Call::Tenants(call) => call.run(transaction).await,
             Call::Batons(call) => call.run(transaction).await,
             Call::Builds(call) => call.run(transaction).await,
+            Call::Rolls(call) => call.run(transaction).await,
             Call::Notifications(call) => call.run(transaction).await,
         }
     }
@@ -170,6 +187,7 @@ impl Call {
             Call::Tenants(_) => "tenants",
             Call::Batons(_) => "batons",
             Call::Builds(_) => "builds",
+            Call::Rolls(_) => "rolls",
             Call::Notifications(_) => "notifications",
         }
     }
@@ -187,6 +205,7 @@ impl Call {
             Call::Offices(offices::Call::Inspect { .. }) => Some(offices::NOT_ALLOWED),
             Call::Tenants(tenants::Call::Trespass) => Some(tenants::NO_SUCH_DATABASE),
             Call::Builds(call) => call.constraint(),
+            Call::Rolls(rolls::Call::Enrol { lock: rolls::Lock::None, .. }) => Some(UNIQUE_VIOLATION),
             _ => None,
         }
     }

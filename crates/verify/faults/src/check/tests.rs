@@ -471,3 +471,42 @@ fn notifications_are_those_of_commits_in_their_order() {
     heard(&[3, -3, 4, -4, 5, -5], &[4, -4, 3, -3, 5, -5]).breaks(&[Notifications]);
     heard(&[3, -3, 4, -4], &[4, -4, 3, -3]).breaks(&[Notifications]);
 }
+
+#[test]
+fn each_statement_at_read_committed_is_fresh_and_whole() {
+    use rolls::Call::{Count, Enrol, Pay};
+    let enrol = |asked_at, last| {
+        Call::Rolls(Enrol { roll: 0, lock: rolls::Lock::None, last: Some((asked_at, last)) })
+    };
+    let second = |asked_at, last| {
+        let first = Story::new().call(0..10, enrol(1, 0)).ending_with("check_rolls", &[[0, 1, 0]]);
+        first.call(5..30, enrol(asked_at, last))
+    };
+    second(20, 1).ending_with("check_rolls", &[[0, 2, 0]]).breaks(&[]);
+    second(6, 0).failing("23505").breaks(&[]);
+    second(20, 0).failing("23505").breaks(&[FreshReads]);
+    second(20, 1).failing("23505").breaks(&[Constraints]);
+    second(6, 0).failing("23505").with(|last| last.marked = true).breaks(&[Constraints]);
+    second(6, 0).breaks(&[Constraints]);
+
+    let paid = || Story::new().call(0..1, Call::Rolls(Pay { from: 0, to: 1, amount: 5 }));
+    paid().ending_with("check_purses", &[[0, -5], [1, 5]]).breaks(&[]);
+    paid().ending_with("check_purses", &[[0, -5], [1, 0]]).breaks(&[NoLostUpdate]);
+    Story::new().call(0..1, Call::Rolls(Count { totals: vec![0, -5] })).breaks(&[WholeSnapshots]);
+}
+
+#[test]
+fn a_lock_keeps_others_out_or_its_holder_does_not_commit() {
+    use rolls::Call::{Enrol, Watch};
+    let (roll, lock) = (0, rolls::Lock::Row);
+    let watch =
+        |lasts: &[i64]| Story::new().call(0..1, Call::Rolls(Watch { roll, lock, lasts: lasts.to_vec() }));
+    watch(&[3, 3]).breaks(&[]);
+    watch(&[3, 4]).failing("40001").breaks(&[]);
+    watch(&[3, 4]).breaks(&[Locks]);
+
+    let enrol = Call::Rolls(Enrol { roll, lock, last: Some((1, 0)) });
+    let twice = || Story::new().call(0..5, enrol.clone()).call(0..5, enrol.clone());
+    twice().failing("40001").ending_with("check_rolls", &[[0, 1, 1]]).breaks(&[]);
+    twice().ending_with("check_rolls", &[[0, 1, 1], [0, 1, 2]]).breaks(&[Locks]);
+}
