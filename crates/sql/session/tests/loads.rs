@@ -201,6 +201,42 @@ fn so_does_one_at_read_committed_unless_it_has_locked_its_table() {
 }
 
 #[test]
+fn a_load_at_read_committed_does_not_carry_an_earlier_write_past_a_rival() {
+    let (mut world, mut owner, _) = start();
+    world.ask(&mut owner, "CREATE TABLE u (id int PRIMARY KEY, n int); INSERT INTO u VALUES (1, 0)");
+    world.ask(&mut owner, "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'");
+    let (mut loader, mut other) = (world.connect(), world.connect());
+    world.ask(&mut loader, "BEGIN; UPDATE u SET n = n + 1");
+    // The loader's lock goes with the checker. Its next snapshot comes too soon for the update to be confirmed.
+    world.cluster.restart(Role::Checker);
+    check(&mut world, &mut other, &[("UPDATE u SET n = 50", "UPDATE 1")]);
+    assert_eq!(world.ask(&mut loader, &format!("{LOAD}; COMMIT")), "ERROR 40001");
+    check(&mut world, &mut other, &[("SELECT n FROM u", "50")]);
+}
+
+/// Checkers do not see the rows that go when a table's storage is emptied. Only its guard protects a reader.
+#[test]
+fn a_reader_of_a_table_that_is_emptied_keeps_its_rows_and_is_not_refreshed() {
+    for (level, next, answer) in [
+        ("REPEATABLE READ", "UPDATE u SET n = 2 WHERE id = 1", "ERROR 40001"),
+        ("REPEATABLE READ", "INSERT INTO u VALUES (2, 2); COMMIT", "INSERT 0 1; COMMIT"),
+        ("SERIALIZABLE", "INSERT INTO u VALUES (2, 2); COMMIT", "ERROR 40001"),
+    ] {
+        for emptying in ["TRUNCATE t", "DROP TABLE t"] {
+            let (mut world, mut reader, mut other) = start();
+            world.ask(&mut other, "CREATE TABLE u (id int PRIMARY KEY, n int); INSERT INTO u VALUES (1, 0)");
+            world.ask(&mut other, LOAD);
+            let full = count_keys(&mut world);
+            world.ask(&mut reader, &format!("BEGIN ISOLATION LEVEL {level}; {COUNT}"));
+            world.ask(&mut other, &format!("{emptying}; UPDATE u SET n = 1"));
+            tidy(&mut world, &[&other], 3);
+            assert!(count_keys(&mut world) < full - 1000, "the rows have not gone yet");
+            check(&mut world, &mut reader, &[(COUNT, "1000 | 1000"), (next, answer)]);
+        }
+    }
+}
+
+#[test]
 fn a_load_takes_no_privilege_but_insert() {
     let (mut world, mut owner, _) = start();
     world.ask(&mut owner, "CREATE ROLE clerk LOGIN; GRANT INSERT ON t TO clerk");
