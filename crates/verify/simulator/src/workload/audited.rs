@@ -119,6 +119,15 @@ impl<'a> Audited<'a> {
         Ok(())
     }
 
+    /// Under READ COMMITTED, moves to a fresh snapshot in the middle of a statement.
+    pub async fn look_past_sharers(&self) -> Result<()> {
+        self.inner.look_past_sharers().await?;
+        let snapshot = self.inner.snapshot().await?;
+        self.client.note(format_args!("looks on at {snapshot}"));
+        self.conduct.borrow_mut().snapshot = snapshot;
+        Ok(())
+    }
+
     pub fn check_ahead(&self, expected: &Expected) {
         self.client.note(format_args!("expects {expected:?}"));
         self.inner.check_ahead(expected);

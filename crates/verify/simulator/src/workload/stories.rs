@@ -450,7 +450,7 @@ impl Client {
         let statements = self.dice().between(2..=6);
         for _ in 0..statements {
             transaction.renew_snapshot().await?;
-            let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=9));
+            let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=10));
             let value = self.dice().between(0..=4);
             match choice {
                 0 => _ = transaction.get(&key, self.any_reading()).await?,
@@ -464,6 +464,7 @@ impl Client {
                         .await?;
                 }
                 7 => self.lock_nothing(transaction).await?,
+                8 => self.cascade(transaction, &key).await?,
                 _ => match savepoint.take() {
                     Some(savepoint) => transaction.rollback_to(savepoint),
                     None => savepoint = Some(transaction.savepoint()),
@@ -472,6 +473,19 @@ impl Client {
             self.dawdle().await;
         }
         Ok(())
+    }
+
+    /// One statement that deletes a row, and at a newer snapshot another, for which it may have to start again.
+    async fn cascade(&self, transaction: &Audited<'_>, parent: &Key) -> Result<()> {
+        let child = [self.any_row(SCRATCH)];
+        let statement = transaction.statement(async || {
+            transaction.set(parent, None)?;
+            transaction.look_past_sharers().await?;
+            transaction.get(&child[0], Reading::Required(Columns::ALL)).await?;
+            transaction.lock(&child, LockMode::Write, self.any_wait()).await?;
+            transaction.set(&child[0], None)
+        });
+        statement.await
     }
 
     async fn lock_nothing(&self, transaction: &Audited<'_>) -> Result<()> {
