@@ -3,20 +3,25 @@
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
-use protocol::Topology;
+use protocol::message::read::Scan;
+use protocol::{Epoch, KeyRange, Topology};
 use runtime::{Access, Endpoint};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use transaction::{Database, Error};
+use transaction::{Database, Error, Isolation, Reading, Transaction};
 
 use crate::archive::{Archive, Store};
+use crate::format::Rows;
 
 /// Jobs that one thread has under way, so that it computes while others wait.
-const JOBS_PER_THREAD: usize = 2;
+const JOBS_PER_THREAD: usize = 4;
+const PAGE_ROWS: u32 = 4096;
 /// How long one step is retried while the cluster is unwell.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// The way to a running cluster.
+#[derive(Clone)]
 pub struct Cluster {
     pub topology: Arc<Topology>,
     pub access: Access,
@@ -26,7 +31,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Runs `work` on this thread, as a visitor of the cluster.
-    pub(crate) fn visit<T>(&self, work: impl AsyncFnOnce(&Database) -> Result<T>) -> Result<T> {
+    pub fn visit<T>(&self, work: impl AsyncFnOnce(&Database) -> Result<T>) -> Result<T> {
         let endpoint = Endpoint::visitor(self.access.clone());
         let database = Database::new(endpoint.id(), self.topology.clone(), Default::default());
         runtime::block_on(async {
@@ -38,11 +43,27 @@ impl Cluster {
         })
     }
 
+    /// Runs `work` while a transaction at `snapshot` stays open, so that storage keeps it however long that takes.
+    pub fn holding<T>(&self, snapshot: Epoch, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        std::thread::scope(|scope| {
+            let (_working, done) = tokio::sync::oneshot::channel::<()>();
+            // If this fails, so do the reads that needed it.
+            scope.spawn(move || {
+                self.visit(async move |database| {
+                    let _reader = begin_at(database, snapshot).await?;
+                    _ = done.await;
+                    Ok(())
+                })
+            });
+            work()
+        })
+    }
+
     /// Runs `job` for each of `items`, and stops at the first failure. Results are in no order.
-    pub(crate) fn for_each<I: Sync, T: Send>(
+    pub fn for_each<I: Sync, T: Send>(
         &self,
         archive: &Archive,
-        progress: ProgressBar,
+        progress: &ProgressBar,
         items: &[I],
         job: impl AsyncFn(&Database, &Store, &I) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
@@ -66,14 +87,13 @@ impl Cluster {
             let threads: Vec<_> = (0..self.threads).map(|_| scope.spawn(thread)).collect();
             threads.into_iter().map(|thread| thread.join().expect("a job panicked")).collect()
         });
-        progress.finish_and_clear();
         Ok(results?.into_iter().flatten().flatten().collect())
     }
 }
 
 /// Repeats `step`, which must be safe to repeat, while it fails for a reason that may pass.
 /// "Snapshot too old" is one: a new checker says it to every transaction that began before it.
-pub(crate) async fn persist<T>(
+pub async fn persist<T>(
     database: &Database,
     mut step: impl AsyncFnMut() -> transaction::Result<T>,
 ) -> Result<T> {
@@ -82,9 +102,48 @@ pub(crate) async fn persist<T>(
     let give_up = database.now() + PATIENCE;
     loop {
         match step().await {
-            Err(error @ Error::TooLarge(_)) => return Err(error.into()),
+            Err(error @ (Error::TooLarge(_) | Error::HistoryLost)) => return Err(error.into()),
             Err(_) if database.now() < give_up => database.sleep(Duration::from_millis(100)).await,
             outcome => return Ok(outcome?),
         }
+    }
+}
+
+async fn begin_at(database: &Database, snapshot: Epoch) -> Result<Transaction> {
+    let begin = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.stop_tracking();
+        transaction.import_snapshot(snapshot).await.map(|()| transaction)
+    };
+    persist(database, begin).await
+}
+
+/// Reads some keys of one bucket at a given snapshot, through any fault that passes.
+pub struct TableScan<'a> {
+    database: &'a Database,
+    transaction: Transaction,
+    rest: Option<KeyRange>,
+}
+
+impl<'a> TableScan<'a> {
+    pub async fn new(database: &'a Database, snapshot: Epoch, keys: KeyRange) -> Result<TableScan<'a>> {
+        Ok(TableScan { database, transaction: begin_at(database, snapshot).await?, rest: Some(keys) })
+    }
+
+    /// The next rows, which may be none although more follow.
+    pub async fn next_page(&mut self) -> Result<Option<Rows>> {
+        let Some(range) = self.rest.take() else { return Ok(None) };
+        let scan = [Scan { limit: PAGE_ROWS, ..Scan::whole(range) }];
+        let read = async || {
+            self.transaction.end_statement();
+            match self.transaction.scan(&scan, Reading::Untracked).await {
+                // We cannot move to a newer snapshot, so there is no point in trying again.
+                Err(error @ Error::SnapshotTooOld) => Ok(Err(error)),
+                outcome => outcome.map(Ok),
+            }
+        };
+        let page = persist(self.database, read).await??.remove(0);
+        self.rest = page.rest;
+        Ok(Some(page.rows))
     }
 }

@@ -1,21 +1,34 @@
-//! Copies every row at one epoch to a directory or an S3-compatible store, and back.
+//! Backups, in a directory or an S3-compatible store: every row at one epoch, and the stream of changes after it.
 //!
-//! Both directions are ordinary transactions, below SQL. The catalog and the indexes are rows like
-//! any other, and a backup knows nothing of ranges, so it fits a cluster of any size.
+//! All of it happens below SQL, as ordinary transactions. The catalog and the indexes are rows like any other, and a
+//! backup knows nothing of ranges, so it fits a cluster of any size. The work is divided by buckets, among threads and
+//! among machines, and whatever is interrupted can be run again.
+//!
+//! `take` makes the full backup and `follow` adds the stream, in the `format` that an `archive` holds. A `snapshot`
+//! merges the two into the rows at one moment, and `restore` loads those into a new cluster.
 
 mod archive;
 mod cluster;
+mod follow;
+mod format;
 mod restore;
+mod share;
+mod snapshot;
 mod take;
 
-pub use archive::{Archive, Manifest};
-pub use cluster::Cluster;
-pub use restore::{check, restore};
-pub use take::take;
+pub use archive::{Archive, Store};
+pub use cluster::{Cluster, TableScan, persist};
+pub use follow::{follow, stop_following};
+pub use format::{Beginning, Manifest, Rows};
+pub use restore::restore;
+pub use share::Share;
+pub use snapshot::{Snapshot, Until};
+pub use take::{begin, take};
 
 use indicatif::{ProgressBar, ProgressStyle};
 
-fn progress(doing: &'static str, steps: usize) -> ProgressBar {
+/// A bar on the terminal, if there is one.
+pub fn progress(doing: &'static str, steps: usize) -> ProgressBar {
     let style = ProgressStyle::with_template("{prefix:>10} {wide_bar} {percent:>3}% {eta} left");
     ProgressBar::new(steps as u64).with_style(style.expect("a valid template")).with_prefix(doing)
 }

@@ -1,112 +1,191 @@
 //! Loads a backup into a cluster that may already be serving.
 //!
-//! Invariant: nothing is written before the whole backup has been checked, nor to a cluster that
-//! holds any other row. And no client sees or writes part of a backup: the first transaction puts a
-//! marker at [`Key::unfinished_restore`], under which gateways refuse every statement, and the last
-//! removes it. Both are changes of schema, so no gateway can go on with the catalog that it had.
+//! Invariant: nothing is written to a cluster that holds any other row. And no client sees or writes part of a backup:
+//! the first transaction puts a marker at [`Key::unfinished_restore`], under which gateways refuse every statement,
+//! and the last removes it. Both are changes of schema, so no gateway can go on with the catalog that it had.
+//!
+//! The same two transactions create and remove a *cursor* row in each bucket: all of the backup's rows before it have
+//! been written. Each transaction in between moves the cursor of the one bucket that it writes. So any run can resume
+//! any bucket, the cluster opens only when all are done, and a late run cannot overwrite what clients did since.
 
-use crate::archive::{Archive, Manifest, Rows};
+use crate::archive::Store;
 use crate::cluster::{Cluster, persist};
-use crate::take::scan_of;
-use anyhow::{Result, ensure};
+use crate::format::Rows;
+use crate::share::{Share, bucket_at};
+use crate::snapshot::{Folded, Snapshot};
+use crate::take::{POLL_INTERVAL, keys_of};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Key, TableId};
+use protocol::{Epoch, Key, KeyRange, TableId};
 use transaction::{Database, Isolation, Reading, Transaction};
 
-const CHECKS_AT_ONCE: usize = 16;
+/// The size of each transaction, which should not hold up the stream for long.
+const RUN_BYTES: usize = 1 << 20;
+const REQUIRED: Reading = Reading::Required(Columns::ALL);
 
-/// Reads the whole backup, and names the first file that is missing or damaged.
-pub fn check(archive: &Archive) -> Result<Manifest> {
-    runtime::block_on(async {
-        let store = archive.open()?;
-        let manifest = store.manifest().await?;
-        let progress = crate::progress("checking", manifest.parts.len());
-        let checks =
-            stream::iter(&manifest.parts).map(|part| store.checked_bytes(part)).buffered(CHECKS_AT_ONCE);
-        checks.map_ok(|_| progress.inc(1)).try_collect::<()>().await?;
-        progress.finish_and_clear();
-        Ok(manifest)
+/// Loads the share's buckets, which [`Snapshot::check`] has passed, and returns once all shares are loaded.
+pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<()> {
+    let marker = Marker { backup: snapshot.manifest.identity(), epoch: snapshot.epoch };
+    cluster.visit(async |database| marker.close_cluster(database).await)?;
+    let progress = crate::progress("restoring", share.positions().len());
+    for pass in snapshot.passes(share.positions()) {
+        let folded =
+            runtime::block_on(async { snapshot.fold(&snapshot.archive.open()?, pass.clone(), None).await })?;
+        let buckets: Vec<_> = pass.map(bucket_at).collect();
+        cluster.for_each(&snapshot.archive, &progress, &buckets, async |database, store, bucket| {
+            load_bucket(database, store, snapshot, &folded, *bucket).await
+        })?;
+    }
+    progress.finish_and_clear();
+    cluster.visit(async |database| {
+        while !open_cluster(database).await? {
+            database.sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     })
 }
 
-/// Loads a backup that [`check`] has passed. If it is interrupted, it can be run again with the same backup.
-pub fn restore(cluster: &Cluster, archive: &Archive, manifest: &Manifest) -> Result<()> {
-    let marker = Marker::of(manifest);
-    cluster.visit(async |database| marker.close_cluster(database).await)?;
-    let progress = crate::progress("restoring", manifest.parts.len());
-    cluster.for_each(archive, progress, &manifest.parts, async |database, store, part| {
-        marker.load(database, &store.rows(part).await?).await
-    })?;
-    cluster.visit(async |database| marker.open_cluster(database).await)
+async fn load_bucket(
+    database: &Database,
+    store: &Store<'_>,
+    snapshot: &Snapshot,
+    folded: &Folded,
+    bucket: u8,
+) -> Result<()> {
+    let end = keys_of(bucket).end;
+    let look = async || cursor(&database.begin(Isolation::Snapshot), bucket).await;
+    let Some(start) = persist(database, look).await?.filter(|start| *start < end) else { return Ok(()) };
+    let mut merge = snapshot.read(store, folded, KeyRange { start, end: end.clone() }).await?;
+    let mut run = merge.next_run(RUN_BYTES).await?.unwrap_or_default();
+    let is_marked = run.first().is_some_and(|(key, _)| *key == Key::unfinished_restore());
+    ensure!(!is_marked, "at that moment the cluster of the backup was itself being restored");
+    // The last run moves the cursor to the bucket's end, so each is written only once the next is known.
+    while let Some(next) = merge.next_run(RUN_BYTES).await? {
+        write_run(database, bucket, &run, &next[0].0).await?;
+        run = next;
+    }
+    write_run(database, bucket, &run, &end).await
 }
 
-/// The row at [`Key::unfinished_restore`], which says which backup is being loaded.
-struct Marker(Bytes);
+/// Writes `rows`, which follow on from the bucket's cursor, and moves that to `next`.
+async fn write_run(database: &Database, bucket: u8, rows: &Rows, next: &Key) -> Result<()> {
+    let write = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.expect_writes();
+        // Otherwise they have been written, by another run or by a commit whose outcome we did not hear.
+        if cursor(&transaction, bucket).await?.is_some_and(|cursor| cursor < *next) {
+            rows.iter().try_for_each(|(key, row)| transaction.put(key.clone(), row.clone()))?;
+            set_cursor(&transaction, bucket, next)?;
+        }
+        transaction.commit().await
+    };
+    persist(database, write).await.map(drop)
+}
+
+fn cursor_key(bucket: u8) -> Key {
+    Key::new(bucket, TableId::RESTORE_CURSORS, &[])
+}
+
+fn cursor_in(row: &Bytes) -> Key {
+    let Ok(Cell::Bytes(key)) = Cell::take(&mut &row[..]) else { panic!("a cursor cannot be read: {row:?}") };
+    Key::from(key)
+}
+
+/// `None` once the cluster is open. The transaction cannot commit if the answer changes.
+async fn cursor(transaction: &Transaction, bucket: u8) -> transaction::Result<Option<Key>> {
+    Ok(transaction.get(&[cursor_key(bucket)], REQUIRED).await?[0].as_ref().map(cursor_in))
+}
+
+fn set_cursor(transaction: &Transaction, bucket: u8, next: &Key) -> transaction::Result<()> {
+    transaction.put(cursor_key(bucket), row::from_cells([Cell::Bytes(next)]))
+}
+
+/// The row at [`Key::unfinished_restore`], which says what is being loaded.
+#[derive(Clone, Copy, PartialEq)]
+struct Marker {
+    backup: u64,
+    epoch: Epoch,
+}
+
+/// What a restore finds in the cluster.
+enum Contents {
+    Restoring(Marker),
+    Data,
+}
 
 impl Marker {
-    fn of(manifest: &Manifest) -> Marker {
-        Marker(row::from_cells([Cell::Bytes(&manifest.checksum.to_be_bytes())]))
+    fn to_row(self) -> Bytes {
+        row::from_cells(
+            [self.backup, self.epoch.0].map(|number| Cell::Number { mantissa: number.into(), scale: 0 }),
+        )
     }
 
-    /// The transaction cannot commit once the answer has changed.
-    async fn is_in_place(&self, transaction: &Transaction) -> transaction::Result<bool> {
-        let found = transaction.get(&[Key::unfinished_restore()], Reading::Required(Columns::ALL)).await?;
-        Ok(found[0].as_ref() == Some(&self.0))
+    fn from_row(mut row: &[u8]) -> Option<Marker> {
+        let mut number = || match Cell::take(&mut row) {
+            Ok(Cell::Number { mantissa, .. }) => u64::try_from(mantissa).ok(),
+            _ => None,
+        };
+        Some(Marker { backup: number()?, epoch: Epoch(number()?) })
     }
 
-    async fn close_cluster(&self, database: &Database) -> Result<()> {
+    async fn close_cluster(self, database: &Database) -> Result<()> {
         let close = async || {
             let transaction = database.begin(Isolation::Snapshot);
-            if self.is_in_place(&transaction).await? {
-                return Ok(true);
+            let found = transaction.get(&[Key::unfinished_restore()], REQUIRED).await?;
+            if let Some(marker) = found[0].as_deref().and_then(Marker::from_row) {
+                return Ok(Contents::Restoring(marker));
             }
             if !is_empty(&transaction).await? {
-                return Ok(false);
+                return Ok(Contents::Data);
             }
-            transaction.put(Key::unfinished_restore(), self.0.clone())?;
+            transaction.put(Key::unfinished_restore(), self.to_row())?;
+            (0..=u8::MAX).try_for_each(|bucket| set_cursor(&transaction, bucket, &keys_of(bucket).start))?;
             transaction.change_schema(TableId::FIRST_FOR_SQL);
-            transaction.commit().await.map(|_| true)
+            transaction.commit().await.map(|_| Contents::Restoring(self))
         };
-        let is_closed = persist(database, close).await?;
-        ensure!(is_closed, "the cluster already holds data, and only a new one can be restored into");
-        Ok(())
-    }
-
-    async fn load(&self, database: &Database, rows: &Rows) -> Result<()> {
-        let load = async || {
-            let transaction = database.begin(Isolation::Snapshot);
-            // Once another run has opened the cluster, these rows would overwrite its clients' work.
-            if !self.is_in_place(&transaction).await? {
-                return Ok(false);
+        match persist(database, close).await? {
+            Contents::Restoring(marker) if marker == self => Ok(()),
+            Contents::Restoring(Marker { backup, epoch }) if backup == self.backup => {
+                bail!(
+                    "this backup is already being restored to another moment; to go on, say --until {epoch}"
+                )
             }
-            rows.iter().try_for_each(|(key, row)| transaction.put(key.clone(), row.clone()))?;
-            transaction.commit().await.map(|_| true)
-        };
-        ensure!(persist(database, load).await?, "another run has finished restoring this backup");
-        Ok(())
-    }
-
-    async fn open_cluster(&self, database: &Database) -> Result<()> {
-        let open = async || {
-            let transaction = database.begin(Isolation::Snapshot);
-            if self.is_in_place(&transaction).await? {
-                transaction.delete(Key::unfinished_restore())?;
-                transaction.change_schema(TableId::FIRST_FOR_SQL);
+            Contents::Restoring(_) => bail!("another backup is being restored into the cluster"),
+            Contents::Data => {
+                bail!("the cluster already holds data, and only a new one can be restored into")
             }
-            transaction.commit().await
-        };
-        persist(database, open).await.map(drop)
+        }
     }
+}
+
+/// Returns false, and changes nothing, while any bucket is unfinished.
+async fn open_cluster(database: &Database) -> Result<bool> {
+    let keys: Vec<_> = (0..=u8::MAX).map(cursor_key).collect();
+    let open = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        let cursors: Vec<_> =
+            transaction.get(&keys, REQUIRED).await?.iter().flatten().map(cursor_in).collect();
+        if cursors.iter().any(|cursor| *cursor < keys_of(cursor.bucket()).end) {
+            return Ok(false);
+        }
+        if !cursors.is_empty() {
+            keys.iter().try_for_each(|key| transaction.delete(key.clone()))?;
+            transaction.delete(Key::unfinished_restore())?;
+            transaction.change_schema(TableId::FIRST_FOR_SQL);
+        }
+        transaction.commit().await.map(|_| true)
+    };
+    persist(database, open).await
 }
 
 /// Whether the cluster holds none of SQL's rows. The transaction cannot commit once it does.
 async fn is_empty(transaction: &Transaction) -> transaction::Result<bool> {
-    let mut scans: Vec<_> = (0..=u8::MAX).map(|bucket| scan_of(bucket, 1)).collect();
+    let mut scans: Vec<_> =
+        (0..=u8::MAX).map(|bucket| Scan { limit: 1, ..Scan::whole(keys_of(bucket)) }).collect();
     while !scans.is_empty() {
-        let pages = transaction.scan(&scans, Reading::Required(Columns::ALL)).await?;
+        let pages = transaction.scan(&scans, REQUIRED).await?;
         if pages.iter().any(|page| !page.rows.is_empty()) {
             return Ok(false);
         }
@@ -120,45 +199,60 @@ async fn is_empty(transaction: &Transaction) -> transaction::Result<bool> {
 mod tests {
     use super::*;
     use futures_util::future::select;
-    use protocol::{Epoch, Role};
+    use protocol::Role;
     use std::pin::pin;
     use std::time::Duration;
 
-    fn marker_of_backup_at(epoch: u64) -> Marker {
-        Marker::of(&Manifest::new(Epoch(epoch), Vec::new()))
+    const MARKER: Marker = Marker { backup: 1, epoch: Epoch(5) };
+
+    fn key() -> Key {
+        Key::new(0, TableId(20), b"a")
     }
 
-    fn one_row() -> Rows {
-        vec![(Key::new(0, TableId::FIRST_FOR_SQL, b"a"), "row".into())]
+    async fn finish_bucket(database: &Database, bucket: u8, row: &'static str) -> Result<()> {
+        let rows = Rows::from_iter((bucket == 0).then(|| (key(), row.into())));
+        write_run(database, bucket, &rows, &keys_of(bucket).end).await
+    }
+
+    async fn stored(database: &Database) -> Option<Bytes> {
+        database.begin(Isolation::Snapshot).get(&[key()], Reading::Untracked).await.unwrap().remove(0)
     }
 
     /// The new checker's history begins after the snapshot of the transaction that was under way.
     #[test]
-    fn a_part_is_restored_although_its_checker_is_replaced_meanwhile() {
+    fn a_run_is_restored_although_its_checker_is_replaced_meanwhile() {
         let mut cluster = simulator::Cluster::start();
-        let (database, marker, rows) = (cluster.add_gateway(), marker_of_backup_at(1), one_row());
-        cluster.block_on(marker.close_cluster(&database)).unwrap();
-        let mut load = pin!(marker.load(&database, &rows));
+        let database = cluster.add_gateway();
+        cluster.block_on(MARKER.close_cluster(&database)).unwrap();
+        let mut load = pin!(finish_bucket(&database, 0, "row"));
         cluster.pause(Role::Checker);
         cluster.block_on(select(load.as_mut(), pin!(database.sleep(Duration::from_secs(2)))));
         cluster.restart(Role::Checker);
         cluster.block_on(load).unwrap();
-        cluster.block_on(marker.open_cluster(&database)).unwrap();
-        assert!(!cluster.block_on(is_empty(&database.begin(Isolation::Snapshot))).unwrap());
+        assert_eq!(cluster.block_on(stored(&database)).unwrap(), "row");
     }
 
     #[test]
-    fn only_the_same_backup_resumes_a_restore_and_only_until_it_is_finished() {
+    fn only_the_same_moment_resumes_a_restore_and_a_late_run_changes_nothing() {
         let mut cluster = simulator::Cluster::start();
-        let (database, marker) = (cluster.add_gateway(), marker_of_backup_at(1));
+        let database = cluster.add_gateway();
         cluster.block_on(async {
-            marker.close_cluster(&database).await.unwrap();
-            marker_of_backup_at(2).close_cluster(&database).await.unwrap_err();
-            marker.load(&database, &one_row()).await.unwrap();
-            marker.close_cluster(&database).await.unwrap();
-            marker.open_cluster(&database).await.unwrap();
-            marker.load(&database, &one_row()).await.unwrap_err();
-            marker.close_cluster(&database).await.unwrap_err();
+            MARKER.close_cluster(&database).await.unwrap();
+            Marker { backup: 2, ..MARKER }.close_cluster(&database).await.unwrap_err();
+            let error = Marker { epoch: Epoch(6), ..MARKER }.close_cluster(&database).await.unwrap_err();
+            assert!(error.to_string().ends_with("--until e5"));
+            MARKER.close_cluster(&database).await.unwrap();
+            for bucket in 0..u8::MAX {
+                finish_bucket(&database, bucket, "row").await.unwrap();
+            }
+            assert!(!open_cluster(&database).await.unwrap());
+            finish_bucket(&database, u8::MAX, "").await.unwrap();
+            assert!(open_cluster(&database).await.unwrap());
+
+            finish_bucket(&database, 0, "late").await.unwrap();
+            assert_eq!(stored(&database).await.unwrap(), "row");
+            assert!(open_cluster(&database).await.unwrap());
+            MARKER.close_cluster(&database).await.unwrap_err();
         });
     }
 }

@@ -1,91 +1,190 @@
-//! Invariant: every part is read at one snapshot, taken after the backup began. So the backup has
+//! Takes a full backup.
+//!
+//! Invariant: every part is read at one snapshot, taken after the backup first began. So the backup has
 //! every commit acknowledged before then, and no part of any transaction without the rest.
+//!
+//! Where a part ends depends only on the rows. So two runs that copy the same bucket write the same files.
 
-use crate::archive::{Archive, Manifest, Part, Rows, Store};
-use crate::cluster::{Cluster, persist};
-use anyhow::{Context, Result};
-use protocol::message::read::Scan;
-use protocol::{Epoch, Key, KeyRange, TableId};
-use tokio::sync::oneshot;
-use transaction::{Database, Error, Isolation, Reading, Transaction};
+use crate::archive::{Archive, Store};
+use crate::cluster::{Cluster, TableScan, persist};
+use crate::format::{Beginning, Manifest, Mark, Rows};
+use crate::share::{Share, bucket_at};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use jiff::Timestamp;
+use protocol::{Key, KeyRange, TableId};
+use std::time::Duration;
+use transaction::{Database, Error, Isolation, Reading};
 
-/// A part is restored by one transaction, which should not hold up the stream for long.
-const PART_BYTES: usize = 1 << 20;
-const PAGE_ROWS: u32 = 4096;
+const PART_BYTES: usize = 4 << 20;
+/// How often one machine looks whether the others have done their share.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-pub fn take(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
-    let (chosen, choice) = std::sync::mpsc::channel();
-    let (epoch, parts) = std::thread::scope(|scope| {
-        let (_copying, copied) = oneshot::channel::<()>();
-        // The transaction that chose the snapshot stays open, so storage holds it however long the copying takes.
-        let holder = scope.spawn(move || {
-            cluster.visit(async move |database| {
-                archive.create()?.ensure_unused().await?;
-                let transaction = choose_snapshot(database).await?;
-                chosen.send(transaction.snapshot().await?)?;
-                _ = copied.await;
-                Ok(())
-            })
-        });
-        let Ok(epoch) = choice.recv() else {
-            return Err(holder.join().expect("choosing does not panic").expect_err("it chose no snapshot"));
-        };
-        let buckets: Vec<u8> = (0..=u8::MAX).collect();
-        let progress = crate::progress("backing up", buckets.len());
-        let parts = cluster.for_each(archive, progress, &buckets, async |database, store, bucket| {
-            copy_bucket(database, store, epoch, *bucket).await
-        })?;
-        Ok((epoch, parts))
-    })?;
-    let manifest = Manifest::new(epoch, parts.into_iter().flatten().collect());
-    runtime::block_on(async { archive.open()?.put_manifest(&manifest).await })?;
-    Ok(manifest)
-}
-
-/// A transaction at a fresh snapshot of a cluster that is not halfway through a restore.
-async fn choose_snapshot(database: &Database) -> Result<Transaction> {
-    let look = async || {
-        let transaction = database.begin(Isolation::Snapshot);
-        let marker = transaction.get(&[Key::unfinished_restore()], Reading::Untracked).await?.remove(0);
-        Ok(marker.is_none().then_some(transaction))
-    };
-    persist(database, look).await?.context("the cluster is being restored, so it holds only part of its data")
-}
-
-/// All of SQL's rows in `bucket`. The keys before them are about this cluster's own transactions.
-pub(crate) fn scan_of(bucket: u8, limit: u32) -> Scan {
-    let start = Key::new(bucket, TableId::FIRST_FOR_SQL, &[]);
-    let range = KeyRange { start, end: Key::new(bucket, TableId(u32::MAX), &[]) };
-    Scan { limit, ..Scan::whole(range) }
-}
-
-async fn copy_bucket(database: &Database, store: &Store<'_>, epoch: Epoch, bucket: u8) -> Result<Vec<Part>> {
-    let (mut parts, mut rows, mut bytes) = (Vec::new(), Rows::new(), 0);
-    let mut next = Some(scan_of(bucket, PAGE_ROWS));
-    let transaction = persist(database, async || {
-        let transaction = database.begin(Isolation::Snapshot);
-        transaction.stop_tracking();
-        transaction.import_snapshot(epoch).await.map(|()| transaction)
-    })
-    .await?;
-    while let Some(scan) = next {
-        let read = async || {
-            transaction.end_statement();
-            match transaction.scan(std::slice::from_ref(&scan), Reading::Untracked).await {
-                // We cannot move to a newer snapshot, so there is no point in trying again.
-                Err(error @ Error::SnapshotTooOld) => Ok(Err(error)),
-                outcome => outcome.map(Ok),
+/// Chooses the snapshot, or finds the one that an earlier run or another machine has chosen.
+pub fn begin(cluster: &Cluster, archive: &Archive, share: Share, is_continuous: bool) -> Result<Beginning> {
+    cluster.visit(async |database| {
+        let store = archive.create()?;
+        let is_ours = |beginning: &Beginning| beginning.cluster == cluster.topology.cluster;
+        if let Some(Manifest { beginning, .. }) = store.manifest_if_whole().await? {
+            let can_go_on = is_continuous && beginning.slot.is_some() && is_ours(&beginning);
+            ensure!(can_go_on, "{archive} already holds a backup");
+            return Ok(beginning);
+        }
+        let mut has_waited = false;
+        let abandoned = loop {
+            let found = store.beginning().await?;
+            if let Some(beginning) = &found {
+                ensure!(is_ours(beginning), "{archive} holds part of a backup of another cluster");
+                if (beginning.slot.is_some() || !is_continuous) && is_readable(database, beginning).await? {
+                    return Ok(beginning.clone());
+                }
             }
+            if share.is_first() {
+                break found;
+            }
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!("waiting for part 0 to choose the snapshot");
+            }
+            database.sleep(POLL_INTERVAL).await;
         };
-        let page = persist(database, read).await??.remove(0);
-        bytes += page.rows.iter().map(|(key, row)| key.len() + row.len()).sum::<usize>();
-        rows.extend(page.rows);
-        next = page.rest.map(|range| Scan { range, ..scan });
-        if bytes >= PART_BYTES || (next.is_none() && bytes > 0) {
-            let name = format!("{}/{bucket:03}-{:06}", epoch, parts.len());
-            parts.push(store.put_part(name, &rows).await?);
-            (rows, bytes) = (Rows::new(), 0);
+        if let Some(abandoned) = abandoned {
+            tracing::warn!(
+                "the backup that was begun at {} cannot be resumed; starting afresh",
+                abandoned.time()
+            );
+            store.clear(&abandoned.rows_folder()).await?;
+            store.clear(&abandoned.stream_folder()).await?;
+            if let Some(slot) = &abandoned.slot {
+                persist(database, async || database.drop_slot(slot).await).await?;
+            }
+        }
+        begin_afresh(
+            database,
+            &store,
+            cluster.topology.cluster,
+            is_continuous.then(|| format!("backup:{archive}")),
+        )
+        .await
+    })
+}
+
+async fn begin_afresh(
+    database: &Database,
+    store: &Store<'_>,
+    cluster: u64,
+    slot: Option<String>,
+) -> Result<Beginning> {
+    // The slot comes first, so that it keeps all that follows the snapshot.
+    if let Some(slot) = &slot {
+        persist(database, async || database.create_slot(slot, Bytes::new()).await).await?;
+    }
+    let begin = async {
+        let snapshot = persist(database, async || mark(database).await).await?;
+        let marker = KeyRange::only(Key::unfinished_restore());
+        let marker = TableScan::new(database, snapshot.epoch, marker).await?.next_page().await?;
+        ensure!(
+            marker.is_none_or(|rows| rows.is_empty()),
+            "the cluster is being restored, so it holds only part of its data"
+        );
+        let beginning = Beginning { cluster, snapshot, slot: slot.clone() };
+        store.put_beginning(&beginning).await.map(|()| beginning)
+    };
+    let outcome = begin.await;
+    if let (Err(_), Some(slot)) = (&outcome, &slot) {
+        persist(database, async || database.drop_slot(slot).await).await?;
+    }
+    outcome
+}
+
+/// A fresh snapshot, and when it was taken.
+pub(crate) async fn mark(database: &Database) -> transaction::Result<Mark> {
+    let asked = Timestamp::now().as_microsecond();
+    let epoch = database.begin_errand().snapshot().await?;
+    Ok(Mark { epoch, asked, answered: Timestamp::now().as_microsecond() })
+}
+
+/// Whether storage still has the snapshot, in every bucket.
+async fn is_readable(database: &Database, beginning: &Beginning) -> Result<bool> {
+    let keys: Vec<_> = (0..=u8::MAX).map(|bucket| keys_of(bucket).start).collect();
+    let probe = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.import_snapshot(beginning.epoch()).await?;
+        match transaction.get(&keys, Reading::Untracked).await {
+            Err(Error::SnapshotTooOld) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    };
+    persist(database, probe).await
+}
+
+/// Copies those of the share's buckets that are not there yet, and returns once the whole backup is.
+pub fn take(cluster: &Cluster, archive: &Archive, beginning: &Beginning, share: Share) -> Result<Manifest> {
+    if let Some(manifest) = runtime::block_on(async { archive.open()?.manifest_if_whole().await })? {
+        return Ok(manifest);
+    }
+    // A machine that has done its share goes on holding the snapshot, for one that has to be started again.
+    cluster.holding(beginning.epoch(), || {
+        let buckets: Vec<_> = share.positions().map(bucket_at).collect();
+        let progress = crate::progress("backing up", buckets.len());
+        let copy = async |database: &Database, store: &Store, bucket: &u8| {
+            copy_bucket(database, store, beginning, *bucket).await
+        };
+        cluster
+            .for_each(archive, &progress, &buckets, copy)
+            .context("the backup is unfinished; the same command resumes it")?;
+        progress.finish_and_clear();
+        runtime::block_on(async { finish(&archive.open()?, beginning).await })
+    })
+}
+
+async fn finish(store: &Store<'_>, beginning: &Beginning) -> Result<Manifest> {
+    let ensure_current = async || match store.beginning().await? {
+        Some(current) if current == *beginning => Ok(()),
+        _ => bail!("another run has started this backup afresh"),
+    };
+    for bucket in 0..=u8::MAX {
+        while store.get(&beginning.index_name(bucket)).await?.is_none() {
+            ensure_current().await?;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-    Ok(parts)
+    ensure_current().await?;
+    store.put_manifest(beginning).await
+}
+
+/// All of SQL's keys in `bucket`. The keys before them are about this cluster's own transactions.
+pub(crate) fn keys_of(bucket: u8) -> KeyRange {
+    KeyRange {
+        start: Key::new(bucket, TableId::FIRST_FOR_SQL, &[]),
+        end: Key::new(bucket, TableId(u32::MAX), &[]),
+    }
+}
+
+async fn copy_bucket(
+    database: &Database,
+    store: &Store<'_>,
+    beginning: &Beginning,
+    bucket: u8,
+) -> Result<()> {
+    let index = beginning.index_name(bucket);
+    if store.get(&index).await?.is_some() {
+        return Ok(());
+    }
+    let name = |number: usize| format!("{}/{bucket:03}-{number:06}", beginning.rows_folder());
+    let (mut parts, mut rows, mut bytes) = (Vec::new(), Rows::new(), 0);
+    let mut scan = TableScan::new(database, beginning.epoch(), keys_of(bucket)).await?;
+    while let Some(page) = scan.next_page().await? {
+        for (key, row) in page {
+            bytes += key.len() + row.len();
+            rows.push((key, row));
+            if bytes >= PART_BYTES {
+                parts.push(store.put_part(name(parts.len()), &rows).await?);
+                (rows, bytes) = (Rows::new(), 0);
+            }
+        }
+    }
+    if !rows.is_empty() {
+        parts.push(store.put_part(name(parts.len()), &rows).await?);
+    }
+    store.put_index(&index, &parts).await
 }

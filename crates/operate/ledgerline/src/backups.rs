@@ -1,59 +1,169 @@
-//! `ledgerline backup` and `ledgerline restore`.
+//! `ledgerline backup`, `ledgerline restore` and `ledgerline export`.
 
 use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{node, status, up};
 use anyhow::{Result, ensure};
-use backup::{Archive, Cluster, Manifest};
+use backup::{Archive, Cluster, Share, Snapshot, Until};
 use protocol::Node;
 use std::fs::{self, File};
 use std::num::NonZeroUsize;
-use std::time::Instant;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
+/// The cluster, and how hard to work on it.
 #[derive(clap::Args)]
-pub struct Backup {
+struct Target {
     #[command(flatten)]
     directory: Directory,
-    /// A directory, or s3://BUCKET/PREFIX with the usual AWS_* variables
-    #[arg(long, value_name = "PATH")]
-    to: String,
     /// More finish sooner, and take more from the cluster's other work [default: a quarter of the cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 }
 
 #[derive(clap::Args)]
-pub struct Restore {
-    // A new directory, for `up` to serve afterwards, or that of a machine in a new cluster.
+pub struct Backup {
     #[command(flatten)]
-    directory: Directory,
+    target: Target,
+    /// A directory, or s3://BUCKET/PREFIX with the usual AWS_* variables. An unfinished backup there is resumed
+    #[arg(long, value_name = "PATH")]
+    to: String,
+    /// Be part I of N, counted from 0. Run each on another machine, with the same PATH
+    #[arg(long, value_name = "I/N", default_value_t = Share::ALL)]
+    part: Share,
+    /// Go on adding every later commit to the backup, so that it can be restored to any moment. Part 0 does this
+    #[arg(long)]
+    follow: bool,
+    /// With --follow, how often new commits are stored. A disaster loses about this much
+    #[arg(long, value_name = "SECONDS", default_value_t = 1, requires = "follow", value_parser = clap::value_parser!(u16).range(1..))]
+    interval: u16,
+    /// End an earlier --follow for good, so that the cluster keeps no more changes for it
+    #[arg(long, conflicts_with_all = ["follow", "part"])]
+    stop: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// A new directory, for `up` to serve afterwards, or that of a machine in a new cluster. With --table, that of
+    /// any running cluster
+    #[arg(long, required_unless_present = "check", value_parser = |text: &str| std::path::absolute(text))]
+    dir: Option<PathBuf>,
+    /// Restore nothing. Read the backup, and say whether it is whole up to that moment
+    #[arg(long, conflicts_with_all = ["dir", "table"])]
+    check: bool,
+    /// More finish sooner [default: a quarter of the cores]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_* variables
     #[arg(long, value_name = "PATH")]
     from: String,
+    /// The moment to restore, such as '2027-03-05 14:30:00+01', or an epoch [default: the latest in the backup]
+    #[arg(long, value_name = "TIME")]
+    until: Option<Until>,
+    /// Be part I of N, counted from 0. Run each on another of the new cluster's machines
+    #[arg(long, value_name = "I/N", default_value_t = Share::ALL)]
+    part: Share,
+    /// Restore only this table, as a new table of a running cluster [default: everything, into a new cluster]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["part", "Counts"])]
+    table: Option<String>,
+    /// The new table's name [default: NAME_restored]
+    #[arg(long = "as", value_name = "NEW_NAME", requires = "table")]
+    new_name: Option<String>,
+    /// The database of both tables
+    #[arg(long, default_value = "ledgerline", requires = "table")]
+    database: String,
     #[command(flatten)]
     counts: Counts,
 }
 
-pub fn backup(Backup { directory, to, threads }: Backup) -> Result<()> {
-    let started = Instant::now();
-    let cluster = reach(&directory, threads.map_or(node::cores().div_ceil(4), usize::from))?;
-    let manifest = backup::take(&cluster, &Archive::at(&to))?;
-    println!("Backed up {} to {to} in {:.1?}.", describe(&manifest), started.elapsed());
-    Ok(())
+#[derive(clap::Args)]
+pub struct Export {
+    #[command(flatten)]
+    target: Target,
+    /// An empty directory, or s3://BUCKET/PREFIX with the usual AWS_* variables
+    #[arg(long, value_name = "PATH")]
+    to: String,
+    /// The database whose tables are written
+    #[arg(long, default_value = "ledgerline")]
+    database: String,
+    /// Only this table. Give it once for each [default: all]
+    #[arg(long = "table", value_name = "NAME")]
+    tables: Vec<String>,
 }
 
-pub fn restore(Restore { directory, from, counts }: Restore) -> Result<()> {
+impl Target {
+    fn reach(&self) -> Result<Cluster> {
+        let topology = status::observe(&self.directory, async |monitor| {
+            status::ensure_running(monitor).await?;
+            Ok(monitor.topology())
+        })?;
+        let threads = self.threads.map_or(node::cores().div_ceil(4), usize::from);
+        Ok(Cluster { topology, access: self.directory.running()?.site.access()?, threads })
+    }
+}
+
+pub fn backup(Backup { target, to, part, follow, interval, stop }: Backup) -> Result<()> {
+    let (started, cluster, archive) = (Instant::now(), target.reach()?, Archive::at(&to));
+    if stop {
+        ensure!(backup::stop_following(&cluster, &archive)?, "the cluster keeps no changes for {archive}");
+        return crate::say(format_args!("The cluster keeps no more changes for {archive}."));
+    }
+    let beginning = backup::begin(&cluster, &archive, part, follow)?;
+    let take = {
+        let (cluster, archive, beginning) = (cluster.clone(), archive.clone(), beginning.clone());
+        move || {
+            let manifest = backup::take(&cluster, &archive, &beginning, part)?;
+            let (rows, megabytes, time) = (manifest.rows, manifest.bytes as f64 / 1e6, beginning.time());
+            crate::say(format_args!(
+                "Backed up {rows} rows and index entries ({megabytes:.1} MB, as of {time}) to {archive} in {:.1?}.",
+                started.elapsed()
+            ))
+        }
+    };
+    if !(follow && part.is_first()) {
+        return take();
+    }
+    // The stream is stored while the full backup is taken, which may last longer than the cluster keeps changes.
+    let interval = Duration::from_secs(interval.into());
+    let follow = move || backup::follow(&cluster, &archive, &beginning, interval).map(|never| match never {});
+    let take = async {
+        crate::on_thread(take).await?;
+        crate::say("Later commits are added to it for as long as this runs.")
+    };
+    runtime::block_on(async { tokio::try_join!(take, crate::on_thread(follow)) }).map(drop)
+}
+
+pub fn restore(arguments: Restore) -> Result<()> {
+    let Restore { dir, check: _, threads, from, until, part, table, new_name, database, counts } = arguments;
     let started = Instant::now();
-    let archive = Archive::at(&from);
-    let manifest = backup::check(&archive)?;
-    let description = describe(&manifest);
-    let target = directory.clone();
-    let load = move || backup::restore(&reach(&target, node::cores().div_ceil(4))?, &archive, &manifest);
-    if directory.running().is_ok_and(|running| matches!(running.site.place, Place::Machine { .. })) {
+    let snapshot = Snapshot::open(&Archive::at(&from), until)?;
+    let what = snapshot.to_string();
+    let Some(directory) = dir.map(Directory::new) else {
+        snapshot.check(part)?;
+        return crate::say(format_args!("Nothing is missing or damaged in {what}."));
+    };
+    let target = Target { directory: directory.clone(), threads };
+    if let Some(table) = table {
+        let (name, rows) =
+            extract::restore_table(&target.reach()?, &snapshot, &database, &table, new_name.as_deref())?;
+        return crate::say(format_args!(
+            "Restored {rows} rows from {what} into {name} in {:.1?}.",
+            started.elapsed()
+        ));
+    }
+    let is_machine =
+        directory.running().is_ok_and(|running| matches!(running.site.place, Place::Machine { .. }));
+    let unfinished = directory.unfinished_restore();
+    if !is_machine {
+        let is_new = !directory.has_cluster() || unfinished.exists();
+        ensure!(is_new, "{} already holds a cluster", directory.path().display());
+        ensure!(part == Share::ALL, "--part is for a cluster on many machines");
+    }
+    snapshot.check(part)?;
+    let load = move || backup::restore(&target.reach()?, &snapshot, part);
+    if is_machine {
         load()?;
     } else {
-        ensure!(!directory.has_cluster(), "{} already holds a cluster", directory.path().display());
-        let unfinished = directory.unfinished_restore();
         drop(directory.lock()?);
         File::create(&unfinished)?.sync_all()?;
         up::serve(
@@ -63,21 +173,15 @@ pub fn restore(Restore { directory, from, counts }: Restore) -> Result<()> {
                 Ok(fs::remove_file(&unfinished)?)
             },
         )?;
-        ensure!(!unfinished.exists(), "the restore was interrupted");
+        ensure!(!unfinished.exists(), "the restore was interrupted; the same command resumes it");
     }
-    println!("Restored {description} in {:.1?}.", started.elapsed());
-    Ok(())
+    crate::say(format_args!("Restored {what} in {:.1?}.", started.elapsed()))
 }
 
-fn reach(directory: &Directory, threads: usize) -> Result<Cluster> {
-    let topology = status::observe(directory, async |monitor| {
-        status::ensure_running(monitor).await?;
-        Ok(monitor.topology())
-    })?;
-    Ok(Cluster { topology, access: directory.running()?.site.access()?, threads })
-}
-
-fn describe(manifest: &Manifest) -> String {
-    let megabytes = manifest.bytes() as f64 / 1e6;
-    format!("{} rows and index entries ({megabytes:.1} MB, as of {})", manifest.rows(), manifest.epoch)
+pub fn export(Export { target, to, database, tables }: Export) -> Result<()> {
+    let (started, archive) = (Instant::now(), Archive::at(&to));
+    let extract::Exported { time, rows } = extract::export(&target.reach()?, &archive, &database, &tables)?;
+    rows.iter()
+        .try_for_each(|(folder, rows)| crate::say(format_args!("{rows:>12} rows in {archive}/{folder}")))?;
+    crate::say(format_args!("Exported {} tables as of {time} in {:.1?}.", rows.len(), started.elapsed()))
 }

@@ -50,10 +50,12 @@ enum Command {
     Maintenance(maintenance::Arguments),
     /// Let a restarted replica vote although a peer is gone for good. Read docs/runbook.md first
     ForceRejoin(restart::ForceRejoin),
-    /// Copy all the data, at one epoch, to a directory or an S3-compatible store
+    /// Copy all the data to a directory or an S3-compatible store, once or continuously
     Backup(backups::Backup),
-    /// Load a backup into a new cluster
+    /// Load a backup, as of any moment, into a new cluster, or one of its tables into a running one
     Restore(backups::Restore),
+    /// Write tables as Parquet files, all at one snapshot
+    Export(backups::Export),
     /// Print a cluster file that spreads a cluster over many machines
     Plan(plan::Arguments),
     /// Make, renew or revoke the keys that protect a cluster
@@ -97,6 +99,7 @@ fn main() -> ExitCode {
         Command::ForceRejoin(arguments) => restart::force_rejoin(arguments),
         Command::Backup(arguments) => backups::backup(arguments),
         Command::Restore(arguments) => backups::restore(arguments),
+        Command::Export(arguments) => backups::export(arguments),
         Command::Plan(arguments) => plan::run(arguments),
         Command::Certificates(arguments) => credentials::run(arguments),
         Command::Init(arguments) => machine::init(arguments),

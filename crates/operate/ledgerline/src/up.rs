@@ -31,11 +31,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     let is_whole = !directory.unfinished_restore().exists();
-    ensure!(
-        is_whole,
-        "a restore into {} did not finish; delete it and restore again",
-        directory.path().display()
-    );
+    ensure!(is_whole, "a restore into {} did not finish; run it again", directory.path().display());
     serve(arguments, async |directory, _| {
         let running = directory.running()?;
         println!("ready {}", running.urls.into_values().collect::<Vec<_>>().join(" "));

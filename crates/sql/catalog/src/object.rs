@@ -5,6 +5,7 @@ mod routine;
 
 use std::rc::Rc;
 
+use protocol::row::Cell;
 use serde::{Deserialize, Serialize};
 use types::Type;
 
@@ -304,6 +305,19 @@ into_object!(Schema, Table, View, Sequence, Enum, Role, Database, Routine);
 impl Schema {
     pub fn public(oid: Oid, database: Oid) -> Schema {
         Schema { oid, database, name: "public".into(), comment: Some("standard public schema".into()) }
+    }
+}
+
+impl Column {
+    /// Takes its cell off the front of a stored row, which ends early if it is older than the column.
+    #[inline]
+    pub fn take_cell<'a>(&'a self, stored: &mut &'a [u8]) -> types::Result<Cell<'a>> {
+        let cell = match &self.missing {
+            _ if !stored.is_empty() => Cell::take(stored),
+            Some(missing) => Cell::take(&mut &missing[..]),
+            None => Ok(Cell::Null),
+        };
+        cell.map_err(|_| super::corrupt("a row cannot be read"))
     }
 }
 

@@ -23,7 +23,7 @@ const RIGHTS_SUFFIX: u8 = b'r';
 
 /// The catalog of `database` at the transaction's snapshot, with the transaction's own changes.
 pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
-    let mut rows = implied_rows();
+    let mut rows = Vec::new();
     let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
     while let Some(range) = rest.take() {
         let scan = Scan { limit: 4096, ..Scan::whole(range) };
@@ -32,8 +32,15 @@ pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> 
             rest = page.rest;
         }
     }
+    Ok(from_rows(rows, database)?)
+}
+
+/// The catalog of `database`, from all the stored rows of the catalog's own table.
+pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) -> types::Result<Catalog> {
+    let mut rows = implied_rows();
+    rows.extend(stored);
     if rows.contains_key(&Key::unfinished_restore()) {
-        return Err(being_restored().into());
+        return Err(being_restored());
     }
     let (mut objects, mut rights) = (Vec::new(), Vec::new());
     for (key, row) in rows {
@@ -44,7 +51,7 @@ pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> 
             _ => objects.extend(decode(&row)?),
         }
     }
-    Ok(Catalog::from_stored(database, objects, rights)?)
+    Catalog::from_stored(database, objects, rights)
 }
 
 pub(crate) fn being_restored() -> Error {

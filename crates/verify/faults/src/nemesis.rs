@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Also run this shell command, with the gateways in $URLS, and require it to succeed [default: none]
     #[arg(long, value_name = "COMMAND")]
     alongside: Vec<String>,
+    /// Also keep a continuous backup through the faults, and restore it to a few moments among them
+    #[arg(long)]
+    continuous_backup: bool,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=200))]
     machines: u8,
     /// The size of the cluster, as `ledgerline plan` takes it
@@ -92,8 +95,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let rampage = || {
         std::thread::scope(|scope| {
             let taking = scope.spawn(|| backups::take(&disk, &arguments.dir, arguments.seconds, &writer));
+            let follow = || backups::follow(&disk, &arguments.dir, arguments.seconds, &writer);
+            let following = arguments.continuous_backup.then(|| scope.spawn(follow));
             nemesis.rampage(expected)?;
-            taken = taking.join().expect("it does not panic")?;
+            for thread in [taking].into_iter().chain(following) {
+                taken.extend(thread.join().expect("it does not panic")?);
+            }
             Ok(())
         })
     };

@@ -181,19 +181,14 @@ impl Layout {
 
     /// Fills the places in `row` that are `wanted`.
     #[inline]
-    pub fn decode(
-        &self,
-        mut stored: &[u8],
+    pub fn decode<'a>(
+        &'a self,
+        mut stored: &'a [u8],
         wanted: impl Iterator<Item = bool>,
         row: &mut [Value],
     ) -> Result<()> {
         for ((wanted, column), value) in wanted.zip(&self.table.columns).zip(row) {
-            let cell = match &column.missing {
-                _ if !stored.is_empty() => Cell::take(&mut stored),
-                Some(missing) => Cell::take(&mut &missing[..]),
-                None => Ok(Cell::Null),
-            };
-            let cell = cell.map_err(|_| corrupt("a row cannot be read"))?;
+            let cell = column.take_cell(&mut stored)?;
             if wanted {
                 let dropped = column.state == ColumnState::Dropped;
                 *value = if dropped { Value::Null } else { Value::from_cell(cell, column.ty)? };

@@ -3,11 +3,12 @@
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use client::{Connection, Url, within};
+use jiff::Timestamp;
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::RECOVERY_SECONDS;
@@ -19,6 +20,8 @@ use crate::recorder::read_tables;
 /// A run takes one backup for each time that it lasts this long, up to [`MOST_BACKUPS`].
 const SECONDS_PER_BACKUP: u32 = 30;
 const MOST_BACKUPS: u32 = 4;
+/// `restore --until` may also give what was committed up to this much later.
+const OVERSHOOT_MICROS: u64 = 1_000_000;
 const RECOVERY: Duration = Duration::from_secs(RECOVERY_SECONDS as u64);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -27,6 +30,8 @@ pub struct Taken {
     number: u32,
     directory: PathBuf,
     span: Span,
+    /// The moment to restore, of a continuous backup.
+    until: Option<Timestamp>,
 }
 
 /// Spreads the backups over a run of `seconds`. A fault may fail one, which is then begun again.
@@ -41,7 +46,9 @@ pub fn take(disk: &Path, root: &Path, seconds: u32, writer: &Writer) -> Result<V
             command.args(["--threads", "1", "--dir"]).arg(disk).arg("--to").arg(&directory);
             let start = writer.now();
             match output(command) {
-                Ok(_) => break taken.push(Taken { number, directory, span: start..writer.now() }),
+                Ok(_) => {
+                    break taken.push(Taken { number, directory, span: start..writer.now(), until: None });
+                }
                 Err(error) if began.elapsed() > duration + RECOVERY => {
                     let evidence = format!("no backup succeeds, long after the last fault: {error:#}");
                     break writer
@@ -53,6 +60,67 @@ pub fn take(disk: &Path, root: &Path, seconds: u32, writer: &Writer) -> Result<V
         }
     }
     Ok(taken)
+}
+
+/// Keeps a continuous backup for a run of `seconds`, and picks moments in it. The command is killed after each of them,
+/// and started again whenever it has ended.
+pub fn follow(disk: &Path, root: &Path, seconds: u32, writer: &Writer) -> Result<Vec<Taken>> {
+    let (began, duration, directory) =
+        (Instant::now(), Duration::from_secs(seconds.into()), root.join("continuous"));
+    let start = || {
+        let mut command = ledgerline("backup")?;
+        command.args(["--follow", "--threads", "1", "--dir"]).arg(disk).arg("--to").arg(&directory);
+        anyhow::Ok(command.stdout(Stdio::null()).spawn()?)
+    };
+    let (mut follower, mut taken) = (start()?, Vec::new());
+    for number in 1..=MOST_BACKUPS {
+        let mut moment = None;
+        // First it is to be that time, and then the backup is to get past it.
+        let is_stored = loop {
+            std::thread::sleep(RETRY_PAUSE);
+            if follower.try_wait()?.is_some() {
+                follower = start()?;
+            }
+            match moment {
+                _ if began.elapsed() > duration + RECOVERY => break false,
+                None if began.elapsed() >= duration * number / (MOST_BACKUPS + 1) => {
+                    moment = Some((writer.now(), Timestamp::now()));
+                }
+                Some((_, time)) => match can_restore(&directory, time) {
+                    Ok(()) => break true,
+                    // It says that it cannot tell that moment, which it may. Another is picked.
+                    Err(error) if ["stood still", "begins only"].iter().any(|it| error.contains(it)) => {
+                        moment = None
+                    }
+                    Err(_) => {}
+                },
+                None => {}
+            }
+        };
+        _ = follower.kill();
+        follower.wait()?;
+        let Some((start, time)) = moment.filter(|_| is_stored) else {
+            let evidence = "the continuous backup does not go on, long after the last fault".to_owned();
+            writer.write(&Event::Violation(Violation { promise: Promise::Recovers, evidence }))?;
+            break;
+        };
+        let (number, span) = (MOST_BACKUPS + number, start..start + OVERSHOOT_MICROS);
+        taken.push(Taken { number, directory: directory.clone(), span, until: Some(time) });
+    }
+    let mut stop = ledgerline("backup")?;
+    stop.args(["--stop", "--dir"]).arg(disk).arg("--to").arg(&directory);
+    // A fault may be under way, and a slot that is left costs only disk.
+    _ = output(stop);
+    Ok(taken)
+}
+
+fn can_restore(backup: &Path, time: Timestamp) -> Result<(), String> {
+    let check = || {
+        let mut command = ledgerline("restore")?;
+        command.args(["--check", "--until", &time.to_string(), "--from"]).arg(backup);
+        output(command)
+    };
+    check().map(drop).map_err(|error| format!("{error:#}"))
 }
 
 impl Taken {
@@ -69,12 +137,16 @@ impl Taken {
     }
 
     fn restored_tables(&self) -> Result<Tables> {
-        let cluster = NewCluster::start(self.directory.with_extension("restored"), self.number)?;
+        let cluster = NewCluster::start(
+            self.directory.with_extension(format!("restored-{}", self.number)),
+            self.number,
+        )?;
         let url = cluster.await_gateway()?;
         // The gateway now has the empty catalog at hand, and must let go of it.
         persist(async || Connection::open(&url).await?.run("SELECT 1").await)?;
         let mut restore = cluster.command("restore", 0)?;
         restore.arg("--from").arg(&self.directory);
+        restore.args(self.until.iter().flat_map(|time| ["--until".to_owned(), time.to_string()]));
         output(restore)?;
         persist(async || read_tables(&url).await)
     }

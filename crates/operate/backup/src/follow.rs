@@ -1,0 +1,130 @@
+//! Continuous backup: adds every change after a full backup's snapshot to its archive.
+//!
+//! Invariant: the cluster is told to let go of a change only once a segment holds it. The archive alone says where to
+//! resume, so this may be killed at any moment, and started again on any machine.
+
+use crate::archive::{Archive, Store};
+use crate::cluster::{Cluster, persist};
+use crate::format::{Beginning, Mark, change_bytes};
+use crate::take::mark;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use protocol::{Epoch, KeyRange};
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+use transaction::{Database, Error, LogQuery, Tables};
+
+/// How finely a restore can tell times apart.
+const MARK_INTERVAL: Duration = Duration::from_millis(100);
+/// Marks that wait for their segment, which is a few hours' worth. Beyond that no more are taken.
+const MOST_MARKS: usize = 100_000;
+/// A segment ends early at this size.
+const SEGMENT_BYTES: usize = 64 << 20;
+/// Advancing a slot changes the topology, which every node hears of.
+const ADVANCE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Writes a segment every `interval`, until something fails.
+pub fn follow(
+    cluster: &Cluster,
+    archive: &Archive,
+    beginning: &Beginning,
+    interval: Duration,
+) -> Result<Infallible> {
+    let slot = beginning.slot.as_deref().context("this backup is not continuous")?;
+    let outcome = cluster.visit(async |database| {
+        let follower =
+            Follower { database, store: archive.open()?, beginning, slot, marks: RefCell::default() };
+        tokio::select! {
+            never = follower.keep_time() => match never {},
+            failure = follower.copy_stream(interval) => failure,
+        }
+    });
+    outcome.map_err(|error| match error.downcast_ref() {
+        Some(Error::HistoryLost) => anyhow::anyhow!(
+            "the cluster no longer has the changes that follow {archive}. It can be restored up to where it ends. \
+             Release it with --stop, and begin a new backup elsewhere"
+        ),
+        _ => error,
+    })
+}
+
+/// Tells the cluster to keep no more changes for this archive. Returns false if it was keeping none.
+pub fn stop_following(cluster: &Cluster, archive: &Archive) -> Result<bool> {
+    cluster.visit(async |database| {
+        // The archive may have been deleted already, or moved.
+        let recorded = async { archive.open().ok()?.beginning().await.ok()??.slot }.await;
+        let slot = recorded.unwrap_or_else(|| format!("backup:{archive}"));
+        persist(database, async || database.drop_slot(&slot).await).await
+    })
+}
+
+struct Follower<'a> {
+    database: &'a Database,
+    store: Store<'a>,
+    beginning: &'a Beginning,
+    slot: &'a str,
+    /// Those that are in no segment yet, oldest first.
+    marks: RefCell<VecDeque<Mark>>,
+}
+
+impl Follower<'_> {
+    async fn keep_time(&self) -> Infallible {
+        loop {
+            if self.marks.borrow().len() < MOST_MARKS
+                && let Ok(mark) = mark(self.database).await
+            {
+                self.marks.borrow_mut().push_back(mark);
+            }
+            self.database.sleep(MARK_INTERVAL).await;
+        }
+    }
+
+    async fn copy_stream(&self, interval: Duration) -> Result<Infallible> {
+        let database = self.database;
+        let mut stored = match self.store.segments(self.beginning).await?.last() {
+            Some(last) => self.store.read_segment(last, 0..0).await?.0.through,
+            None => self.beginning.epoch(),
+        };
+        let mut reader = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, stored);
+        let mut advance_at = database.now();
+        loop {
+            if database.now() >= advance_at {
+                self.advance_slot(stored).await?;
+                advance_at = database.now() + ADVANCE_INTERVAL;
+            }
+            let began = database.now();
+            let goal = self.marks.borrow().back().map_or(stored, |mark| mark.epoch);
+            let (mut through, mut changes, mut bytes) = (stored, Vec::new(), 0);
+            while through < goal && bytes < SEGMENT_BYTES {
+                let batch = persist(database, async || reader.next(goal).await).await?;
+                through = batch.through;
+                for (epoch, rows) in batch.epochs {
+                    let first = changes.len();
+                    changes.extend(rows.into_iter().map(|row| (epoch, row.key, row.after)));
+                    bytes += changes[first..].iter().map(change_bytes).sum::<usize>();
+                }
+            }
+            if through > stored {
+                let count = self.marks.borrow().partition_point(|mark| mark.epoch <= through);
+                let marks = self.marks.borrow_mut().drain(..count).collect();
+                let is_new = self.store.put_segment(self.beginning, stored..through, marks, changes).await?;
+                ensure!(is_new, "another process is adding to this backup");
+                stored = through;
+            }
+            if through >= goal {
+                database.sleep(interval.saturating_sub(database.now() - began).max(MARK_INTERVAL)).await;
+            }
+        }
+    }
+
+    async fn advance_slot(&self, stored: Epoch) -> Result<()> {
+        let advance = async || self.database.advance_slot(self.slot, stored, Bytes::new()).await;
+        ensure!(
+            persist(self.database, advance).await?,
+            "this backup has been stopped; begin a new one elsewhere"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,334 @@
+//! A backup as stored.
+//!
+//! ```text
+//! beginning.json        the snapshot that is being copied
+//! EPOCH/BUCKET-PART     a few megabytes of one bucket's rows, in order
+//! EPOCH/BUCKET.index    that bucket's parts, with their checksums
+//! manifest.json         the checksum of every index
+//! EPOCH.stream/AFTER    a segment: the changes of some epochs after AFTER, and what time it was at them
+//! ```
+//!
+//! Invariant: a file is written only once all that it names is durable. So a bucket that has its index is done, and a
+//! backup that has its manifest is whole. Each segment begins where the one before it ends.
+//!
+//! Every later release must read what this one writes. So these types are the backup's own, and shared with no
+//! message. `tests/backups` holds a backup of each release, which a test restores.
+
+use crate::archive::Store;
+use crate::share::position_of;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use jiff::Timestamp;
+use protocol::codec::{self, FORMAT_VERSION};
+use protocol::{BUCKETS, Epoch, Key};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
+
+const BEGINNING: &str = "beginning.json";
+const MANIFEST: &str = "manifest.json";
+/// The first format that later releases are bound to restore.
+const OLDEST_FORMAT: u16 = 5;
+/// A segment starts with the length of its head, and the head's checksum.
+const PREAMBLE_BYTES: usize = 16;
+/// The first read of a segment takes this much, which holds the head and often all the rest.
+const FIRST_READ_BYTES: u64 = 64 << 10;
+
+/// Keys with their stored rows, in order.
+pub type Rows = Vec<(Key, Bytes)>;
+
+/// A row as an epoch left it. `None` if it was deleted.
+pub(crate) type Change = (Epoch, Key, Option<Bytes>);
+
+/// Ties an epoch to the time of day: a fresh snapshot, and when it was asked for and answered, in microseconds since
+/// 1970. It holds every commit that was acknowledged before the first, and none that began after the second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub epoch: Epoch,
+    pub asked: i64,
+    pub answered: i64,
+}
+
+impl Mark {
+    pub fn time(self) -> Timestamp {
+        Timestamp::from_millisecond(self.asked / 1000).unwrap_or_default()
+    }
+}
+
+/// What all who work on one backup agree on before they start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beginning {
+    pub(crate) cluster: u64,
+    pub(crate) snapshot: Mark,
+    /// Where the cluster keeps the changes after the snapshot, if the backup is continuous.
+    pub(crate) slot: Option<String>,
+}
+
+/// Says that a full backup is whole.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(crate) beginning: Beginning,
+    /// Index entries count as rows.
+    pub rows: u64,
+    /// As stored, which is compressed.
+    pub bytes: u64,
+    /// The checksum of each bucket's index.
+    pub(crate) indexes: Vec<u64>,
+}
+
+/// The layout of the two JSON files. It never changes, so any release can tell which made a backup.
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    format: u16,
+    checksum: u64,
+    contents: T,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub name: String,
+    pub last: Key,
+    pub rows: u64,
+    pub bytes: u64,
+    checksum: u64,
+}
+
+/// A segment's file, as a listing gives it.
+#[derive(Clone)]
+pub(crate) struct Segment {
+    pub name: String,
+    bytes: u64,
+}
+
+/// What a segment holds. A compressed slice for each bucket follows, in the order of their positions.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub after: Epoch,
+    pub through: Epoch,
+    pub marks: Vec<Mark>,
+    /// Of all slices, before compression.
+    pub change_bytes: u64,
+    /// The length and the checksum of each.
+    slices: Vec<(u64, u64)>,
+}
+
+impl Beginning {
+    pub fn epoch(&self) -> Epoch {
+        self.snapshot.epoch
+    }
+
+    /// When the snapshot was taken.
+    pub fn time(&self) -> Timestamp {
+        self.snapshot.time()
+    }
+
+    pub(crate) fn rows_folder(&self) -> String {
+        self.epoch().0.to_string()
+    }
+
+    pub(crate) fn stream_folder(&self) -> String {
+        format!("{}.stream", self.epoch().0)
+    }
+
+    pub(crate) fn index_name(&self, bucket: u8) -> String {
+        format!("{}/{bucket:03}.index", self.rows_folder())
+    }
+}
+
+impl Manifest {
+    /// Tells this backup from any other.
+    pub(crate) fn identity(&self) -> u64 {
+        xxh3_64(&codec::encode(self))
+    }
+}
+
+fn pack(value: &impl Serialize) -> Vec<u8> {
+    lz4_flex::compress_prepend_size(&codec::encode(value))
+}
+
+fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    Ok(codec::decode(&lz4_flex::decompress_size_prepended(bytes)?)?)
+}
+
+impl Store<'_> {
+    fn damaged(&self, name: &str) -> String {
+        format!("the backup is damaged: {} fails its checksum", self.path(name))
+    }
+
+    fn missing(&self, name: &str) -> String {
+        format!("the backup is incomplete: {} is missing", self.path(name))
+    }
+
+    async fn checked(&self, name: &str, checksum: u64) -> Result<Bytes> {
+        let bytes = self.get(name).await?.with_context(|| self.missing(name))?;
+        ensure!(xxh3_64(&bytes) == checksum, self.damaged(name));
+        Ok(bytes)
+    }
+
+    fn sealed(contents: &impl Serialize) -> Result<Vec<u8>> {
+        let checksum = xxh3_64(&codec::encode(contents));
+        Ok(serde_json::to_vec_pretty(&Envelope { format: FORMAT_VERSION, checksum, contents })?)
+    }
+
+    async fn unsealed<T: Serialize + DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        #[derive(Deserialize)]
+        struct Label {
+            format: u16,
+        }
+        let Some(bytes) = self.get(name).await? else { return Ok(None) };
+        let Label { format } = serde_json::from_slice(&bytes).ok().with_context(|| self.damaged(name))?;
+        ensure!(
+            (OLDEST_FORMAT..=FORMAT_VERSION).contains(&format),
+            "{} has format {format}, and this release reads {OLDEST_FORMAT} to {FORMAT_VERSION}",
+            self.path(name)
+        );
+        let envelope = serde_json::from_slice(&bytes).ok();
+        let envelope =
+            envelope.filter(|it: &Envelope<T>| it.checksum == xxh3_64(&codec::encode(&it.contents)));
+        Ok(Some(envelope.with_context(|| self.damaged(name))?.contents))
+    }
+
+    pub(crate) async fn beginning(&self) -> Result<Option<Beginning>> {
+        self.unsealed(BEGINNING).await
+    }
+
+    pub(crate) async fn put_beginning(&self, beginning: &Beginning) -> Result<()> {
+        self.put(BEGINNING, Self::sealed(beginning)?).await
+    }
+
+    pub(crate) async fn manifest_if_whole(&self) -> Result<Option<Manifest>> {
+        self.unsealed(MANIFEST).await
+    }
+
+    pub(crate) async fn manifest(&self) -> Result<Manifest> {
+        let manifest = self.manifest_if_whole().await?.with_context(|| self.missing(MANIFEST))?;
+        ensure!(manifest.indexes.len() == BUCKETS, self.damaged(MANIFEST));
+        Ok(manifest)
+    }
+
+    /// Every bucket must have its index. Whoever does this writes the same bytes.
+    pub(crate) async fn put_manifest(&self, beginning: &Beginning) -> Result<Manifest> {
+        let mut manifest = Manifest { beginning: beginning.clone(), rows: 0, bytes: 0, indexes: Vec::new() };
+        for name in (0..=u8::MAX).map(|bucket| beginning.index_name(bucket)) {
+            let index = self.get(&name).await?.with_context(|| self.missing(&name))?;
+            for part in self.parts_in(&name, &index)? {
+                manifest.rows += part.rows;
+                manifest.bytes += part.bytes;
+            }
+            manifest.indexes.push(xxh3_64(&index));
+        }
+        self.put(MANIFEST, Self::sealed(&manifest)?).await?;
+        Ok(manifest)
+    }
+
+    /// An index has a checksum of its own too, since the manifest may be made from it much later.
+    pub(crate) async fn put_index(&self, name: &str, parts: &[Part]) -> Result<()> {
+        let mut bytes = codec::encode(&parts);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        self.put(name, bytes).await
+    }
+
+    fn parts_in(&self, name: &str, index: &[u8]) -> Result<Vec<Part>> {
+        let whole = index.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
+        Ok(codec::decode(whole.with_context(|| self.damaged(name))?.0)?)
+    }
+
+    pub(crate) async fn parts(&self, manifest: &Manifest, bucket: u8) -> Result<Vec<Part>> {
+        let name = manifest.beginning.index_name(bucket);
+        self.parts_in(&name, &self.checked(&name, manifest.indexes[usize::from(bucket)]).await?)
+    }
+
+    pub(crate) async fn put_part(&self, name: String, rows: &Rows) -> Result<Part> {
+        let (bytes, (last, _)) = (pack(rows), rows.last().expect("a part has a row"));
+        let (rows, checksum) = (rows.len() as u64, xxh3_64(&bytes));
+        let part = Part { name, last: last.clone(), rows, bytes: bytes.len() as u64, checksum };
+        self.put(&part.name, bytes).await?;
+        Ok(part)
+    }
+
+    pub(crate) async fn check_part(&self, part: &Part) -> Result<()> {
+        self.checked(&part.name, part.checksum).await.map(drop)
+    }
+
+    pub(crate) async fn rows(&self, part: &Part) -> Result<Rows> {
+        unpack(&self.checked(&part.name, part.checksum).await?)
+    }
+
+    /// `changes` are in commit order. Returns false if a segment already begins at `after`.
+    pub(crate) async fn put_segment(
+        &self,
+        beginning: &Beginning,
+        Range { start: after, end: through }: Range<Epoch>,
+        marks: Vec<Mark>,
+        changes: Vec<Change>,
+    ) -> Result<bool> {
+        let mut by_position = vec![Vec::new(); BUCKETS];
+        changes.into_iter().for_each(|change| by_position[position_of(change.1.bucket())].push(change));
+        let (mut head, mut body) =
+            (Head { after, through, marks, change_bytes: 0, slices: Vec::new() }, Vec::new());
+        for changes in by_position {
+            head.change_bytes += changes.iter().map(change_bytes).sum::<usize>() as u64;
+            let slice = if changes.is_empty() { Vec::new() } else { pack(&changes) };
+            head.slices.push((slice.len() as u64, xxh3_64(&slice)));
+            body.extend(slice);
+        }
+        let head = pack(&head);
+        let bytes =
+            [&(head.len() as u64).to_le_bytes()[..], &xxh3_64(&head).to_le_bytes(), &head, &body].concat();
+        self.put_new(&format!("{}/{:020}", beginning.stream_folder(), after.0), bytes).await
+    }
+
+    /// Oldest first.
+    pub(crate) async fn segments(&self, beginning: &Beginning) -> Result<Vec<Segment>> {
+        let files = self.list(&beginning.stream_folder()).await?;
+        Ok(files.into_iter().map(|(name, bytes)| Segment { name, bytes }).collect())
+    }
+
+    /// The head of a segment, and the checked slices at `positions`.
+    pub(crate) async fn read_segment(
+        &self,
+        segment: &Segment,
+        positions: Range<usize>,
+    ) -> Result<(Head, Vec<Bytes>)> {
+        let Segment { name, bytes: size } = segment;
+        ensure!(*size >= PREAMBLE_BYTES as u64, self.damaged(name));
+        let first = self.get_range(name, 0..FIRST_READ_BYTES.min(*size)).await?;
+        let read = async |start: u64, length: u64| {
+            let end =
+                start.checked_add(length).filter(|end| end <= size).with_context(|| self.damaged(name))?;
+            match (length, end <= first.len() as u64) {
+                (0, _) => Ok(Bytes::new()),
+                (_, true) => Ok(first.slice(start as usize..end as usize)),
+                (_, false) => self.get_range(name, start..end).await,
+            }
+        };
+        let preamble = read(0, PREAMBLE_BYTES as u64).await?;
+        let [length, checksum] = [0, 1].map(|word| u64::from_le_bytes(preamble.as_chunks().0[word]));
+        let head = read(PREAMBLE_BYTES as u64, length).await?;
+        ensure!(xxh3_64(&head) == checksum, self.damaged(name));
+        let head: Head = unpack(&head)?;
+
+        let bytes_of =
+            |positions: Range<usize>| head.slices[positions].iter().map(|slice| slice.0).sum::<u64>();
+        let start = PREAMBLE_BYTES as u64 + length + bytes_of(0..positions.start);
+        let mut body = read(start, bytes_of(positions.clone())).await?;
+        let mut slices = Vec::new();
+        for &(length, checksum) in head.slices[positions].iter().filter(|(length, _)| *length > 0) {
+            let slice = body.split_to(length as usize);
+            ensure!(xxh3_64(&slice) == checksum, self.damaged(name));
+            slices.push(slice);
+        }
+        Ok((head, slices))
+    }
+}
+
+/// One bucket's changes in one segment, in commit order.
+pub(crate) fn changes_in(slice: &[u8]) -> Result<Vec<Change>> {
+    unpack(slice)
+}
+
+/// About how much memory a change takes.
+pub(crate) fn change_bytes((_, key, row): &Change) -> usize {
+    size_of::<Change>() + key.len() + row.as_ref().map_or(0, Bytes::len)
+}

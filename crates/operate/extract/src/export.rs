@@ -1,0 +1,168 @@
+//! Writes tables as Parquet: `SCHEMA/TABLE/*.parquet`, and then `export.json`.
+//!
+//! Invariant: all tables are read at one snapshot, which is taken after the export began. `export.json` is written
+//! last, so an export that has it is whole. One that fails deletes what it had written.
+
+use crate::columns::Columns;
+use crate::schema::{Schema, storage_of};
+use anyhow::{Result, ensure};
+use backup::{Archive, Cluster, Rows, Store, TableScan, persist};
+use catalog::{CATALOG, Oid, Table};
+use jiff::Timestamp;
+use protocol::{BUCKETS, Epoch, Key, KeyRange};
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use transaction::{Database, Isolation};
+
+/// A file is written once its rows take this much memory.
+const FILE_BYTES: usize = 64 << 20;
+/// A table is divided into jobs that each read about this much of storage's disk, and at least one bucket.
+const JOB_BYTES: u64 = 8 << 20;
+
+/// What an export has written.
+pub struct Exported {
+    pub time: Timestamp,
+    /// The number of rows in each table's folder.
+    pub rows: BTreeMap<String, u64>,
+}
+
+/// Some buckets of one table.
+struct Job {
+    table: Oid,
+    folder: String,
+    buckets: Range<usize>,
+}
+
+/// All that the threads of an export share.
+struct Plan {
+    epoch: Epoch,
+    catalog_rows: Rows,
+    jobs: Vec<Job>,
+}
+
+thread_local! {
+    /// A catalog cannot leave its thread, so each of an export's threads reads the rows for itself.
+    static SCHEMA: OnceCell<std::rc::Rc<Schema>> = const { OnceCell::new() };
+}
+
+/// Exports the named tables of a database, or all of them if none is named.
+pub fn export(
+    cluster: &Cluster,
+    archive: &Archive,
+    database_name: &str,
+    tables: &[String],
+) -> Result<Exported> {
+    let time = Timestamp::now().round(jiff::Unit::Millisecond)?;
+    let plan = cluster.visit(async |database| {
+        let plan = plan(database, database_name, tables).await?;
+        ensure!(archive.create()?.list("").await?.is_empty(), "{archive} is not empty");
+        Ok(plan)
+    })?;
+    let outcome = cluster.holding(plan.epoch, || {
+        let progress = backup::progress("exporting", plan.jobs.len());
+        let counts = cluster.for_each(archive, &progress, &plan.jobs, async |database, store, job| {
+            let read = || Schema::of(database_name, &plan.catalog_rows).expect("the plan has read it").into();
+            let schema = SCHEMA.with(|schema| schema.get_or_init(read).clone());
+            Ok((job.folder.clone(), write_files(database, store, plan.epoch, &schema, job).await?))
+        })?;
+        progress.finish_and_clear();
+        let mut rows = BTreeMap::new();
+        counts.into_iter().for_each(|(folder, count)| *rows.entry(folder).or_default() += count);
+        let summary = serde_json::json!({
+            "database": database_name, "time": time.to_string(), "epoch": plan.epoch, "rows": rows,
+        });
+        runtime::block_on(async {
+            archive.open()?.put("export.json", serde_json::to_vec_pretty(&summary)?).await
+        })?;
+        Ok(Exported { time, rows })
+    });
+    if outcome.is_err() {
+        // The first failure is the one to report, and what is left has no `export.json`.
+        let _ = runtime::block_on(async {
+            let store = archive.open()?;
+            for job in plan.jobs.iter().filter(|job| job.buckets.start == 0) {
+                store.clear(&job.folder).await?;
+            }
+            anyhow::Ok(())
+        });
+    }
+    outcome
+}
+
+async fn plan(database: &Database, database_name: &str, names: &[String]) -> Result<Plan> {
+    let epoch = persist(database, async || database.begin(Isolation::Snapshot).snapshot().await).await?;
+    let mut scan = TableScan::new(database, epoch, KeyRange::with_prefix(Key::new(0, CATALOG, &[]))).await?;
+    let mut catalog_rows = Rows::new();
+    while let Some(page) = scan.next_page().await? {
+        catalog_rows.extend(page);
+    }
+    let schema = Schema::of(database_name, &catalog_rows)?;
+    let mut tables = match names {
+        // Parquet has no file without columns.
+        [] => schema.catalog.tables().filter(|table| table.visible().next().is_some()).cloned().collect(),
+        _ => names.iter().map(|name| schema.table(name)).collect::<Result<Vec<_>>>()?,
+    };
+    tables.sort_by_key(|table| table.oid);
+    tables.dedup_by_key(|table| table.oid);
+
+    let mut jobs = Vec::new();
+    for table in tables {
+        let ranges: Vec<_> = (0..BUCKETS).map(|bucket| keys_of(&table, bucket)).collect();
+        let measure = async || database.begin(Isolation::Snapshot).size_bytes(ranges.clone()).await;
+        let count = (persist(database, measure).await? / JOB_BYTES).clamp(1, BUCKETS as u64) as usize;
+        let folder = [schema.catalog.schema_name(table.schema), &table.name].map(file_name).join("/");
+        jobs.extend((0..count).map(|index| Job {
+            table: table.oid,
+            folder: folder.clone(),
+            buckets: BUCKETS * index / count..BUCKETS * (index + 1) / count,
+        }));
+    }
+    // Neighbouring buckets are on the same machines, so the jobs that run together should be far apart.
+    jobs.sort_by_key(|job| (job.buckets.start as u8).reverse_bits());
+    Ok(Plan { epoch, catalog_rows, jobs })
+}
+
+/// A name of SQL's, with any character that is unsafe in a path or a glob as `+` and its bytes in hexadecimal.
+fn file_name(name: &str) -> String {
+    let is_safe = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
+    name.bytes()
+        .map(|byte| if is_safe(byte) { char::from(byte).into() } else { format!("+{byte:02X}") })
+        .collect()
+}
+
+fn keys_of(table: &Table, bucket: usize) -> KeyRange {
+    KeyRange::with_prefix(Key::new(bucket as u8, storage_of(table), &[]))
+}
+
+/// Returns the number of rows.
+async fn write_files(
+    database: &Database,
+    store: &Store<'_>,
+    epoch: Epoch,
+    schema: &Schema,
+    job: &Job,
+) -> Result<u64> {
+    let table = schema.catalog.table(job.table);
+    let (mut columns, mut files, mut rows) = (Columns::new(schema, table), 0, 0);
+    let mut write = async |columns: Columns| {
+        let name = format!("{}/{:03}-{files:04}.parquet", job.folder, job.buckets.start);
+        files += 1;
+        rows += columns.rows;
+        store.put(&name, columns.into_file()?).await
+    };
+    for bucket in job.buckets.clone() {
+        let mut scan = TableScan::new(database, epoch, keys_of(table, bucket)).await?;
+        while let Some(page) = scan.next_page().await? {
+            if columns.bytes >= FILE_BYTES {
+                write(std::mem::replace(&mut columns, Columns::new(schema, table))).await?;
+            }
+            page.iter().try_for_each(|(_, row)| columns.push(row))?;
+        }
+    }
+    // Even an empty table has a file, which tells a reader its columns.
+    if columns.rows > 0 || job.buckets.start == 0 {
+        write(columns).await?;
+    }
+    Ok(rows)
+}

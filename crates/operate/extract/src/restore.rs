@@ -1,0 +1,208 @@
+//! Brings one table out of a backup into a running cluster, under a new name.
+//!
+//! This process runs a session of its own, as a gateway would, and feeds it `CREATE TABLE` and `COPY`. So the table is
+//! an ordinary bulk load.
+//!
+//! Invariant: that is one transaction, which commits only once the backup's last row has been read and checked. The
+//! table appears whole or not at all, and nothing that was there is changed.
+
+use crate::schema::{Schema, decode, plain, storage_of};
+use anyhow::{Context, Result};
+use backup::{Cluster, Rows, Snapshot};
+use bytes::Bytes;
+use catalog::{CATALOG, Column, FOUNDER_NAME, Object, Table};
+use futures_util::future::LocalBoxFuture;
+use parser::split_identifiers;
+use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Session};
+use std::rc::Rc;
+use std::time::SystemTime;
+use tokio::sync::mpsc;
+use types::{Environment, Value, code, quote_identifier};
+
+/// Pieces of `COPY` data that the reader may be ahead of the session. It waits while there are more.
+const PIECES_AHEAD: usize = 8;
+
+/// Returns the new table's name, and how many rows it has. By default it is beside the old one, as `NAME_restored`.
+pub fn restore_table(
+    cluster: &Cluster,
+    snapshot: &Snapshot,
+    database: &str,
+    table: &str,
+    new_name: Option<&str>,
+) -> Result<(String, u64)> {
+    let mut catalog_rows = Rows::new();
+    let gather = async |rows| {
+        catalog_rows.extend(rows);
+        Ok(())
+    };
+    runtime::block_on(snapshot.scan(CATALOG, Some(0), gather))?;
+    let found = Schema::of(database, &catalog_rows).and_then(|schema| Ok((schema.table(table)?, schema)));
+    let (table, schema) = found.with_context(|| format!("in {snapshot}"))?;
+    let parts = match new_name {
+        Some(name) => split_identifiers(name, '.'),
+        None => vec![schema.catalog.schema_name(table.schema).to_owned(), format!("{}_restored", table.name)],
+    };
+    let name = parts.iter().map(|part| quote_identifier(part)).collect::<Vec<_>>().join(".");
+    let script = ["BEGIN".to_owned(), definition(&schema, &table, &name), format!("COPY {name} FROM STDIN")];
+
+    let (pieces, copy_data) = mpsc::channel(PIECES_AHEAD);
+    std::thread::scope(|scope| {
+        let load = std::thread::Builder::new()
+            .stack_size(session::STACK_BYTES)
+            .spawn_scoped(scope, || load(cluster, database, &script, Loader { copy_data, rows: 0 }))?;
+        let read = runtime::block_on(send_rows(snapshot, &schema, &table, pieces));
+        // A failure of either side fails the other, which has less to say about it.
+        match (read, load.join().expect("a session does not panic")) {
+            (Err(error), _) if !error.is::<mpsc::error::SendError<Piece>>() => Err(error),
+            (_, rows) => Ok((name, rows?)),
+        }
+    })
+}
+
+/// Its columns and its primary key. Defaults, constraints, triggers and rights would act on the living data.
+fn definition(schema: &Schema, table: &Table, name: &str) -> String {
+    let type_name = |column: &Column| {
+        let enumeration =
+            column.ty.element_or_self().enumeration_id().and_then(|oid| schema.catalog.get(oid));
+        let Some(Object::Enum(found)) = enumeration else { return column.ty.format(column.modifier) };
+        let names = [schema.catalog.schema_name(found.schema), &found.name].map(quote_identifier);
+        names.join(".") + if column.ty.element().is_some() { "[]" } else { "" }
+    };
+    let columns = table
+        .visible()
+        .map(|(_, column)| format!("{} {}", quote_identifier(&column.name), type_name(column)));
+    let key = table.indexes[0].keys.iter().filter_map(|key| match key.source {
+        catalog::KeySource::Column(place) => table.visible().find(|(visible, _)| *visible == place),
+        catalog::KeySource::Expression(_) => None,
+    });
+    let key: Vec<_> = key.map(|(_, column)| quote_identifier(&column.name)).collect();
+    let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({})", key.join(", ")));
+    format!("CREATE TABLE {name} ({})", columns.chain(key).collect::<Vec<_>>().join(", "))
+}
+
+/// Some rows in `COPY`'s text format, or `None` after the last.
+type Piece = Option<Bytes>;
+
+async fn send_rows(
+    snapshot: &Snapshot,
+    schema: &Schema,
+    table: &Table,
+    pieces: mpsc::Sender<Piece>,
+) -> Result<()> {
+    let send = async |rows: Rows| {
+        let mut text = Vec::new();
+        for (_, row) in rows {
+            let mut separator = None;
+            decode(table, &row, |column, value| {
+                text.extend(separator.replace(b'\t'));
+                write_field(&value, column, schema, &mut text)
+            })?;
+            text.push(b'\n');
+        }
+        Ok(pieces.send(Some(text.into())).await?)
+    };
+    snapshot.scan(storage_of(table), None, send).await?;
+    Ok(pieces.send(None).await?)
+}
+
+fn write_field(value: &Value, column: &Column, schema: &Schema, out: &mut Vec<u8>) -> Result<()> {
+    if value.is_null() {
+        out.extend(br"\N");
+        return Ok(());
+    }
+    for byte in types::to_text(value, column.ty, schema).map_err(plain)?.into_bytes() {
+        match byte {
+            b'\\' => out.extend(br"\\"),
+            b'\t' => out.extend(br"\t"),
+            b'\n' => out.extend(br"\n"),
+            b'\r' => out.extend(br"\r"),
+            _ => out.push(byte),
+        }
+    }
+    Ok(())
+}
+
+/// Runs `script` and commits it. Returns the number of rows that were copied.
+fn load(cluster: &Cluster, database_name: &str, script: &[String], mut loader: Loader) -> Result<u64> {
+    cluster.visit(async |database| {
+        let engine = Engine::new(database.clone(), Rc::new(Machine));
+        // It renews the lease on the rows that the load has staged.
+        tokio::task::spawn_local(engine.clone().tidy());
+        let startup = [("user", FOUNDER_NAME), ("database", database_name)].map(|(key, value)| (key.into(), value.into()));
+        let mut session = Session::new(engine, 1, &startup).map_err(plain)?;
+        session.enter_database(&startup, None).await.map_err(plain)?;
+        // Whatever defaults the database has are meant for applications.
+        let settings = "SET statement_timeout = 0; SET statement_time_limit = 0; SET default_transaction_read_only = off";
+        for statement in [settings].into_iter().chain(script.iter().map(String::as_str)) {
+            session.simple(statement, &mut loader).await.map_err(plain)?;
+        }
+        let rows = loader.rows;
+        session.simple("COMMIT", &mut loader).await.map(|()| rows).map_err(plain)
+    })
+}
+
+struct Machine;
+
+impl Host for Machine {
+    fn now_micros(&self) -> i64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+}
+
+/// The session's client. It has data for `COPY`, and asks for no rows.
+struct Loader {
+    copy_data: mpsc::Receiver<Piece>,
+    /// The count in the last command tag.
+    rows: u64,
+}
+
+impl Client for Loader {
+    fn read_copy_data(&mut self) -> LocalBoxFuture<'_, types::Result<Option<Bytes>>> {
+        let given_up = || types::Error::new(code::QUERY_CANCELED, "the backup could not be read");
+        Box::pin(async move { self.copy_data.recv().await.ok_or_else(given_up) })
+    }
+
+    fn complete(&mut self, completion: Completion) {
+        self.rows = completion.rows.unwrap_or(0);
+    }
+
+    /// Data that has been read is gone, so no statement may be run again.
+    fn rewind(&mut self, _: u64) -> bool {
+        false
+    }
+
+    fn position(&self) -> u64 {
+        0
+    }
+
+    fn is_full(&self) -> bool {
+        false
+    }
+
+    fn flush(&mut self) -> LocalBoxFuture<'_, types::Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn row(
+        &mut self,
+        _: &[Value],
+        _: &[OutputColumn],
+        _: &Formats,
+        _: &dyn Environment,
+    ) -> types::Result<()> {
+        Ok(())
+    }
+
+    fn columns(&mut self, _: &[OutputColumn], _: &Formats) {}
+    fn empty(&mut self) {}
+    fn suspended(&mut self) {}
+    fn notice(&mut self, _: &'static str, _: &types::Error) {}
+    fn begin_copy_in(&mut self, _: usize, _: bool) {}
+    fn begin_copy_out(&mut self, _: usize, _: bool) {}
+    fn write_copy_data(&mut self, _: &[u8]) {}
+    fn end_copy_out(&mut self) {}
+}
