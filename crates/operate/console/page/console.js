@@ -5,6 +5,7 @@ const SATURATED = 0.9;
 const QUEUED = 0.25;
 const HOT_PER_S = 5;
 const MAX_FINDINGS = 6;
+const MAX_DISKS = 4;
 
 const CHARTS = [
   { title: "Commits each second", series: [["commits", ""]] },
@@ -135,14 +136,41 @@ function findings({ problems, starved, warnings: notices, processes }, { hottest
   return more ? [...all, element("li", "", `and ${more} more`)] : all;
 }
 
-function ranking(items, nothing, columns) {
+// Each item has a bar, which is full at the weight `most`: by default, that of the first.
+function ranking(items, nothing, columns, most) {
   if (items.length === 0) return [element("tr", "", element("td", "empty", nothing))];
-  const most = columns(items[0]).weight;
+  most ??= columns(items[0]).weight;
   return items.map(columns).map(({ label, weight, figures }) => {
     const first = Object.assign(element("td", "name", label), { title: label });
     first.style.setProperty("--share", `${(100 * weight) / most}%`);
     return element("tr", "", first, ...figures.map((figure) => element("td", "number", figure)));
   });
+}
+
+function bytes(count) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, count)) / 3));
+  return `${show(count / 1000 ** power)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+function totals(processes) {
+  const sum = (of, metric) => processes.reduce((total, it) => total + (it[of][metric] ?? 0), 0);
+  const copying = sum("metrics", "storage_ranges_copying");
+  const copyRate = sum("rates", "storage_copied_bytes_total") + sum("rates", "storage_caught_up_bytes_total");
+  return [
+    ["Sessions", `${sum("metrics", "gateway_connections")}, with ${sum("metrics", "gateway_transactions_under_way")} transactions under way`],
+    ["Data", `${bytes(sum("metrics", "storage_disk_bytes"))} in all replicas together`],
+    ["Logs", `${bytes(sum("metrics", "raft_disk_bytes"))} in the journals and the sequencer`],
+    ["Repairs", copying ? `${copying} replicas of ranges are being copied, at ${bytes(copyRate)}/s` : "No range is being copied"],
+  ].map((cells) => element("tr", "", ...cells.map((text) => element("td", "", text))));
+}
+
+// One for each machine, the fullest first. The bar is the share that is used.
+function disks(processes) {
+  const measured = processes.filter((it) => it.metrics.storage_disk_total_bytes);
+  const all = [...Map.groupBy(measured, (it) => it.machine)].map(([machine, [{ metrics }]]) =>
+    ({ machine, free: metrics.storage_disk_free_bytes, used: 1 - metrics.storage_disk_free_bytes / metrics.storage_disk_total_bytes }));
+  return ranking(all.sort((a, b) => b.used - a.used).slice(0, MAX_DISKS), "No storage process answers.", (it) =>
+    ({ label: it.machine, weight: it.used, figures: [`${Math.round(100 * it.used)}% used`, `${bytes(it.free)} free`] }), 1);
 }
 
 function announce(text, isBad) {
@@ -158,6 +186,8 @@ function draw({ status, activity }) {
   // Redrawing would take away the tooltip that is being read.
   if (!document.querySelector("#pipeline .cell:hover")) fill("pipeline", STAGES.map((it) => stage(it, status.processes)));
   fill("waits", waits(activity.waits_ms));
+  fill("totals", totals(status.processes));
+  fill("disks", disks(status.processes));
   fill("rows", ranking(activity.hottest_rows, "Nothing is contended.", (it) =>
     ({ label: it.row, weight: it.contentions_per_s, figures: [`${show(it.contentions_per_s)}/s`] })));
   fill("statements", ranking(activity.slowest_statements, "No statement has run lately.", (it) =>

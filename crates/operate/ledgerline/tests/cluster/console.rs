@@ -24,7 +24,7 @@ fn the_console_points_at_a_hot_row_and_at_a_paused_journal() {
     let directory = tempdir().unwrap();
     let cluster = Cluster::up(directory.path(), SMALL);
     let console = cluster.status()["console"].as_str().unwrap().to_owned();
-    shows(&console, &["Healthy", "Nothing is contended"]);
+    shows(&console, &["Healthy", "Nothing is contended", "transactions under way", "% used"]);
 
     query(
         &cluster.urls[0],

@@ -1,0 +1,34 @@
+# Built from deploy/Dockerfile, and pushed to a registry of yours.
+image: ledgerline:latest
+
+# The output of `ledgerline plan`, given by --set-file. Its hosts must be RELEASE-0.RELEASE, RELEASE-1.RELEASE and so
+# on, in that order, each with a gateway. There is one pod for each.
+clusterFile: ""
+
+# The Secret that holds what `ledgerline certificates` made. By default it is named after the release.
+credentialsSecret: ""
+
+# While this is true, a pod with an empty disk takes the cluster for a new one unless another pod answers. Set it for
+# the first installation only, and turn it off as soon as the pods are ready. That restarts nothing.
+newCluster: false
+
+# Further options of `ledgerline run`, such as --storage-memory=4096.
+options: []
+
+disk:
+  size: 100Gi
+  # By default the Kubernetes cluster's own.
+  storageClassName: ""
+
+# Ledgerline divides a pod's memory limit among its processes. A limit on processor time would stall them all at once.
+resources:
+  requests: {cpu: 4, memory: 16Gi}
+  limits: {memory: 16Gi}
+
+# Two replicas of anything are never in one pod, and this keeps pods apart too. Turn it off only for a trial.
+onePodPerNode: true
+nodeSelector: {}
+tolerations: []
+
+# Of the Service for clients, RELEASE-sql.
+serviceType: ClusterIP
