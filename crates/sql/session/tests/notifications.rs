@@ -31,6 +31,17 @@ fn only_what_commits_is_heard_once_and_in_order() {
 }
 
 #[test]
+fn a_serializable_reader_may_notify() {
+    let mut world = World::new();
+    let (mut listener, mut sender) = (world.set_up("CREATE TABLE t (id int PRIMARY KEY)"), world.connect());
+    world.ask(&mut listener, "LISTEN a");
+    world.ask(&mut sender, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; TABLE t");
+    world.ask(&mut sender, "NOTIFY a, '1'");
+    assert_eq!(world.ask(&mut sender, "COMMIT"), "COMMIT");
+    assert_eq!(heard(&mut world, &mut listener), "a=1");
+}
+
+#[test]
 fn listening_changes_with_a_commit_and_nothing_comes_within_a_transaction() {
     let mut world = World::new();
     let (mut listener, mut sender) = (world.connect(), world.connect());

@@ -89,6 +89,10 @@ impl Session {
         if !context.has_snapshot.get() {
             transaction.set_isolation(context.isolation_level());
             if context.state.borrow().read_only && open.savepoints.is_empty() {
+                // Whoever writes no row is serializable at its snapshot, even if it commits a notification.
+                if transaction.isolation() == Isolation::Serializable {
+                    transaction.set_isolation(Isolation::Snapshot);
+                }
                 transaction.stop_tracking();
             }
             self.read_catalog().await?;
