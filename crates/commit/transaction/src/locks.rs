@@ -145,6 +145,7 @@ impl Transaction {
         let mut open: Vec<usize> = (0..candidates.len()).collect();
         let mut taken = Vec::new();
         self.snapshot().await?;
+        self.settle_intention_locks(|key| candidates.contains(key));
         while taken.len() < want && !open.is_empty() {
             let picks = self.pick(candidates, &open, want - taken.len(), mode.claim_mode()).await?;
             let with =

@@ -317,7 +317,7 @@ impl Transaction {
             state.statements.undo_to(savepoint);
             self.leave_places_since(&mut state, savepoint.locks);
         } else {
-            self.leave_unwritten_places(&mut state);
+            self.leave_unwritten_places(&mut state, savepoint.locks);
         }
     }
 

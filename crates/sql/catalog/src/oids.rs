@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::Oid;
 
 /// As in PostgreSQL, where tools take smaller oids to be built in.
-pub const FIRST_OID: Oid = 16_384;
+pub const FIRST_OID: Oid = protocol::TableId::FIRST_FOR_USERS.0;
 /// The oids from here on are the types of enums.
 pub const END_OF_OIDS: Oid = 1 << 30;
 

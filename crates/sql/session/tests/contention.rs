@@ -76,7 +76,8 @@ fn deposit(world: &mut World, gateway: &Connection, clients: usize, query: &str)
         let (mut deposits, mut retries) = (0, 0);
         while deposits < 20 {
             connection.ask("BEGIN").await;
-            let balance: i64 = connection.ask(query).await.parse().expect("a query never fails");
+            let answers = connection.ask(query).await;
+            let balance: i64 = answers.rsplit("; ").next().unwrap().parse().expect("a query never fails");
             connection.ask(&format!("UPDATE wallets SET balance = {} WHERE id = 1", balance + 1)).await;
             match connection.ask("COMMIT").await.as_str() {
                 "COMMIT" => deposits += 1,
@@ -121,6 +122,23 @@ fn a_lock_that_nobody_asked_for_holds_nobody_up_for_long() {
     assert!(answer == "200" && (900..1100).contains(&waited), "{answer} after {waited} ms");
     assert_eq!(timed(&mut writer, "COMMIT").0, "COMMIT");
     assert_eq!(timed(&mut reader, query).0, "200");
+}
+
+#[test]
+fn a_lock_that_the_client_asked_for_does_not_lapse_with_one_that_it_did_not() {
+    let query = "SELECT balance FROM wallets WHERE id = 1";
+    let after_sharing = |id| format!("SELECT name FROM wallets WHERE id = {id} FOR SHARE; {query}");
+    let before_picking = format!("{query}; {query} FOR UPDATE SKIP LOCKED");
+    for (lesson, locking) in [(after_sharing(2), after_sharing(1)), (query.into(), before_picking)] {
+        let mut world = World::new();
+        let mut rival = world.set_up(&format!("{WALLET}, (2, 'bob', 0)"));
+        deposit(&mut world, &rival, 10, &lesson);
+        let mut holder = rival.neighbour();
+        world.ask(&mut holder, "BEGIN");
+        assert!(world.ask(&mut holder, &locking).ends_with("200"));
+        world.cluster.block_on(rival.wait(500));
+        assert_eq!(world.ask(&mut rival, &format!("{query} FOR UPDATE NOWAIT")), "ERROR 55P03", "{locking}");
+    }
 }
 
 #[test]

@@ -36,6 +36,65 @@ fn whoever_lost_a_lock_cannot_commit_even_with_nothing_written() {
 }
 
 #[test]
+fn whoever_locked_a_row_cannot_commit_once_its_table_is_emptied_or_rewritten() {
+    for lock in ["FOR UPDATE", "FOR SHARE", "FOR UPDATE SKIP LOCKED"] {
+        for change in ["TRUNCATE stock", "ALTER TABLE stock ALTER n TYPE text USING 'gone'"] {
+            for work in ["SELECT 1", "INSERT INTO jobs VALUES (3, 0)"] {
+                let mut world = World::new();
+                let (mut worker, mut rival) = (world.set_up(SETUP), world.connect());
+                world.ask(
+                    &mut rival,
+                    "CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 5)",
+                );
+                world.ask(&mut worker, "BEGIN");
+                assert_eq!(world.ask(&mut worker, &format!("SELECT n FROM stock {lock}")), "5");
+                assert!(!world.ask(&mut rival, change).starts_with("ERROR"));
+                world.ask(&mut worker, work);
+                assert_eq!(world.ask(&mut worker, "COMMIT"), "ERROR 40001", "{lock}, {change}, {work}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_locker_passes_the_change_of_a_table_that_it_has_only_read() {
+    tell(
+        &format!("{SETUP}; CREATE TABLE notes (id int PRIMARY KEY)"),
+        &format!(
+            "
+            a BEGIN; TABLE notes; {TAKE}
+            b TRUNCATE notes
+            a COMMIT => COMMIT"
+        ),
+    );
+}
+
+#[test]
+fn a_shared_lock_outlasts_the_rollback_of_its_upgrade() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; SELECT id FROM jobs WHERE id = 1 FOR SHARE
+        a SAVEPOINT s; UPDATE jobs SET n = 7; ROLLBACK TO s
+        b SELECT id FROM jobs FOR UPDATE SKIP LOCKED    => 2
+        a COMMIT                                        => COMMIT",
+    );
+}
+
+#[test]
+fn an_advisory_lock_is_taken_however_many_rows_are_locked() {
+    tell(
+        &format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 17000)"),
+        "
+        a BEGIN
+        a SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE) s          => 17000
+        a SELECT pg_try_advisory_xact_lock(1)                           => t
+        b SELECT pg_try_advisory_xact_lock(1)                           => f
+        a COMMIT                                                        => COMMIT",
+    );
+}
+
+#[test]
 fn shared_advisory_locks_keep_out_only_an_exclusive_one() {
     tell(
         SETUP,

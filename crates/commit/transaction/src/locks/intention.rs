@@ -163,7 +163,8 @@ impl Transaction {
         state.intentions.wish.is_some_and(|wish| key.table() == Some(wish.table))
             && state.can_refresh()
             && state.writes.get(key).is_none()
-            && !state.places.holds(key, LockMode::Write.claim_mode())
+            // A shared lock would be upgraded, and would then lapse.
+            && !state.places.holds(key, LockMode::Share.claim_mode())
     }
 
     /// Fails only with [`Error::Rerun`].

@@ -1,7 +1,7 @@
 //! Telling a client that a fault has taken its lock away.
 //!
 //! Invariant: a transaction that has only locked rows commits only if it still holds them, and nobody changed
-//! them meanwhile. Its client may have acted outside the database in the belief that it was alone.
+//! them or their tables meanwhile. Its client may have acted outside the database in the belief that it was alone.
 //!
 //! A lock that merely goes with a write needs no such care, since the write is checked at commit. If no rival
 //! wrote the key, it does not matter that one could have.
@@ -29,6 +29,7 @@ impl Transaction {
     pub(crate) async fn confirm_locks_without_writes(&self) -> Result<()> {
         // The stream then tells of any checker that has been replaced.
         let (now, _) = self.database.fresh_epoch(Duration::ZERO).await?;
+        self.check_required_guards(self.working_snapshot().await?, now)?;
         self.state().leave_snapshot_for(now);
         // Holding a lock all along is no proof by itself. A checker that has forgotten the snapshot grants the
         // lock without knowing whether the row had changed before.

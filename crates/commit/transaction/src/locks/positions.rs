@@ -5,11 +5,11 @@ use crate::locks::request::Inquiry;
 use crate::state::State;
 use crate::state::buffer::Write;
 use protocol::message::check::{Claim, ClaimMode};
-use protocol::{Key, NodeId};
+use protocol::{Key, NodeId, TableId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A transaction claims no more rows than this. It meets its rivals for the rest at commit.
+/// A transaction claims no more of its users' rows than this. It meets its rivals for the rest at commit.
 const MAX_PLACES: usize = 16_384;
 
 #[derive(Default)]
@@ -173,11 +173,16 @@ impl State {
     pub(super) fn still_to_claim<'a>(&self, keys: &'a [Key], mode: ClaimMode) -> SmallVec<[&'a Key; 4]> {
         let is_own =
             |key| self.places.holds(key, mode) || matches!(self.writes.get(key), Some(Write::Put(_)));
-        let mut keys: SmallVec<_> =
+        let mut keys: SmallVec<[&Key; 4]> =
             keys.iter().filter(|key| !is_own(key) && !self.staged.contains(key)).collect();
         keys.sort_unstable();
         keys.dedup();
-        keys.truncate(MAX_PLACES.saturating_sub(self.places.held()));
+        // A lock on a name, on a table or on nothing at all is taken for its own sake, so it is never left out.
+        let mut room = MAX_PLACES.saturating_sub(self.places.held());
+        keys.retain(|key| {
+            key.table() < Some(TableId::FIRST_FOR_USERS)
+                || room.checked_sub(1).map(|left| room = left).is_some()
+        });
         keys
     }
 }
@@ -212,11 +217,13 @@ impl Transaction {
         }
     }
 
-    /// After a rollback to a savepoint. The claim that tells others "in progress" stays.
-    pub(crate) fn leave_unwritten_places(&self, state: &mut State) {
+    /// After a rollback to the savepoint at `mark`. The claim that tells others "in progress" stays, and so does a
+    /// lock that the client had asked for before then, even if it has been made exclusive since.
+    pub(crate) fn leave_unwritten_places(&self, state: &mut State, mark: u32) {
         let State { places, writes, .. } = state;
         let left = places.remove_if(|key, place| {
-            is_row(key) && place.held != Some(ClaimMode::Share) && writes.get(key).is_none()
+            let is_earlier = place.is_promised && place.first_grant <= mark;
+            is_row(key) && !is_earlier && place.held != Some(ClaimMode::Share) && writes.get(key).is_none()
         });
         self.leave(state, left);
     }
@@ -275,5 +282,5 @@ impl Transaction {
 
 /// False for the key whose lock tells others that the transaction is in progress.
 fn is_row(key: &Key) -> bool {
-    key.table() != Some(protocol::TableId::OUTCOMES)
+    key.table() != Some(TableId::OUTCOMES)
 }

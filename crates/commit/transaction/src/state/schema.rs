@@ -68,7 +68,7 @@ impl Transaction {
         self.guard(table, false);
     }
 
-    /// Must come before writing `table`. At any isolation level, the commit fails if its definition changes.
+    /// Must go with writing or locking rows of `table`. At any isolation level, the commit fails if its definition changes.
     pub fn guard_schema(&self, table: TableId) {
         self.guard(table, true);
     }
@@ -123,10 +123,17 @@ impl Transaction {
 
     /// Fails if a table that the transaction has used changed between `from` and `to`.
     pub(super) fn check_guards(&self, from: Epoch, to: Epoch) -> Result<()> {
-        let guards = &self.state().schema.guards;
-        let has_changed =
-            |guard: &Guard| self.database.schema_log(|log| log.may_have_changed(guard.table, from, to));
-        if guards.iter().any(has_changed) { Err(Error::SchemaChanged) } else { Ok(()) }
+        self.check_tables(self.state().guarded_tables(true), from, to)
+    }
+
+    /// The same, but for the tables that it has only read.
+    pub(crate) fn check_required_guards(&self, from: Epoch, to: Epoch) -> Result<()> {
+        self.check_tables(self.state().guarded_tables(false), from, to)
+    }
+
+    fn check_tables(&self, mut tables: impl Iterator<Item = TableId>, from: Epoch, to: Epoch) -> Result<()> {
+        let has_changed = |table| self.database.may_have_changed(table, from, to);
+        if tables.any(has_changed) { Err(Error::SchemaChanged) } else { Ok(()) }
     }
 }
 

@@ -1,7 +1,7 @@
 //! FOR UPDATE and FOR SHARE: finds the rows, locks them, and only then hands them on.
 
 use planner::plan::{Lock, LockScope, LockWait, Plan};
-use protocol::Key;
+use protocol::{Key, TableId};
 use transaction::{Isolation, LockMode, Wait, existence_key};
 use types::Error;
 
@@ -44,6 +44,10 @@ impl Execution<'_> {
                 }
             };
             wanted -= taken.len();
+            // TRUNCATE and a rewrite change the rows without writing their keys, so no lock keeps those out.
+            for (layout, _) in lock.tables.iter().filter(|_| !taken.is_empty()) {
+                self.transaction.guard_schema(TableId(layout.table.oid));
+            }
             for place in taken {
                 let locked = self.in_scope(keys[place].clone(), lock.scope);
                 self.transaction.promise_locks(&locked);

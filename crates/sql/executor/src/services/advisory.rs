@@ -30,6 +30,8 @@ const PULSE_EVERY: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// One more is an error.
 const MOST_LOCKS: usize = 1024;
+/// A transaction that holds this many locks of all kinds gets an error for another advisory one.
+const MOST_LOCKS_OF_A_TRANSACTION: usize = 32_768;
 
 /// What a statement will do to its session's counts if it succeeds. It may be run more than once.
 pub type Tally = RefCell<Vec<(Key, i64)>>;
@@ -167,6 +169,9 @@ async fn acquire(
     kind: Kind,
     waits: bool,
 ) -> Outcome<bool> {
+    if transaction.locks_held() >= MOST_LOCKS_OF_A_TRANSACTION {
+        return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many advisory locks").into());
+    }
     let (services, locks) = (caller.services, caller.locks);
     let limit = if waits { caller.lock_timeout } else { Some(Duration::ZERO) };
     let deadline = limit.map_or(Time::NEVER, |limit| services.database.now() + limit);

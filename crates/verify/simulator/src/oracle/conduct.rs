@@ -181,7 +181,12 @@ impl Conduct {
                 return Err(format!("lost lock: {key:?} was locked at {at} and written at {}", rival.epoch));
             }
         }
-        Ok(())
+        // Among these are the definitions of the locked rows' tables.
+        let has_locks = !self.writes.is_empty() || !self.shared_rows.is_empty();
+        match self.stale_read(history, epoch.max(self.snapshot), false).filter(|_| has_locks) {
+            Some(key) => Err(format!("lost lock: {key:?} was required, and changed by {epoch}")),
+            None => Ok(()),
+        }
     }
 
     /// The entry must do to the database what the client did, no more and no less.

@@ -358,6 +358,14 @@ impl Client {
             }
         }
         transaction.guard_schema(SCRATCH, definition, loaded_at);
+        if self.percent(20) {
+            let row = [self.any_row(SCRATCH)];
+            transaction
+                .statement(async || transaction.lock(&row, LockMode::Update, Wait::Forever).await)
+                .await?;
+            self.dawdle().await;
+            return Ok(());
+        }
         self.update(transaction, &self.any_row(SCRATCH), |_| Some(2)).await
     }
 
