@@ -455,6 +455,9 @@ impl Node for Database {
         if let Some(present) = parts.stream.position() {
             parts.holds.tick(present, parts.stream.topology(), config, context);
         }
+        if parts.stream.is_flowing(context.now) {
+            parts.checkers.heard_cluster_at = context.now;
+        }
         let next = [
             parts.admission.tick(&config.admission, context.now),
             parts.checkers.tick(parts.stream.topology().generation, early_deadline, config, context),

@@ -224,6 +224,20 @@ fn large_commits_take_turns() {
     cluster.block_on(select(pin!(join_all((0..=255).step_by(8).map(commit))), pin!(watch)));
 }
 
+#[test]
+fn a_gateway_that_hears_nothing_does_not_keep_its_locks() {
+    let mut cluster = Cluster::start();
+    let [holder, rival] = [(); 2].map(|()| cluster.add_gateway().begin(Isolation::Snapshot));
+    cluster.block_on(async {
+        holder.snapshot().await.unwrap();
+        write(&holder, 0).await.unwrap();
+    });
+    let (from, to) = (cluster.world.running(), vec![holder.id().gateway]);
+    cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Cut, until: Time::NEVER });
+    let (row, wait) = ([key(0)], Wait::For(Duration::from_secs(8)));
+    assert_eq!(cluster.block_on(rival.lock(&row, LockMode::Write, wait)), Ok(()));
+}
+
 /// Slows the replies about the keys of bucket 0.
 fn slow_checker(cluster: &mut Cluster, database: &Database, by: Duration) {
     let probe = database.begin(Isolation::Snapshot);

@@ -23,12 +23,14 @@ pub struct Checkers {
     next_review: Time,
     leases: HashMap<TransactionId, Lease>,
     next_renewal: Time,
+    /// When the gateway's stream was last seen to flow.
+    pub heard_cluster_at: Time,
     /// Soonest first.
     lapses: VecDeque<Lapse>,
     pub stopwatch: Stopwatch,
 }
 
-/// Renewed for as long as the transaction lives, however idle it is.
+/// Renewed for as long as the transaction lives, however idle it is, and its gateway hears the cluster.
 #[derive(Default)]
 struct Lease {
     checkers: SmallVec<[NodeId; 4]>,
@@ -159,6 +161,10 @@ impl Checkers {
         }
         if context.now >= self.next_renewal {
             self.next_renewal = context.now + config.renew_claims_every;
+            // A gateway that can send but not hear will finish nothing, and would keep others waiting for ever.
+            if context.now - self.heard_cluster_at > config.commit_patience {
+                return self.next_renewal;
+            }
             let mut renewals = BTreeMap::<NodeId, Vec<_>>::new();
             for (&transaction, lease) in &self.leases {
                 for &checker in &lease.checkers {
