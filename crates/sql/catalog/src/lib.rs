@@ -227,7 +227,10 @@ impl Catalog {
         let mut catalog = Catalog::empty(database);
         let is_own_schema = |object: &Object| matches!(object, Object::Schema(it) if it.database == database);
         objects.extract_if(.., |it| is_own_schema(it) || it.is_shared()).for_each(|it| catalog.put(it));
-        let (own, others): (Vec<_>, _) = objects.into_iter().partition(|it| catalog.exists(it.identity().1));
+        let (own, others): (Vec<_>, _) = objects.into_iter().partition(|it| match it {
+            Object::Publication(publication) => publication.database == database,
+            _ => catalog.exists(it.identity().1),
+        });
         own.into_iter().for_each(|object| catalog.put(object));
         catalog.elsewhere = Rc::new(others.iter().map(Object::oid).collect());
         rights.into_iter().try_for_each(|(object, rights)| catalog.add_rights(object, rights))?;

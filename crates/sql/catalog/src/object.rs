@@ -1,5 +1,6 @@
 //! What the catalog stores. Expressions and queries are kept as SQL text.
 
+mod publication;
 mod role;
 mod routine;
 
@@ -9,6 +10,7 @@ use protocol::row::Cell;
 use serde::{Deserialize, Serialize};
 use types::Type;
 
+pub use self::publication::*;
 pub use self::role::*;
 pub use self::routine::*;
 use super::DATABASES;
@@ -26,6 +28,7 @@ pub enum Object {
     Role(Rc<Role>),
     Database(Rc<Database>),
     Routine(Rc<Routine>),
+    Publication(Rc<Publication>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +62,10 @@ pub struct Table {
     pub foreign_keys: Vec<ForeignKey>,
     /// By name, which is the order in which they fire.
     pub triggers: Vec<Trigger>,
+    /// `REPLICA IDENTITY FULL`: a published update or delete carries the whole old row.
+    pub has_full_identity: bool,
+    /// How often TRUNCATE or a rewrite has done away with its rows. A load into an empty table does not count.
+    pub incarnation: u64,
     pub constraint_comments: std::collections::BTreeMap<Oid, Option<String>>,
     pub comment: Option<String>,
 }
@@ -248,6 +255,7 @@ impl Object {
             Object::Sequence(sequence) => (sequence.oid, sequence.schema, &sequence.name),
             Object::Enum(enumeration) => (enumeration.oid, enumeration.schema, &enumeration.name),
             Object::Routine(routine) => (routine.oid, routine.schema, &routine.signature),
+            Object::Publication(publication) => (publication.oid, publication.database, &publication.name),
             Object::Role(role) => (role.oid, ROLES, &role.name),
             Object::Database(database) => (database.oid, DATABASES, &database.name),
         }
@@ -284,6 +292,7 @@ impl Object {
             Object::Sequence(_) => "sequence",
             Object::Enum(_) => "type",
             Object::Routine(routine) => routine.kind(),
+            Object::Publication(_) => "publication",
             Object::Role(_) => "role",
             Object::Database(_) => "database",
         }
@@ -300,7 +309,7 @@ macro_rules! into_object {
     )*};
 }
 
-into_object!(Schema, Table, View, Sequence, Enum, Role, Database, Routine);
+into_object!(Schema, Table, View, Sequence, Enum, Role, Database, Routine, Publication);
 
 impl Schema {
     pub fn public(oid: Oid, database: Oid) -> Schema {

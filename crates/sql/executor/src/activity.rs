@@ -16,7 +16,7 @@ pub(crate) use self::stop::stop;
 use crate::client::Canceller;
 use crate::context::Context;
 use crate::survey::{
-    Answer, CancelKey, Costs, Question, Runner, SessionReport, StatementReport, Status, Survey,
+    Answer, CancelKey, Costs, Question, Runner, SessionReport, SlotUse, StatementReport, Status, Survey,
 };
 
 /// How much of a statement's text is shown, as with PostgreSQL's `track_activity_query_size`.
@@ -53,6 +53,11 @@ pub fn shown_query(text: &str) -> Rc<str> {
 }
 
 impl Listed {
+    fn slots(&self) -> Vec<SlotUse> {
+        let (slots, process_id) = (self.context.activity.slots.borrow(), self.key.process_id);
+        slots.iter().map(|(slot, &progress)| SlotUse { slot: slot.clone(), process_id, progress }).collect()
+    }
+
     fn report(&self) -> SessionReport {
         let (context, idle) = (&self.context, self.context.activity.idle.get());
         let query = context.activity.query.borrow();
@@ -111,6 +116,7 @@ impl Sessions {
             Question::Sessions(Some(process_id)) => {
                 Answer::Sessions(sessions.get(&process_id).map(Listed::report).into_iter().collect())
             }
+            Question::Slots => Answer::Slots(sessions.values().flat_map(Listed::slots).collect()),
             Question::Locks => locks::answer(sessions.values()),
             Question::Count { role, database } => Answer::Count {
                 of_role: count(&|context| context.login == role),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use catalog::{CATALOG, Catalog, Oid, RETIRED, corrupt};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
-use protocol::{Key, KeyRange};
+use protocol::{Key, KeyRange, TableId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use transaction::{Reading, Transaction};
@@ -23,16 +23,25 @@ const RIGHTS_SUFFIX: u8 = b'r';
 
 /// The catalog of `database` at the transaction's snapshot, with the transaction's own changes.
 pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
-    let mut rows = Vec::new();
-    let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
+    Ok(from_rows(scan_rows(transaction, CATALOG, Reading::Schema).await?, database)?)
+}
+
+/// All of one of the tables that have only the first bucket.
+pub(crate) async fn scan_rows(
+    transaction: &Transaction,
+    table: TableId,
+    reading: Reading,
+) -> Outcome<BTreeMap<Key, Bytes>> {
+    let mut rows = BTreeMap::new();
+    let mut rest = Some(KeyRange::with_prefix(Key::new(0, table, &[])));
     while let Some(range) = rest.take() {
         let scan = Scan { limit: 4096, ..Scan::whole(range) };
-        for page in transaction.scan(&[scan], Reading::Schema).await? {
+        for page in transaction.scan(&[scan], reading).await? {
             rows.extend(page.rows);
             rest = page.rest;
         }
     }
-    Ok(from_rows(rows, database)?)
+    Ok(rows)
 }
 
 /// The catalog of `database`, from all the stored rows of the catalog's own table.

@@ -341,5 +341,8 @@ impl Drop for Context {
     fn drop(&mut self) {
         self.locks.in_use.set(false);
         self.locks.unlock_all();
+        if !self.activity.slots.get_mut().is_empty() {
+            self.services.slot_released.raise();
+        }
     }
 }

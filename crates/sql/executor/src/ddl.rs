@@ -13,6 +13,7 @@ mod defaults;
 mod difference;
 mod drop;
 mod object;
+mod publication;
 mod rename;
 mod routine;
 mod sequence;
@@ -102,6 +103,8 @@ pub async fn run(
         Syntax::CreateFunctionStmt(create) => editor.create_routine(create)?,
         Syntax::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
         Syntax::CreateTrigStmt(create) => editor.create_trigger(create)?,
+        Syntax::CreatePublicationStmt(create) => editor.create_publication(create)?,
+        Syntax::AlterPublicationStmt(alter) => editor.alter_publication(alter)?,
         Syntax::CommentStmt(comment) => editor.comment(comment)?,
         Syntax::CreatedbStmt(create) => editor.create_database(create, is_alone)?,
         Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,

@@ -21,6 +21,7 @@ pub mod explain;
 pub mod failure;
 pub mod load;
 pub mod notifications;
+pub mod replication;
 mod report;
 mod retired;
 pub mod services;

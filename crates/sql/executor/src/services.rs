@@ -47,6 +47,8 @@ pub struct Services {
     pub(crate) unused_oids: Cell<std::ops::Range<Oid>>,
     /// Raised after a change of schema, for [`Self::empty_retired`].
     pub untidy: Signal,
+    /// Raised when a session stops using a replication slot, for [`Self::reap_slots`].
+    pub(crate) slot_released: Signal,
     /// The advisory locks of each session that may have any.
     pub(crate) lock_holders: RefCell<std::collections::BTreeMap<u64, Rc<advisory::Locks>>>,
     pub(crate) has_lock_holders: Signal,
@@ -76,6 +78,7 @@ impl Services {
             planned_bytes: Cell::new(0),
             unused_oids: Cell::default(),
             untidy: Signal::default(),
+            slot_released: Signal::default(),
             lock_holders: RefCell::default(),
             has_lock_holders: Signal::default(),
             scratch: Cell::default(),

@@ -44,6 +44,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
             "iso", "iso,mdy", "mdy", "iso, us", "iso,us", "us", "us, iso", "us,iso", "mdy, iso", "mdy,iso",
         ]),
     ),
+    ("data_directory_mode", "0700", Kind::ReadOnly),
     ("deadlock_timeout", "1s", Kind::Text),
     ("default_statistics_target", "100", Kind::Text),
     ("default_table_access_method", "heap", Kind::Only(&[])),
@@ -102,6 +103,8 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("max_parallel_workers", "8", Kind::Text),
     ("max_parallel_workers_per_gather", "0", Kind::Text),
     ("max_prepared_transactions", "0", Kind::ReadOnly),
+    ("max_replication_slots", "64", Kind::ReadOnly),
+    ("max_wal_senders", "64", Kind::ReadOnly),
     ("parallel_leader_participation", "on", Kind::Boolean),
     ("parallel_setup_cost", "1000", Kind::Text),
     ("parallel_tuple_cost", "0.1", Kind::Text),
@@ -129,6 +132,8 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("temp_file_limit", "16GB", Kind::Text),
     ("TimeZone", "UTC", Kind::Text),
     ("transaction_timeout", "0", Kind::Only(&[])),
+    ("wal_level", "logical", Kind::ReadOnly),
+    ("wal_sender_timeout", "1min", Kind::Text),
     ("work_mem", "4MB", Kind::Text),
     ("xmloption", "content", Kind::Only(&[])),
 ];
@@ -228,12 +233,19 @@ impl Settings {
     pub fn set_from_startup(&mut self, startup: &[(String, String)]) -> Result<()> {
         for (name, value) in startup {
             match name.as_str() {
-                "user" | "database" => {}
+                "user" | "database" | "replication" => {}
                 "options" => self.set_options(value)?,
                 _ => self.set(name, value)?,
             }
         }
         Ok(())
+    }
+
+    /// How long a replication stream's consumer may be silent.
+    pub fn sender_timeout(&self) -> Result<Option<Duration>> {
+        let name = "wal_sender_timeout";
+        let millis = quantity(name, &mut self.get(name)?.to_owned(), MILLISECONDS)?;
+        Ok((millis > 0).then(|| Duration::from_millis(millis)))
     }
 
     pub(crate) fn is_same_as(&self, other: &Settings) -> bool {
@@ -352,6 +364,7 @@ impl Settings {
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
             "ledgerline.trace" => self.traces = value == "on",
+            "wal_sender_timeout" => _ = timeout()?,
             "lock_timeout" => self.lock_timeout = timeout()?,
             "log_min_duration_statement" => {
                 self.slow_statement_time = match value.trim() {

@@ -26,6 +26,8 @@ pub enum Question {
     /// What each shape of statement has cost.
     Statements,
     ResetStatements,
+    /// Which replication slots are in use.
+    Slots,
 }
 
 /// What one engine says about its own sessions.
@@ -35,6 +37,7 @@ pub enum Answer {
     Locks { locks: Vec<LockReport>, are_all: bool },
     Count { of_role: u32, of_database: u32 },
     Statements(Vec<StatementReport>),
+    Slots(Vec<SlotUse>),
     Done,
 }
 
@@ -139,6 +142,15 @@ impl Costs {
     }
 }
 
+/// A session that streams from a replication slot, is creating it, or owns it as a temporary one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SlotUse {
+    pub slot: String,
+    pub process_id: i32,
+    /// While it streams: the LSNs that have been sent, and that the consumer has confirmed.
+    pub progress: Option<(u64, u64)>,
+}
+
 /// A row of `pg_locks`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LockReport {
@@ -184,9 +196,11 @@ impl Question {
         match self {
             Question::Sessions(process_id) => *process_id,
             Question::Stop(key, _) => Some(key.process_id),
-            Question::Locks | Question::Count { .. } | Question::Statements | Question::ResetStatements => {
-                None
-            }
+            Question::Locks
+            | Question::Slots
+            | Question::Count { .. }
+            | Question::Statements
+            | Question::ResetStatements => None,
         }
     }
 }

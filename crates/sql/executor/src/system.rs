@@ -11,6 +11,7 @@ mod names;
 mod outline;
 mod pg_catalog;
 mod privileges;
+mod replication;
 mod roles;
 mod routines;
 
@@ -28,7 +29,12 @@ pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Valu
     // Unlike the catalog's, these tables' numbers may be NULL.
     let is_about_sessions = matches!(
         table.name,
-        "pg_stat_activity" | "pg_locks" | "pg_stat_progress_copy" | "pg_stat_progress_create_index"
+        "pg_stat_activity"
+            | "pg_locks"
+            | "pg_replication_slots"
+            | "pg_stat_replication"
+            | "pg_stat_progress_copy"
+            | "pg_stat_progress_create_index"
     );
     let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
     let mut rows = Rows { table, blank, rows: Vec::new() };
@@ -47,6 +53,10 @@ pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Valu
                 sight.pg_stat_statements(runner, query, costs, &mut rows);
             }
         }
+        "pg_replication_slots" => {
+            sight.pg_replication_slots(&mut rows).await.map_err(|failure| failure.into_error(context))?
+        }
+        "pg_stat_replication" => sight.pg_stat_replication(&mut rows).await,
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
         _ if table.schema() == PG_CATALOG => sight.pg_catalog(&mut rows),
         _ => sight.information_schema(&mut rows),

@@ -1,13 +1,18 @@
 //! The messages that we send, written straight into the socket's buffer.
 
+use std::task::{Context, Poll};
+
 use bytes::{BufMut, Bytes};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use session::{CancelKey, Client, Completion, Formats, OutputColumn, Session, Status};
+use session::{CancelKey, Client, Completion, Duplex, Formats, Incoming, OutputColumn, Session, Status};
 use types::{Environment, Error, Result, Type, Value, code};
 
 use crate::frontend::{self, MAX_MESSAGE_BYTES, Reader};
 use crate::socket::Socket;
+
+/// The consumer of a replication stream sends only short messages.
+const MAX_FEEDBACK_BYTES: usize = 1024;
 
 /// The messages that have no body.
 #[derive(Clone, Copy)]
@@ -271,5 +276,38 @@ impl Client for Socket {
 
     fn end_copy_out(&mut self) {
         self.signal(Signal::CopyDone);
+    }
+}
+
+impl Duplex for Socket {
+    fn begin_copy_both(&mut self) {
+        self.begin_copy(b'W', 0, false);
+    }
+
+    fn write(&mut self, data: &[u8]) {
+        self.write_copy_data(data);
+    }
+
+    fn is_backed_up(&self) -> bool {
+        self.is_full()
+    }
+
+    fn poll_exchange(&mut self, task: &mut Context) -> Poll<Result<Incoming>> {
+        self.poll_receive_while_sending(MAX_FEEDBACK_BYTES, task).map(|received| match received? {
+            (frontend::COPY_DATA, data) => Ok(Incoming::Data(data)),
+            (frontend::COPY_DONE, _) => Ok(Incoming::Done),
+            (frontend::TERMINATE, _) => Err(Error::new(code::CONNECTION_FAILURE, "the consumer has left")),
+            (tag, _) => {
+                Err(frontend::violation(format!("unexpected message type 0x{tag:02X} during replication")))
+            }
+        })
+    }
+
+    fn warn(&mut self, severity: &'static str, notice: &Error) {
+        self.notice(severity, notice);
+    }
+
+    fn end_copy_both(&mut self) {
+        self.end_copy_out();
     }
 }

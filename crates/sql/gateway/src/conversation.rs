@@ -189,6 +189,9 @@ impl Conversation<'_> {
     async fn answer(&mut self, request: Request<'_>) -> Result<()> {
         let Conversation { socket, session, worker, bound, .. } = self;
         match request {
+            Request::Query(text) if session.takes_replication_commands() => {
+                Box::pin(session.replicate(text, socket)).await?;
+            }
             Request::Query(text) => {
                 worker.counters.statements.update(|count| count + 1);
                 let (shape, started) = (worker.timings.shape_of(text), Instant::now());

@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -192,6 +193,24 @@ impl Socket {
             0 => Err(lost(io::ErrorKind::UnexpectedEof.into())),
             _ => Ok(()),
         }
+    }
+
+    /// As [`Self::receive`], but it listens even while the client is not taking our output.
+    pub fn poll_receive_while_sending(
+        &mut self,
+        max_bytes: usize,
+        task: &mut Context,
+    ) -> Poll<Result<(u8, Bytes)>> {
+        // What a client said just before it left counts, so a failure to send waits its turn.
+        let sent = pin!(self.flush()).poll(task);
+        while !self.has_message() && self.input.len() <= max_bytes {
+            match pin!(self.fill()).poll(task) {
+                Poll::Ready(filled) => filled?,
+                Poll::Pending if let Poll::Ready(Err(error)) = sent => return Poll::Ready(Err(error)),
+                Poll::Pending => return Poll::Pending,
+            }
+        }
+        pin!(self.receive(max_bytes)).poll(task)
     }
 
     /// Whether the whole of the next message has arrived, so that [`Self::receive`] will not wait for it.

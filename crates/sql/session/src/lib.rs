@@ -20,5 +20,6 @@ pub use executor::survey::{
 pub use executor::temporary::TemporaryFile;
 pub use governor::STACK_BYTES;
 pub use planner::plan::OutputColumn;
+pub use publisher::{Duplex, Incoming};
 pub use session::{Engine, Login, Session};
 pub use transaction::Notification;

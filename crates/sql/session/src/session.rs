@@ -11,6 +11,7 @@ mod listen;
 mod login;
 mod portal;
 mod predict;
+mod replication;
 mod rest;
 mod routines;
 mod run;
@@ -68,6 +69,9 @@ pub struct Session {
     listing: Option<Listing>,
     /// Present while it listens on any channel.
     listener: Option<Box<transaction::Listener>>,
+    is_for_replication: bool,
+    /// Keeps the snapshot of a new slot readable, for other sessions to import.
+    exported_snapshot: Option<Box<transaction::Transaction>>,
     alarm: Alarm,
     governor: Rc<governor::Governor>,
     trace: transaction::Trace,
@@ -165,6 +169,8 @@ impl Session {
             canceller,
             listing: None,
             listener: None,
+            is_for_replication: replication::is_asked_for(startup)?,
+            exported_snapshot: None,
             alarm,
             trace: transaction::Trace::default(),
             reported,
@@ -176,9 +182,12 @@ impl Session {
         self.status
     }
 
-    /// Whether it has advisory locks or cursors, which may outlast a transaction and would end with it.
+    /// Whether it has advisory locks, cursors or slots, which may outlast a transaction and would end with it.
     pub fn holds_locks_or_cursors(&self) -> bool {
-        !self.context.locks.are_none() || !self.portals.is_empty()
+        !self.context.locks.are_none()
+            || !self.portals.is_empty()
+            || self.is_for_replication
+            || self.context.uses_slots()
     }
 
     /// How long the client may now stay silent.

@@ -61,6 +61,7 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::INTERVAL => {
             Interval { micros: take_i64(input)?, days: take_i32(input)?, months: take_i32(input)? }.into()
         }
+        Type::PG_LSN => take::<8>(input)?[..].into(),
         Type::UUID => take::<16>(input)?[..].into(),
         Type::INET => Inet::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into(),
         Type::BYTEA => std::mem::take(input).into(),

@@ -66,6 +66,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
             None => parse_escaped(input)?.into(),
         },
         Type::UUID => parse_uuid(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
+        Type::PG_LSN => input.parse::<crate::Lsn>()?.into(),
         Type::INET => Inet::parse(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::JSON => input.parse::<Json>().map(|_| input.into())?,
         Type::JSONB => input.parse::<Json>()?.into(),
@@ -197,6 +198,7 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         Value::Interval(interval) if environment.has_iso_intervals() => display(out, interval.to_iso()),
         Value::Interval(interval) => display(out, interval),
         Value::Json(json) => display(out, json),
+        Value::Bytes(_) if ty == Type::PG_LSN => display(out, crate::Lsn::of(value)),
         Value::Bytes(_) if ty == Type::INET => display(out, Inet::of(value)),
         Value::Bytes(bytes) if ty == Type::UUID => {
             display(out, [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-"));

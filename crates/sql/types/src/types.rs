@@ -106,6 +106,7 @@ builtins! {
     ANYELEMENT 2283 0 "anyelement" "anyelement" 4 Pseudo;
     ANYNONARRAY 2776 0 "anynonarray" "anynonarray" 4 Pseudo;
     UUID 2950 2951 "uuid" "uuid" 16 Other;
+    PG_LSN 3220 3221 "pg_lsn" "pg_lsn" 8 Other;
     ANYENUM 3500 0 "anyenum" "anyenum" 4 Pseudo;
     JSONB 3802 3807 "jsonb" "jsonb" -1 Other;
     REGNAMESPACE 4089 4090 "regnamespace" "regnamespace" 4 Number;

@@ -30,7 +30,7 @@ pub enum Value {
     Text(Text),
     /// `char(n)`, whose trailing spaces do not count.
     Char(Text),
-    /// `bytea`, `uuid` and `inet`.
+    /// `bytea`, `uuid`, `inet` and `pg_lsn`.
     Bytes(Arc<[u8]>),
     Interval(Interval),
     /// `jsonb`.

@@ -39,6 +39,8 @@ pub struct Role {
     pub superuser: bool,
     pub login: bool,
     pub creates_databases: bool,
+    /// It may use replication slots, and so read every change.
+    pub replication: bool,
     /// Of SCRAM-SHA-256, in PostgreSQL's format. The founder's starts as the cluster's password.
     pub verifier: Option<String>,
     pub member_of: BTreeSet<Oid>,
@@ -86,7 +88,11 @@ impl Class {
             Object::Table(_) | Object::View(_) => Some(Class::TablesAndViews),
             Object::Sequence(_) => Some(Class::Sequences),
             Object::Schema(_) => Some(Class::Schemas),
-            Object::Enum(_) | Object::Routine(_) | Object::Role(_) | Object::Database(_) => None,
+            Object::Enum(_)
+            | Object::Routine(_)
+            | Object::Role(_)
+            | Object::Database(_)
+            | Object::Publication(_) => None,
         }
     }
 
@@ -107,7 +113,7 @@ impl Role {
             BTreeMap::from([(PUBLIC_SCHEMA, Privileges::USAGE), (FIRST_DATABASE, Privileges::OPEN_DATABASE)]);
         [
             Role { grants, ..named(EVERYONE, "public") },
-            Role { superuser: true, login: true, ..named(FOUNDER, FOUNDER_NAME) },
+            Role { superuser: true, login: true, replication: true, ..named(FOUNDER, FOUNDER_NAME) },
             Role { member_of: [READ_ALL_STATS].into(), ..named(MONITOR, "pg_monitor") },
             named(READ_ALL_STATS, "pg_read_all_stats"),
             named(SIGNAL_BACKEND, "pg_signal_backend"),

@@ -4,6 +4,7 @@
 //! transaction that committed before it is told 57P01.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::task::Poll;
 
@@ -23,6 +24,8 @@ pub struct Activity {
     /// While it waits for the client's next exchange: in which state, and since when.
     pub(crate) idle: Cell<Option<(Status, i64)>>,
     pub(crate) progress: Cell<Option<Progress>>,
+    /// The replication slots that it uses, each with [its progress](crate::survey::SlotUse::progress).
+    pub(crate) slots: RefCell<BTreeMap<String, Option<(u64, u64)>>>,
     pub transaction: RefCell<Weak<Transaction>>,
     pub(crate) terminated: Signal,
     /// How many pieces of work are under way that must not be dropped. See [`Termination`].

@@ -168,7 +168,9 @@ impl Editor<'_> {
     }
 
     pub(super) fn alter_owner(&mut self, alter: &ast::AlterOwnerStmt) -> Result<&'static str> {
-        if is_routine_kind(alter.object_type()) {
+        if alter.object_type() == ast::ObjectType::ObjectPublication {
+            return self.change_publication_owner(alter);
+        } else if is_routine_kind(alter.object_type()) {
             let routine = self.own_routine(alter.object_type(), required(&alter.object)?)?;
             self.change_owner(routine.into(), required(&alter.newowner)?)?;
             return Ok(alter_tag(alter.object_type()));
@@ -220,6 +222,7 @@ impl Editor<'_> {
             match (option.defname.as_str(), &option.arg) {
                 ("superuser", _) => role.superuser = boolean_option(option)?,
                 ("createdb", _) => role.creates_databases = boolean_option(option)?,
+                ("isreplication", _) => role.replication = boolean_option(option)?,
                 ("canlogin", _) => role.login = boolean_option(option)?,
                 ("connectionlimit", _) => role.connection_limit = parse_connection_limit(option)?,
                 ("password", None) => role.verifier = None,
@@ -228,7 +231,7 @@ impl Editor<'_> {
                     role.member_of.extend(self.role_oids(&unpack!(groups, List)?.items)?);
                 }
                 ("inherit", _) if boolean_option(option)? => {}
-                ("createrole" | "isreplication" | "bypassrls", _) if !boolean_option(option)? => {}
+                ("createrole" | "bypassrls", _) if !boolean_option(option)? => {}
                 (name, _) => return Err(Error::unsupported(format_args!("the role option {name}"))),
             }
         }
@@ -356,7 +359,11 @@ impl Editor<'_> {
                             kind == ObjectTable && object.identity().1 == schema
                         }
                         Object::Sequence(it) => kind == ObjectSequence && it.schema == schema,
-                        Object::Enum(_) | Object::Routine(_) | Object::Role(_) | Object::Database(_) => false,
+                        Object::Enum(_)
+                        | Object::Routine(_)
+                        | Object::Role(_)
+                        | Object::Database(_)
+                        | Object::Publication(_) => false,
                     };
                     targets.extend(governor::paced(self.catalog.objects()).filter(is_meant).cloned());
                 }
@@ -398,7 +405,7 @@ fn check_not_reserved(role: &str) -> Result<()> {
 
 /// Whether all that differs is where the rows are kept, as after TRUNCATE.
 fn is_emptied(old: &Table, new: &Table) -> bool {
-    let mut moved = old.clone();
+    let mut moved = Table { incarnation: new.incarnation, ..old.clone() };
     moved.indexes.iter_mut().zip(&new.indexes).for_each(|(index, new)| index.storage = new.storage);
     moved == *new
 }

@@ -67,7 +67,7 @@ impl Editor<'_> {
             {
                 let mut values = self.carried_values(&old.table, &table)?;
                 changed.into_iter().for_each(|(place, value)| values[place] = value);
-                table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
+                self.start_afresh(&mut table);
                 table.columns.iter_mut().for_each(|column| column.missing = None);
                 // Writing the rows afresh fills every index, and tests all but foreign keys.
                 self.tasks.retain(|task| matches!(task, Task::Validate { .. }));
@@ -131,6 +131,11 @@ impl Editor<'_> {
                     key.validity = Validity::Validating(self.catalog.allocate_oid());
                 }
                 self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: false });
+            }
+            AtReplicaIdentity => {
+                let identity = unpack!(definition()?, ReplicaIdentityStmt)?.identity_type.as_str();
+                refuse([(!matches!(identity, "d" | "f"), "a replica identity other than DEFAULT or FULL")])?;
+                table.has_full_identity = identity == "f";
             }
             AtSetRelOptions | AtResetRelOptions => {
                 check_storage_options(&unpack!(definition()?, List)?.items, &[])?

@@ -90,6 +90,12 @@ impl Editor<'_> {
             )
             .into());
         }
+        let slots = self.context.services.logical_slots().await?;
+        if let Some(slot) = slots.iter().find(|slot| slot.state.database == oid) {
+            let message =
+                format!("database \"{}\" is used by the replication slot \"{}\"", drop.dbname, slot.name);
+            return Err(Error::new(code::OBJECT_IN_USE, message).with_hint("Drop the slot first.").into());
+        }
         let contents = catalog_store::load(self.transaction, oid).await?;
         let mut emptied = Catalog::empty(oid);
         contents.objects().filter(|object| object.is_shared()).for_each(|object| emptied.put(object.clone()));

@@ -74,6 +74,7 @@ impl Editor<'_> {
         let tag = match kind {
             _ if is_routine_kind(kind) => return self.drop_routines(drop),
             ObjectTrigger => return self.drop_triggers(drop),
+            ObjectPublication => return self.drop_publications(drop),
             ObjectTable => "DROP TABLE",
             ObjectIndex => "DROP INDEX",
             ObjectView => "DROP VIEW",
@@ -128,7 +129,11 @@ impl Editor<'_> {
                 );
                 self.drop_columns(&what, is_of_type, cascade)?;
             }
-            Object::View(_) | Object::Schema(_) | Object::Role(_) | Object::Database(_) => {}
+            Object::View(_)
+            | Object::Schema(_)
+            | Object::Role(_)
+            | Object::Database(_)
+            | Object::Publication(_) => {}
         }
         self.drop_dependants(&what, dependants, cascade, doomed)?;
         self.catalog.remove(oid);
@@ -348,6 +353,12 @@ impl Editor<'_> {
         owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, &[]))
     }
 
+    /// Gives a table new, empty storage.
+    pub(super) fn start_afresh(&mut self, table: &mut Table) {
+        table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
+        table.incarnation += 1;
+    }
+
     pub(super) fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<&'static str> {
         let mut tables = truncate
             .relations
@@ -373,7 +384,7 @@ impl Editor<'_> {
         }
         for oid in tables {
             let mut table = Table::clone(self.catalog.table(oid));
-            table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
+            self.start_afresh(&mut table);
             self.catalog.put(table);
             for sequence in self.owned_sequences(oid, None).into_iter().filter(|_| truncate.restart_seqs) {
                 let incarnation = self.context.services.host.random();

@@ -190,7 +190,7 @@ impl Editor<'_> {
             Object::View(view) => &mut Rc::make_mut(view).comment,
             Object::Sequence(sequence) => &mut Rc::make_mut(sequence).comment,
             Object::Enum(enumeration) => &mut Rc::make_mut(enumeration).comment,
-            Object::Role(_) | Object::Database(_) | Object::Routine(_) => {
+            Object::Role(_) | Object::Database(_) | Object::Routine(_) | Object::Publication(_) => {
                 return Err(Error::unsupported("a comment on this"));
             }
         };

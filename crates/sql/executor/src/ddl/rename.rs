@@ -41,6 +41,8 @@ impl Editor<'_> {
         let (kind, new) = (rename.rename_type(), &rename.newname);
         if kind == ast::ObjectType::ObjectTrigger {
             return self.rename_trigger(rename);
+        } else if kind == ast::ObjectType::ObjectPublication {
+            return self.rename_publication(rename);
         } else if is_routine_kind(kind) {
             let routine = self.own_routine(kind, required(&rename.object)?)?;
             let schema = routine.schema;
@@ -106,7 +108,7 @@ impl Editor<'_> {
         let mut object = self.catalog.get(oid).expect("the caller found it").clone();
         let is_renamed_table = matches!(&object, Object::Table(table) if table.name != name);
         match &mut object {
-            Object::Role(_) | Object::Database(_) | Object::Routine(_) => {
+            Object::Role(_) | Object::Database(_) | Object::Routine(_) | Object::Publication(_) => {
                 return Err(Error::unsupported("renaming this"));
             }
             Object::Schema(own) => Rc::make_mut(own).name = check_schema_name(name).map(|()| name.into())?,

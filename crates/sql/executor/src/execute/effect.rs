@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use planner::expression::{AdvisoryRequest, Effect};
 use protocol::Epoch;
-use types::{Error, Result, Value, code};
+use types::{Error, Field, Lsn, Result, Value, code};
 
 use super::Execution;
 use crate::activity;
@@ -36,7 +36,7 @@ impl Execution<'_> {
                 super::sequence::call(context, self.transaction.schema_version().await?, effect, arguments)
                     .await?
             }
-            Effect::ExportSnapshot => format!("{:016X}", self.transaction.export_snapshot().await?.0).into(),
+            Effect::ExportSnapshot => snapshot_name(self.transaction.export_snapshot().await?).into(),
             Effect::TransactionId => (self.transaction.public_id().await? as i64).into(),
             Effect::TransactionStatus => {
                 let id = arguments[0].int() as u64;
@@ -113,9 +113,38 @@ impl Execution<'_> {
                 Box::pin(context.notify(self.transaction, channel, payload)).await?;
                 "".into()
             }
+            Effect::CurrentLsn => services.current_lsn().await?.into(),
+            Effect::CreateSlot | Effect::AdvanceSlot | Effect::DropSlot => {
+                Box::pin(self.manage_slot(effect, arguments)).await?
+            }
             Effect::RowId => services.row_id(),
         })
     }
+
+    /// As in PostgreSQL, this takes effect at once, whatever becomes of the transaction.
+    async fn manage_slot(&self, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
+        let (context, name) = (self.context, arguments[0].text());
+        context.require_replication(&context.catalog(), "use replication slots")?;
+        if context.state.borrow().staged.has_rows() {
+            let message = "cannot use a replication slot in a transaction that has loaded rows";
+            return Err(Error::new(code::ACTIVE_SQL_TRANSACTION, message).into());
+        }
+        let lsn = match effect {
+            Effect::CreateSlot => {
+                let is_temporary = arguments.get(2).is_some_and(Value::bool);
+                context.create_slot(name, arguments[1].text(), is_temporary).await?.0
+            }
+            Effect::AdvanceSlot => context.advance_slot(name, Lsn::of(&arguments[1])).await?,
+            _ => return context.drop_slot(name, false).await.map(|()| "".into()),
+        };
+        let field = |(&(name, ty), value): (&(&str, _), _)| Field { name: name.into(), ty, value };
+        Ok(Value::Record(effect.columns().iter().zip([name.into(), lsn.into()]).map(field).collect()))
+    }
+}
+
+/// What `pg_export_snapshot()` gives.
+pub fn snapshot_name(snapshot: Epoch) -> String {
+    format!("{:016X}", snapshot.0)
 }
 
 /// Reads what `pg_export_snapshot()` gave.

@@ -58,6 +58,8 @@ impl Leases {
 
 /// What a lease's row holds.
 pub(crate) struct Terms {
+    /// An epoch before any of its work was committed.
+    pub began: Epoch,
     pub expires: Epoch,
     pub storages: Vec<Oid>,
     pub part: Option<Part>,
@@ -76,17 +78,20 @@ impl Terms {
         let part = postcard::to_stdvec(&self.part).expect("oids can be serialized");
         let storages = self.storages.iter().map(|&storage| Cell::integer(storage.into()));
         row::from_cells(
-            [Cell::integer(self.expires.0 as i64), Cell::Bytes(&part)].into_iter().chain(storages),
+            [Cell::integer(self.began.0 as i64), Cell::integer(self.expires.0 as i64), Cell::Bytes(&part)]
+                .into_iter()
+                .chain(storages),
         )
     }
 
-    fn decode(row: &[u8]) -> Option<Terms> {
+    pub fn decode(row: &[u8]) -> Option<Terms> {
         let number = |cell| if let Ok(Cell::Number { mantissa, .. }) = cell { Some(mantissa) } else { None };
         let mut cells = row::cells(row);
+        let began = Epoch(number(cells.next()?)? as u64);
         let expires = Epoch(number(cells.next()?)? as u64);
         let Ok(Cell::Bytes(part)) = cells.next()? else { return None };
         let storages = cells.map(|cell| Some(number(cell)? as Oid)).collect::<Option<_>>()?;
-        Some(Terms { expires, storages, part: postcard::from_bytes(part).ok()? })
+        Some(Terms { began, expires, storages, part: postcard::from_bytes(part).ok()? })
     }
 
     pub async fn read(transaction: &Transaction, key: &Key) -> Outcome<Option<Terms>> {
@@ -144,8 +149,10 @@ impl Services {
             if now >= expires {
                 return Err(expired());
             }
-            Ok(transaction
-                .put(key.clone(), Terms { expires, storages: storages.clone(), part: None }.encode())?)
+            Ok(transaction.put(
+                key.clone(),
+                Terms { began: now, expires, storages: storages.clone(), part: None }.encode(),
+            )?)
         };
         self.patiently(take).await?;
         Ok(self.hold(key, storages))
@@ -153,8 +160,10 @@ impl Services {
 
     /// Takes a lease on a part that `transaction` adds to a table, and which is to be finished after its commit.
     pub(crate) async fn lease_part(&self, transaction: &Transaction, part: Part) -> Outcome<Rc<Lease>> {
-        let (key, expires) = (key_of(part.oid), transaction.snapshot().await?.after(self.bulk.lease));
-        transaction.put(key.clone(), Terms { expires, storages: Vec::new(), part: Some(part) }.encode())?;
+        let (key, began) = (key_of(part.oid), transaction.snapshot().await?);
+        let expires = began.after(self.bulk.lease);
+        transaction
+            .put(key.clone(), Terms { began, expires, storages: Vec::new(), part: Some(part) }.encode())?;
         Ok(self.hold(key, Vec::new()))
     }
 

@@ -21,7 +21,7 @@ fn lock_type(target: LockTarget) -> &'static str {
 
 impl Sight<'_> {
     /// Anyone sees who is connected. What they do is shown only to their own role and to `pg_read_all_stats`.
-    fn may_watch(&self, role: catalog::Oid) -> bool {
+    pub(super) fn may_watch(&self, role: catalog::Oid) -> bool {
         let viewer = self.context.role();
         let may_see = |roles: &Catalog| roles.acts_as(viewer, role) || roles.acts_as(viewer, READ_ALL_STATS);
         self.context.is_true(&self.catalog, may_see)

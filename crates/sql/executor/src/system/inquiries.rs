@@ -96,6 +96,9 @@ impl Sight<'_> {
                 self.comment(class, oid(), 0)
             }
             "col_description" => self.comment(Some(PG_CLASS), oid(), arguments[1].int()),
+            "pg_get_publication_tables" | "pg_relation_is_publishable" | "pg_get_replica_identity_index" => {
+                self.inquire_about_replication(function, &arguments[0])?
+            }
             "acldefault" => self.default_access(arguments[0].text(), arguments[1].int() as Oid),
             _ if function.starts_with("has_") || function == "pg_has_role" => {
                 self.has_privilege(function, arguments)?.into()

@@ -81,6 +81,7 @@ impl Sight<'_> {
                 let (setting, unit) = crate::settings::in_base_unit(name, setting);
                 row!(rows; name: name, setting: setting, unit: unit);
             }),
+            name if name.starts_with("pg_publication") => self.publications(rows),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
             "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" | "pg_statio_all_tables" => self.relations().for_each(|relation| self.summary(relation, rows)),
             _ => self.fixtures(rows),
@@ -121,7 +122,8 @@ impl Sight<'_> {
                     !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
                 row!(rows + relam: HEAP, relfilenode: table.indexes[0].storage, relchecks: table.checks.len() as i64,
                     relhasindex: table.indexes.iter().any(|index| index.kind != IndexKind::RowId),
-                    relhastriggers: in_foreign_key || !table.triggers.is_empty(), relreplident: "d");
+                    relhastriggers: in_foreign_key || !table.triggers.is_empty(),
+                    relreplident: if table.has_full_identity { "f" } else { "d" });
             }
             Relation::Index(table, index) => {
                 row!(rows + relam: BTREE, relfilenode: index.storage, relowner: self.catalog.owner(table.oid));

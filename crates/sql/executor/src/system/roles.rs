@@ -43,11 +43,11 @@ impl Sight<'_> {
                 "pg_roles" => {
                     row!(rows; oid: role.oid, rolname: name, rolsuper: role.superuser, rolcanlogin: role.login,
                         rolcreatedb: role.creates_databases, rolconnlimit: limit(role.connection_limit),
-                        rolconfig: defaults)
+                        rolreplication: role.replication, rolconfig: defaults)
                 }
                 "pg_user" if role.login => {
                     row!(rows; usesysid: role.oid, usename: name, usesuper: role.superuser,
-                        usecreatedb: role.creates_databases, useconfig: defaults)
+                        usecreatedb: role.creates_databases, userepl: role.replication, useconfig: defaults)
                 }
                 "pg_user" => {}
                 _ => role

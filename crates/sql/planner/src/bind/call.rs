@@ -33,6 +33,18 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_indexes_size", Effect::Size(SizeOf::Indexes), &[Type::REGCLASS], 1, Type::INT8),
     ("pg_total_relation_size", Effect::Size(SizeOf::RelationAndIndexes), &[Type::REGCLASS], 1, Type::INT8),
     ("pg_isolation_test_session_is_blocked", Effect::IsBlockedBy, &[Type::INT4, Type::INT4], 2, Type::BOOL),
+    ("pg_current_wal_lsn", Effect::CurrentLsn, &[], 0, Type::PG_LSN),
+    ("pg_current_wal_flush_lsn", Effect::CurrentLsn, &[], 0, Type::PG_LSN),
+    ("pg_current_wal_insert_lsn", Effect::CurrentLsn, &[], 0, Type::PG_LSN),
+    (
+        "pg_create_logical_replication_slot",
+        Effect::CreateSlot,
+        &[Type::NAME, Type::NAME, Type::BOOL],
+        2,
+        Type::RECORD,
+    ),
+    ("pg_replication_slot_advance", Effect::AdvanceSlot, &[Type::NAME, Type::PG_LSN], 2, Type::RECORD),
+    ("pg_drop_replication_slot", Effect::DropSlot, &[Type::NAME], 1, Type::VOID),
     ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
     ("pg_notify", Effect::Notify, &[Type::TEXT, Type::TEXT], 2, Type::VOID),
 ];

@@ -233,6 +233,7 @@ impl Binder<'_> {
             let outputs = match &call.op {
                 _ if !results.is_empty() => results.iter().map(|(name, ty)| (name.as_str(), *ty)).collect(),
                 Op::Call(function) if !function.columns.is_empty() => function.columns.to_vec(),
+                Op::Effect(effect) if !effect.columns().is_empty() => effect.columns().to_vec(),
                 _ if call.ty == Type::RECORD => {
                     return Err(Error::unsupported("a function in FROM that returns records"));
                 }

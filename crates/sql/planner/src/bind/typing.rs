@@ -14,7 +14,7 @@ use crate::plan::expression::{Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
 const MISSING_TYPES: &str = "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon \
-    timetz tsquery tsvector xml jsonpath int4range int8range numrange tsrange tstzrange daterange tid pg_lsn \
+    timetz tsquery tsvector xml jsonpath int4range int8range numrange tsrange tstzrange daterange tid \
     refcursor anyrange anymultirange anycompatiblerange anycompatiblemultirange anycompatiblenonarray cstring internal \
     event_trigger";
 

@@ -98,9 +98,24 @@ pub enum Effect {
     /// Whether any of some sessions blocks another, which PostgreSQL's isolation tester asks.
     IsBlockedBy,
     Advisory(AdvisoryRequest),
+    CurrentLsn,
+    CreateSlot,
+    AdvanceSlot,
+    DropSlot,
     Notify,
     /// The hidden key of a table that has no primary key.
     RowId,
+}
+
+impl Effect {
+    /// The fields of the record that it returns, if it does.
+    pub fn columns(self) -> &'static [(&'static str, Type)] {
+        match self {
+            Effect::CreateSlot => &[("slot_name", Type::NAME), ("lsn", Type::PG_LSN)],
+            Effect::AdvanceSlot => &[("slot_name", Type::NAME), ("end_lsn", Type::PG_LSN)],
+            _ => &[],
+        }
+    }
 }
 
 /// What `pg_relation_size` or one of its relatives measures.

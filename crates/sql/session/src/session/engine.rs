@@ -9,7 +9,7 @@ use executor::client::Host;
 use executor::failure::stoppable;
 use executor::services::Services;
 use executor::survey::{Answer, Question};
-use futures_util::future::{join, join4};
+use futures_util::future::{join3, join4};
 use parser::parse;
 use protocol::{HashMap, HashSet};
 use transaction::Database;
@@ -62,7 +62,7 @@ impl Engine {
     /// The work that belongs to no statement. It never returns: run it beside the sessions.
     pub async fn tidy(self: Rc<Self>) {
         let services = &self.services;
-        let leases = join(services.renew_leases(), services.reclaim_leases());
+        let leases = join3(services.renew_leases(), services.reclaim_leases(), services.reap_slots());
         join4(services.empty_retired(), services.tend_locks(), leases, services.restock_sequences()).await;
     }
 

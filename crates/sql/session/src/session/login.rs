@@ -64,6 +64,9 @@ impl Session {
         context.initial_settings = settings_at_login(context, &catalog, startup)?;
         context.isolation.set(context.initial_settings.isolation);
         self.reset_settings_and_identity();
+        if self.is_for_replication {
+            self.context.require_replication(&catalog, "start walsender")?;
+        }
         let listing = self.engine.sessions.list(self.context.clone(), self.canceller.clone(), client);
         self.context.check_connection_limits(&catalog).await?;
         let key = self.listing.insert(listing).key;

@@ -4,7 +4,7 @@ use super::function::{Call, Table};
 use super::rows;
 use crate::large::OFFLOADED_BYTES;
 use crate::text::KEYWORDS;
-use crate::{Error, Result, Value, code};
+use crate::{Error, Lsn, Numeric, Result, Value, code};
 
 pub(super) fn define(table: &mut Table) {
     table.scalar("pg_typeof(any) regtype lax stable", |_, call| Ok(call.argument(0).oid().into()));
@@ -28,7 +28,17 @@ pub(super) fn define(table: &mut Table) {
     table.set("pg_get_keywords() record stable word:text", |_, call| {
         rows(Vec::from_iter(KEYWORDS.split(' ').map(|word| call.record([word.into()]))))
     });
-    table.scalar("pg_relation_is_publishable(regclass) bool stable", |_, _| Ok(false.into()));
+    table.set(
+        "pg_get_publication_tables(text) record stable relid:oid attrs:int2vector qual:text",
+        |name, call| {
+            let record = |table: &Value| call.record([table.clone(), Value::Null, Value::Null]);
+            rows(Vec::from_iter(inquire(name, call)?.elements().iter().map(record)))
+        },
+    );
+    table.scalar("pg_wal_lsn_diff,-(pg_lsn, pg_lsn) numeric", |sides, _| {
+        let [later, earlier] = [0, 1].map(|side| i128::from(Lsn::of(&sides[side]).0));
+        Ok(Numeric::from_parts(later - earlier, 0).into())
+    });
     table.scalar("pg_is_in_recovery() bool stable", |_, _| Ok(false.into()));
     // Each listener has a queue of its own, and a full one fails no sender.
     table.scalar("pg_notification_queue_usage() float8 volatile", |_, _| Ok(0.0.into()));
@@ -125,6 +135,8 @@ const INQUIRIES: &[&str] = &[
     "pg_has_role(name, T, text) bool stable | name oid",
     "pg_has_role(oid, T, text) bool stable | name oid",
     "pg_tablespace_size(oid) int8 stable",
+    "pg_relation_is_publishable(regclass) bool stable",
+    "pg_get_replica_identity_index(regclass) regclass stable",
 ];
 
 /// Tools ask these about kinds of object that we have none of.
@@ -132,5 +144,6 @@ const UNANSWERED: &[&str] = &[
     "pg_get_ruledef(oid, bool?) text stable",
     "pg_get_partkeydef,pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
     "pg_get_function_sqlbody(oid) text stable",
+    "pg_last_wal_receive_lsn,pg_last_wal_replay_lsn() pg_lsn volatile",
     "shobj_description(oid, name) text stable",
 ];

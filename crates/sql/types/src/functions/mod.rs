@@ -49,7 +49,7 @@ fn comparisons(table: &mut Table) {
     // Within a family the representation is shared, so neither side needs a cast that would hide an index.
     let families: [&[Type]; 3] =
         [&[Type::INT2, Type::INT4, Type::INT8], &[Type::FLOAT4, Type::FLOAT8], &[Type::TEXT, Type::NAME]];
-    let loners = "bool numeric bpchar char bytea uuid inet date time timestamp timestamptz interval jsonb oid xid xid8 \
+    let loners = "bool numeric bpchar char bytea uuid inet pg_lsn date time timestamp timestamptz interval jsonb oid xid xid8 \
                   anyenum anyarray record";
     let mut pairs: Vec<_> = loners.split(' ').filter_map(Type::from_name).map(|ty| [ty, ty]).collect();
     for family in families {

@@ -1,0 +1,62 @@
+//! Publications: which changes a logical replication stream carries.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use types::{Error, Result, code};
+
+use crate::{Catalog, Object, Oid, Table};
+
+/// A set of tables, and the kinds of change to them that are sent. Oids are never reused, so it may go on naming
+/// a table or a schema that has been dropped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Publication {
+    pub oid: Oid,
+    pub database: Oid,
+    pub name: String,
+    pub has_all_tables: bool,
+    pub tables: BTreeSet<Oid>,
+    pub schemas: BTreeSet<Oid>,
+    pub actions: BTreeSet<PublishedAction>,
+    /// Only shown, since no table has partitions.
+    pub is_via_root: bool,
+}
+
+/// A kind of change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PublishedAction {
+    Insert,
+    Update,
+    Delete,
+    Truncate,
+}
+
+impl PublishedAction {
+    /// Each with its name in the option `publish`.
+    pub const ALL: [(PublishedAction, &str); 4] = [
+        (PublishedAction::Insert, "insert"),
+        (PublishedAction::Update, "update"),
+        (PublishedAction::Delete, "delete"),
+        (PublishedAction::Truncate, "truncate"),
+    ];
+}
+
+impl Publication {
+    pub fn includes(&self, table: &Table) -> bool {
+        self.has_all_tables || self.tables.contains(&table.oid) || self.schemas.contains(&table.schema)
+    }
+}
+
+impl Catalog {
+    pub fn publications(&self) -> impl Iterator<Item = &Publication> {
+        self.objects()
+            .filter_map(|object| if let Object::Publication(it) = object { Some(&**it) } else { None })
+    }
+
+    pub fn publication(&self, name: &str) -> Result<&Publication> {
+        match self.named(self.database, name) {
+            Some(Object::Publication(publication)) => Ok(publication),
+            _ => Err(Error::new(code::UNDEFINED_OBJECT, format!("publication \"{name}\" does not exist"))),
+        }
+    }
+}

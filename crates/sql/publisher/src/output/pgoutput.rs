@@ -1,0 +1,174 @@
+//! The messages of PostgreSQL's own logical replication, as its manual describes them under "Logical Replication
+//! Message Formats". Only committed transactions are ever sent, so protocol versions 1 to 4 look the same.
+
+use std::rc::Rc;
+
+use bytes::BufMut;
+use catalog::{Catalog, Column, Generated, Object, Oid, Publication, PublishedAction, Table};
+use executor::context::Context;
+use parser::split_identifiers;
+use protocol::HashSet;
+use types::{Error, Lsn, Result, Value, code};
+
+use super::{Output, Row, has_full_identity, invalid_option, is_identifying};
+use crate::command::{Options, is_on};
+use crate::decoder::Commit;
+use crate::link::Link;
+
+pub struct PgOutput<'a> {
+    context: &'a Context,
+    names: Vec<String>,
+    is_binary: bool,
+    /// Those of `names` that exist in the catalog of the stream's position.
+    publications: Vec<Publication>,
+    /// The tables that the consumer has been told of under that catalog.
+    described: HashSet<Oid>,
+}
+
+impl<'a> PgOutput<'a> {
+    pub fn new(options: &Options, context: &'a Context, present: &Catalog) -> Result<PgOutput<'a>> {
+        let (mut names, mut is_binary, mut has_version) = (Vec::new(), false, false);
+        for (name, value) in options {
+            match (name.as_str(), value.as_deref()) {
+                ("proto_version", Some("1" | "2" | "3" | "4")) => has_version = true,
+                ("publication_names", Some(list)) => names = split_identifiers(list, ','),
+                ("binary", value) => is_binary = is_on(name, value)?,
+                // These let a publisher send things that we never have.
+                ("streaming" | "messages" | "two_phase" | "origin", _) => {}
+                (_, value) => return Err(invalid_option(name, value)),
+            }
+        }
+        if !has_version || names.is_empty() {
+            let message = "pgoutput needs the options proto_version and publication_names";
+            return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
+        }
+        names.iter().try_for_each(|name| present.publication(name).map(drop))?;
+        Ok(PgOutput { context, names, is_binary, publications: Vec::new(), described: HashSet::default() })
+    }
+
+    fn describe(&mut self, table: &Table, link: &mut Link) -> Result<()> {
+        if !self.described.insert(table.oid) {
+            return Ok(());
+        }
+        let catalog = self.context.catalog();
+        for (_, column) in sent_columns(table) {
+            let Some(Object::Enum(own)) = column.enumeration().and_then(|oid| catalog.get(oid)) else {
+                continue;
+            };
+            let prefix = if column.ty.element().is_some() { "_" } else { "" };
+            link.send(Lsn(0), |out| {
+                out.put_u8(b'Y');
+                out.put_u32(column.ty.oid());
+                put_text(out, catalog.schema_name(own.schema));
+                put_text(out, &format!("{prefix}{}", own.name));
+                Ok(())
+            })?;
+        }
+        link.send(Lsn(0), |out| {
+            out.put_u8(b'R');
+            out.put_u32(table.oid);
+            put_text(out, catalog.schema_name(table.schema));
+            put_text(out, &table.name);
+            out.put_u8(if has_full_identity(table) { b'f' } else { b'd' });
+            out.put_u16(sent_columns(table).count() as u16);
+            for (place, column) in sent_columns(table) {
+                out.put_u8(is_identifying(table, place).into());
+                put_text(out, &column.name);
+                out.put_u32(column.ty.oid());
+                out.put_i32(column.modifier);
+            }
+            Ok(())
+        })
+    }
+
+    /// With the tag `K`, the columns that do not identify the row are sent as NULL.
+    fn put_tuple(&self, out: &mut Vec<u8>, tag: u8, table: &Table, row: &[Value]) -> Result<()> {
+        out.put_u8(tag);
+        out.put_u16(sent_columns(table).count() as u16);
+        for (place, column) in sent_columns(table) {
+            let value = &row[place];
+            if value.is_null() || tag == b'K' && !is_identifying(table, place) {
+                out.put_u8(b'n');
+                continue;
+            }
+            out.put_u8(if self.is_binary { b'b' } else { b't' });
+            let write = if self.is_binary { types::write_binary } else { types::write_text };
+            types::write_framed(value, out, |out| write(value, column.ty, self.context, out))?;
+        }
+        Ok(())
+    }
+}
+
+impl Output for PgOutput<'_> {
+    /// A publication that does not exist at this point of the stream publishes nothing. An error would come again
+    /// at every attempt to resume, even after the publication had been made anew.
+    fn adopt(&mut self, catalog: &Catalog) {
+        for dropped in self.publications.iter().filter_map(|known| catalog.publication(&known.name).err()) {
+            self.context.warn(dropped.code, &dropped.message);
+        }
+        self.publications =
+            self.names.iter().filter_map(|name| catalog.publication(name).ok()).cloned().collect();
+        self.described.clear();
+    }
+
+    fn wants(&self, table: &Table, action: PublishedAction) -> bool {
+        self.publications.iter().any(|it| it.actions.contains(&action) && it.includes(table))
+    }
+
+    fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {
+        link.send(commit.first_lsn, |out| {
+            out.put_u8(b'B');
+            out.put_u64(commit.lsn.0);
+            out.put_i64(time);
+            out.put_u32(commit.id);
+            Ok(())
+        })
+    }
+
+    fn truncate(&mut self, tables: &[Rc<Table>], lsn: Lsn, link: &mut Link) -> Result<()> {
+        tables.iter().try_for_each(|table| self.describe(table, link))?;
+        link.send(lsn, |out| {
+            out.put_u8(b'T');
+            out.put_u32(tables.len() as u32);
+            // Neither CASCADE nor RESTART IDENTITY. The tables that a cascade reached are in the list.
+            out.put_u8(0);
+            tables.iter().for_each(|table| out.put_u32(table.oid));
+            Ok(())
+        })
+    }
+
+    fn row(&mut self, Row { table, lsn, old, new, action }: Row, link: &mut Link) -> Result<()> {
+        self.describe(table, link)?;
+        link.send(lsn, |out| {
+            out.put_u8(match action {
+                PublishedAction::Insert => b'I',
+                PublishedAction::Update => b'U',
+                _ => b'D',
+            });
+            out.put_u32(table.oid);
+            let old_tag = if has_full_identity(table) { b'O' } else { b'K' };
+            old.map_or(Ok(()), |old| self.put_tuple(out, old_tag, table, old))?;
+            new.map_or(Ok(()), |new| self.put_tuple(out, b'N', table, new))
+        })
+    }
+
+    fn commit(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {
+        link.send(commit.end(), |out| {
+            out.put_slice(b"C\0");
+            out.put_u64(commit.lsn.0);
+            out.put_u64(commit.end().0);
+            out.put_i64(time);
+            Ok(())
+        })
+    }
+}
+
+/// A subscriber computes generated columns for itself.
+fn sent_columns(table: &Table) -> impl Iterator<Item = (usize, &Column)> {
+    table.visible().filter(|(_, column)| column.generated != Generated::Stored)
+}
+
+fn put_text(out: &mut Vec<u8>, text: &str) {
+    out.put_slice(text.as_bytes());
+    out.put_u8(0);
+}

@@ -1,0 +1,250 @@
+//! Serves one `START_REPLICATION`: reads the log, sends what the plugin wants, and saves how far the consumer has got.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use catalog::{Catalog, PublishedAction, Table};
+use executor::context::Context;
+use executor::failure::{Failure, Outcome};
+use executor::replication::{HeldSlot, Past, epoch_before, lsn_after};
+use protocol::{Epoch, KeyRange, TableId, Time};
+use transaction::{Database, LogQuery, Tables};
+use types::{Lsn, Result};
+
+use crate::command::Start;
+use crate::decoder::{Commit, Decoder};
+use crate::link::{Duplex, Link, Stop};
+use crate::output::{self, Output, Row, has_full_identity};
+
+/// The pause of a stream that has caught up. Each look costs a snapshot, and a question to some storage nodes.
+const POLL: Duration = Duration::from_millis(20);
+/// The pause before trying again while the cluster is unwell.
+const RETRY: Duration = Duration::from_millis(100);
+/// Saving a position is a change of topology. After a gateway's crash, a consumer that keeps no position of its own is
+/// sent up to this much again, as it would be after PostgreSQL's.
+const SAVE_EVERY: Duration = Duration::from_secs(10);
+
+/// One stream, from one slot.
+pub struct Sender<'a> {
+    context: &'a Context,
+    slot: HeldSlot<'a>,
+    output: Box<dyn Output + 'a>,
+    link: Link<'a>,
+    /// Transactions that committed before this are not sent.
+    start: Lsn,
+    /// The slot's position, and when to save the next.
+    saved: (Lsn, Time),
+    /// When each bulk load began that may have been under way at an unsaved position, and the last epoch at which it
+    /// was. `None` until they are known.
+    loads: Option<Vec<(Epoch, Epoch)>>,
+    /// The newest epoch known, and the time then. Commits have no times, so theirs are reckoned from this.
+    present: (Epoch, i64),
+}
+
+impl<'a> Sender<'a> {
+    /// `catalog` is that of the present. Unless this fails, the client has been told that the stream begins.
+    pub async fn start(
+        context: &'a Context,
+        start: &Start,
+        catalog: &Catalog,
+        client: &'a mut dyn Duplex,
+    ) -> Outcome<Sender<'a>> {
+        let slot = context.hold_slot(&start.slot).await?;
+        let output = output::open(&slot.slot.state.plugin, &start.options, context, catalog)?;
+        let confirmed = slot.slot.confirmed().unwrap_or_default();
+        let start = start.position.max(confirmed);
+        Ok(Sender {
+            context,
+            slot,
+            output,
+            link: Link::open(context, client, start),
+            start,
+            saved: (confirmed, context.services.database.now() + SAVE_EVERY),
+            loads: None,
+            present: Default::default(),
+        })
+    }
+
+    /// Returns when the consumer ends the stream. It may be cancelled at any point. Call [`Self::finish`] in any case.
+    pub async fn run(&mut self) -> Outcome<()> {
+        let Err(stop) = self.stream().await;
+        match stop {
+            Stop::Asked => {
+                self.link.close();
+                Ok(())
+            }
+            Stop::Failed(Failure::Transaction(error)) if *error == transaction::Error::HistoryLost => {
+                Err(self.slot.slot.too_far_behind().into())
+            }
+            Stop::Failed(failure) => Err(failure),
+        }
+    }
+
+    /// Saves the consumer's last position if it can, and lets go of the slot.
+    pub async fn finish(mut self) {
+        if let Some((position, loads)) = self.unsaved() {
+            _ = self.slot.confirm(position, loads.into_iter()).await;
+        }
+    }
+
+    fn database(&self) -> &'a Database {
+        &self.context.services.database
+    }
+
+    async fn stream(&mut self) -> Result<std::convert::Infallible, Stop> {
+        let (context, database, start) = (self.context, self.database(), self.start);
+        let after = epoch_before(start);
+        self.slot.show_progress(self.start, self.saved.0);
+        let past = self.persist(async || Past::at(&context.services, after).await).await?;
+        let mut decoder = Decoder::new(context, past)?;
+        self.note_loads(&decoder, after)?;
+        self.output.adopt(&context.catalog());
+        let mut reader = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, after);
+        loop {
+            let present = self.persist(async || Ok(database.begin_errand().snapshot().await?)).await?;
+            self.present = (present, self.link.clock());
+            while reader.position() < present {
+                let batch = self.persist(async || Ok(reader.next(present).await?)).await?;
+                for (epoch, changes) in batch.epochs {
+                    self.note_loads(&decoder, epoch)?;
+                    let catalog = context.catalog();
+                    let commits = decoder.decode(epoch, changes)?;
+                    if !Rc::ptr_eq(&catalog, &context.catalog()) {
+                        self.output.adopt(&context.catalog());
+                        self.link.send_notices();
+                    }
+                    for commit in commits.iter().filter(|commit| commit.lsn >= start) {
+                        self.send(commit, &decoder).await?;
+                    }
+                }
+                self.note_loads(&decoder, batch.through)?;
+                self.link.sent = self.link.sent.max(lsn_after(batch.through));
+                self.save_if_due().await?;
+            }
+            self.link.during(database.sleep(POLL)).await?;
+        }
+    }
+
+    /// Repeats `step` for as long as the cluster is unwell. The consumer only sees a pause.
+    async fn persist<T>(&mut self, mut step: impl AsyncFnMut() -> Outcome<T>) -> Result<T, Stop> {
+        loop {
+            match self.link.during(step()).await? {
+                Err(failure) if failure.is_timeout() => {
+                    self.link.during(self.database().sleep(RETRY)).await?
+                }
+                done => return Ok(done?),
+            }
+        }
+    }
+
+    async fn send(&mut self, commit: &Commit, decoder: &Decoder<'_>) -> Result<(), Stop> {
+        let wants = |table: &Table, action| self.output.wants(table, action);
+        let truncated = commit.truncated.iter().filter(|table| wants(table, PublishedAction::Truncate));
+        let truncated: Vec<_> = truncated.cloned().collect();
+        let loads: Vec<_> =
+            commit.loads.iter().filter(|(table, _)| wants(table, PublishedAction::Insert)).collect();
+        let changes = commit.changes.iter().filter(|it| wants(&it.table, action(&it.before, &it.after)));
+        let changes: Vec<_> = changes.collect();
+        if !truncated.is_empty() || !loads.is_empty() || !changes.is_empty() {
+            let time = self.present.1 - self.present.0.since(commit.epoch).as_micros() as i64;
+            self.output.begin(commit, time, &mut self.link)?;
+            if !truncated.is_empty() {
+                self.output.truncate(&truncated, commit.first_lsn, &mut self.link)?;
+            }
+            for (table, began) in loads {
+                self.send_load(table, *began, commit, decoder).await?;
+            }
+            for change in changes {
+                self.send_row(&change.table, change.lsn, [&change.before, &change.after], decoder)?;
+                self.link.make_room().await?;
+            }
+            self.output.commit(commit, time, &mut self.link)?;
+        }
+        self.link.sent = commit.end();
+        Ok(())
+    }
+
+    /// A load's rows were passed over when they were committed, since no catalog named their storage. So that part of
+    /// the log is read a second time, and nothing has to be held in between.
+    async fn send_load(
+        &mut self,
+        table: &Rc<Table>,
+        began: Epoch,
+        commit: &Commit,
+        decoder: &Decoder<'_>,
+    ) -> Result<(), Stop> {
+        let tables = Tables::Only(vec![TableId(table.indexes[0].storage)]);
+        let mut reader = self.database().read_log(LogQuery { keys: KeyRange::all(), tables }, began);
+        let through = Epoch(commit.epoch.0 - 1);
+        while reader.position() < through {
+            let batch = self.persist(async || Ok(reader.next(through).await?)).await?;
+            let changes = batch.epochs.into_iter().flat_map(|(_, changes)| changes);
+            // A batch whose outcome was unknown has been committed a second time.
+            for change in changes.filter(|change| change.before != change.after) {
+                self.send_row(table, commit.first_lsn, [&change.before, &change.after], decoder)?;
+                self.link.make_room().await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn send_row(
+        &mut self,
+        table: &Rc<Table>,
+        lsn: Lsn,
+        [before, after]: [&Option<Bytes>; 2],
+        decoder: &Decoder,
+    ) -> Result<()> {
+        governor::work(table.columns.len());
+        let (layout, action) = (decoder.layout(table)?, action(before, after));
+        let before = before.as_ref().filter(|_| after.is_none() || has_full_identity(table));
+        let old = before.map(|row| layout.decode_all(row)).transpose()?;
+        let new = after.as_ref().map(|row| layout.decode_all(row)).transpose()?;
+        self.output.row(Row { table, lsn, old: old.as_deref(), new: new.as_deref(), action }, &mut self.link)
+    }
+
+    /// The loads that `decoder` knows of were under way until `epoch`, at least.
+    fn note_loads(&mut self, decoder: &Decoder, epoch: Epoch) -> Result<()> {
+        let loads = self.loads.get_or_insert_default();
+        for open in decoder.open_loads()? {
+            loads.retain(|(began, _)| *began != open.began);
+            loads.push((open.began, epoch));
+        }
+        Ok(())
+    }
+
+    /// The position that the consumer has confirmed, if that is news, and when the loads under way there began.
+    fn unsaved(&mut self) -> Option<(Lsn, Vec<Epoch>)> {
+        let position = Some(self.link.flushed).filter(|flushed| *flushed > self.saved.0)?;
+        // Nothing is known of the loads before the start of this stream.
+        let loads = self.loads.as_mut().filter(|_| position >= self.start)?;
+        loads.retain(|(_, last_seen)| *last_seen >= epoch_before(position));
+        Some((position, loads.iter().map(|(began, _)| *began).collect()))
+    }
+
+    async fn save_if_due(&mut self) -> Result<(), Stop> {
+        self.slot.show_progress(self.link.sent, self.link.flushed.max(self.saved.0));
+        let now = self.database().now();
+        if now < self.saved.1 {
+            return Ok(());
+        }
+        self.saved.1 = now + SAVE_EVERY;
+        let Some((position, loads)) = self.unsaved() else { return Ok(()) };
+        match self.link.during(self.slot.confirm(position, loads.into_iter())).await? {
+            Ok(()) => self.saved.0 = position,
+            // The next attempt will make up for it.
+            Err(Failure::Transaction(_)) => {}
+            Err(dropped) => return Err(dropped.into()),
+        }
+        Ok(())
+    }
+}
+
+fn action(before: &Option<Bytes>, after: &Option<Bytes>) -> PublishedAction {
+    match (before, after) {
+        (None, _) => PublishedAction::Insert,
+        (Some(_), Some(_)) => PublishedAction::Update,
+        (Some(_), None) => PublishedAction::Delete,
+    }
+}
