@@ -66,6 +66,9 @@ pub struct Tuning {
     /// How old a snapshot that is in use may get, such as that of a pg_dump or a backup
     #[arg(long, value_name = "MINUTES", default_value_t = Tuning::default().snapshot_lifetime, value_parser = clap::value_parser!(u32).range(5..))]
     pub snapshot_lifetime: u32,
+    /// The most disk that each storage process spends on changes that a replication slot's consumer has yet to take
+    #[arg(long, value_name = "MB", default_value_t = Tuning::default().slot_disk, value_parser = clap::value_parser!(u32).range(1..))]
+    pub slot_disk: u32,
     /// The most sessions that each gateway keeps. The last three are for superusers
     #[arg(long, value_name = "N", default_value_t = Tuning::default().max_connections, value_parser = clap::value_parser!(u16).range(1..=i64::from(gateway::MOST_SESSIONS)))]
     pub max_connections: u16,
@@ -79,6 +82,7 @@ impl Default for Tuning {
             storage_memory: None,
             copy_rate: (storage.copy_bytes_per_second >> 20) as u32,
             snapshot_lifetime: (storage.snapshot_lifetime.as_secs() / 60) as u32,
+            slot_disk: (storage.row_log_bytes >> 20) as u32,
             packets: 42_000,
             pin: false,
             gateway_memory: None,

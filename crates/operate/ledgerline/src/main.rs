@@ -56,6 +56,8 @@ enum Command {
     Restore(backups::Restore),
     /// Write tables as Parquet files, all at one snapshot
     Export(backups::Export),
+    /// Move a PostgreSQL database into the cluster, also while it is in use
+    Import(Box<import::Arguments>),
     /// Print a cluster file that spreads a cluster over many machines
     Plan(plan::Arguments),
     /// Make, renew or revoke the keys that protect a cluster
@@ -100,6 +102,7 @@ fn main() -> ExitCode {
         Command::Backup(arguments) => backups::backup(arguments),
         Command::Restore(arguments) => backups::restore(arguments),
         Command::Export(arguments) => backups::export(arguments),
+        Command::Import(arguments) => import::run(*arguments),
         Command::Plan(arguments) => plan::run(arguments),
         Command::Certificates(arguments) => credentials::run(arguments),
         Command::Init(arguments) => machine::init(arguments),

@@ -112,6 +112,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             let config = storage::Config {
                 cache_bytes: memory_bytes / 2,
                 copy_bytes_per_second: u64::from(tuning.copy_rate) << 20,
+                row_log_bytes: u64::from(tuning.slot_disk) << 20,
                 snapshot_lifetime: Duration::from_secs(60 * u64::from(tuning.snapshot_lifetime)),
                 ..Default::default()
             };

@@ -64,8 +64,8 @@ pub struct Table {
     pub triggers: Vec<Trigger>,
     /// `REPLICA IDENTITY FULL`: a published update or delete carries the whole old row.
     pub has_full_identity: bool,
-    /// How often TRUNCATE or a rewrite has done away with its rows. A load into an empty table does not count.
-    pub incarnation: u64,
+    /// The storage that its last bulk load replaced. That was empty, so no row went with it.
+    pub loaded_over: Option<Oid>,
     pub constraint_comments: std::collections::BTreeMap<Oid, Option<String>>,
     pub comment: Option<String>,
 }

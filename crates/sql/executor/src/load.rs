@@ -147,6 +147,7 @@ impl<'a> Load<'a> {
         }
         let storages = context.services.draw_oids(table.indexes.len()).await?;
         table.indexes.iter_mut().zip(storages).for_each(|(index, storage)| index.storage = storage);
+        table.loaded_over = Some(old_storage);
         let mut catalog = Catalog::clone(&context.catalog());
         catalog.put(table);
         let layout = Binder::new(context, &catalog).layout(catalog.table(oid))?;

@@ -104,7 +104,7 @@ impl<'a> Decoder<'a> {
         }
         let mut commits = BTreeMap::<AttemptId, Commit>::new();
         for change in changes.iter().filter(|change| change.key.bucket() == 0) {
-            if let Some(table) = self.truncated_by(change, &before) {
+            if let Some(table) = self.truncated_by(change, &before, &changes) {
                 commits.entry(change.attempt).or_default().truncated.push(table);
             }
             for load in self.loads_ended_by(change)? {
@@ -126,14 +126,21 @@ impl<'a> Decoder<'a> {
         self.storages.get(&key.table()?)
     }
 
-    /// A rewrite counts as a truncation too, and its rows as inserted, since nothing tells them from any others
-    /// that its transaction wrote.
-    fn truncated_by(&self, change: &RowChange, before: &Catalog) -> Option<Rc<Table>> {
+    /// Whatever gives a table new storage has truncated it, and inserted the rows that are there. So has a rewrite,
+    /// since nothing tells its rows from any others that its transaction wrote. Only a load finds the table empty,
+    /// unless its own transaction has just deleted the rows.
+    fn truncated_by(&self, change: &RowChange, before: &Catalog, all: &[RowChange]) -> Option<Rc<Table>> {
         let (oid, after) = (Past::object_defined_by(&change.key)?, self.context.catalog());
         let (Object::Table(old), Object::Table(new)) = (before.get(oid)?, after.get(oid)?) else {
             return None;
         };
-        (old.incarnation != new.incarnation).then(|| new.clone())
+        let storage = old.indexes[0].storage;
+        let had_rows = || {
+            let is_deleted =
+                |other: &RowChange| other.key.table() == Some(TableId(storage)) && other.before.is_some();
+            new.loaded_over != Some(storage) || governor::paced(all).any(is_deleted)
+        };
+        (storage != new.indexes[0].storage && had_rows()).then(|| new.clone())
     }
 
     /// The commit that removes a load's lease has either put its storage into the catalog, or abandoned it.

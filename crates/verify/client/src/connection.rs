@@ -66,6 +66,22 @@ impl Connection {
         self.exchange(b'D', |_| {}).await
     }
 
+    /// Runs a `COPY … TO STDOUT`, and hands `each` its data as it comes.
+    pub async fn copy_out(&mut self, sql: &str, each: impl FnMut(&[u8])) -> Result<u64> {
+        frontend::query(sql, &mut self.wire.outgoing)?;
+        self.exchange(b'd', each).await
+    }
+
+    /// Sends SQL text, and hangs up. PostgreSQL notices that only when it has an answer.
+    pub async fn leave_running(mut self, sql: &str) -> Result<()> {
+        frontend::query(sql, &mut self.wire.outgoing)?;
+        self.wire.flush().await
+    }
+
+    pub(crate) fn into_wire(self) -> Wire {
+        self.wire
+    }
+
     /// Runs a prepared statement in one round trip. Returns the number of rows that it touched.
     pub async fn execute(
         &mut self,

@@ -48,7 +48,10 @@ async fn connect(url: &Url, encrypted: bool) -> Result<Box<dyn Stream>> {
 async fn start(url: &Url, encrypted: bool) -> Result<Wire> {
     let mut wire = Wire::new(connect(url, encrypted).await?);
     let parameters = [("user", url.user.as_str()), ("database", &url.database), ("client_encoding", "UTF8")];
-    frontend::startup_message(parameters, &mut wire.outgoing)?;
+    frontend::startup_message(
+        parameters.into_iter().chain(url.settings.iter().copied()),
+        &mut wire.outgoing,
+    )?;
     wire.flush().await?;
     authenticate(&mut wire, url).await?;
     loop {
@@ -66,7 +69,11 @@ async fn authenticate(wire: &mut Wire, url: &Url) -> Result<()> {
     match challenge(wire).await?.0 {
         DONE => return Ok(()),
         SASL => {}
-        method => return Err(Error::protocol(format!("authentication method {method} is not SCRAM"))),
+        method => {
+            let message =
+                format!("the server asks for authentication method {method}, and only SCRAM is supported");
+            return Err(Error::Server { code: "28P01".into(), message });
+        }
     }
     let password = url.password.as_ref().ok_or_else(|| Error::Server {
         code: "28P01".into(),

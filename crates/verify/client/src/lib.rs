@@ -1,4 +1,4 @@
-//! A small PostgreSQL client, for the benchmark and the fault test.
+//! A small PostgreSQL client, for the benchmark, the fault test and the importer.
 //!
 //! It shares no code with the gateway, so it judges Ledgerline as any driver would, and it works against
 //! PostgreSQL too. A statement costs one write and, as a rule, one read. Rows are lent to a callback straight
@@ -6,6 +6,7 @@
 
 mod connection;
 mod handshake;
+pub mod replication;
 mod row;
 mod url;
 mod wire;

@@ -18,6 +18,8 @@ pub struct Url {
     pub(crate) tls: Tls,
     pub(crate) root_certificate: Option<PathBuf>,
     pub(crate) keepalives: bool,
+    /// For the first message of a session.
+    pub(crate) settings: Vec<(&'static str, &'static str)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +58,7 @@ impl FromStr for Url {
             tls: Tls::IfDemanded,
             root_certificate: None,
             keepalives: false,
+            settings: Vec::new(),
         };
         options.split('&').filter(|option| !option.is_empty()).try_for_each(|option| url.set(option))?;
         Ok(url)
@@ -65,6 +68,11 @@ impl FromStr for Url {
 impl Url {
     pub fn with_user(self, user: &str, password: &str) -> Url {
         Url { user: user.into(), password: Some(password.into()), ..self }
+    }
+
+    pub fn with_setting(mut self, name: &'static str, value: &'static str) -> Url {
+        self.settings.push((name, value));
+        self
     }
 
     pub fn with_database(self, database: &str) -> Url {

@@ -7,6 +7,7 @@
 //! held against what its client was told. Then each workload checks its own calls, knowing which took effect.
 
 mod backups;
+mod feed;
 pub mod graph;
 mod report;
 #[cfg(test)]
@@ -48,6 +49,7 @@ pub enum Promise {
     Catalog,
     Notifications,
     Backups,
+    Feed,
     Drains,
     Recovers,
     NoPanic,
@@ -293,6 +295,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     check_workload!(Batons, batons);
     check_workload!(Builds, builds);
     check_workload!(Rolls, rolls);
+    feed::check(history, &marks, &mut judge);
     history.backups.iter().for_each(|backup| backups::check(backup, history, &marks, &mut judge));
     judge.violations
 }

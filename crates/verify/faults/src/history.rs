@@ -90,6 +90,17 @@ pub struct Backup {
     pub tables: Tables,
 }
 
+/// A transaction, as a consumer of logical replication got it.
+#[derive(Serialize, Deserialize)]
+pub struct Published {
+    /// The LSN that the stream had reached before it, and the one at its end.
+    pub after: u64,
+    pub end: u64,
+    pub marks: Vec<i64>,
+    /// Those of all the bank's accounts in the consumer's copy, if it changed any.
+    pub balances: Option<Vec<i64>>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Event {
     /// For finding an operation in the nodes' logs.
@@ -107,6 +118,9 @@ pub enum Event {
     Violation(Violation),
     FinalState(Tables),
     Backup(Backup),
+    Published(Published),
+    /// The consumer's copy of the tables, once it has caught up with the final state.
+    Mirror(Tables),
 }
 
 #[derive(Default)]
@@ -117,6 +131,8 @@ pub struct History {
     pub violations: Vec<Violation>,
     pub final_state: Option<Tables>,
     pub backups: Vec<Backup>,
+    pub published: Vec<Published>,
+    pub mirror: Option<Tables>,
 }
 
 impl History {
@@ -133,6 +149,8 @@ impl History {
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Violation(violation) => history.violations.push(violation),
                 Event::FinalState(tables) => history.final_state = Some(tables),
+                Event::Published(published) => history.published.push(published),
+                Event::Mirror(tables) => history.mirror = Some(tables),
                 Event::Backup(backup) => history.backups.push(backup),
             }
         }
@@ -158,13 +176,13 @@ impl Writer {
         self.start.elapsed().as_micros() as u64
     }
 
-    /// Anything but an operation is flushed at once, so that an interrupted run still leaves its evidence.
+    /// Anything but a transaction is flushed at once, so that an interrupted run still leaves its evidence.
     pub fn write(&self, event: &Event) -> Result<()> {
         let mut line = serde_json::to_vec(event)?;
         line.push(b'\n');
         let mut file = self.file.lock().expect("no writer panics");
         file.write_all(&line)?;
-        if !matches!(event, Event::Operation(_)) {
+        if !matches!(event, Event::Operation(_) | Event::Published(_)) {
             file.flush()?;
         }
         Ok(())

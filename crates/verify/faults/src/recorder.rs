@@ -5,6 +5,7 @@
 
 mod drivers;
 mod errands;
+mod feed;
 
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
@@ -57,6 +58,7 @@ struct Recorder<'a> {
     sizes: Sizes,
     last_id: Cell<i64>,
     stopped_at: Cell<Option<Instant>>,
+    have_clients_finished: Cell<bool>,
     random: RefCell<SmallRng>,
 }
 
@@ -86,15 +88,19 @@ pub fn record(
         sizes: Sizes { rounds: (2 * expected.as_secs() as i64).clamp(8, 2000), gateways: urls.len() },
         last_id: Cell::new(0),
         stopped_at: Cell::new(None),
+        have_clients_finished: Cell::new(false),
         random: RefCell::new(SmallRng::from_os_rng()),
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(recorder.create_tables())?;
+    let mirror = runtime.block_on(recorder.subscribe()).context("subscribing to the tables")?;
     let drivers = runtime.block_on(recorder.start_drivers(&clients.drivers))?;
     eprintln!("Recording {} clients at {} gateways.", clients.clients, urls.len());
     std::thread::scope(|scope| {
         let meanwhile = scope.spawn(meanwhile);
-        runtime.block_on(recorder.run(clients, drivers, || meanwhile.is_finished()))?;
+        let clients = recorder.run(clients, drivers, || meanwhile.is_finished());
+        let consumer = try_join_all(mirror.map(|mirror| recorder.consume(mirror)));
+        runtime.block_on(async { tokio::try_join!(clients, consumer) })?;
         meanwhile.join().expect("it does not panic")
     })
 }
@@ -127,7 +133,9 @@ impl Recorder<'_> {
                 Ok(())
             },
         )?;
-        self.read_final_state().await
+        self.read_final_state().await?;
+        self.have_clients_finished.set(true);
+        Ok(())
     }
 
     async fn create_tables(&self) -> Result<()> {

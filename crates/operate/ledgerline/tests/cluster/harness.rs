@@ -86,6 +86,28 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+#[track_caller]
+pub fn audit(url: &str) {
+    let findings = query(url, &std::fs::read_to_string(onsale("audit.sql")).unwrap());
+    assert_eq!(findings.lines().filter(|line| line.ends_with("|0")).count(), 4, "{findings}");
+}
+
+/// Waits until two databases have the same rows in each of `tables`.
+#[track_caller]
+pub fn await_same_rows(urls: [&str; 2], tables: &[&str]) {
+    let rows = |url, table| {
+        let text = query(url, &format!("SET TimeZone = UTC; COPY (TABLE {table}) TO STDOUT"));
+        let mut lines: Vec<_> = text.lines().map(|line| line.trim().to_owned()).collect();
+        lines.sort();
+        lines
+    };
+    for table in tables {
+        eventually(&format!("the same rows in {table}"), || {
+            (rows(urls[0], table) == rows(urls[1], table)).then_some(())
+        });
+    }
+}
+
 pub fn signal(pid: &Value, signal: Signal) {
     let pid = Pid::from_raw(pid.as_i64().unwrap() as i32).unwrap();
     let _ = rustix::process::kill_process(pid, signal);
@@ -159,8 +181,7 @@ impl Cluster {
     }
 
     pub fn audit(&self) {
-        let findings = query(&self.urls[0], &std::fs::read_to_string(onsale("audit.sql")).unwrap());
-        assert_eq!(findings.lines().filter(|line| line.ends_with("|0")).count(), 4, "{findings}");
+        audit(&self.urls[0]);
     }
 
     pub fn verify(&self) {

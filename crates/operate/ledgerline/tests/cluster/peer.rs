@@ -13,13 +13,24 @@ pub struct Postgres {
 
 impl Postgres {
     pub fn start() -> Postgres {
+        Postgres::start_with("")
+    }
+
+    /// It can be followed, and as a subscriber it soon connects again.
+    pub fn for_replication() -> Postgres {
+        Postgres::start_with(
+            "wal_level = logical\nwal_retrieve_retry_interval = 100ms\nshared_buffers = 64MB",
+        )
+    }
+
+    fn start_with(settings: &str) -> Postgres {
         // Three in a row, below those that the kernel hands to outgoing connections.
         let are_free =
             |first: &u16| (*first..first + 3).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
         let port = std::iter::repeat_with(|| rand::random_range(28_000..32_000)).find(are_free).unwrap();
         let directory =
             tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o755)).tempdir().unwrap();
-        let url = script("start", &directory).arg(port.to_string()).succeeds();
+        let url = script("start", &directory).arg(port.to_string()).env("SETTINGS", settings).succeeds();
         Postgres { url, directory }
     }
 }

@@ -405,7 +405,7 @@ fn check_not_reserved(role: &str) -> Result<()> {
 
 /// Whether all that differs is where the rows are kept, as after TRUNCATE.
 fn is_emptied(old: &Table, new: &Table) -> bool {
-    let mut moved = Table { incarnation: new.incarnation, ..old.clone() };
+    let mut moved = old.clone();
     moved.indexes.iter_mut().zip(&new.indexes).for_each(|(index, new)| index.storage = new.storage);
     moved == *new
 }

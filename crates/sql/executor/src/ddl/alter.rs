@@ -67,7 +67,7 @@ impl Editor<'_> {
             {
                 let mut values = self.carried_values(&old.table, &table)?;
                 changed.into_iter().for_each(|(place, value)| values[place] = value);
-                self.start_afresh(&mut table);
+                table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
                 table.columns.iter_mut().for_each(|column| column.missing = None);
                 // Writing the rows afresh fills every index, and tests all but foreign keys.
                 self.tasks.retain(|task| matches!(task, Task::Validate { .. }));

@@ -353,12 +353,6 @@ impl Editor<'_> {
         owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, &[]))
     }
 
-    /// Gives a table new, empty storage.
-    pub(super) fn start_afresh(&mut self, table: &mut Table) {
-        table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
-        table.incarnation += 1;
-    }
-
     pub(super) fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<&'static str> {
         let mut tables = truncate
             .relations
@@ -384,7 +378,7 @@ impl Editor<'_> {
         }
         for oid in tables {
             let mut table = Table::clone(self.catalog.table(oid));
-            self.start_afresh(&mut table);
+            table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
             self.catalog.put(table);
             for sequence in self.owned_sequences(oid, None).into_iter().filter(|_| truncate.restart_seqs) {
                 let incarnation = self.context.services.host.random();

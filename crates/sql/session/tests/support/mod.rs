@@ -6,15 +6,17 @@ pub mod story;
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use session::{
-    BulkSizes, Client, Completion, Engine, Formats, Host, OutputColumn, Question, Session, Survey,
+    BulkSizes, Client, Completion, Duplex, Engine, Formats, Host, Incoming, OutputColumn, Question, Session,
+    Survey,
 };
 use simulator::{Clock, Cluster};
-use types::{Environment, Error, Result, Value};
+use types::{Environment, Error, Lsn, Result, Value};
 
 type Engines = Rc<RefCell<Vec<Weak<Engine>>>>;
 
@@ -53,12 +55,47 @@ pub struct Transcript {
     pub copy_input: Vec<Bytes>,
     has_rows: bool,
     discards: bool,
+    /// As the consumer of a replication stream: where to end it, and what is still to be said.
+    stream_end: Lsn,
+    feedback: Vec<Incoming>,
 }
 
 impl Transcript {
     pub fn discarding() -> Transcript {
         Transcript { discards: true, ..Transcript::default() }
     }
+}
+
+impl Transcript {
+    pub fn consuming_until(stream_end: Lsn) -> Transcript {
+        Transcript { stream_end, ..Transcript::default() }
+    }
+}
+
+impl Duplex for Transcript {
+    fn begin_copy_both(&mut self) {}
+
+    fn write(&mut self, data: &[u8]) {
+        let (position, rest) = data[1..].split_first_chunk().unwrap();
+        if data[0] == b'w' {
+            self.lines.push(String::from_utf8_lossy(&rest[16..]).into());
+        } else if Lsn(u64::from_be_bytes(*position)) >= self.stream_end {
+            let status = [&b"r"[..], position, position, position, &[0; 9]].concat();
+            self.feedback = vec![Incoming::Done, Incoming::Data(status.into())];
+        }
+    }
+
+    fn is_backed_up(&self) -> bool {
+        false
+    }
+
+    fn poll_exchange(&mut self, _: &mut std::task::Context) -> Poll<Result<Incoming>> {
+        self.feedback.pop().map_or(Poll::Pending, |incoming| Poll::Ready(Ok(incoming)))
+    }
+
+    fn warn(&mut self, _: &'static str, _: &Error) {}
+
+    fn end_copy_both(&mut self) {}
 }
 
 impl Client for Transcript {
@@ -161,7 +198,11 @@ pub struct Connection {
 
 impl World {
     pub fn new() -> World {
-        World { cluster: Cluster::start(), bulk_sizes: BulkSizes::default(), engines: Engines::default() }
+        World::on(Cluster::start())
+    }
+
+    pub fn on(cluster: Cluster) -> World {
+        World { cluster, bulk_sizes: BulkSizes::default(), engines: Engines::default() }
     }
 
     /// A connection to a gateway of its own.
@@ -174,6 +215,15 @@ impl World {
     }
 
     pub fn connect_to(&mut self, database: &str, user: &str) -> Result<Connection> {
+        self.connect_with(&[("user".into(), user.into()), ("database".into(), database.into())])
+    }
+
+    pub fn connect_for_replication(&mut self) -> Connection {
+        self.connect_with(&[("user".into(), "ledgerline".into()), ("replication".into(), "database".into())])
+            .unwrap()
+    }
+
+    fn connect_with(&mut self, startup: &[(String, String)]) -> Result<Connection> {
         let number = self.engines.borrow().len() + 1;
         let host = SimulatedHost {
             clock: self.cluster.clock(),
@@ -184,9 +234,8 @@ impl World {
         let gateway = self.cluster.add_gateway();
         let engine = Engine::new(gateway.clone(), Rc::new(host));
         self.engines.borrow_mut().push(Rc::downgrade(&engine));
-        let startup = [("user".into(), user.into()), ("database".into(), database.into())];
-        let mut session = Session::new(engine.clone(), number as i32, &startup)?;
-        self.cluster.block_on(session.enter_database(&startup, None))?;
+        let mut session = Session::new(engine.clone(), number as i32, startup)?;
+        self.cluster.block_on(session.enter_database(startup, None))?;
         Ok(Connection { session, engine, database: gateway, clock: self.cluster.clock() })
     }
 

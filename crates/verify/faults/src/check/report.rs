@@ -61,6 +61,7 @@ impl Report<'_> {
         let abandoned = self.history.operations.iter().filter(|one| one.span.end - one.span.start >= limit);
         writeln!(formatter, "given up after {} s: {}", OPERATION_LIMIT.as_secs(), abandoned.count())?;
         writeln!(formatter, "backups restored and checked: {}", self.history.backups.len())?;
+        writeln!(formatter, "transactions published and checked: {}", self.history.published.len())?;
         let errors: Vec<_> = errors.iter().map(|(code, count)| format!("{count} of {code}")).collect();
         writeln!(formatter, "errors: {}", if errors.is_empty() { "none".into() } else { errors.join(", ") })
     }

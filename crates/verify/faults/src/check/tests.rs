@@ -2,7 +2,7 @@
 
 use super::Promise::*;
 use super::*;
-use crate::history::Fault;
+use crate::history::{Fault, Published};
 use crate::transaction::Level;
 use crate::workloads::lists::{Step, item};
 
@@ -509,4 +509,35 @@ fn a_lock_keeps_others_out_or_its_holder_does_not_commit() {
     let twice = || Story::new().call(0..5, enrol.clone()).call(0..5, enrol.clone());
     twice().failing("40001").ending_with("check_rolls", &[[0, 1, 1]]).breaks(&[]);
     twice().ending_with("check_rolls", &[[0, 1, 1], [0, 1, 2]]).breaks(&[Locks]);
+}
+
+#[test]
+fn a_stream_has_each_committed_transaction_once_and_in_order() {
+    // Operations 1 and 2 overlap, 3 follows both, and 4 fails.
+    let story = |transactions: &[&[i64]]| {
+        let mut story = Story::new().ending_with("check_marks", &[[1], [2], [3]]);
+        for span in [0..20, 10..30, 40..50, 60..70] {
+            story = story.call(span, snapshot(&[])).with(|last| last.marked = true);
+        }
+        for (after, marks) in (0..).zip(transactions) {
+            story.0.published.push(Published {
+                after,
+                end: after + 1,
+                marks: marks.to_vec(),
+                balances: None,
+            });
+        }
+        let marks = BTreeSet::from_iter(transactions.concat()).into_iter().map(|mark| vec![mark]).collect();
+        story.0.mirror = Some(Tables::from([("check_marks".into(), marks)]));
+        story.failing("40001")
+    };
+    story(&[&[2], &[1], &[3]]).breaks(&[]);
+    story(&[&[1], &[3], &[2]]).breaks(&[Feed]);
+    story(&[&[1], &[3]]).breaks(&[Feed]);
+    story(&[&[1, 2], &[3]]).breaks(&[Feed]);
+    story(&[&[1], &[2], &[1], &[3]]).breaks(&[Feed]);
+    story(&[&[1], &[2], &[3], &[4]]).breaks(&[Feed]);
+    let mut torn = story(&[&[1], &[2], &[3]]);
+    torn.0.published[0].balances = Some(vec![1]);
+    torn.breaks(&[Feed]);
 }

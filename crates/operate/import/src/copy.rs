@@ -1,0 +1,144 @@
+//! Copies the tables at one snapshot, in pieces of a few thousand pages at most, several at once.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use client::Connection;
+use futures_util::future::try_join_all;
+
+use crate::source::Table;
+use crate::{Arguments, PROGRESS_EVERY, RETRY_PAUSE, sql, state};
+
+/// A piece that keeps failing for a reason that should pass is left to the import's own patience.
+const MOST_TRIES: u32 = 5;
+
+/// Some pages of a table or of one of its partitions.
+pub struct Piece<'a> {
+    pub table: &'a Table,
+    part: &'a str,
+    pages: Range<u64>,
+}
+
+impl Piece<'_> {
+    /// Hands `each` the piece's rows, as the lines of a COPY.
+    pub async fn read(&self, source: &mut Connection, each: impl FnMut(&[u8])) -> Result<u64> {
+        let Piece { table, part, pages: Range { start, end } } = self;
+        let rows = format!(
+            "SELECT {} FROM ONLY {part} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'",
+            sql::list(&table.columns)
+        );
+        source
+            .copy_out(&format!("COPY ({rows}) TO STDOUT"), each)
+            .await
+            .with_context(|| format!("reading {part}"))
+    }
+}
+
+/// `piece_pages` has the tables to divide. Their sizes must have been taken after the snapshot.
+pub fn pieces<'a>(tables: &'a [Table], piece_pages: &BTreeMap<String, u64>) -> Vec<Piece<'a>> {
+    let mut pieces = Vec::new();
+    for (table, &step) in tables.iter().filter_map(|table| Some((table, piece_pages.get(&table.name)?))) {
+        for (part, pages) in &table.parts {
+            pieces.extend((0..*pages).step_by(step as usize).map(|first| Piece {
+                table,
+                part,
+                pages: first..first + step,
+            }));
+        }
+    }
+    pieces
+}
+
+/// Hands out pieces to several workers, and says now and then how far they have got.
+pub struct Queue<'a> {
+    verb: &'static str,
+    pieces: RefCell<std::vec::IntoIter<Piece<'a>>>,
+    total: usize,
+    bytes: Cell<usize>,
+    began: Instant,
+    shown: Cell<Instant>,
+}
+
+impl<'a> Queue<'a> {
+    /// `total` also counts the pieces that were done earlier.
+    pub fn new(verb: &'static str, pieces: Vec<Piece<'a>>, total: usize) -> Queue<'a> {
+        let now = Instant::now();
+        Queue {
+            verb,
+            pieces: RefCell::new(pieces.into_iter()),
+            total,
+            bytes: Cell::new(0),
+            began: now,
+            shown: now.into(),
+        }
+    }
+
+    pub fn take(&self) -> Option<Piece<'a>> {
+        self.pieces.borrow_mut().next()
+    }
+
+    pub fn count(&self, bytes: usize) {
+        self.bytes.update(|sum| sum + bytes);
+        if self.shown.get().elapsed() >= PROGRESS_EVERY {
+            self.shown.set(Instant::now());
+            let (done, megabytes) = (self.total - self.pieces.borrow().len(), self.bytes.get() as f64 / 1e6);
+            let (percent, rate) = (100 * done / self.total, megabytes / self.began.elapsed().as_secs_f64());
+            eprintln!("{}: {percent}%, piece {done} of {}, {rate:.1} MB/s", self.verb, self.total);
+        }
+    }
+}
+
+/// Copies the pieces that the target does not have yet.
+pub async fn copy(
+    arguments: &Arguments,
+    target: &mut Connection,
+    snapshot: &str,
+    mut pieces: Vec<Piece<'_>>,
+) -> Result<()> {
+    let (copied, total) = (state::copied_pieces(target).await?, pieces.len());
+    pieces.retain(|piece| !copied.contains(&(piece.part.into(), piece.pages.start)));
+    eprintln!("Copying {} of {total} pieces.", pieces.len());
+    let workers = pieces.len().min(arguments.jobs.into());
+    let queue = &Queue::new("Copying", pieces, total);
+    let work = async |turn| {
+        let (mut source, mut target) =
+            (arguments.connect_to_source().await?, arguments.connect_to_target(turn).await?);
+        sql::read_at(&mut source, snapshot).await?;
+        let mut lines = Vec::new();
+        while let Some(piece) = queue.take() {
+            lines.clear();
+            piece.read(&mut source, |line| lines.extend_from_slice(line)).await?;
+            let written = write(&mut target, &piece, &lines).await;
+            written.with_context(|| format!("copying pages {:?} of {}", piece.pages, piece.part))?;
+            queue.count(lines.len());
+        }
+        anyhow::Ok(())
+    };
+    try_join_all((0..workers).map(work)).await.map(drop)
+}
+
+async fn write(target: &mut Connection, piece: &Piece<'_>, lines: &[u8]) -> client::Result<()> {
+    const UNIQUE_VIOLATION: &str = "23505";
+    let copy = format!("COPY {} ({}) FROM STDIN", piece.table.name, sql::list(&piece.table.columns));
+    let mut tries = 0;
+    loop {
+        let attempt = async {
+            match target.run(&format!("BEGIN; {}", state::note_copied(piece.part, piece.pages.start))).await {
+                // The last commit of an importer that was killed has come through after all.
+                Err(error) if error.code() == UNIQUE_VIOLATION => return target.roll_back().await,
+                noted => noted?,
+            };
+            target.copy_in(&copy, lines).await?;
+            target.run("COMMIT").await.map(drop)
+        };
+        tries += 1;
+        match attempt.await {
+            Err(error) if error.is_retryable() && tries < MOST_TRIES => target.roll_back().await?,
+            outcome => return outcome,
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

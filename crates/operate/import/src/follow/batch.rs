@@ -1,0 +1,262 @@
+//! The net effect of some changes, and the few statements that have it.
+//!
+//! Every row that the changes found is deleted, and every row that they left is then copied in. That takes two
+//! statements for a table however many rows changed, and no order of them can break a unique index on the way.
+
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+
+use anyhow::{Context, Result, ensure};
+use client::Connection;
+use client::replication::{Field, Relation};
+
+use super::size_bytes;
+use crate::source::Table;
+use crate::sql::{self, identifier, literal};
+
+/// Keeps each statement's text short enough to be parsed at once.
+const KEYS_PER_STATEMENT: usize = 1000;
+
+type Row = Vec<Field>;
+
+/// A table, as the source's stream last described it. Names are quoted.
+#[derive(PartialEq)]
+pub struct Shape {
+    table: String,
+    columns: Vec<String>,
+    /// The places of the columns that tell its rows apart. Empty if two rows may be alike in all.
+    key: Vec<usize>,
+}
+
+impl Shape {
+    pub fn new(table: &Table, relation: &Relation) -> Shape {
+        let columns: Vec<_> = relation.columns.iter().map(|(name, _)| identifier(name)).collect();
+        let is_key = |&place: &usize| match relation.has_full_identity {
+            true => table.primary_key.contains(&columns[place]),
+            false => relation.columns[place].1,
+        };
+        Shape { table: table.name.clone(), key: (0..columns.len()).filter(is_key).collect(), columns }
+    }
+
+    fn key_of(&self, row: &Row) -> Row {
+        self.key.iter().map(|&place| row[place].clone()).collect()
+    }
+}
+
+/// Consecutive changes of one table in one shape.
+struct Changes {
+    shape: Rc<Shape>,
+    /// These come after a TRUNCATE.
+    truncates: bool,
+    /// The keys of the target's rows that go.
+    removed: Vec<Row>,
+    /// The rows that come, by key. Each is with the key of the target's row that has its unchanged fields, if any.
+    added: HashMap<Row, (Row, Option<Row>)>,
+    /// For a table without a key: how many more there are of each row.
+    counts: BTreeMap<Row, i64>,
+}
+
+#[derive(Default)]
+pub struct Batch {
+    /// By table. There are several only if its columns change meanwhile.
+    tables: BTreeMap<String, Vec<Changes>>,
+    pub bytes: usize,
+}
+
+impl Batch {
+    fn changes_of(&mut self, shape: &Rc<Shape>) -> &mut Changes {
+        let all = self.tables.entry(shape.table.clone()).or_default();
+        if all.last().is_none_or(|last| last.shape != *shape) {
+            let (removed, added, counts) = Default::default();
+            all.push(Changes { shape: shape.clone(), truncates: false, removed, added, counts });
+        }
+        all.last_mut().expect("there is one now")
+    }
+
+    pub fn truncate(&mut self, shape: &Rc<Shape>) {
+        self.tables.remove(&shape.table);
+        self.changes_of(shape).truncates = true;
+    }
+
+    pub fn insert(&mut self, shape: &Rc<Shape>, new: Row) {
+        self.bytes += size_bytes(&new);
+        self.changes_of(shape).add(new, None);
+    }
+
+    /// An update, or with no `new` row a delete. `old` may be missing if the key has stayed the same.
+    pub fn replace(&mut self, shape: &Rc<Shape>, old: Option<Row>, mut new: Option<Row>) {
+        self.bytes += old.iter().chain(&new).map(|row| size_bytes(row)).sum::<usize>();
+        // Of an old row that is not whole, all but the key is NULL. A field that is unchanged and NULL is sent as NULL.
+        if let (Some(old), Some(new)) = (&old, &mut new) {
+            fill_unchanged(
+                new,
+                old.iter().map(|field| if *field == Field::Null { &Field::Unchanged } else { field }),
+            );
+        }
+        let changes = self.changes_of(shape);
+        let Some(identity) = old.as_ref().or(new.as_ref()) else { return };
+        let mut origin = None;
+        if shape.key.is_empty() {
+            *changes.counts.entry(identity.clone()).or_default() -= 1;
+        } else if let Some((earlier, earlier_origin)) = changes.added.remove(&shape.key_of(identity)) {
+            new.iter_mut().for_each(|new| fill_unchanged(new, earlier.iter()));
+            origin = earlier_origin;
+        } else {
+            changes.removed.push(shape.key_of(identity));
+            origin = changes.removed.last().cloned();
+        }
+        if let Some(new) = new {
+            changes.add(new, origin);
+        }
+    }
+
+    pub async fn apply(self, target: &mut Connection) -> Result<()> {
+        for changes in self.tables.into_values().flatten() {
+            let table = changes.shape.table.clone();
+            changes.apply(target).await.with_context(|| format!("applying changes to {table}"))?;
+        }
+        Ok(())
+    }
+}
+
+fn fill_unchanged<'a>(row: &mut Row, earlier: impl Iterator<Item = &'a Field>) {
+    row.iter_mut()
+        .zip(earlier)
+        .filter(|(field, _)| **field == Field::Unchanged)
+        .for_each(|(field, known)| *field = known.clone());
+}
+
+impl Changes {
+    fn add(&mut self, row: Row, origin: Option<Row>) {
+        if self.shape.key.is_empty() {
+            *self.counts.entry(row).or_default() += 1;
+        } else {
+            let origin = origin.filter(|_| row.contains(&Field::Unchanged));
+            self.added.insert(self.shape.key_of(&row), (row, origin));
+        }
+    }
+
+    async fn apply(mut self, target: &mut Connection) -> Result<()> {
+        let Shape { table, columns, .. } = &*self.shape.clone();
+        if self.truncates {
+            target.run(&format!("TRUNCATE {table}")).await?;
+        }
+        let mut rows = Vec::new();
+        if !self.removed.is_empty() || self.counts.values().any(|count| *count < 0) {
+            let types = column_types(target, &self.shape).await?;
+            self.fetch_unchanged(target, &types).await?;
+            self.remove_by_key(target, &types).await?;
+            self.remove_by_value(target, &types).await?;
+        }
+        self.added.values().try_for_each(|(row, _)| write_line(row, &mut rows))?;
+        for (row, count) in &self.counts {
+            (0..*count).try_for_each(|_| write_line(row, &mut rows))?;
+        }
+        if !rows.is_empty() {
+            target.copy_in(&format!("COPY {table} ({}) FROM STDIN", sql::list(columns)), &rows).await?;
+        }
+        Ok(())
+    }
+
+    /// A list of `keys` as the relation `k`, and the condition that joins it to the table as `t`.
+    fn join<'a>(&self, keys: impl Iterator<Item = &'a Row>, types: &[String]) -> String {
+        let Shape { columns, key, .. } = &*self.shape;
+        let typed = |(field, &place): (&Field, &usize)| format!("{}::{}", constant(field), types[place]);
+        let values =
+            sql::list(keys.map(|fields| format!("({})", sql::list(fields.iter().zip(key).map(typed)))));
+        let equal =
+            |(number, &place): (usize, &usize)| format!("t.{} = k.column{}", columns[place], number + 1);
+        format!(
+            "(VALUES {values}) k WHERE {}",
+            key.iter().enumerate().map(equal).collect::<Vec<_>>().join(" AND ")
+        )
+    }
+
+    /// Gets from the target the long values that updates have left out.
+    async fn fetch_unchanged(&mut self, target: &mut Connection, types: &[String]) -> Result<()> {
+        let mut added = std::mem::take(&mut self.added);
+        for (row, origin) in added.values_mut().filter_map(|(row, origin)| Some((row, origin.as_ref()?))) {
+            let columns = sql::list(self.shape.columns.iter().map(|column| format!("t.{column}")));
+            let query = format!(
+                "SELECT {columns} FROM {} t, {}",
+                self.shape.table,
+                self.join([origin].into_iter(), types)
+            );
+            let fill = |found: client::Row| {
+                let field = |place| found.text(place).map_or(Field::Null, |text| Field::Text(text.into()));
+                fill_unchanged(row, (0..found.columns()).map(field).collect::<Row>().iter());
+            };
+            target.query(&query, fill).await?;
+        }
+        self.added = added;
+        Ok(())
+    }
+
+    async fn remove_by_key(&self, target: &mut Connection, types: &[String]) -> Result<()> {
+        for keys in self.removed.chunks(KEYS_PER_STATEMENT) {
+            let found = target
+                .run(&format!("DELETE FROM {} t USING {}", self.shape.table, self.join(keys.iter(), types)))
+                .await?;
+            ensure!(
+                found == keys.len() as u64,
+                "the source changed {} rows, of which the target has {found}",
+                keys.len()
+            );
+        }
+        Ok(())
+    }
+
+    /// No statement can delete just one of two rows that are alike. So all go, and the others are put back.
+    async fn remove_by_value(&mut self, target: &mut Connection, types: &[String]) -> Result<()> {
+        let Shape { table, columns, .. } = &*self.shape;
+        for (row, count) in self.counts.iter_mut().filter(|(_, count)| **count < 0) {
+            // As text, since some types have no equality, and others hold 1.0 to be 1.00.
+            let is_same = |((field, column), ty): ((&Field, &String), &String)| {
+                format!("{column}::text IS NOT DISTINCT FROM {}::{ty}::text", constant(field))
+            };
+            let condition = row.iter().zip(columns).zip(types).map(is_same).collect::<Vec<_>>().join(" AND ");
+            *count += target.run(&format!("DELETE FROM {table} WHERE {condition}")).await? as i64;
+            ensure!(*count >= 0, "the source changed a row that the target does not have");
+        }
+        Ok(())
+    }
+}
+
+/// In the order of the shape's columns.
+async fn column_types(target: &mut Connection, shape: &Shape) -> Result<Vec<String>> {
+    let attributes = format!("FROM pg_attribute WHERE attrelid = {}::regclass", literal(&shape.table));
+    let rows =
+        sql::rows(target, &format!("SELECT attname, format_type(atttypid, atttypmod) {attributes}")).await?;
+    let types: HashMap<_, _> = rows.into_iter().map(|[name, ty]| (identifier(&name), ty)).collect();
+    let missing = |column| {
+        format!("the source has a new column {column}. Add it to the target too, and resume the import")
+    };
+    shape.columns.iter().map(|column| types.get(column).cloned().with_context(|| missing(column))).collect()
+}
+
+fn constant(field: &Field) -> String {
+    if let Field::Text(text) = field { literal(text) } else { "NULL".into() }
+}
+
+/// In COPY's text format.
+fn write_line(row: &Row, out: &mut Vec<u8>) -> Result<()> {
+    for (place, field) in row.iter().enumerate() {
+        out.extend((place > 0).then_some(b'\t'));
+        ensure!(*field != Field::Unchanged, "the source left out a value that the target does not have");
+        let Field::Text(text) = field else {
+            out.extend(b"\\N");
+            continue;
+        };
+        for byte in text.bytes() {
+            match byte {
+                b'\\' => out.extend(b"\\\\"),
+                b'\t' => out.extend(b"\\t"),
+                b'\n' => out.extend(b"\\n"),
+                b'\r' => out.extend(b"\\r"),
+                _ => out.push(byte),
+            }
+        }
+    }
+    out.push(b'\n');
+    Ok(())
+}

@@ -1,0 +1,141 @@
+//! `ledgerline import`: moves a PostgreSQL database into a cluster, while it is in use.
+//!
+//! Invariant: every step commits, in the target, together with the record that it is done. So the importer keeps
+//! nothing of its own, and after a kill or a lost connection it simply begins again and finds its place.
+//!
+//! ```text
+//! check ──▶ schema ──▶ copy ──▶ compare ──▶ follow ──▶ switch ──▶ validate, compare, clean up
+//!           └───────── the target is read-only ─────────┘ └── it takes writes ──▶
+//! ```
+//!
+//! It is a client of both sides, and must never know anything of the cluster but PostgreSQL's protocol.
+
+mod compare;
+mod copy;
+mod follow;
+mod schema;
+mod source;
+mod sql;
+mod state;
+mod steps;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use client::{Connection, Url, within};
+
+use crate::steps::Import;
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long an import that has begun goes on trying while one side is down.
+const OUTAGE_LIMIT: Duration = Duration::from_secs(600);
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+/// Both sides must write a value as the same text, and neither may cut a long statement short.
+const SETTINGS: [(&str, &str); 12] = [
+    ("application_name", "ledgerline import"),
+    ("search_path", "pg_catalog"),
+    ("DateStyle", "ISO"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("extra_float_digits", "3"),
+    ("bytea_output", "hex"),
+    ("standard_conforming_strings", "on"),
+    ("row_security", "off"),
+    ("statement_timeout", "0"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("default_transaction_read_only", "off"),
+];
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The PostgreSQL database, of version 14 or later
+    #[arg(long, value_name = "URL")]
+    from: Url,
+    /// An empty database of the cluster. Repeat it with other gateways, to spread the work and outlast any one
+    #[arg(long, value_name = "URL", required = true)]
+    to: Vec<Url>,
+    /// Only report what cannot be carried over, and change nothing
+    #[arg(long)]
+    check: bool,
+    /// After the copy, go on applying the source's changes until the cut-over
+    #[arg(long)]
+    follow: bool,
+    /// End an import that follows: make the source read-only, apply its last changes, and open the target to writes
+    #[arg(long, conflicts_with = "check")]
+    cut_over: bool,
+    /// Give up an import that is not finished, and remove all that it has made in the source
+    #[arg(long, conflicts_with_all = ["check", "cut_over"])]
+    abandon: bool,
+    /// Go ahead without the objects that cannot be carried over
+    #[arg(long)]
+    skip_unsupported: bool,
+    /// Do not read both sides again to compare them
+    #[arg(long)]
+    no_compare: bool,
+    /// How many pieces are copied or compared at once
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    jobs: u16,
+    /// About how much of a table is copied in one transaction
+    #[arg(long, value_name = "KB", default_value_t = 2048, value_parser = clap::value_parser!(u32).range(8..=65_536))]
+    piece_size: u32,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        // Nothing has been done yet, so a mistake in a URL is not worth waiting out.
+        drop((arguments.connect_to_source().await?, arguments.connect_to_target(0).await?));
+        let mut outage_began = None;
+        loop {
+            let began = Instant::now();
+            let error = match async { Import::open(&arguments).await?.run().await }.await {
+                Err(error) if is_passing(&error) => error,
+                outcome => return outcome,
+            };
+            outage_began.take_if(|_| began.elapsed() > 2 * CONNECT_LIMIT * arguments.to.len() as u32);
+            if outage_began.get_or_insert_with(Instant::now).elapsed() > OUTAGE_LIMIT {
+                return Err(error.context("giving up for now; the same command resumes the import"));
+            }
+            eprintln!("Trying again, after this: {error:#}");
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    })
+}
+
+fn is_passing(error: &anyhow::Error) -> bool {
+    // The session that a killed importer had on its slot may take a moment to go.
+    const SLOT_IN_USE: &str = "55006";
+    let cause = error.downcast_ref::<client::Error>();
+    cause.is_some_and(|cause| cause.is_retryable() || cause.leaves_doubt() || cause.code() == SLOT_IN_USE)
+}
+
+fn with_settings(url: &Url) -> Url {
+    SETTINGS.iter().fold(url.clone().with_keepalives(), |url, (name, value)| url.with_setting(name, value))
+}
+
+impl Arguments {
+    async fn connect_to_source(&self) -> Result<Connection> {
+        let opened = within(CONNECT_LIMIT, Connection::open(&with_settings(&self.from))).await;
+        opened.with_context(|| format!("connecting to the source at {}", self.from))
+    }
+
+    async fn connect_for_replication(&self) -> Result<Connection> {
+        let opened =
+            within(CONNECT_LIMIT, Connection::open_for_replication(&with_settings(&self.from))).await;
+        opened.with_context(|| format!("opening a replication connection to {}", self.from))
+    }
+
+    /// To the gateway whose turn it is, or else to any that answers.
+    async fn connect_to_target(&self, turn: usize) -> Result<Connection> {
+        let mut outcome = Err(anyhow::anyhow!("no target is given"));
+        for url in self.to.iter().cycle().skip(turn % self.to.len()).take(self.to.len()) {
+            let opened = within(CONNECT_LIMIT, Connection::open(&with_settings(url))).await;
+            outcome = opened.with_context(|| format!("connecting to the target at {url}"));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+}

@@ -1,0 +1,151 @@
+//! The source's schema, as statements for the target. `pg_dump` writes them, and PostgreSQL's parser sorts them.
+//!
+//! Nothing here knows what the target supports. Each statement is tried there, in a transaction that is rolled back.
+
+use anyhow::{Context, Result, ensure};
+use client::{Connection, Url};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{AlterTableStmt, AlterTableType, ConstrType};
+
+use crate::source::Table;
+use crate::sql::{identifier, qualified};
+
+/// When a statement is run.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Eq, Ord)]
+pub enum Stage {
+    /// Tables and their indexes. Filling the indexes with the rows is done in parallel, and building them later is not.
+    BeforeCopy,
+    /// Foreign keys and triggers, whose work the source has done already and sends as changes. Also the checks that
+    /// old rows need not pass. None of these reads a row.
+    AtSwitch,
+    /// What may take long, or depends on the above: the validation of foreign keys, and comments.
+    Afterwards,
+}
+
+pub struct Statement {
+    pub stage: Stage,
+    pub text: String,
+}
+
+impl Statement {
+    /// Its first line, for a report.
+    pub fn summary(&self) -> String {
+        let words: Vec<_> = self.text.split_whitespace().collect();
+        let line = words.join(" ");
+        let end = line.floor_char_boundary(110);
+        if end < line.len() { format!("{}…", &line[..end]) } else { line }
+    }
+}
+
+/// In the order in which they are to be run.
+pub async fn dump(source: &Url, tables: &[Table]) -> Result<Vec<Statement>> {
+    let mut pg_dump = tokio::process::Command::new("pg_dump");
+    pg_dump.envs(source.environment()).args([
+        "--schema-only",
+        "--encoding=UTF8",
+        "--no-password",
+        "--no-owner",
+        "--no-privileges",
+        "--no-publications",
+        "--no-subscriptions",
+        "--no-tablespaces",
+        "--no-toast-compression",
+    ]);
+    pg_dump.args(
+        tables.iter().flat_map(|table| &table.partitions).map(|name| format!("--exclude-table={name}")),
+    );
+    let output = pg_dump
+        .output()
+        .await
+        .context("running pg_dump, which must be installed and no older than the source")?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    translate(&String::from_utf8(output.stdout)?)
+}
+
+fn translate(dump: &str) -> Result<Vec<Statement>> {
+    // These two are for psql.
+    let is_sql = |line: &&str| !line.starts_with("\\restrict ") && !line.starts_with("\\unrestrict ");
+    let dump: String = dump.split_inclusive('\n').filter(is_sql).collect();
+    let mut statements = Vec::new();
+    for raw in pg_query::parse(&dump, 0).context("reading pg_dump's output")?.protobuf.stmts {
+        let mut text = dump[raw.stmt_location as usize..][..raw.stmt_len as usize].trim_start();
+        while let Some((_, rest)) = text.split_once('\n').filter(|_| text.starts_with("--")) {
+            text = rest.trim_start();
+        }
+        let one = |stage| vec![Statement { stage, text: text.into() }];
+        statements.extend(match raw.stmt.and_then(|node| node.node).context("an empty statement")? {
+            NodeEnum::VariableSetStmt(_) | NodeEnum::SelectStmt(_) | NodeEnum::CreateStatsStmt(_) => {
+                Vec::new()
+            }
+            NodeEnum::CreateStmt(mut create) if create.partspec.is_some() => {
+                create.partspec = None;
+                let text = NodeEnum::CreateStmt(create).deparse(Default::default())?;
+                vec![Statement { stage: Stage::BeforeCopy, text }]
+            }
+            NodeEnum::AlterTableStmt(alter) => translate_alteration(&alter, text),
+            NodeEnum::CreateTrigStmt(_) => one(Stage::AtSwitch),
+            NodeEnum::CommentStmt(_) => one(Stage::Afterwards),
+            _ => one(Stage::BeforeCopy),
+        });
+    }
+    statements.sort_by_key(|statement| statement.stage);
+    Ok(statements)
+}
+
+/// `pg_dump` makes one change with each statement.
+fn translate_alteration(alter: &AlterTableStmt, text: &str) -> Vec<Statement> {
+    use AlterTableType::*;
+    let one = |stage| vec![Statement { stage, text: text.into() }];
+    let (Some(table), Some(NodeEnum::AlterTableCmd(command))) =
+        (&alter.relation, alter.cmds.first().and_then(|command| command.node.as_ref()))
+    else {
+        return one(Stage::BeforeCopy);
+    };
+    match (command.subtype(), command.def.as_ref().and_then(|definition| definition.node.as_ref())) {
+        // These tune PostgreSQL's own storage, planner or replication, and change no answer.
+        (AtSetStatistics | AtSetStorage | AtSetOptions | AtClusterOn | AtReplicaIdentity, _) => Vec::new(),
+        (AtEnableTrig | AtDisableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig, _) => one(Stage::AtSwitch),
+        (_, Some(NodeEnum::Constraint(constraint))) if constraint.skip_validation => one(Stage::AtSwitch),
+        (_, Some(NodeEnum::Constraint(constraint))) if constraint.contype() == ConstrType::ConstrForeign => {
+            let (table, name) =
+                (qualified(&table.schemaname, &table.relname), identifier(&constraint.conname));
+            vec![
+                Statement { stage: Stage::AtSwitch, text: format!("{text} NOT VALID") },
+                Statement {
+                    stage: Stage::Afterwards,
+                    text: format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}"),
+                },
+            ]
+        }
+        _ => one(Stage::BeforeCopy),
+    }
+}
+
+/// Begins a transaction for statements of the schema. As in a dump, a function may name a table that comes later.
+pub async fn begin(target: &mut Connection) -> Result<()> {
+    target.run("BEGIN; SET LOCAL check_function_bodies = off").await?;
+    Ok(())
+}
+
+/// Takes out the statements that the target refuses, and returns each with the reason.
+pub async fn try_out(
+    target: &mut Connection,
+    statements: &mut Vec<Statement>,
+) -> Result<Vec<(Statement, String)>> {
+    let mut refused = Vec::new();
+    begin(target).await?;
+    for statement in std::mem::take(statements) {
+        target.run("SAVEPOINT trial").await?;
+        match target.run(&statement.text).await {
+            Ok(_) => statements.push(statement),
+            Err(error) if error.is_retryable() || error.leaves_doubt() => return Err(error.into()),
+            Err(error) => {
+                refused.push((statement, error.to_string()));
+                target.run("ROLLBACK TO trial").await?;
+            }
+        }
+        target.run("RELEASE trial").await?;
+    }
+    target.roll_back().await?;
+    Ok(refused)
+}

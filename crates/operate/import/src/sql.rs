@@ -1,0 +1,57 @@
+//! Writing SQL text, and reading small results.
+
+use anyhow::{Context, Result};
+use client::Connection;
+
+pub fn identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+pub fn qualified(schema: &str, name: &str) -> String {
+    format!("{}.{}", identifier(schema), identifier(name))
+}
+
+pub fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// Joins `items` with commas.
+pub fn list(items: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    items.into_iter().map(|item| item.as_ref().to_owned()).collect::<Vec<_>>().join(", ")
+}
+
+/// The condition that the schema `n` is none of the system's, nor the importer's.
+pub const IS_USERS: &str =
+    "n.nspname !~ '^pg_' AND n.nspname NOT IN ('information_schema', 'ledgerline_import')";
+
+/// Each row's first `N` columns. NULL is the empty string.
+pub async fn rows<const N: usize>(connection: &mut Connection, sql: &str) -> Result<Vec<[String; N]>> {
+    let mut rows = Vec::new();
+    let keep =
+        |row: client::Row| rows.push(std::array::from_fn(|column| row.text(column).unwrap_or("").into()));
+    connection.query(sql, keep).await?;
+    Ok(rows)
+}
+
+pub async fn row<const N: usize>(connection: &mut Connection, sql: &str) -> Result<[String; N]> {
+    rows(connection, sql).await?.pop().with_context(|| format!("no row came for {sql}"))
+}
+
+pub async fn value(connection: &mut Connection, sql: &str) -> Result<String> {
+    row(connection, sql).await.map(|[value]| value)
+}
+
+pub async fn is_true(connection: &mut Connection, condition: &str) -> Result<bool> {
+    Ok(value(connection, &format!("SELECT {condition}")).await? == "t")
+}
+
+/// Begins a transaction that reads at a snapshot which another session has exported.
+pub async fn read_at(connection: &mut Connection, snapshot: &str) -> client::Result<u64> {
+    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+    connection.run(&format!("{begin}; SET TRANSACTION SNAPSHOT {}", literal(snapshot))).await
+}
+
+/// Begins a transaction, and returns the name of its snapshot.
+pub async fn export_snapshot(connection: &mut Connection) -> Result<String> {
+    value(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT pg_export_snapshot()").await
+}

@@ -1,0 +1,172 @@
+//! `ledgerline import`, from a real PostgreSQL.
+
+use crate::harness::*;
+use crate::peer::Postgres;
+use std::process::{Command, Stdio};
+use tempfile::tempdir;
+
+fn import(postgres: &Postgres, cluster: &Cluster, options: &str) -> Command {
+    let targets = cluster.urls.join(" --to ");
+    ledgerline(&format!("import --from {} --to {targets} {options}", postgres.url))
+}
+
+fn start(mut command: Command) -> Process {
+    Process(command.stdout(Stdio::null()).spawn().unwrap())
+}
+
+#[track_caller]
+fn await_true(url: &str, condition: &str) {
+    let is_true = || psql(url, &format!("SELECT {condition}")).outcome().is_ok_and(|answer| answer == "t");
+    eventually(condition, || is_true().then_some(()));
+}
+
+const IS_FOLLOWING: &str = "phase = 'Copied' FROM ledgerline_import.progress";
+const LEFT_IN_SOURCE: &str = "SELECT (SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical'),
+    (SELECT count(*) FROM pg_publication), (SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'DO %')";
+
+#[test]
+fn a_sale_is_imported_while_it_sells_by_an_importer_that_is_killed_twice() {
+    let (directory, postgres) = (tempdir().unwrap(), Postgres::for_replication());
+    let cluster = Cluster::up(directory.path(), SMALL);
+    let target = &cluster.urls[0];
+    Command::new(onsale("load.sh")).args([&postgres.url, "2000", "3"]).succeeds();
+    let sale = Sale::start(std::slice::from_ref(&postgres.url));
+
+    let importer = start(import(&postgres, &cluster, "--follow --jobs 1 --piece-size 16"));
+    await_true(target, "count(*) > 3 FROM ledgerline_import.copied");
+    drop(importer);
+    let snapshot = query(target, "SELECT snapshot FROM ledgerline_import.progress");
+    psql(target, "DELETE FROM orders").fails_with("25006");
+
+    let importer = start(import(&postgres, &cluster, "--follow"));
+    await_true(target, IS_FOLLOWING);
+    assert_eq!(query(target, "SELECT snapshot FROM ledgerline_import.progress"), snapshot);
+    sale.sell_more();
+    await_true(
+        target,
+        &format!("count(*) = 1 FROM orders WHERE order_id = {}", sale.acknowledged().pop().unwrap()),
+    );
+    cluster.audit();
+    drop(importer);
+
+    sale.sell_more();
+    let mut importer = start(import(&postgres, &cluster, "--follow"));
+    await_true(&postgres.url, "active FROM pg_replication_slots WHERE slot_type = 'logical'");
+    cluster.audit();
+    import(&postgres, &cluster, "--cut-over").succeeds();
+    assert!(importer.0.wait().unwrap().success());
+
+    cluster.assert_has_orders(&sale.finish());
+    cluster.audit();
+    psql(&postgres.url, "DELETE FROM orders").fails_with("25006");
+    query(target, "UPDATE wallets SET balance = balance WHERE account_id = 1");
+    assert_eq!(query(&postgres.url, LEFT_IN_SOURCE), "0|0|0");
+}
+
+const AWKWARD_SCHEMA: &str = r#"
+    CREATE SCHEMA "Odd Place";
+    CREATE TYPE mood AS ENUM ('calm', 'keen');
+    CREATE TABLE fans (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, name text UNIQUE, mood mood, story text,
+                       visits int DEFAULT 0, twice int GENERATED ALWAYS AS (2 * visits) STORED);
+    ALTER TABLE fans ALTER story SET STORAGE EXTERNAL;
+    CREATE TABLE visits (id serial, day date, fan int REFERENCES fans ON DELETE CASCADE ON UPDATE CASCADE,
+                         PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+    CREATE TABLE old_visits PARTITION OF visits FOR VALUES FROM (MINVALUE) TO ('2020-01-01');
+    CREATE TABLE new_visits (fan int, day date NOT NULL, id int NOT NULL);
+    ALTER TABLE visits ATTACH PARTITION new_visits FOR VALUES FROM ('2020-01-01') TO ('2030-01-01');
+    CREATE INDEX ON visits (fan);
+    CREATE TABLE "Odd Place"."it's ""odd""" (body json, amount numeric, bytes bytea);
+    CREATE FUNCTION count_visit() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE public.fans SET visits = visits + 1 WHERE id = NEW.fan; RETURN NULL; END $$;
+    CREATE TRIGGER counts AFTER INSERT ON visits FOR EACH ROW EXECUTE FUNCTION count_visit();
+    CREATE VIEW regulars AS SELECT name FROM fans WHERE visits > 1;
+    COMMENT ON TRIGGER counts ON visits IS 'once';
+    CREATE TABLE bulky (id int PRIMARY KEY, filler text);
+    CREATE TABLE maps (id int PRIMARY KEY, outline polygon);
+
+    INSERT INTO fans (name, mood, story) SELECT 'fan ' || n, 'calm', repeat(E'a\tb\\\n' || n, 2000) FROM generate_series(1, 9) n;
+    INSERT INTO visits (day, fan) SELECT '2019-12-28'::date + n, n FROM generate_series(1, 9) n;
+    INSERT INTO "Odd Place"."it's ""odd""" VALUES ('{"a":  1}', 1.0, '\x00'), ('{"a":  1}', 1.0, '\x00'), (NULL, 1.00, NULL)"#;
+
+const AWKWARD_CHANGES: [&str; 8] = [
+    "UPDATE fans SET mood = 'keen' WHERE id < 5; UPDATE fans SET visits = 7 WHERE id = 4",
+    "UPDATE fans SET id = DEFAULT WHERE id = 1",
+    "UPDATE fans SET name = 'x' WHERE id = 2; UPDATE fans SET name = 'fan 2' WHERE id = 3; UPDATE fans SET name = 'fan 3' WHERE id = 2",
+    "DELETE FROM fans WHERE id = 9; INSERT INTO visits (day, fan) VALUES ('2021-01-01', 8); UPDATE visits SET day = day + 2",
+    "CREATE TABLE late_visits PARTITION OF visits DEFAULT; INSERT INTO visits (day, fan) VALUES ('2040-01-01', 7)",
+    r#"DELETE FROM "Odd Place"."it's ""odd""" WHERE ctid = '(0,1)'; UPDATE "Odd Place"."it's ""odd""" SET amount = 2 WHERE body IS NULL"#,
+    "INSERT INTO bulky VALUES (0, 'gone'); TRUNCATE bulky",
+    // More than one commit takes.
+    "INSERT INTO bulky SELECT n, repeat('x', 100000) FROM generate_series(1, 200) n",
+];
+
+#[test]
+fn an_import_reports_first_and_then_carries_an_awkward_database_over() {
+    let (directory, postgres) = (tempdir().unwrap(), Postgres::for_replication());
+    let cluster = Cluster::up(directory.path(), SMALL);
+    let (source, target) = (&postgres.url, &cluster.urls[0]);
+    query(source, AWKWARD_SCHEMA);
+
+    import(&postgres, &cluster, "").fails_with("polygon");
+    import(&postgres, &cluster, "--follow --skip-unsupported").fails_with("REPLICA IDENTITY FULL");
+    import(&postgres, &cluster, "--cut-over").fails_with("no unfinished import");
+    ledgerline(&format!("import --from postgres://a@127.0.0.1:1/a --to {target}"))
+        .fails_with("connecting to the source");
+    ledgerline(&format!("import --from {target} --to {target}")).fails_with("must be PostgreSQL");
+    query(source, r#"ALTER TABLE "Odd Place"."it's ""odd""" REPLICA IDENTITY FULL"#);
+    assert!(
+        import(&postgres, &cluster, "--check --follow --skip-unsupported")
+            .succeeds()
+            .contains("becomes one table")
+    );
+    assert_eq!(query(target, "SELECT count(*) FROM pg_tables WHERE schemaname !~ '^(pg_|information)'"), "0");
+    assert_eq!(query(source, LEFT_IN_SOURCE), "0|0|0");
+
+    let importer = start(import(&postgres, &cluster, "--follow --skip-unsupported"));
+    await_true(target, IS_FOLLOWING);
+    AWKWARD_CHANGES.iter().for_each(|change| _ = query(source, change));
+    drop(importer);
+    // With no importer at work, this one does all that is left.
+    assert!(import(&postgres, &cluster, "--cut-over").succeeds().contains("finished"));
+    await_same_rows(
+        [source, target],
+        &["fans", "visits", "regulars", "bulky", r#""Odd Place"."it's ""odd""""#],
+    );
+
+    assert_eq!(query(target, "INSERT INTO fans (name) VALUES ('new') RETURNING id"), "11");
+    assert_eq!(
+        query(
+            target,
+            "INSERT INTO visits (day, fan) VALUES (now(), 11); SELECT twice FROM fans WHERE id = 11"
+        ),
+        "2"
+    );
+    psql(target, "INSERT INTO visits (day, fan) VALUES (now(), 99)").fails_with("23503");
+    assert_eq!(query(target, "SELECT bool_and(convalidated) FROM pg_constraint"), "t");
+    import(&postgres, &cluster, "").fails_with("not empty");
+}
+
+#[test]
+fn an_import_can_be_abandoned_and_one_that_does_not_follow_ends_by_itself() {
+    let (directory, postgres) = (tempdir().unwrap(), Postgres::for_replication());
+    let cluster = Cluster::up(directory.path(), SMALL);
+    query(
+        &postgres.url,
+        "CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t SELECT FROM generate_series(1, 1000)",
+    );
+    let importer = start(import(&postgres, &cluster, "--follow"));
+    await_true(&cluster.urls[0], IS_FOLLOWING);
+    query(&postgres.url, "CREATE TABLE latecomer (id int PRIMARY KEY)");
+    import(&postgres, &cluster, "--cut-over").fails_with("called off");
+    drop(importer);
+    import(&postgres, &cluster, "--abandon").succeeds();
+    assert_eq!(query(&postgres.url, LEFT_IN_SOURCE), "0|0|0");
+
+    psql(&cluster.urls[0], "SET default_transaction_read_only = off")
+        .args(["-c", "CREATE DATABASE again"])
+        .succeeds();
+    let again = cluster.urls[0].rsplit_once('/').unwrap().0.to_owned() + "/again";
+    ledgerline(&format!("import --from {} --to {again}", postgres.url)).succeeds();
+    assert_eq!(query(&again, "INSERT INTO t DEFAULT VALUES; SELECT count(*), max(id) FROM t"), "1001|1001");
+    query(&postgres.url, "DELETE FROM t");
+}
