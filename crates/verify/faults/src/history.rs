@@ -101,6 +101,13 @@ pub struct Published {
     pub balances: Option<Vec<i64>>,
 }
 
+/// The published tables at the end, on both sides.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Mirror {
+    pub copy: Tables,
+    pub original: Tables,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Event {
     /// For finding an operation in the nodes' logs.
@@ -119,8 +126,7 @@ pub enum Event {
     FinalState(Tables),
     Backup(Backup),
     Published(Published),
-    /// The consumer's copy of the tables, once it has caught up with the final state.
-    Mirror(Tables),
+    Mirror(Mirror),
 }
 
 #[derive(Default)]
@@ -132,7 +138,7 @@ pub struct History {
     pub final_state: Option<Tables>,
     pub backups: Vec<Backup>,
     pub published: Vec<Published>,
-    pub mirror: Option<Tables>,
+    pub mirror: Mirror,
 }
 
 impl History {
@@ -150,7 +156,7 @@ impl History {
                 Event::Violation(violation) => history.violations.push(violation),
                 Event::FinalState(tables) => history.final_state = Some(tables),
                 Event::Published(published) => history.published.push(published),
-                Event::Mirror(tables) => history.mirror = Some(tables),
+                Event::Mirror(mirror) => history.mirror = mirror,
                 Event::Backup(backup) => history.backups.push(backup),
             }
         }

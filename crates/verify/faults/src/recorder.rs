@@ -93,13 +93,13 @@ pub fn record(
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(recorder.create_tables())?;
-    let mirror = runtime.block_on(recorder.subscribe()).context("subscribing to the tables")?;
+    let replica = runtime.block_on(recorder.subscribe()).context("subscribing to the tables")?;
     let drivers = runtime.block_on(recorder.start_drivers(&clients.drivers))?;
     eprintln!("Recording {} clients at {} gateways.", clients.clients, urls.len());
     std::thread::scope(|scope| {
         let meanwhile = scope.spawn(meanwhile);
         let clients = recorder.run(clients, drivers, || meanwhile.is_finished());
-        let consumer = try_join_all(mirror.map(|mirror| recorder.consume(mirror)));
+        let consumer = try_join_all(replica.map(|replica| recorder.consume(replica)));
         runtime.block_on(async { tokio::try_join!(clients, consumer) })?;
         meanwhile.join().expect("it does not panic")
     })

@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Judge, Promise};
-use crate::history::{History, Operation, Outcome};
+use crate::history::{History, Mirror, Operation, Outcome};
 use crate::workloads::bank::{ACCOUNTS, OPENING_BALANCE};
 
 /// `committed` are the marks of the final state.
@@ -40,14 +40,10 @@ pub fn check(history: &History, committed: &HashSet<i64>, judge: &mut Judge) {
             latest_begun = latest_begun.into_iter().chain([*operation]).max_by_key(|it| it.span.start);
         }
     }
-    for (table, rows) in history
-        .mirror
-        .iter()
-        .flatten()
-        .filter(|(table, rows)| judge.table(table) != &rows[..])
-        .collect::<Vec<_>>()
+    let Mirror { copy, original } = &history.mirror;
+    for ((table, rows), truth) in
+        copy.iter().zip(original.values()).filter(|((_, rows), truth)| rows != truth)
     {
-        let truth = judge.table(table);
         let place = rows.iter().zip(truth).take_while(|(copied, real)| copied == real).count();
         let evidence = format!(
             "the consumer's {table} has {:?} where the real one has {:?}",

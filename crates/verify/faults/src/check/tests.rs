@@ -528,7 +528,8 @@ fn a_stream_has_each_committed_transaction_once_and_in_order() {
             });
         }
         let marks = BTreeSet::from_iter(transactions.concat()).into_iter().map(|mark| vec![mark]).collect();
-        story.0.mirror = Some(Tables::from([("check_marks".into(), marks)]));
+        story.0.mirror.copy.insert("check_marks".into(), marks);
+        story.0.mirror.original.insert("check_marks".into(), vec![vec![1], vec![2], vec![3]]);
         story.failing("40001")
     };
     story(&[&[2], &[1], &[3]]).breaks(&[]);

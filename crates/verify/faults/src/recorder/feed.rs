@@ -11,9 +11,9 @@ use client::replication::{Action, Field, Lsn, Message, Relation};
 use client::{Connection, Url, within};
 use tokio::time::sleep;
 
-use super::{CONNECT_LIMIT, RECOVERY_LIMIT, RETRY_PAUSE, Recorder};
+use super::{CONNECT_LIMIT, RECOVERY_LIMIT, RETRY_PAUSE, Recorder, read_database};
 use crate::check::{Promise, Violation};
-use crate::history::{Event, Published, Tables};
+use crate::history::{Event, Mirror, Published, Tables};
 use crate::workloads;
 
 /// Of the slot, and of the publication.
@@ -32,7 +32,7 @@ struct Table {
 }
 
 /// The consumer's copy, as of `position`.
-pub(super) struct Mirror {
+pub(super) struct Replica {
     tables: BTreeMap<String, Table>,
     position: Lsn,
 }
@@ -64,7 +64,7 @@ impl Table {
 
 impl Recorder<'_> {
     /// `None` if the server cannot publish, as PostgreSQL cannot by default.
-    pub(super) async fn subscribe(&self) -> Result<Option<Mirror>> {
+    pub(super) async fn subscribe(&self) -> Result<Option<Replica>> {
         let (url, mut is_logical) = (&self.urls[0], false);
         let mut reader = Connection::open(url).await?;
         reader.query("SHOW wal_level", |row| is_logical = row.text(0) == Some("logical")).await?;
@@ -84,16 +84,16 @@ impl Recorder<'_> {
                 slot.snapshot
             ))
             .await?;
-        let mut mirror = Mirror { tables: BTreeMap::new(), position: slot.start };
+        let mut replica = Replica { tables: BTreeMap::new(), position: slot.start };
         for name in workloads::TABLES {
-            let table = mirror.tables.entry(name.into()).or_default();
+            let table = replica.tables.entry(name.into()).or_default();
             let field = |text: Option<&str>| text.map_or(Field::Null, |text| Field::Text(text.into()));
             let keep = |row: client::Row| {
                 table.add((0..row.columns()).map(|column| field(row.text(column))).collect())
             };
             reader.query(&format!("SELECT * FROM {name}"), keep).await?;
         }
-        Ok(Some(mirror))
+        Ok(Some(replica))
     }
 
     async fn unsubscribe(&self) -> client::Result<u64> {
@@ -104,10 +104,10 @@ impl Recorder<'_> {
     }
 
     /// Follows the stream until the clients have finished, and then to its end.
-    pub(super) async fn consume(&self, mut mirror: Mirror) -> Result<()> {
+    pub(super) async fn consume(&self, mut replica: Replica) -> Result<()> {
         let mut finished_at = None;
         for url in self.urls.iter().cycle() {
-            let failure = match self.follow(url, &mut mirror).await? {
+            let failure = match self.follow(url, &mut replica).await? {
                 Ok(()) => break,
                 Err(failure) => failure,
             };
@@ -128,16 +128,23 @@ impl Recorder<'_> {
             rows.sort();
             rows
         };
-        let tables: Tables =
-            mirror.tables.iter().map(|(name, table)| (name.clone(), sorted(table))).collect();
-        self.writer.write(&Event::Mirror(tables))?;
+        let copy = replica.tables.iter().map(|(name, table)| (name.clone(), sorted(table))).collect();
+        let mut original = Tables::new();
+        self.keep_up("a read of the published tables", RETRY_PAUSE, async || {
+            original.clear();
+            Ok(within(RECOVERY_LIMIT, read_database(&self.urls[0], &workloads::TABLES, &mut original))
+                .await
+                .is_ok())
+        })
+        .await?;
+        self.writer.write(&Event::Mirror(Mirror { copy, original }))?;
         // The next run would drop it too.
         _ = within(RECOVERY_LIMIT, self.unsubscribe()).await;
         Ok(())
     }
 
     /// The inner result is that of the stream.
-    async fn follow(&self, url: &Url, mirror: &mut Mirror) -> Result<client::Result<()>> {
+    async fn follow(&self, url: &Url, replica: &mut Replica) -> Result<client::Result<()>> {
         macro_rules! or_end {
             ($work:expr) => {
                 match $work.await {
@@ -148,15 +155,15 @@ impl Recorder<'_> {
         }
         let url = &url.clone().with_setting("wal_sender_timeout", "5s");
         let connection = or_end!(within(CONNECT_LIMIT, Connection::open_for_replication(url)));
-        let mut stream = or_end!(within(2 * SILENCE, connection.stream(NAME, NAME, mirror.position)));
+        let mut stream = or_end!(within(2 * SILENCE, connection.stream(NAME, NAME, replica.position)));
         let (mut names, mut changes, mut end) = (HashMap::new(), None, None);
         let (mut heard, mut confirmed) = (Instant::now(), Instant::now());
-        while end.is_none_or(|end| mirror.position < end) {
+        while end.is_none_or(|end| replica.position < end) {
             if end.is_none() && self.have_clients_finished.get() {
                 end = Some(or_end!(within(SILENCE, current_lsn(url))));
             }
             if confirmed.elapsed() >= CONFIRM_EVERY {
-                or_end!(within(SILENCE, stream.confirm(mirror.position)));
+                or_end!(within(SILENCE, stream.confirm(replica.position)));
                 confirmed = Instant::now();
             }
             let message = match tokio::time::timeout(CONFIRM_EVERY, stream.receive()).await {
@@ -166,22 +173,22 @@ impl Recorder<'_> {
             };
             heard = Instant::now();
             match (message, &mut changes) {
-                (Message::Keepalive(position), None) => mirror.position = mirror.position.max(position),
+                (Message::Keepalive(position), None) => replica.position = replica.position.max(position),
                 (Message::Keepalive(_), Some(_)) => {}
                 (Message::Begin, None) => changes = Some(Vec::new()),
                 (Message::Relation(relation), _) => {
-                    mirror.tables.entry(relation.name.clone()).or_default().describe(&relation);
+                    replica.tables.entry(relation.name.clone()).or_default().describe(&relation);
                     names.insert(relation.id, relation.name);
                 }
                 (Message::Commit(position), Some(whole)) => {
-                    self.apply(mirror, std::mem::take(whole), &names, position)?;
+                    self.apply(replica, std::mem::take(whole), &names, position)?;
                     changes = None;
                 }
                 (change @ (Message::Row { .. } | Message::Truncate(_)), Some(changes)) => {
                     changes.push(change)
                 }
                 (stray, _) => {
-                    self.accuse_feed(format!("{stray:?} came out of turn, after {}", mirror.position))?
+                    self.accuse_feed(format!("{stray:?} came out of turn, after {}", replica.position))?
                 }
             }
         }
@@ -190,7 +197,7 @@ impl Recorder<'_> {
 
     fn apply(
         &self,
-        mirror: &mut Mirror,
+        replica: &mut Replica,
         changes: Vec<Message>,
         names: &HashMap<u32, String>,
         end: Lsn,
@@ -202,13 +209,13 @@ impl Recorder<'_> {
                 Message::Truncate(relations) => {
                     relations
                         .iter()
-                        .for_each(|id| mirror.tables.entry(names[id].clone()).or_default().rows.clear());
+                        .for_each(|id| replica.tables.entry(names[id].clone()).or_default().rows.clear());
                     continue;
                 }
                 _ => continue,
             };
             let (name, table) =
-                (&names[&relation], mirror.tables.entry(names[&relation].clone()).or_default());
+                (&names[&relation], replica.tables.entry(names[&relation].clone()).or_default());
             let key = table.key_of(old.as_ref().or(new.as_ref()).expect("a change has a row"));
             let is_keyed_by_all = table.key.len() == new.as_ref().map_or(0, Vec::len);
             let alike = table.rows.entry(key.clone()).or_default();
@@ -227,8 +234,8 @@ impl Recorder<'_> {
             new.into_iter().for_each(|row| table.add(row));
         }
         let balances =
-            touches_accounts.then(|| mirror.tables["check_accounts"].numbers().map(|row| row[1]).collect());
-        let after = std::mem::replace(&mut mirror.position, end).0;
+            touches_accounts.then(|| replica.tables["check_accounts"].numbers().map(|row| row[1]).collect());
+        let after = std::mem::replace(&mut replica.position, end).0;
         self.writer.write(&Event::Published(Published { after, end: end.0, marks, balances }))
     }
 
