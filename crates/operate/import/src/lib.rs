@@ -65,6 +65,9 @@ pub struct Arguments {
     /// End an import that follows: make the source read-only, apply its last changes, and open the target to writes
     #[arg(long, conflicts_with = "check")]
     cut_over: bool,
+    /// Cut over although the source's schema has changed since the import began, because the target has the same changes
+    #[arg(long, requires = "cut_over")]
+    accept_schema_changes: bool,
     /// Give up an import that is not finished, and remove all that it has made in the source
     #[arg(long, conflicts_with_all = ["check", "cut_over"])]
     abandon: bool,

@@ -2,10 +2,13 @@
 //!
 //! Nothing here knows what the target supports. Each statement is tried there, in a transaction that is rolled back.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use client::{Connection, Url};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterTableStmt, AlterTableType, ConstrType};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::source::Table;
 use crate::sql::{identifier, qualified};
@@ -35,6 +38,22 @@ impl Statement {
         let end = line.floor_char_boundary(110);
         if end < line.len() { format!("{}…", &line[..end]) } else { line }
     }
+}
+
+/// The summaries of a schema's statements, by a checksum of each one's text.
+pub type Outline = BTreeMap<String, String>;
+
+pub fn outline(statements: &[Statement]) -> Outline {
+    statements.iter().map(|it| (format!("{:016x}", xxh3_64(it.text.as_bytes())), it.summary())).collect()
+}
+
+/// A line for each statement that only one of the two has.
+pub fn differences(old: &Outline, new: &Outline) -> String {
+    let only_in = |label: &str, one: &Outline, other: &Outline| -> String {
+        let own = one.iter().filter(|(checksum, _)| !other.contains_key(*checksum));
+        own.map(|(_, summary)| format!("\n  {label}: {summary}")).collect()
+    };
+    only_in("before", old, new) + &only_in("now", new, old)
 }
 
 /// In the order in which they are to be run.

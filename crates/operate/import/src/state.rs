@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use client::Connection;
 use client::replication::Lsn;
 
-use crate::schema::{Stage, Statement};
+use crate::schema::{Outline, Stage, Statement};
 use crate::sql::{self, literal};
 
 const TABLES: &str = "
@@ -17,6 +17,7 @@ const TABLES: &str = "
     CREATE TABLE ledgerline_import.cut_over (is_asked_for bool PRIMARY KEY);
     CREATE TABLE ledgerline_import.tables (name text PRIMARY KEY, piece_pages int, is_carried bool NOT NULL);
     CREATE TABLE ledgerline_import.copied (first_page bigint, part text, PRIMARY KEY (first_page, part));
+    CREATE TABLE ledgerline_import.source_schema (checksum text PRIMARY KEY, summary text NOT NULL);
     CREATE TABLE ledgerline_import.statements (number int PRIMARY KEY, is_at_switch bool NOT NULL, text text NOT NULL)";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -149,6 +150,22 @@ pub async fn advance(target: &mut Connection, from: Position, to: Position) -> R
     let [from, to] =
         [from, to].map(|position| format!("(lsn, changes) = ('{}', {})", position.lsn, position.changes));
     Ok(target.run(&format!("UPDATE ledgerline_import.progress SET {to} WHERE {from}")).await? == 1)
+}
+
+/// Records the source's schema, so that a later change of it can be noticed. Its stream does not tell of any.
+pub async fn save_outline(target: &mut Connection, outline: &Outline) -> Result<()> {
+    let rows = outline.iter().map(|(checksum, summary)| format!("('{checksum}', {})", literal(summary)));
+    let mut statements = "DELETE FROM ledgerline_import.source_schema".to_owned();
+    if !outline.is_empty() {
+        statements += &format!("; INSERT INTO ledgerline_import.source_schema VALUES {}", sql::list(rows));
+    }
+    target.run(&statements).await?;
+    Ok(())
+}
+
+pub async fn load_outline(target: &mut Connection) -> Result<Outline> {
+    let rows = sql::rows(target, "SELECT checksum, summary FROM ledgerline_import.source_schema").await?;
+    Ok(rows.into_iter().map(|[checksum, summary]| (checksum, summary)).collect())
 }
 
 pub async fn ask_for_cut_over(target: &mut Connection) -> Result<()> {

@@ -7,7 +7,7 @@ use client::Connection;
 use client::replication::Lsn;
 
 use crate::follow::{Follower, follow};
-use crate::schema::{self, Stage, Statement};
+use crate::schema::{self, Outline, Stage, Statement};
 use crate::source::{self, PAGE_BYTES, Table};
 use crate::sql::{self, IS_USERS, literal, qualified};
 use crate::state::{self, Phase, Position, State};
@@ -46,11 +46,11 @@ impl<'a> Import<'a> {
                 "this import was begun {} --follow",
                 if state.follows { "with" } else { "without" }
             );
+            if arguments.cut_over && !state::is_cut_over_asked_for(&mut self.target).await? {
+                self.ask_for_cut_over(&state).await?;
+            }
         } else {
             ensure!(!arguments.cut_over && !arguments.abandon, "the target holds no unfinished import");
-        }
-        if arguments.cut_over {
-            state::ask_for_cut_over(&mut self.target).await?;
         }
         if !self.take_over().await? {
             println!("The target has all that the source committed, and takes writes.");
@@ -59,8 +59,8 @@ impl<'a> Import<'a> {
         let mut state = match State::load(&mut self.target).await? {
             Some(state) if arguments.abandon => return self.abandon(&state).await,
             // The importer that was asked may have called it off.
-            Some(state) if arguments.cut_over => {
-                state::ask_for_cut_over(&mut self.target).await.map(|()| state)?
+            Some(state) if arguments.cut_over && !state::is_cut_over_asked_for(&mut self.target).await? => {
+                self.ask_for_cut_over(&state).await.map(|()| state)?
             }
             Some(state) => state,
             None if arguments.cut_over => return Ok(()),
@@ -116,6 +116,7 @@ impl<'a> Import<'a> {
         ensure!(!sql::is_true(target, &relations).await?, "the target database is not empty");
         let tables = source::tables(source).await?;
         let mut statements = schema::dump(&arguments.from, &tables).await?;
+        let outline = schema::outline(&statements);
         let refused = schema::try_out(target, &mut statements).await?;
 
         schema::begin(target).await?;
@@ -152,6 +153,7 @@ impl<'a> Import<'a> {
             skipped_tables: skipped.iter().map(|table| table.name.clone()).collect(),
         };
         state.create(target, &later).await?;
+        state::save_outline(target, &outline).await?;
         source::set_read_only(target, true).await?;
         target.run("COMMIT").await?;
         Ok(Some(state))
@@ -213,11 +215,14 @@ impl<'a> Import<'a> {
         let mut keeper = self.arguments.connect_to_target(1).await?;
         let stopped_at = follow(stream, state.position, &tables, async |follower| {
             self.follow_until_asked(follower).await?;
-            self.check_ready_to_cut_over(state).await?;
+            let obstacle = self.obstacle_to_cut_over(state).await?;
+            self.call_off_for(obstacle).await?;
             eprintln!("Catching up, before stopping writes.");
             while self.catch_up(follower, None).await? > CAUGHT_UP {}
             let stopped_at = Instant::now();
             let end = source::stop_writes(&mut self.source).await?;
+            let obstacle = self.unfollowed_writes(state).await?;
+            self.call_off_for(obstacle).await?;
             self.catch_up(follower, Some(end)).await.map(|_| stopped_at)
         })
         .await?;
@@ -264,22 +269,55 @@ impl<'a> Import<'a> {
         Ok(began.elapsed())
     }
 
-    /// What would be lost at the switch without anyone noticing.
-    async fn check_ready_to_cut_over(&mut self, state: &State) -> Result<()> {
+    /// Tells whichever importer follows. An obstacle is found here first, so that it does not stop that importer.
+    async fn ask_for_cut_over(&mut self, state: &State) -> Result<()> {
+        // A request that waited for the copy would stop writes at a time that nobody had chosen.
+        ensure!(state.phase != Phase::Copying, "the cut-over is refused, because the copy is not finished");
+        if self.arguments.accept_schema_changes {
+            let outline = self.source_outline().await?;
+            state::save_outline(&mut self.target, &outline).await?;
+        }
+        if let Some(obstacle) = self.obstacle_to_cut_over(state).await? {
+            bail!("the cut-over is refused, because {obstacle}");
+        }
+        state::ask_for_cut_over(&mut self.target).await
+    }
+
+    async fn source_outline(&mut self) -> Result<Outline> {
+        let tables = source::tables(&mut self.source).await?;
+        Ok(schema::outline(&schema::dump(&self.arguments.from, &tables).await?))
+    }
+
+    /// What would be lost at the switch without anyone noticing, as the end of a sentence.
+    async fn obstacle_to_cut_over(&mut self, state: &State) -> Result<Option<String>> {
+        if let Some(writes) = self.unfollowed_writes(state).await? {
+            return Ok(Some(writes));
+        }
+        let (old, new) = (state::load_outline(&mut self.target).await?, self.source_outline().await?);
+        Ok((old != new).then(|| {
+            let advice = "Make the same changes in the target, and cut over with --accept-schema-changes";
+            format!("the source's schema has changed:{}\n{advice}", schema::differences(&old, &new))
+        }))
+    }
+
+    /// Rows that the stream does not bring. This is quick enough to be asked while writes are stopped.
+    async fn unfollowed_writes(&mut self, state: &State) -> Result<Option<String>> {
         let tables = source::tables(&mut self.source).await?;
         let is_new = |table: &&Table| {
             !state.tables.contains_key(&table.name) && !state.skipped_tables.contains(&table.name)
         };
+        if let Some(Table { name, .. }) = tables.iter().find(is_new) {
+            return Ok(Some(format!("{name} was created after the import began, and has not been copied")));
+        }
         let is_prepared = "EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())";
-        let obstacle = match tables.iter().find(is_new) {
-            Some(table) => {
-                format!("{} was created after the import began, and has not been copied", table.name)
-            }
-            None if sql::is_true(&mut self.source, is_prepared).await? => {
-                "the source has prepared transactions".into()
-            }
-            None => return Ok(()),
-        };
+        let has_prepared = sql::is_true(&mut self.source, is_prepared).await?;
+        Ok(has_prepared.then(|| "the source has prepared transactions".into()))
+    }
+
+    /// If there is an `obstacle`, lets the source take writes again, withdraws the request and fails.
+    async fn call_off_for(&mut self, obstacle: Option<String>) -> Result<()> {
+        let Some(obstacle) = obstacle else { return Ok(()) };
+        source::set_read_only(&mut self.source, false).await?;
         self.target.run("DELETE FROM ledgerline_import.cut_over").await?;
         bail!("the cut-over is called off, because {obstacle}. The import can be resumed with --follow")
     }

@@ -125,9 +125,15 @@ fn an_import_reports_first_and_then_carries_an_awkward_database_over() {
     let importer = start(import(&postgres, &cluster, "--follow --skip-unsupported"));
     await_true(target, IS_FOLLOWING);
     AWKWARD_CHANGES.iter().for_each(|change| _ = query(source, change));
+    let index = "CREATE INDEX by_mood ON fans (mood)";
+    query(source, index);
+    import(&postgres, &cluster, "--cut-over").fails_with("now: CREATE INDEX by_mood");
     drop(importer);
+    retrying(psql(target, "SET default_transaction_read_only = off").args(["-c", index])).unwrap();
     // With no importer at work, this one does all that is left.
-    assert!(import(&postgres, &cluster, "--cut-over").succeeds().contains("finished"));
+    assert!(
+        import(&postgres, &cluster, "--cut-over --accept-schema-changes").succeeds().contains("finished")
+    );
     await_same_rows(
         [source, target],
         &["fans", "visits", "regulars", "bulky", r#""Odd Place"."it's ""odd""""#],
@@ -157,7 +163,7 @@ fn an_import_can_be_abandoned_and_one_that_does_not_follow_ends_by_itself() {
     let importer = start(import(&postgres, &cluster, "--follow"));
     await_true(&cluster.urls[0], IS_FOLLOWING);
     query(&postgres.url, "CREATE TABLE latecomer (id int PRIMARY KEY)");
-    import(&postgres, &cluster, "--cut-over").fails_with("called off");
+    import(&postgres, &cluster, "--cut-over").fails_with("has not been copied");
     drop(importer);
     import(&postgres, &cluster, "--abandon").succeeds();
     assert_eq!(query(&postgres.url, LEFT_IN_SOURCE), "0|0|0");
