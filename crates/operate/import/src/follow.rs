@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use client::Connection;
 use client::replication::{Action, Field, Lsn, Message, Stream};
 use tokio::sync::mpsc;
@@ -52,7 +52,9 @@ async fn receive(mut stream: Stream, queue: mpsc::Sender<Message>, applied: &Cel
 pub struct Follower<'a> {
     queue: mpsc::Receiver<Message>,
     tables: &'a [Table],
-    shapes: HashMap<u32, Rc<Shape>>,
+    /// By relation. One that is no known table has just its name: the source also describes each partition, but sends
+    /// its changes under its table.
+    shapes: HashMap<u32, Result<Rc<Shape>, String>>,
     /// What the target has.
     saved: Position,
     /// What has been taken from the queue.
@@ -137,9 +139,8 @@ impl Follower<'_> {
             Message::Relation(relation) => {
                 let name = qualified(&relation.schema, &relation.name);
                 let table = self.tables.iter().find(|table| table.name == name);
-                let table =
-                    table.with_context(|| format!("{name} has been renamed or dropped in the source"))?;
-                self.shapes.insert(relation.id, Rc::new(Shape::new(table, &relation)));
+                let shape = table.map(|table| Rc::new(Shape::new(table, &relation)));
+                self.shapes.insert(relation.id, shape.ok_or(name));
             }
             Message::Row { .. } | Message::Truncate(_) if self.taken <= self.saved => {}
             Message::Row { relation, action: Action::Insert, new: Some(new), .. } => {
@@ -164,9 +165,11 @@ impl Follower<'_> {
     }
 
     fn shape(&self, relation: u32) -> Result<&Rc<Shape>> {
-        self.shapes
-            .get(&relation)
-            .context("the source has sent a change of a table that it has not described")
+        match self.shapes.get(&relation) {
+            Some(Ok(shape)) => Ok(shape),
+            Some(Err(name)) => bail!("{name} has been renamed or dropped in the source"),
+            None => bail!("the source has sent a change of a table that it has not described"),
+        }
     }
 }
 

@@ -43,8 +43,12 @@ impl Statement {
 /// The summaries of a schema's statements, by a checksum of each one's text.
 pub type Outline = BTreeMap<String, String>;
 
-pub fn outline(statements: &[Statement]) -> Outline {
-    statements.iter().map(|it| (format!("{:016x}", xxh3_64(it.text.as_bytes())), it.summary())).collect()
+/// It also has the file of each partition, because the stream lacks the rows that come or go when one is attached,
+/// detached, dropped or truncated.
+pub fn outline(statements: &[Statement], tables: &[Table]) -> Outline {
+    let entry = |text: &str, summary| (format!("{:016x}", xxh3_64(text.as_bytes())), summary);
+    let files = tables.iter().flat_map(|table| &table.partition_files).map(|it| entry(it, it.clone()));
+    statements.iter().map(|it| entry(&it.text, it.summary())).chain(files).collect()
 }
 
 /// A line for each statement that only one of the two has.

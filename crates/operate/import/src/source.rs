@@ -24,6 +24,8 @@ pub struct Table {
     pub columns: Vec<String>,
     pub primary_key: Vec<String>,
     pub partitions: Vec<String>,
+    /// Says for each partition which file has its rows.
+    pub partition_files: Vec<String>,
     /// The table itself, or those of its partitions that hold rows, each with its number of pages.
     pub parts: Vec<(String, u64)>,
     /// With the long values that are stored out of line.
@@ -41,7 +43,7 @@ impl Table {
 pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
     let query = format!(
         "SELECT n.nspname, c.relname, rn.nspname, r.relname, c.relkind, c.relpersistence,
-                pg_relation_size(c.oid), pg_table_size(c.oid),
+                pg_relation_size(c.oid), pg_table_size(c.oid), c.relfilenode,
                 c.relreplident = 'f' OR pg_get_replica_identity_index(c.oid) IS NOT NULL
            FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
            JOIN pg_class r ON r.oid = coalesce(pg_partition_root(c.oid), c.oid)
@@ -49,12 +51,15 @@ pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
           WHERE c.relkind IN ('r', 'p') AND {IS_USERS} ORDER BY 1, 2"
     );
     let mut tables = BTreeMap::<String, Table>::new();
-    for [schema, name, root_schema, root, kind, persistence, heap_bytes, bytes, has_identity] in
+    for [schema, name, root_schema, root, kind, persistence, heap_bytes, bytes, file, has_identity] in
         sql::rows(source, &query).await?
     {
         let (name, root) = (qualified(&schema, &name), qualified(&root_schema, &root));
         let table = tables.entry(root.clone()).or_insert_with(|| Table { name: root, ..Table::default() });
-        table.partitions.extend((name != table.name).then(|| name.clone()));
+        if name != table.name {
+            table.partitions.push(name.clone());
+            table.partition_files.push(format!("the partition {name}, in file {file}"));
+        }
         table.bytes += bytes.parse::<u64>()?;
         if persistence == "u" {
             table.obstacles.push(format!("{name} is unlogged. Run: ALTER TABLE {name} SET LOGGED"));

@@ -116,7 +116,7 @@ impl<'a> Import<'a> {
         ensure!(!sql::is_true(target, &relations).await?, "the target database is not empty");
         let tables = source::tables(source).await?;
         let mut statements = schema::dump(&arguments.from, &tables).await?;
-        let outline = schema::outline(&statements);
+        let outline = schema::outline(&statements, &tables);
         let refused = schema::try_out(target, &mut statements).await?;
 
         schema::begin(target).await?;
@@ -285,7 +285,7 @@ impl<'a> Import<'a> {
 
     async fn source_outline(&mut self) -> Result<Outline> {
         let tables = source::tables(&mut self.source).await?;
-        Ok(schema::outline(&schema::dump(&self.arguments.from, &tables).await?))
+        Ok(schema::outline(&schema::dump(&self.arguments.from, &tables).await?, &tables))
     }
 
     /// What would be lost at the switch without anyone noticing, as the end of a sentence.

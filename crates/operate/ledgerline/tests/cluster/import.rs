@@ -122,12 +122,17 @@ fn an_import_reports_first_and_then_carries_an_awkward_database_over() {
     assert_eq!(query(target, "SELECT count(*) FROM pg_tables WHERE schemaname !~ '^(pg_|information)'"), "0");
     assert_eq!(query(source, LEFT_IN_SOURCE), "0|0|0");
 
-    let importer = start(import(&postgres, &cluster, "--follow --skip-unsupported"));
+    let mut importer = start(import(&postgres, &cluster, "--follow --skip-unsupported"));
     await_true(target, IS_FOLLOWING);
     AWKWARD_CHANGES.iter().for_each(|change| _ = query(source, change));
+    import(&postgres, &cluster, "--cut-over").fails_with(r#"now: the partition "public"."late_visits""#);
     let index = "CREATE INDEX by_mood ON fans (mood)";
     query(source, index);
     import(&postgres, &cluster, "--cut-over").fails_with("now: CREATE INDEX by_mood");
+    assert!(
+        importer.0.try_wait().unwrap().is_none(),
+        "a cut-over that is refused does not stop the importer"
+    );
     drop(importer);
     retrying(psql(target, "SET default_transaction_read_only = off").args(["-c", index])).unwrap();
     // With no importer at work, this one does all that is left.
