@@ -28,6 +28,9 @@ use transaction::Database;
 
 /// How long anything may take once the faults have stopped.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Time in which every journal is full does not count, up to this much. A budget of a few kilobytes lets only a few
+/// commits through for each flush of storage, and the clients may have hundreds left.
+const MOST_TIME_WITH_FULL_JOURNALS: Duration = Duration::from_secs(90);
 
 /// What a run that kept every promise went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -267,15 +270,37 @@ impl Run {
     }
 
     pub fn await_none(&mut self, complaint: &str, laggards: impl Fn(&Run) -> Vec<NodeId>) {
-        let limit = self.now() + PATIENCE;
+        const STEP: Duration = Duration::from_millis(25);
+        let mut limit = self.now() + PATIENCE;
+        let last_limit = limit + MOST_TIME_WITH_FULL_JOURNALS;
         while let laggards @ [first, ..] = &laggards(self)[..] {
             assert!(
                 self.now() < limit,
                 "no progress: {complaint}: {laggards:?}; {:?}",
                 self.cluster.world.report(*first)
             );
-            self.pass(Duration::from_millis(25));
+            if self.are_journals_full() {
+                limit = last_limit.min(limit + STEP);
+            }
+            self.pass(STEP);
         }
+    }
+
+    /// Whether every journal's leader refuses appends until storage has flushed.
+    fn are_journals_full(&self) -> bool {
+        let budget = self.cluster.plan.settings.journal.disk_budget_bytes;
+        let is_full = |id: &NodeId| {
+            self.cluster
+                .world
+                .report(*id)
+                .is_some_and(|it| it.leader && metric(&it, "journal_log_bytes") > budget)
+        };
+        self.cluster
+            .topology()
+            .journals
+            .values()
+            .filter(|it| it.open)
+            .all(|it| it.replicas.iter().any(is_full))
     }
 
     /// Lets time pass, making the repairs that fall due.

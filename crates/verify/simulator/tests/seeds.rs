@@ -63,7 +63,7 @@ fn seeds_that_once_failed_keep_every_promise() {
 
 #[test]
 fn the_on_sale_keeps_its_books_through_every_fault() {
-    check(Scenario::OnSale, (0..40).chain([1753]));
+    check(Scenario::OnSale, (0..40).chain([1753, 966_592_051]));
 }
 
 #[test]
