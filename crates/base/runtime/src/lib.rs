@@ -13,6 +13,7 @@ mod connection;
 mod driver;
 mod exposition;
 mod frame;
+pub mod http;
 mod lateness;
 mod link;
 mod listener;

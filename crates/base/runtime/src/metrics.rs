@@ -1,14 +1,15 @@
 //! What every process measures of itself, and the two pages that every node serves on its own port.
 
 use crate::exposition::{Exposition, Labels, METRICS_CONTENT_TYPE};
+use crate::http::{self, Page, StatusCode};
 use crate::lateness::{self, RunQueue};
 use crate::transport::Stream;
 use protocol::Report;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
-const MAX_REQUEST_BYTES: u64 = 8 << 10;
+/// The metric whose label says which release a process runs.
+const RELEASE: &str = concat!("release{version=\"", env!("CARGO_PKG_VERSION"), "\"}");
 
 // Of the whole process, because a gateway drives a node on each of its threads.
 static TURNS: AtomicU64 = AtomicU64::new(0);
@@ -24,6 +25,7 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let cpu_micros = time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000;
     let metrics = [
+        (RELEASE, 1),
         ("turns_total", TURNS.load(Relaxed)),
         ("messages_sent_total", MESSAGES_SENT.load(Relaxed)),
         ("process_cpu_microseconds_total", cpu_micros),
@@ -49,22 +51,18 @@ pub(crate) struct PageRequest {
 }
 
 impl PageRequest {
-    pub async fn answer(mut self, labels: Labels, report: &Report) -> io::Result<()> {
-        let mut lines = BufReader::new((&mut self.stream).take(MAX_REQUEST_BYTES)).lines();
-        let target = lines.next_line().await?.unwrap_or_default();
-        while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
-        let (status, body) = match target.split([' ', '?']).next() {
-            Some("/health") if report.ready => ("200 OK", "ready\n".to_owned()),
-            Some("/health") => ("503 Service Unavailable", "catching up\n".to_owned()),
-            Some("/metrics") if self.trusted => ("200 OK", Exposition::of(&labels, report).into_text()),
-            Some("/metrics") => ("403 Forbidden", "use HTTPS, with the cluster's certificate\n".to_owned()),
-            _ => ("404 Not Found", "try /health or /metrics\n".to_owned()),
-        };
-        let kind = if body.starts_with('#') { METRICS_CONTENT_TYPE } else { "text/plain" };
-        let headers = format!("Content-Type: {kind}\r\nConnection: close");
-        let response =
-            format!("HTTP/1.1 {status}\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
-        self.stream.write_all(response.as_bytes()).await?;
-        self.stream.shutdown().await
+    pub async fn answer(self, labels: Labels, report: &Report) -> io::Result<()> {
+        http::answer(b"GET ", self.stream, |request| match request.uri().path() {
+            "/health" if report.ready => Page::text(StatusCode::OK, "ready"),
+            "/health" => Page::text(StatusCode::SERVICE_UNAVAILABLE, "catching up"),
+            "/metrics" if self.trusted => Page {
+                status: StatusCode::OK,
+                content_type: METRICS_CONTENT_TYPE,
+                body: Exposition::of(&labels, report).into_text(),
+            },
+            "/metrics" => Page::text(StatusCode::FORBIDDEN, "use HTTPS, with the cluster's certificate"),
+            _ => Page::text(StatusCode::NOT_FOUND, "try /health or /metrics"),
+        })
+        .await
     }
 }

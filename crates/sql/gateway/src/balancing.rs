@@ -21,6 +21,7 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use runtime::http::{self, Page, StatusCode};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
@@ -28,7 +29,7 @@ use crate::worker::Crew;
 use share::ServerState;
 pub use weight::Weight;
 
-const MAX_REQUEST_BYTES: u64 = 8 << 10;
+const MAX_LINE_BYTES: u64 = 8 << 10;
 /// The most connections that one check may close, so that their logins elsewhere are spread over time.
 const MAX_SHED_PER_CHECK: usize = 256;
 
@@ -43,28 +44,26 @@ pub async fn serve(
     Ok(())
 }
 
-async fn answer(mut socket: TcpStream, crew: &Crew, weight: &RefCell<Weight>) -> io::Result<()> {
+async fn answer(socket: TcpStream, crew: &Crew, weight: &RefCell<Weight>) -> io::Result<()> {
     let balancer = socket.peer_addr()?.ip();
-    let mut lines = BufReader::new((&mut socket).take(MAX_REQUEST_BYTES)).lines();
-    let request = lines.next_line().await?.unwrap_or_default();
+    let (mut socket, mut first_line) = (BufReader::new(socket), Vec::new());
+    (&mut socket).take(MAX_LINE_BYTES).read_until(b'\n', &mut first_line).await?;
     let percent = weight.borrow_mut().publish();
-    let Some(target) = request.strip_prefix("GET ") else {
+    if !first_line.starts_with(b"GET ") {
         return socket.write_all(format!("{percent}%\n").as_bytes()).await;
-    };
-    let mut state = None;
-    while let Some(header) = lines.next_line().await?.filter(|header| !header.is_empty()) {
-        state = state.or(ServerState::from_header(&header));
     }
-    let is_ready = crew.is_ready() && !crew.is_stopping();
-    let excess = state.map_or(0, |state| state.excess(is_ready));
-    if excess > 0 {
-        crew.shed(balancer, excess.min(MAX_SHED_PER_CHECK));
-    }
-    let (status, body) = match target.split([' ', '?']).next() {
-        Some("/ready") if is_ready => ("200 OK", format!("{percent}\n")),
-        Some("/ready") => ("503 Service Unavailable", "0\n".to_owned()),
-        _ => ("404 Not Found", "try /ready\n".to_owned()),
-    };
-    let headers = format!("Content-Type: text/plain\r\nConnection: close\r\nContent-Length: {}", body.len());
-    socket.write_all(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").as_bytes()).await
+    http::answer(&first_line, socket, |request| {
+        let header = request.headers().get(ServerState::HEADER).and_then(|value| value.to_str().ok());
+        let is_ready = crew.is_ready() && !crew.is_stopping();
+        let excess = header.and_then(ServerState::from_header).map_or(0, |state| state.excess(is_ready));
+        if excess > 0 {
+            crew.shed(balancer, excess.min(MAX_SHED_PER_CHECK));
+        }
+        match request.uri().path() {
+            "/ready" if is_ready => Page::text(StatusCode::OK, percent),
+            "/ready" => Page::text(StatusCode::SERVICE_UNAVAILABLE, 0),
+            _ => Page::text(StatusCode::NOT_FOUND, "try /ready"),
+        }
+    })
+    .await
 }

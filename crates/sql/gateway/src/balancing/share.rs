@@ -12,10 +12,10 @@ pub struct ServerState {
 }
 
 impl ServerState {
-    /// Reads `X-Haproxy-Server-State: UP 2/3; name=…; weight=1/4; scur=13/52; qcur=0`, and no other header.
-    pub fn from_header(header: &str) -> Option<ServerState> {
-        let (_, value) =
-            header.split_once(':').filter(|(name, _)| name.eq_ignore_ascii_case("x-haproxy-server-state"))?;
+    pub const HEADER: &str = "x-haproxy-server-state";
+
+    /// Reads a value such as `UP 2/3; name=…; weight=1/4; scur=13/52; qcur=0`.
+    pub fn from_header(value: &str) -> Option<ServerState> {
         let pair = |name| {
             let field = value.split(';').find_map(|field| field.trim().strip_prefix(name))?;
             let (own, total) = field.split_once('/')?;
@@ -56,9 +56,9 @@ mod tests {
             ("all are down", "DOWN; weight=100/0; scur=200/1000", false, 0),
             ("coming back", "DOWN 1/2; weight=100/100; scur=200/1000", true, 0),
         ] {
-            let state = ServerState::from_header(&format!("x-haproxy-server-state: {state}")).unwrap();
+            let state = ServerState::from_header(state).unwrap();
             assert_eq!(state.excess(is_ready), excess, "{story}");
         }
-        assert!(ServerState::from_header("Host: UP; weight=0/4; scur=2/9").is_none());
+        assert!(ServerState::from_header("UP; weight=0/4").is_none());
     }
 }
