@@ -17,9 +17,9 @@ use std::time::Duration;
 use transaction::{Database, Error, LogQuery, Tables};
 
 /// How finely a restore can tell times apart.
-const MARK_INTERVAL: Duration = Duration::from_millis(100);
+const MARK_INTERVAL: Duration = Duration::from_millis(10);
 /// Marks that wait for their segment, which is a few hours' worth. Beyond that no more are taken.
-const MOST_MARKS: usize = 100_000;
+const MOST_MARKS: usize = 1_000_000;
 /// A segment ends early at this size.
 const SEGMENT_BYTES: usize = 64 << 20;
 /// Advancing a slot changes the topology, which every node hears of.
@@ -75,7 +75,12 @@ impl Follower<'_> {
             if self.marks.borrow().len() < MOST_MARKS
                 && let Ok(mark) = mark(self.database).await
             {
-                self.marks.borrow_mut().push_back(mark);
+                let mut marks = self.marks.borrow_mut();
+                match marks.back_mut().filter(|last| last.epoch == mark.epoch) {
+                    // Nothing was committed between the two, so one mark says all that both would.
+                    Some(last) => last.asked = mark.asked,
+                    None => marks.push_back(mark),
+                }
             }
             self.database.sleep(MARK_INTERVAL).await;
         }

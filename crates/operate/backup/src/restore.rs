@@ -40,7 +40,11 @@ pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<(
     }
     progress.finish_and_clear();
     cluster.visit(async |database| {
+        let mut has_waited = false;
         while !open_cluster(database).await? {
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!("this part is done, and waits for the others");
+            }
             database.sleep(POLL_INTERVAL).await;
         }
         Ok(())

@@ -142,9 +142,13 @@ async fn finish(store: &Store<'_>, beginning: &Beginning) -> Result<Manifest> {
         Some(current) if current == *beginning => Ok(()),
         _ => bail!("another run has started this backup afresh"),
     };
+    let mut has_waited = false;
     for bucket in 0..=u8::MAX {
         while store.get(&beginning.index_name(bucket)).await?.is_none() {
             ensure_current().await?;
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!("this part is done, and waits for the others");
+            }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
