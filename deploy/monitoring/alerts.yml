@@ -106,3 +106,10 @@ groups:
         annotations:
           summary: "A snapshot has been in use for six hours, and keeps old files on disk."
           runbook: docs/runbook.md#long-snapshots
+      - alert: LedgerlineSlotBehind
+        expr: >-
+          max by (job, slot) (ledgerline_slot_lag_seconds) > 300
+        labels: {severity: critical}
+        annotations:
+          summary: "The backup or subscription {{ $labels.slot }} has stored nothing of the last five minutes."
+          runbook: docs/backup.md#when-it-stops

@@ -17,6 +17,10 @@ impl Monitor {
         for (role, ready) in fewest_ready_replicas(&state.topology, &status.processes) {
             page.add(&vec![("role", role.to_string())], "cluster_ready_replicas", ready as u64);
         }
+        for (name, slot) in &state.topology.slots {
+            let lag = status.epoch.unwrap_or_default().since(slot.after);
+            page.add(&vec![("slot", name.clone())], "slot_lag_seconds", lag.as_secs());
+        }
         for process in &status.processes {
             let labels = vec![
                 ("node", process.node.to_string()),

@@ -23,7 +23,7 @@ pub struct Status {
     pub problems: Vec<String>,
     /// The machines that their hosts starve, the worst first. They are slow, but not unhealthy.
     pub starved: Vec<String>,
-    /// Disks that are filling up, long snapshots and machines under maintenance.
+    /// Disks that are filling up, long snapshots, slots that are behind, maintenance and unfinished upgrades.
     pub warnings: Vec<String>,
     pub console: Option<String>,
     pub topology_version: u64,

@@ -2,12 +2,14 @@
 
 use crate::Process;
 use protocol::{Epoch, Topology};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A disk is warned of once less than this share of it is free.
 const LOW_DISK_PERCENT: u64 = 10;
 /// A snapshot is warned of once it has outlasted what storage keeps anyway.
 const OLD_SNAPSHOT_SECONDS: u64 = 300;
+/// A slot is warned of once it is this far behind. Readers that keep up move theirs several times a minute.
+const SLOT_BEHIND_MINUTES: u64 = 5;
 
 pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec<String> {
     let maintenance = topology.maintenance.iter().map(|(machine, until)| {
@@ -16,7 +18,22 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
     });
     let disks: BTreeMap<_, _> =
         processes.iter().filter_map(|it| Some((&it.machine, low_disk(it)?))).collect();
-    maintenance.chain(disks.into_values()).chain(old_snapshot(processes)).collect()
+    let slots = topology.slots.iter().filter_map(|(name, slot)| {
+        let minutes = epoch.since(slot.after).as_secs() / 60;
+        (minutes >= SLOT_BEHIND_MINUTES)
+            .then(|| format!("the slot {name} is {minutes} min behind, and storage keeps changes for it"))
+    });
+    let rest = old_snapshot(processes).into_iter().chain(mixed_releases(processes));
+    maintenance.chain(disks.into_values()).chain(slots).chain(rest).collect()
+}
+
+fn mixed_releases(processes: &[Process]) -> Option<String> {
+    let names = processes.iter().flat_map(|process| process.metrics.keys());
+    let releases: BTreeSet<_> =
+        names.filter_map(|name| name.strip_prefix("release{version=\"")?.strip_suffix("\"}")).collect();
+    (releases.len() > 1).then(|| {
+        format!("an upgrade is unfinished: processes run {}", Vec::from_iter(releases).join(" and "))
+    })
 }
 
 fn low_disk(process: &Process) -> Option<String> {

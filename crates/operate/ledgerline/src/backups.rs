@@ -45,7 +45,7 @@ pub struct Backup {
 #[derive(clap::Args)]
 pub struct Restore {
     /// A new directory, for `up` to serve afterwards, or that of a machine in a new cluster. With --table, that of
-    /// any running cluster
+    /// any running cluster [default: none, which is only for --check]
     #[arg(long, required_unless_present = "check", value_parser = |text: &str| std::path::absolute(text))]
     dir: Option<PathBuf>,
     /// Restore nothing. Read the backup, and say whether it is whole up to that moment

@@ -159,3 +159,26 @@ fn say(text: impl std::fmt::Display) -> anyhow::Result<()> {
         _ => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    fn options_without_a_default(command: &clap::Command, found: &mut Vec<String>) {
+        for option in command.get_arguments().filter(|it| it.get_action().takes_values()) {
+            let says_default = option.get_help().is_some_and(|help| help.to_string().contains("[default: "));
+            if !(option.is_required_set() || says_default || !option.get_default_values().is_empty()) {
+                found.push(format!("{} {}", command.get_name(), option.get_id()));
+            }
+        }
+        let shown = command.get_subcommands().filter(|it| !it.is_hide_set());
+        shown.for_each(|subcommand| options_without_a_default(subcommand, found));
+    }
+
+    #[test]
+    fn the_help_of_every_option_that_may_be_left_out_gives_its_default() {
+        let mut found = Vec::new();
+        options_without_a_default(&super::Command::command(), &mut found);
+        assert_eq!(found, [""; 0]);
+    }
+}

@@ -120,7 +120,7 @@ pub(crate) struct Client {
     #[command(flatten)]
     pub company: Company,
     /// Share the fans among the parts by their gateways' weights, as a load balancer would. It takes each
-    /// part's gateway, in order, with its port for balancers
+    /// part's gateway, in order, with its port for balancers [default: evenly]
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
     pub steer: Vec<String>,
     /// What the list of the slowest hosts calls this part [default: the host of its first URL]

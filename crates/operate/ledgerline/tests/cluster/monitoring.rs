@@ -51,6 +51,8 @@ fn the_alerts_pass_their_tests_and_they_and_the_dashboard_name_only_metrics_that
     let directory = tempdir().unwrap();
     let cluster = Cluster::up(directory.path(), "--journals 1 --subscribers 3");
     query(&cluster.urls[0], "SELECT 1");
+    let backup = tempdir().unwrap();
+    let _slot = Process(cluster.command("backup --follow").arg("--to").arg(backup.path()).spawn().unwrap());
     let console = cluster.status()["console"].as_str().unwrap().to_owned();
     let text =
         ["alerts.yml", "dashboard.json"].map(|name| fs::read_to_string(monitoring(name)).unwrap()).concat();
