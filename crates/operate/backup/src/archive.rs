@@ -1,6 +1,6 @@
 //! Where backups and exports are kept: files that are written once, whole, and durably.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
@@ -76,36 +76,41 @@ impl Store<'_> {
         format!("{}/{name}", self.location)
     }
 
+    /// Each of the library's errors repeats the text of its cause, so only the innermost is kept.
+    fn failure(&self, verb: &str, name: &str, error: object_store::Error) -> anyhow::Error {
+        anyhow!("cannot {verb} {}: {}", self.path(name), anyhow::Error::new(error).root_cause())
+    }
+
     pub async fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         let put = self.objects.put(&name.into(), bytes.into()).await;
-        put.map(drop).with_context(|| format!("cannot write {}", self.path(name)))
+        put.map(drop).map_err(|error| self.failure("write", name, error))
     }
 
     /// Returns false, and changes nothing, if there is such a file already.
     pub(crate) async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
         match self.objects.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            put => put.map(|_| true).with_context(|| format!("cannot write {}", self.path(name))),
+            put => put.map(|_| true).map_err(|error| self.failure("write", name, error)),
         }
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         match async { self.objects.get(&name.into()).await?.bytes().await }.await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
-            read => read.map(Some).with_context(|| format!("cannot read {}", self.path(name))),
+            read => read.map(Some).map_err(|error| self.failure("read", name, error)),
         }
     }
 
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let read = self.objects.get_range(&name.into(), range).await;
-        read.with_context(|| format!("cannot read {}", self.path(name)))
+        read.map_err(|error| self.failure("read", name, error))
     }
 
     /// The name and the size of every file below `folder`, in the order of their names.
     pub async fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
         let files = self.objects.list(Some(&folder.into())).map_ok(|file| (file.location.into(), file.size));
         let mut files: Vec<_> =
-            files.try_collect().await.with_context(|| format!("cannot list {}", self.path(folder)))?;
+            files.try_collect().await.map_err(|error| self.failure("list", folder, error))?;
         files.sort();
         Ok(files)
     }
@@ -114,6 +119,6 @@ impl Store<'_> {
     pub async fn clear(&self, folder: &str) -> Result<()> {
         let files = self.objects.list(Some(&Path::from(folder))).map_ok(|file| file.location);
         let cleared = self.objects.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await;
-        cleared.with_context(|| format!("cannot clear {}", self.path(folder)))
+        cleared.map_err(|error| self.failure("clear", folder, error))
     }
 }

@@ -14,7 +14,7 @@ use crate::format::Rows;
 use crate::share::{Share, bucket_at};
 use crate::snapshot::{Folded, Snapshot};
 use crate::take::{POLL_INTERVAL, keys_of};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
@@ -23,6 +23,7 @@ use transaction::{Database, Isolation, Reading, Transaction};
 
 /// The size of each transaction, which should not hold up the stream for long.
 const RUN_BYTES: usize = 1 << 20;
+const UNFINISHED: &str = "the restore is unfinished; once the cluster is healthy and has room, run it again";
 const REQUIRED: Reading = Reading::Required(Columns::ALL);
 
 /// Loads the share's buckets, which [`Snapshot::check`] has passed, and returns once all shares are loaded.
@@ -35,7 +36,7 @@ pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<(
             runtime::block_on(async { snapshot.fold(&snapshot.archive.open()?, pass.clone(), None).await })?;
         let buckets: Vec<_> = pass.map(bucket_at).collect();
         cluster.for_each(&snapshot.archive, &progress, &buckets, async |database, store, bucket| {
-            load_bucket(database, store, snapshot, &folded, *bucket).await
+            load_bucket(database, store, snapshot, &folded, *bucket).await.context(UNFINISHED)
         })?;
     }
     progress.finish_and_clear();

@@ -165,6 +165,9 @@ pub fn restore(arguments: Restore) -> Result<()> {
         load()?;
     } else {
         drop(directory.lock()?);
+        if !directory.has_cluster() {
+            directory.ensure_unused()?;
+        }
         File::create(&unfinished)?.sync_all()?;
         up::serve(
             up::Arguments { directory, port: 0, counts, credentials: None, tuning: Default::default() },

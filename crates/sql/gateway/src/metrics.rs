@@ -226,7 +226,9 @@ fn without_literals(statement: &str, out: &mut String) {
                     None => break,
                 }
             }
-            '0'..='9' => (run(&|letter| letter.is_ascii_digit() || letter == '.'), Some(LITERAL)),
+            _ if rest.strip_prefix('.').unwrap_or(rest).starts_with(|next: char| next.is_ascii_digit()) => {
+                (run(&|letter| letter.is_ascii_digit() || letter == '.'), Some(LITERAL))
+            }
             _ if first.is_whitespace() => {
                 (run(&char::is_whitespace), Some(if out.is_empty() { "" } else { " " }))
             }
@@ -315,6 +317,7 @@ mod tests {
             ("CREATE ROLE r PASSWORD E'it\\'s secret'", "CREATE ROLE r PASSWORD E…"),
             ("CREATE ROLE r PASSWORD $x$secret$x$", "CREATE ROLE r PASSWORD …"),
             ("/* don't */ ALTER ROLE r -- it's\nPASSWORD 'secret'", "ALTER ROLE r PASSWORD $1"),
+            ("SELECT t.a * .25", "SELECT t.a * $1"),
             ("SELECT 'unfinished", "SELECT …"),
         ] {
             let mut out = String::new();
