@@ -1,6 +1,6 @@
 # Everything uses the release profile, so that RocksDB is compiled only once.
 
-.PHONY: build dist demo test lint simulate mutants
+.PHONY: build dist demo test lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -21,6 +21,11 @@ lint:
 	@scripts/install-packages test
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- --deny warnings
+
+# It needs the network, for the advisories.
+audit:
+	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny
+	cargo deny --locked check
 
 SEEDS = 100000
 
