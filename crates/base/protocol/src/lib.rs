@@ -11,6 +11,7 @@ mod id;
 mod key;
 mod key_set;
 pub mod message;
+mod meter;
 mod node;
 mod range_map;
 pub mod reduce;
@@ -26,6 +27,7 @@ pub use id::{AttemptId, Epoch, Generation, JournalId, NodeId, Position, RangeId,
 pub use key::{BUCKETS, Key, KeyRange, TableId};
 pub use key_set::KeySet;
 pub use message::Message;
+pub use meter::Meter;
 pub use node::{Context, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
 pub use throttled::Throttled;

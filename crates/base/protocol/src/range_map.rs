@@ -23,13 +23,12 @@ impl<T> RangeMap<T> {
         RangeMap(ranges.zip(values).collect())
     }
 
-    /// Each piece starts at its bucket. They must rise from 0.
-    pub fn from_buckets(pieces: Vec<(u8, T)>) -> RangeMap<T> {
-        let starts = pieces.iter().skip(1).map(|(bucket, _)| Key::from(&[*bucket][..]));
-        let bounds: Vec<Key> = [Key::start()].into_iter().chain(starts).chain([Key::end()]).collect();
-        let ranges = bounds.windows(2).map(|pair| KeyRange { start: pair[0].clone(), end: pair[1].clone() });
-        let pieces: Vec<_> = ranges.zip(pieces).map(|(range, (_, value))| (range, value)).collect();
-        RangeMap::try_from(pieces).expect("the buckets rise")
+    /// Each piece goes from its key to the next. They must rise from [`Key::start`].
+    pub fn from_starts(pieces: Vec<(Key, T)>) -> RangeMap<T> {
+        let ends: Vec<Key> = pieces.iter().skip(1).map(|(key, _)| key.clone()).chain([Key::end()]).collect();
+        let pieces =
+            pieces.into_iter().zip(ends).map(|((start, value), end)| (KeyRange { start, end }, value));
+        RangeMap::try_from(pieces.collect::<Vec<_>>()).expect("the keys rise")
     }
 
     /// Maps every key as `value_at` does, which may change only at `bounds`. Equal neighbours become one piece.

@@ -43,7 +43,8 @@ impl Checker {
     pub(crate) fn hear_placement(&mut self, from: NodeId, message: Seating, context: &mut Context) {
         match message {
             Seating::GetLoad => {
-                context.send(from, Seating::Load { lookups_per_second: self.keys.take_load(context.now) });
+                let (requests_per_second, keys) = self.meter.take(context.now);
+                context.send(from, Seating::Load { requests_per_second, keys });
             }
             Seating::Prepare { ranges, through } => {
                 self.prospect =

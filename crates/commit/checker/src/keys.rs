@@ -10,7 +10,7 @@ use crate::intents::Pending;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use protocol::message::check::{self, Access, Counter, Image, RangeRead, Refusal};
-use protocol::{BUCKETS, Epoch, Generation, Key, KeyRange, Time};
+use protocol::{Epoch, Generation, Key, KeyRange};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -69,32 +69,13 @@ pub struct Footprint {
     pub counters: Vec<(Rc<Slot>, Counter)>,
 }
 
+#[derive(Default)]
 pub struct Keys {
     tables: BTreeMap<Prefix, Rc<Table>>,
-    /// For each bucket, since `counted_from`. A checker's work is nearly in proportion to them.
-    lookups: [u64; BUCKETS],
-    counted_from: Time,
-}
-
-impl Default for Keys {
-    fn default() -> Keys {
-        Keys { tables: BTreeMap::new(), lookups: [0; BUCKETS], counted_from: Time::ZERO }
-    }
 }
 
 impl Keys {
-    /// The lookups a second since the last call, for each bucket that had any.
-    pub fn take_load(&mut self, now: Time) -> Vec<(u8, u64)> {
-        let millis = ((now - std::mem::replace(&mut self.counted_from, now)).as_millis() as u64).max(1);
-        let counts = (0..=u8::MAX).zip(std::mem::replace(&mut self.lookups, [0; BUCKETS]));
-        counts
-            .filter(|(_, count)| *count > 0)
-            .map(|(bucket, count)| (bucket, count * 1000 / millis))
-            .collect()
-    }
-
     pub fn slot(&mut self, key: &[u8]) -> Rc<Slot> {
-        self.lookups[key.first().copied().map_or(0, usize::from)] += 1;
         let (prefix, hash) = (Prefix::of(key), FixedState::default().hash_one(key));
         let table = self.tables.entry(prefix).or_insert_with(|| Rc::new(Table::new(prefix)));
         let mut slots = table.slots.borrow_mut();

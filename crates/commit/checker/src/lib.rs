@@ -23,12 +23,15 @@ use intents::{Intent, Intents};
 use keys::{Footprint, Keys};
 use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, ToChecker};
 use protocol::{
-    AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, KeyRange, Message, Node, NodeId,
-    Operation, Report, Time, Topology,
+    AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
+    NodeId, Operation, Report, Time, Topology,
 };
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
+
+/// A key that is sampled may become the bound of a seat, so no more than this much of it is kept.
+const LONGEST_BOUND: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -88,6 +91,7 @@ pub struct Checker {
     undecided: Vec<AttemptId>,
     huge: Huge,
     backlog: Backlog,
+    meter: Meter<Key>,
     detours: Detours,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
     refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
@@ -121,6 +125,7 @@ impl Checker {
             undecided: Vec::new(),
             huge: Huge::default(),
             backlog: Backlog::default(),
+            meter: Meter::default(),
             detours: Detours::default(),
             refreshes: Vec::new(),
             progressed: false,
@@ -271,7 +276,16 @@ impl Checker {
         context.send(attempt.gateway, FromChecker::Checked { attempt, revision, result });
     }
 
+    /// Counts a request for placement, under each of its keys in turn.
+    fn meter<'a>(&mut self, mut keys: impl ExactSizeIterator<Item = &'a Key>, context: &mut Context) {
+        let turn = (self.grants as usize).checked_rem(keys.len());
+        if let Some(key) = turn.and_then(|turn| keys.nth(turn)) {
+            self.meter.count(|| key[..key.len().min(LONGEST_BOUND)].into(), &mut context.random);
+        }
+    }
+
     fn receive_check(&mut self, check: Check, context: &mut Context) {
+        self.meter(check.footprint.keys.iter().map(|(key, _)| key), context);
         let Check { attempt, revision, .. } = check;
         if self.intents.len() + self.huge.waiting() >= self.config.max_pending {
             context.send(
@@ -349,6 +363,7 @@ impl Node for Checker {
                 self.refresh(from, id, footprint, to, context);
             }
             ToChecker::Ask { id, question: Question::Claim { claim, wait, check } } => {
+                self.meter(claim.keys.iter(), context);
                 let mut claim = Claim::look_up(claim, &mut self.keys);
                 claim.check = check;
                 self.claims.claim(id, claim, wait, &self.history, context);

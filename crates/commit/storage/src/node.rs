@@ -4,7 +4,7 @@ use crate::Config;
 use crate::copier::{Copier, Delivery};
 use crate::engine::{Engine, Error, Result, Space};
 use crate::flusher::Flusher;
-use crate::load::{self, Meter};
+use crate::load;
 use crate::reader::{Asker, Reader, Subject};
 use crate::store::{Owner, Store};
 use protocol::codec::FORMAT_VERSION;
@@ -12,7 +12,7 @@ use protocol::message::load::{GetLoad, KeptRange, Load};
 use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{
-    Changes, Context, Epoch, Fatal, KeyRange, KeySet, Message, Node, NodeId, Report, Time, Topology,
+    Changes, Context, Epoch, Fatal, KeyRange, KeySet, Message, Meter, Node, NodeId, Report, Time, Topology,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -42,7 +42,7 @@ pub struct Storage<E: Engine> {
     reader: Reader,
     copier: Copier,
     flusher: Flusher,
-    meter: Meter,
+    meter: Meter<KeyRange>,
     /// The engine's last word on whether it is congested, and when to ask again.
     congestion: (bool, Time),
     space: Option<Space>,
@@ -328,7 +328,7 @@ impl<E: Engine> Storage<E> {
     fn receive_read(&mut self, node: NodeId, Read { id, snapshot, lookup }: Read, context: &mut Context) {
         // A sister's copy is load that will pass by itself.
         if node.is_visitor() {
-            self.meter.count(&lookup, &mut context.random);
+            self.meter.count(|| load::span(&lookup), &mut context.random);
         }
         self.newest_known = self.newest_known.max(snapshot);
         self.reader.receive(Asker { node, id, snapshot }, Subject::Read(lookup));

@@ -50,8 +50,8 @@ pub struct Config {
     pub least_node_bytes: u64,
     /// A node is hot only if it serves this many reads per second more than the mean.
     pub least_excess_reads: u64,
-    /// The seats' bounds stay as they are until some checker looks up this many keys a second.
-    pub least_checker_lookups: u64,
+    /// The seats' bounds stay as they are until some checker gets this many checks and claims a second.
+    pub least_checker_requests: u64,
 }
 
 impl Default for Config {
@@ -70,7 +70,7 @@ impl Default for Config {
             least_node_bytes: 1 << 30,
             least_excess_reads: 100,
             // About a tenth of a core, and as much again for the sockets.
-            least_checker_lookups: 250_000,
+            least_checker_requests: 50_000,
         }
     }
 }

@@ -77,7 +77,9 @@ impl Seats {
         context: &mut Context,
     ) {
         match (message, &mut self.handover) {
-            (Seating::Load { lookups_per_second }, _) => self.heat.hear(checker, lookups_per_second),
+            (Seating::Load { requests_per_second, keys }, _) => {
+                self.heat.hear(checker, requests_per_second, keys)
+            }
             (Seating::Prepared { ranges }, Some(handover)) => {
                 let is_news =
                     ranges == ranges_of(checker, &handover.seats) && handover.unprepared.remove(&checker);

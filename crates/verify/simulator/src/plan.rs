@@ -353,7 +353,7 @@ impl Shrinker {
             glances_until_starved: dice.between(1..=3),
             between_moves: dice.millis(100..=1_000),
             glance: dice.millis(20..=100),
-            least_checker_lookups: dice.spread(10..=5_000),
+            least_checker_requests: dice.spread(2..=1_000),
         }
     }
 

@@ -37,9 +37,10 @@ pub struct KeptRange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Seating {
     GetLoad,
-    /// The keys that the checker has looked up since it was last asked, by bucket.
+    /// The checks and claims since it was last asked. Each of the keys stands for an equal share of them.
     Load {
-        lookups_per_second: Vec<(u8, u64)>,
+        requests_per_second: u64,
+        keys: Vec<Key>,
     },
     /// The checker may soon be given these keys, and should gather their history. It lapses unless it is repeated.
     Prepare {

@@ -1,84 +1,100 @@
-//! Draws the seats' bounds by load, so that a hot bucket gets a checker to itself and the rest share alike.
+//! Draws the seats' bounds by load, so that a hot event gets checkers of its own and the rest share alike.
 //!
-//! A bucket is never divided. It holds all the rows of one event or one account, and a transaction that used two
-//! parts of it would ask two checkers, of which the one with the table's guard would be spared no check.
+//! A bucket holds all the rows of one event or one account, and the guards of their tables. It is divided only if
+//! it would come near to filling a checker by itself, because a transaction may then have to ask one checker more.
 //!
 //! Invariant: bounds move only for a plan that would have relieved the busiest checker by a fifth in each of
-//! several rounds. So a load that wanders, such as a sorted copy, is not chased.
+//! several rounds. So a load that wanders is not chased.
 
 use super::{SeatMap, owners};
 use crate::Config;
-use protocol::{BUCKETS, CheckerSeat, Generation, NodeId, RangeMap, Topology};
+use protocol::{BUCKETS, CheckerSeat, Generation, Key, NodeId, RangeMap, Topology};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// The busiest checker must be left with no more than this part of its load. A move voids the attempts in flight.
 const WORTHWHILE: f64 = 0.8;
+/// A bucket may be divided at this multiple of the least load for which bounds move at all.
+const DIVISIBLE: f64 = 2.0;
 /// This part of the load is imagined on top, spread evenly, so that idle buckets are shared out too.
 const PADDING: f64 = 0.05;
+/// Within a bucket, bounds are considered at about this many places for each seat's worth of load.
+const PLACES_PER_SEAT: usize = 16;
 
-/// The keys that are looked up in a second, for each bucket.
-type Loads = [u64; BUCKETS];
+/// Keys in order, each with the requests a second that it stands for.
+type Samples = Vec<(Key, f64)>;
 
 #[derive(Default)]
 pub struct Heat {
     /// This round's answers.
-    heard: BTreeMap<NodeId, Vec<(u8, u64)>>,
+    heard: BTreeMap<NodeId, Samples>,
     /// Better seats than that generation's, and for how many rounds they have been.
     candidate: Option<(Generation, SeatMap, u32)>,
+    /// The rounds for which no checker has been busy.
+    cool_rounds: u32,
 }
 
 impl Heat {
-    pub fn hear(&mut self, checker: NodeId, lookups_per_second: Vec<(u8, u64)>) {
-        self.heard.insert(checker, lookups_per_second);
+    pub fn hear(&mut self, checker: NodeId, requests_per_second: u64, keys: Vec<Key>) {
+        let share = requests_per_second as f64 / keys.len() as f64;
+        self.heard.insert(checker, keys.into_iter().map(|key| (key, share)).collect());
     }
 
     /// To be called once a round. Returns new seats, if it is time for them.
     pub fn plan(&mut self, topology: &Topology, config: &Config) -> Option<SeatMap> {
         let candidate = self.candidate.take().filter(|(generation, ..)| *generation == topology.generation);
-        let loads = self.take_loads(&topology.checkers)?;
-        let present = busiest(&topology.checkers, &loads);
-        if present < config.least_checker_lookups {
-            return None;
+        let (seats, least) = (&topology.checkers, config.least_checker_requests as f64);
+        let samples = self.take_samples(seats)?;
+        let present = busiest(seats, &samples);
+        self.cool_rounds = if present < least { self.cool_rounds.saturating_add(1) } else { 0 };
+        if present < least {
+            let divides_a_bucket = seats.pieces().iter().any(|(range, _)| range.start.len() > 1);
+            let may_join = divides_a_bucket && self.cool_rounds >= config.rounds_until_cool;
+            return may_join.then(|| redraw(seats, &samples, f64::INFINITY));
         }
-        let is_better = |seats: &SeatMap| busiest(seats, &loads) as f64 <= present as f64 * WORTHWHILE;
-        let (seats, rounds) = match candidate {
-            Some((_, seats, rounds)) if is_better(&seats) => (seats, rounds + 1),
-            _ => (Some(redraw(&topology.checkers, &loads)).filter(is_better)?, 0),
+        let is_better = |other: &SeatMap| busiest(other, &samples) <= present * WORTHWHILE;
+        let (better, rounds) = match candidate {
+            Some((_, better, rounds)) if is_better(&better) => (better, rounds + 1),
+            _ => (Some(redraw(seats, &samples, least * DIVISIBLE)).filter(is_better)?, 0),
         };
         if rounds >= config.rounds_until_hot {
-            return Some(seats);
+            return Some(better);
         }
-        self.candidate = Some((topology.generation, seats, rounds));
+        self.candidate = Some((topology.generation, better, rounds));
         None
     }
 
     /// `None` unless every seat has a checker of its own, and each has answered.
-    fn take_loads(&mut self, seats: &SeatMap) -> Option<Loads> {
-        let (heard, owners, mut loads) = (std::mem::take(&mut self.heard), owners(seats), [0; BUCKETS]);
+    fn take_samples(&mut self, seats: &SeatMap) -> Option<Samples> {
+        let (mut heard, owners, mut samples) = (std::mem::take(&mut self.heard), owners(seats), Vec::new());
         for owner in &owners {
-            // A checker that only follows a bucket looks up some of what the bucket's owner does.
-            for &(bucket, lookups) in heard.get(owner)? {
-                loads[usize::from(bucket)] = loads[usize::from(bucket)].max(lookups);
-            }
+            samples.extend(heard.remove(owner)?.into_iter().filter(|(key, _)| *key < Key::end()));
         }
-        (owners.len() == seats.pieces().len() && owners.len() <= BUCKETS).then_some(loads)
+        samples.sort_by(|one, other| one.0.cmp(&other.0));
+        (owners.len() == seats.pieces().len() && owners.len() <= BUCKETS).then_some(samples)
     }
 }
 
-fn busiest(seats: &SeatMap, loads: &Loads) -> u64 {
-    let mut sums = vec![0; seats.pieces().len()];
-    (0..=u8::MAX).zip(loads).for_each(|(bucket, load)| sums[seats.index_of(&[bucket])] += load);
-    sums.into_iter().max().unwrap_or(0)
+fn total(samples: &[(Key, f64)]) -> f64 {
+    samples.iter().map(|(_, load)| load).sum()
+}
+
+fn busiest(seats: &SeatMap, samples: &Samples) -> f64 {
+    let of_seats = samples.chunk_by(|one, next| seats.index_of(&one.0) == seats.index_of(&next.0));
+    of_seats.map(total).fold(0.0, f64::max)
 }
 
 /// As many seats as there are, with the most even loads. Each checker keeps as much of its own load as it can.
-fn redraw(seats: &SeatMap, loads: &Loads) -> SeatMap {
-    let starts = most_even_starts(loads, seats.pieces().len());
-    let mut redrawn = RangeMap::from_buckets(starts.into_iter().map(|start| (start, None)).collect());
+fn redraw(seats: &SeatMap, samples: &Samples, least_divisible: f64) -> SeatMap {
+    let count = seats.pieces().len();
+    let slices = slices(samples, least_divisible, total(samples) / (count * PLACES_PER_SEAT) as f64);
+    let loads: Vec<f64> = slices.iter().map(|(_, load)| *load).collect();
+    let starts = most_even_starts(&loads, count).into_iter().map(|slice| (slices[slice].0.clone(), None));
+    let mut redrawn = RangeMap::from_starts(starts.collect());
+
     let mut shared = BTreeMap::<(usize, usize), u64>::new();
-    for (bucket, load) in (0..=u8::MAX).zip(loads) {
-        *shared.entry((seats.index_of(&[bucket]), redrawn.index_of(&[bucket]))).or_default() += load + 1;
+    for (key, load) in samples.iter().chain(&slices) {
+        *shared.entry((seats.index_of(key), redrawn.index_of(key))).or_default() += *load as u64;
     }
     let mut pairs: Vec<_> = shared.into_iter().collect();
     pairs.sort_by_key(|(_, load)| Reverse(*load));
@@ -87,34 +103,52 @@ fn redraw(seats: &SeatMap, loads: &Loads) -> SeatMap {
     for ((old, new), _) in pairs {
         *places[new] = places[new].or_else(|| free[old].take());
     }
-    places
-        .into_iter()
-        .filter(|it| it.is_none())
-        .zip(free.into_iter().flatten())
-        .for_each(|(it, seat)| *it = Some(seat));
+    let empty = places.into_iter().filter(|place| place.is_none());
+    empty.zip(free.into_iter().flatten()).for_each(|(place, seat)| *place = Some(seat));
     redrawn
 }
 
-/// The first buckets of `count` runs whose loads have the least sum of squares, by dynamic programming.
-fn most_even_starts(loads: &Loads, count: usize) -> Vec<u8> {
-    let padding = (loads.iter().sum::<u64>() as f64 * PADDING / BUCKETS as f64).max(1.0);
+/// The keys at which a seat may start, each with the load from there to the next. They are the starts of all
+/// buckets, and in a bucket that is divisible, a key after every `step` of load.
+fn slices(samples: &Samples, least_divisible: f64, step: f64) -> Samples {
+    let padding = (total(samples) * PADDING / BUCKETS as f64).max(f64::EPSILON);
+    let (mut slices, mut rest) = (Samples::new(), &samples[..]);
+    for bucket in 0..=u8::MAX {
+        let own;
+        (own, rest) = rest.split_at(rest.partition_point(|(key, _)| key.bucket() == bucket));
+        let is_divisible = total(own) >= least_divisible;
+        let mut slice = (if bucket == 0 { Key::start() } else { Key::from(&[bucket][..]) }, padding);
+        for alike in own.chunk_by(|one, next| one.0 == next.0) {
+            if is_divisible && slice.1 >= step && alike[0].0 > slice.0 {
+                slices.push(std::mem::replace(&mut slice, (alike[0].0.clone(), 0.0)));
+            }
+            slice.1 += total(alike);
+        }
+        slices.push(slice);
+    }
+    slices
+}
+
+/// Where to start `count` runs of `loads` for the least sum of squares, by dynamic programming.
+fn most_even_starts(loads: &[f64], count: usize) -> Vec<usize> {
     let mut before = vec![0.0];
-    loads.iter().for_each(|load| before.push(before[before.len() - 1] + *load as f64 + padding));
-    // `best[runs][end]` divides the buckets before `end` into that many runs: the cost, and where the last starts.
-    let mut best = vec![vec![(f64::INFINITY, 0); BUCKETS + 1]; count + 1];
+    loads.iter().for_each(|load| before.push(before[before.len() - 1] + load));
+    // `best[runs][end]` divides the loads before `end` into that many runs: the cost, and where the last starts.
+    let mut best = vec![vec![(f64::INFINITY, 0); before.len()]; count + 1];
     best[0][0].0 = 0.0;
     for runs in 1..=count {
-        for end in runs..=BUCKETS {
+        for end in runs..before.len() {
             let cost =
                 |start: usize| (best[runs - 1][start].0 + (before[end] - before[start]).powi(2), start);
-            best[runs][end] =
-                (runs - 1..end).map(cost).min_by(|a, b| a.0.total_cmp(&b.0)).expect("end >= runs");
+            // The cost is convex, so the best start never moves back as the end moves on.
+            let starts = best[runs][end - 1].1.max(runs - 1)..end;
+            best[runs][end] = starts.map(cost).min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a start");
         }
     }
-    let (mut starts, mut end) = (vec![0; count], BUCKETS);
+    let (mut starts, mut end) = (vec![0; count], loads.len());
     for runs in (1..=count).rev() {
         end = best[runs][end].1;
-        starts[runs - 1] = end as u8;
+        starts[runs - 1] = end;
     }
     starts
 }

@@ -52,8 +52,9 @@ pub struct Fleet {
     pub lateness: BTreeMap<String, u64>,
     /// To whom the sequencer's leader has been asked to hand over.
     pub heirs: Vec<NodeId>,
-    /// The keys a second that checkers look up in each bucket.
-    pub lookups: Vec<u64>,
+    /// The keys that checkers are asked about, and how often in a second each is.
+    pub checked_keys: Vec<Key>,
+    pub checks_per_key: u64,
     /// In these tenths of each second, every machine says that it is not late at all.
     pub calm_tenths: std::ops::Range<u8>,
     /// A node that serves more reads than this answers only after the plan has been made.
@@ -223,10 +224,13 @@ impl Fleet {
                 Some(Admin::Report { report, pid: 0, topology_version: self.topology().version }.into())
             }
             Message::Seating(Seating::GetLoad) => {
-                let owner = |bucket| self.topology().checkers.get(&[bucket]).1.map(|seat| seat.node);
-                let all = (0..=u8::MAX).zip(self.lookups.iter().copied());
-                let lookups_per_second = all.filter(|(bucket, _)| owner(*bucket) == Some(node)).collect();
-                Some(Seating::Load { lookups_per_second }.into())
+                let is_own =
+                    |key: &&Key| self.topology().checkers.get(key).1.is_some_and(|it| it.node == node);
+                let keys: Vec<Key> = self.checked_keys.iter().filter(is_own).cloned().collect();
+                Some(
+                    Seating::Load { requests_per_second: self.checks_per_key * keys.len() as u64, keys }
+                        .into(),
+                )
             }
             Message::Seating(Seating::Prepare { ranges, .. }) if !self.unready.contains(&node) => {
                 Some(Seating::Prepared { ranges }.into())

@@ -1,7 +1,7 @@
 //! What leaves a starved machine and when, and how the checkers share a hot event.
 
 use crate::fleet::{Fleet, spec};
-use protocol::{CheckerSeat, Generation, RangeMap, Role};
+use protocol::{CheckerSeat, Generation, Key, KeyRange, RangeMap, Role, TableId};
 
 const CALM: u64 = 150;
 const STARVED: u64 = 1200;
@@ -154,8 +154,11 @@ fn a_starved_follower_moves_nothing() {
 }
 
 /// An even load of `each` in every bucket, and as much as 32 buckets' more in `hot`.
-fn sell(fleet: &mut Fleet, hot: usize, each: u64) {
-    fleet.lookups = (0..256).map(|bucket| if bucket == hot { 33 * each } else { each }).collect();
+fn sell(fleet: &mut Fleet, hot: u8, each: u64) {
+    let key = |bucket, row| Key::new(bucket, TableId::FIRST_FOR_SQL, &[row]);
+    fleet.checked_keys =
+        (0..=u8::MAX).map(|bucket| key(bucket, 0)).chain((1..=32).map(|row| key(hot, row))).collect();
+    fleet.checks_per_key = each;
 }
 
 /// How many buckets each seat has.
@@ -169,7 +172,7 @@ fn a_hot_bucket_keeps_its_checker_and_gets_it_to_itself_in_one_move() {
     let mut fleet = calm();
     let owner = |fleet: &Fleet| fleet.topology().checkers.get(&[77]).1;
     let before = (owner(&fleet), seats(&fleet));
-    sell(&mut fleet, 77, 20_000);
+    sell(&mut fleet, 77, 2_000);
     fleet.run(5);
     let widths = widths(&fleet);
     assert_eq!(widths[fleet.topology().checkers.index_of(&[77])], 1, "{widths:?}");
@@ -182,12 +185,13 @@ fn a_hot_bucket_keeps_its_checker_and_gets_it_to_itself_in_one_move() {
 #[test]
 fn bounds_stay_while_the_load_is_light_or_even_or_wanders() {
     let mut fleet = calm();
-    sell(&mut fleet, 77, 2_000);
+    sell(&mut fleet, 77, 1_000);
     fleet.run(20);
-    fleet.lookups = vec![100_000; 256];
+    fleet.checked_keys.truncate(256);
+    fleet.checks_per_key = 100_000;
     fleet.run(20);
     for second in 0..100 {
-        sell(&mut fleet, second / 2 * 37 % 256, 20_000);
+        sell(&mut fleet, (second / 2 * 37) as u8, 2_000);
         fleet.run(1);
     }
     assert_eq!(fleet.topology().generation, Generation(1));
@@ -198,10 +202,26 @@ fn keys_are_not_handed_to_a_checker_that_is_not_prepared() {
     let mut fleet = calm();
     let neighbour = fleet.topology().checkers.get(&[80]).1.unwrap().node;
     fleet.unready = vec![neighbour];
-    sell(&mut fleet, 77, 20_000);
+    sell(&mut fleet, 77, 2_000);
     fleet.run(30);
     assert_eq!(fleet.topology().generation, Generation(1));
     fleet.unready.clear();
     fleet.run(10);
     assert_eq!(fleet.topology().generation, Generation(2));
+}
+
+#[test]
+fn a_bucket_that_would_fill_a_checker_is_divided_until_it_has_been_cool_for_a_minute() {
+    let mut fleet = calm();
+    let pieces =
+        |fleet: &Fleet| fleet.topology().checkers.divide(&KeyRange::with_prefix([77][..].into())).count();
+    sell(&mut fleet, 77, 10_000);
+    fleet.run(100);
+    assert!(pieces(&fleet) > 1);
+    assert_eq!(fleet.topology().generation, Generation(2));
+    fleet.checks_per_key = 10;
+    fleet.run(50);
+    assert!(pieces(&fleet) > 1);
+    fleet.run(100);
+    assert_eq!((pieces(&fleet), fleet.topology().generation), (1, Generation(3)));
 }

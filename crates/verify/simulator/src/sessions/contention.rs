@@ -139,9 +139,9 @@ impl Contention {
                     &plan.machines[standby % plan.machines.len()],
                 ));
             }
-            let least_checker_lookups = shipped.least_checker_lookups / SCALE as u64;
+            let least_checker_requests = shipped.least_checker_requests / SCALE as u64;
             plan.settings.placement = Some(placement::Config {
-                least_checker_lookups,
+                least_checker_requests,
                 least_excess_reads: u64::MAX / 2,
                 ..shipped
             });
@@ -353,7 +353,8 @@ impl Tally {
         let rate = |count: u64| (count as f64 * SCALE / seconds as f64).round();
         let count = |kind| rate(self.latencies.get(kind).map_or(0, Vec::len) as u64);
         let contested = count("commits: contested checkouts") + count("commits: refunds");
-        let busiest = self.checkers.values().max_by_key(|[received, _]| received.values().sum::<u64>());
+        let busiest =
+            self.checkers.values().max_by_key(|both| both.iter().flat_map(BTreeMap::values).sum::<u64>());
         let [received, sent] = busiest.cloned().unwrap_or_default().map(|kinds| {
             let each: Vec<_> = kinds.iter().map(|(kind, count)| format!("{} {kind}", rate(*count))).collect();
             format!("{} ({})", rate(kinds.values().sum()), each.join(", "))
