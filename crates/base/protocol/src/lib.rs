@@ -32,7 +32,8 @@ pub use node::{Context, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
 pub use throttled::Throttled;
 pub use topology::{
-    CheckerSeat, Join, JournalSpec, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeSpec, Role, Slot, Topology,
+    CheckerSeat, Difference, Join, JournalSpec, Lineage, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeSpec,
+    Role, Slot, Topology, Update as TopologyUpdate,
 };
 
 /// A hash map that iterates in the same order in every run, so that a simulation replays.

@@ -1,5 +1,9 @@
 //! Who does what. The sequencer's log orders every change to it.
 
+mod difference;
+
+pub use difference::{Difference, Lineage, Update};
+
 use crate::{AttemptId, Epoch, Generation, JournalId, NodeId, RangeId, RangeMap};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -38,6 +42,8 @@ pub struct Topology {
     pub slots: BTreeMap<String, Slot>,
     /// The highest ids of all earlier versions, so that none is used again.
     pub spent: (NodeId, JournalId),
+    #[serde(skip)]
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +144,7 @@ impl Topology {
             maintenance: BTreeMap::new(),
             slots: BTreeMap::new(),
             spent: Default::default(),
+            lineage: Lineage::default(),
         }
     }
 

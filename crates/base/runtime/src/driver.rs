@@ -136,6 +136,9 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, Message::Admin(Admin::Ping(ping))) => {
                     context.send(from, Admin::Pong(ping))
                 }
+                Event::Received(from, Message::Admin(Admin::GetUpdate { known })) => {
+                    context.send(from, Admin::Update(node.topology().update_from(known)));
+                }
                 Event::Received(from, Message::Admin(Admin::GetTopology)) => {
                     context.send(from, Admin::Topology(node.topology()));
                 }

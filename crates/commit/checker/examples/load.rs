@@ -125,7 +125,7 @@ impl World {
             position: Epoch(0),
             last_number: 0,
         };
-        world.send(ROUTER, FromRouter::Topology(Arc::new(seated)));
+        world.send(ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(seated))));
         world.turn();
         world
     }

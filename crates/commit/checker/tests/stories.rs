@@ -386,7 +386,11 @@ impl World {
         let context = Context::new(CHECKER, 0, Waker::noop().clone());
         let mut world =
             World { checker, context, session: 0, position: Epoch(0), footprints: BTreeMap::new() };
-        world.checker.receive(ROUTER, FromRouter::Topology(Arc::new(seated)).into(), &mut world.context);
+        world.checker.receive(
+            ROUTER,
+            FromRouter::Topology(TopologyUpdate::Whole(Arc::new(seated))).into(),
+            &mut world.context,
+        );
         world.turn();
         world.tell("cut 10 =>");
         world
@@ -415,7 +419,7 @@ impl World {
             let seat = CheckerSeat { node: CHECKER, incarnation: 7 };
             let checkers = RangeMap::between([end.clone()].into(), |key| (*key < end).then_some(seat));
             let next = Topology { version: old.version + 1, checkers, ..Topology::clone(&old) };
-            return Some((ROUTER, FromRouter::Topology(Arc::new(next)).into()));
+            return Some((ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next))).into()));
         }
         if words[0] == "cut" {
             return Some((ROUTER, self.cut(Epoch(words[1].parse().unwrap()), &words[2..]).into()));

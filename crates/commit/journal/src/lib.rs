@@ -75,9 +75,17 @@ fn journal_of(node: NodeId, topology: &Topology) -> Option<JournalId> {
     topology.journals.iter().find(|(_, spec)| spec.replicas.contains(&node)).map(|(id, _)| *id)
 }
 
+/// Each batch costs a sync on every replica and a message to every router, and the cuts cannot
+/// use many more than one a tick. A wait too short for a timer to keep is not worth having.
+fn batch_spacing(topology: &Topology) -> Duration {
+    Some(topology.tick() / 2).filter(|wait| *wait >= Duration::from_millis(1)).unwrap_or_default()
+}
+
 pub struct Journal {
     config: Config,
     topology: Arc<Topology>,
+    /// The least time between batches that are not full. Working it out takes a look at every node.
+    batch_spacing: Duration,
     /// A node that joined after its seed topology was written learns this from a router.
     id: Option<JournalId>,
     group: Group,
@@ -105,6 +113,7 @@ impl Journal {
             Group::open(consensus::Config { cluster: seed.cluster, me, ..config.group.clone() }, disk)?;
         let mut journal = Journal {
             topology: seed.clone(),
+            batch_spacing: Duration::ZERO,
             id: None,
             group,
             leading: None,
@@ -126,6 +135,7 @@ impl Journal {
         if let Some(spec) = self.id.and_then(|id| topology.journals.get(&id)) {
             self.group.want(topology.version, &spec.replicas);
         }
+        self.batch_spacing = self.config.batch_spacing.unwrap_or_else(|| batch_spacing(&topology));
         self.topology = topology;
     }
 
@@ -139,18 +149,22 @@ impl Journal {
                 let leader = self.group.leader().filter(|leader| *leader != context.me);
                 context.send(router, FromJournal::Leader { journal, leader, term: self.group.term() });
             }
-            (ToJournal::Tail(_), None) => context.send(router, FromJournal::GetTopology),
+            (ToJournal::Tail(_), None) => {
+                context.send(router, FromJournal::GetTopology { known: self.topology.version })
+            }
             (ToJournal::Fetch(fetch), id) => self.outlet.fetch(router, fetch, id, context),
             (ToJournal::Notice { topology_version, trim, epoch }, _) => {
                 self.trim.unwanted = self.trim.unwanted.max(trim.unwanted);
                 self.trim.unneeded = self.trim.unneeded.max(trim.unneeded);
                 self.intake.forget_through(epoch);
                 if topology_version > self.topology.version {
-                    context.send(router, FromJournal::GetTopology);
+                    context.send(router, FromJournal::GetTopology { known: self.topology.version });
                 }
             }
-            (ToJournal::Topology(topology), _) => {
-                if topology.version > self.topology.version && topology.cluster == self.topology.cluster {
+            (ToJournal::Topology(update), _) => {
+                if let Some(topology) =
+                    update.apply(&self.topology).filter(|it| it.cluster == self.topology.cluster)
+                {
                     self.adopt(context.me, topology);
                 }
             }
@@ -171,13 +185,6 @@ impl Journal {
                 context.send(router, FromJournal::Leader { journal, leader: Some(context.me), term });
             }
         }
-    }
-
-    /// Each batch costs a sync on every replica and a message to every router, and the cuts cannot
-    /// use many more than one a tick. A wait too short for a timer to keep is not worth having.
-    fn batch_spacing(&self) -> Duration {
-        let half_tick = Some(self.topology.tick() / 2).filter(|wait| *wait >= Duration::from_millis(1));
-        self.config.batch_spacing.or(half_tick).unwrap_or_default()
     }
 
     fn is_over_budget(&self) -> bool {
@@ -218,7 +225,7 @@ impl Node for Journal {
         }
         self.follow_leadership(context);
         self.trim();
-        let next_batch = self.intake.propose(self.batch_spacing(), &mut self.group, context);
+        let next_batch = self.intake.propose(self.batch_spacing, &mut self.group, context);
         let mut next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {
             self.outlet.serve(id, self.intake.servable(&self.group), &self.group, context)?;

@@ -33,6 +33,7 @@ use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
 use protocol::{
     Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Role, Scout, Time, Topology,
+    TopologyUpdate,
 };
 use replay::{Replay, Sources};
 use sessions::Sessions;
@@ -44,7 +45,7 @@ use uplink::Uplink;
 pub struct Router {
     me: NodeId,
     config: Config,
-    /// At least as new as the one in force at any cut that we have.
+    /// At least as new as the one in force at any cut that the merger has.
     topology: Arc<Topology>,
     uplink: Uplink,
     scout: Scout,
@@ -82,11 +83,9 @@ impl Router {
         shards.find(|(_, routers)| routers.contains(&self.me)).map(|(range, _)| range)
     }
 
-    fn learn(&mut self, topology: &Arc<Topology>) {
-        if topology.version <= self.topology.version {
-            return;
-        }
-        self.topology = topology.clone();
+    fn learn(&mut self, update: TopologyUpdate) {
+        let Some(topology) = update.apply(&self.topology) else { return };
+        self.topology = topology;
         self.stirred = true;
         self.tails.review();
         if self.live.as_ref().is_some_and(|live| Some(&live.ring.range) != self.shard()) {
@@ -110,7 +109,7 @@ impl Router {
                 }
             }
             FromSequencer::Start { cut, topology } => {
-                self.learn(&topology);
+                self.learn(TopologyUpdate::Whole(topology));
                 if self.live.is_none() {
                     self.live = self.shard().map(|shard| Live::after(cut, shard.clone()));
                     self.uplink.note_news();
@@ -144,7 +143,8 @@ impl Router {
     }
 
     fn add_cut(&mut self, from: NodeId, cut: Arc<Cut>, context: &mut Context) {
-        cut.topology.iter().for_each(|topology| self.learn(topology));
+        // A difference that comes out of turn is ignored. So is its cut by the merger, which then asks for it again.
+        cut.topology.iter().for_each(|difference| self.learn(difference.into()));
         self.snapshots.note_cut(cut.snapshot());
         let Some(live) = &mut self.live else { return };
         if let Err(TooFarBehind) = live.add_cut(from, cut, &self.config, context) {
@@ -166,7 +166,9 @@ impl Router {
 
     fn hear_journal(&mut self, from: NodeId, message: FromJournal, context: &mut Context) {
         match (message, &mut self.live) {
-            (FromJournal::GetTopology, _) => context.send(from, ToJournal::Topology(self.topology.clone())),
+            (FromJournal::GetTopology { known }, _) => {
+                context.send(from, ToJournal::Topology(self.topology.update_from(known)))
+            }
             (FromJournal::Slice { session, slice }, Some(live)) => {
                 let (journal, before) = (slice.journal, live.merger.held(slice.journal));
                 self.tails.receive(session, slice, &mut live.merger, context);
@@ -203,7 +205,7 @@ impl Router {
                 self.uplink.relay(from, progress)
             }
             ToRouter::GetTopology { known } if known < self.topology.version => {
-                context.send(from, FromRouter::Topology(self.topology.clone()));
+                context.send(from, FromRouter::Topology(self.topology.update_from(known)));
             }
             ToRouter::Propose(topology) => {
                 self.uplink
@@ -276,7 +278,7 @@ impl Node for Router {
             Message::FromJournal(message) => self.hear_journal(from, message, context),
             Message::ToRouter(message) => self.hear_subscriber(from, message, context),
             Message::ToJournal(ToJournal::Fetch(fetch)) => self.answer_twin(from, fetch, context),
-            Message::FromRouter(FromRouter::Topology(topology)) => self.learn(&topology),
+            Message::FromRouter(FromRouter::Topology(update)) => self.learn(update),
             _ => {}
         }
     }

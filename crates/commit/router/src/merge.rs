@@ -140,9 +140,9 @@ impl Merger {
         for (journal, held) in &mut self.journals {
             held.mark_merged(cut.position(*journal), spare_bytes);
         }
-        if let Some(topology) = &cut.topology {
+        if let Some(difference) = &cut.topology {
             let removed = |journal: &JournalId| {
-                !topology.journals.contains_key(journal)
+                !difference.journals().contains_key(journal)
                     && self.merged.positions.iter().any(|(id, _)| id == journal)
             };
             self.journals.retain(|journal, _| !removed(journal));

@@ -9,8 +9,10 @@
 use crate::Config;
 use crate::snapshots::Snapshots;
 use protocol::message::cut::FromSequencer;
-use protocol::message::stream::ToRouter;
-use protocol::{Context, Epoch, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
+use protocol::message::stream::{FromRouter, ToRouter};
+use protocol::{
+    Context, Difference, Epoch, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, TopologyUpdate,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +52,16 @@ impl Proxy {
             self.topology = topology.clone();
         }
     }
+
+    fn learn_from_cut(&mut self, difference: &Arc<Difference>, sequencer: NodeId, context: &mut Context) {
+        TopologyUpdate::from(difference)
+            .apply(&self.topology)
+            .iter()
+            .for_each(|topology| self.learn(topology));
+        if self.topology.version < difference.version() {
+            context.send(sequencer, ToRouter::GetTopology { known: self.topology.version });
+        }
+    }
 }
 
 impl Node for Proxy {
@@ -65,11 +77,14 @@ impl Node for Proxy {
             Message::FromSequencer(FromSequencer::Cut(cut)) if cut.epoch > self.forwarded => {
                 self.forwarded = cut.epoch;
                 self.snapshots.note_cut(cut.snapshot());
-                cut.topology.iter().for_each(|topology| self.learn(topology));
+                cut.topology.iter().for_each(|difference| self.learn_from_cut(difference, from, context));
                 self.listeners.retain(|_, asked| context.now - *asked <= LISTENING_TIME);
                 self.listeners
                     .keys()
                     .for_each(|thread| context.send(*thread, FromSequencer::Cut(cut.clone())));
+            }
+            Message::FromRouter(FromRouter::Topology(update)) => {
+                update.apply(&self.topology).iter().for_each(|topology| self.learn(topology));
             }
             _ => {}
         }

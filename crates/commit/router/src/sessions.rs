@@ -117,9 +117,9 @@ impl Sessions {
             self.cursors.iter_mut().partition(|(_, cursor)| cursor.is_storage);
         for (&(node, session), cursor) in others.into_iter().chain(storage) {
             if cursor.topology_version < topology.version && cursor.has_credit() {
-                cursor.topology_version = topology.version;
+                let known = std::mem::replace(&mut cursor.topology_version, topology.version);
                 if informed.replace(node) != Some(node) {
-                    context.send(node, FromRouter::Topology(topology.clone()));
+                    context.send(node, FromRouter::Topology(topology.update_from(known)));
                 }
             }
             while cursor.has_credit()

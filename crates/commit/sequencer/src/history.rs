@@ -19,7 +19,12 @@ pub struct State {
 
 impl State {
     pub fn after(&self, cut: Arc<Cut>) -> State {
-        State { topology: cut.topology.as_ref().unwrap_or(&self.topology).clone(), cut }
+        let next = cut.topology.as_ref().map(|difference| {
+            let (old, new) = (self.topology.version, difference.version());
+            assert_eq!(new, old + 1, "the cut of {} changes topology {old} to {new}", cut.epoch);
+            Arc::new(difference.apply(&self.topology).expect("the leader took it from the version before"))
+        });
+        State { topology: next.unwrap_or_else(|| self.topology.clone()), cut }
     }
 }
 
@@ -49,8 +54,8 @@ impl History {
     pub fn push(&mut self, cut: Arc<Cut>, index: u64) {
         assert_eq!(cut.previous, self.newest.cut.epoch, "the cut at index {index} does not follow the last");
         self.indexes.push_back((cut.epoch, index));
-        self.topologies.extend(cut.topology.clone());
         self.newest = self.newest.after(cut);
+        self.topologies.extend(self.newest.cut.topology.is_some().then(|| self.newest.topology.clone()));
     }
 
     /// How many cuts after the oldest are at or before `epoch`.

@@ -13,7 +13,7 @@ use protocol::message::cut::{Cut, FromSequencer, Holdings};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
-    CheckerSeat, Context, Epoch, Fatal, JournalId, NodeId, Position, Role, Time, Topology, codec,
+    CheckerSeat, Context, Difference, Epoch, Fatal, JournalId, NodeId, Position, Role, Time, Topology, codec,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -232,9 +232,10 @@ impl Leader {
             if next.shards != current.shards {
                 self.watermark.shards_changed();
             }
-            Arc::new(next)
+            next
         });
         let generation = topology.as_ref().unwrap_or(current).generation;
+        let topology = topology.map(|next| Arc::new(Difference::between(current, next)));
         let Verdict { throttled, unwanted, .. } = self.verdict.clone();
         let cut = Cut {
             previous: last.epoch,

@@ -30,8 +30,8 @@ use protocol::message::admin::Admin;
 use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, Detours, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role, Time, Topology,
-    codec,
+    Context, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role,
+    Time, Topology, codec,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -47,7 +47,7 @@ pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<()
         generation: topology.generation,
         positions: topology.journals.keys().map(|journal| (*journal, Position::default())).collect(),
         schema_changed: topology.since,
-        topology: Some(Arc::new(topology.clone())),
+        topology: Some(Arc::new(Difference::between(&Topology::empty(0), topology.clone()))),
         throttled: Default::default(),
         unwanted: Epoch(0),
     };
@@ -170,7 +170,8 @@ impl Sequencer {
 
     fn commit(&mut self, cut: Arc<Cut>, index: u64, context: &mut Context) {
         let Some(history) = &mut self.history else {
-            let topology = cut.topology.clone().expect("the first cut brings the first topology");
+            let first = cut.topology.as_ref().and_then(|difference| difference.apply(&Topology::empty(0)));
+            let topology = Arc::new(first.expect("the first cut brings the first topology"));
             self.history = Some(History::beginning_with(State { cut, topology }));
             return;
         };
@@ -207,7 +208,7 @@ impl Node for Sequencer {
             }
             Message::ToSequencer(message) => self.hear_router(from, message, context),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology.version => {
-                context.send(from, FromRouter::Topology(self.topology.clone()));
+                context.send(from, FromRouter::Topology(self.topology.update_from(known)));
             }
             _ => {}
         }

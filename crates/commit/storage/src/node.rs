@@ -342,7 +342,7 @@ impl<E: Engine> Node for Storage<E> {
             Message::FromRouter(message) => self.subscriber.receive(from, message, context),
             Message::Hold(hold) => self.store.hold(hold.snapshot, context.now),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology().version => {
-                context.send(from, FromRouter::Topology(self.topology()));
+                context.send(from, FromRouter::Topology(self.topology().update_from(known)));
             }
             Message::GetLoad(question) => context.send(from, self.load(question, context.now)),
             Message::Probe(probe) => {

@@ -18,7 +18,7 @@ mod subscription;
 use flow::Latency;
 use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, ToRouter};
-use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Throttled, Time, Topology};
+use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate};
 use rand::seq::IteratorRandom;
 use routers::Routers;
 use snapshots::Snapshots;
@@ -192,7 +192,7 @@ impl Subscriber {
             FromRouter::Snapshot { request, snapshot } => {
                 self.receive_snapshot(from, request, snapshot, context.now)
             }
-            FromRouter::Topology(topology) => self.learn(topology),
+            FromRouter::Topology(update) => self.learn(update),
         }
     }
 
@@ -250,10 +250,9 @@ impl Subscriber {
         }
     }
 
-    fn learn(&mut self, topology: Arc<Topology>) {
-        if topology.version <= self.topology().version {
-            return;
-        }
+    /// If an earlier update was lost, the next batch names a version that we lack, and its session starts again.
+    fn learn(&mut self, update: TopologyUpdate) {
+        let Some(topology) = update.apply(self.topology()) else { return };
         let previous = std::mem::replace(&mut self.routers.topology, topology.clone());
         let bounds = |topology: &Topology| -> Vec<KeyRange> {
             topology.shards.pieces().iter().map(|(range, _)| range.clone()).collect()

@@ -4,13 +4,15 @@ use protocol::message::admin::Admin;
 use protocol::{Context, Epoch, Fatal, Message, Node, NodeId, Report, Time, Topology};
 use rand::seq::IteratorRandom;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// How often the sequencers are asked, which is how soon a new topology is noticed.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
+/// Every machine's supervisor asks them, so each waits this long for every machine, if that comes to more.
+const FOLLOW_INTERVAL_PER_MACHINE: Duration = Duration::from_millis(2);
 /// How often the other nodes are asked, once they have said that they are ready.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that leaves a question open for this long is silent.
@@ -33,6 +35,8 @@ pub(crate) struct State {
     scope: Scope,
     next_round: Time,
     next_survey: Time,
+    /// When to ask the sequencers, if nobody else is being asked.
+    next_follow: Time,
     /// The newest version that some node has been asked to send in this round.
     requested_version: u64,
 }
@@ -75,6 +79,7 @@ impl Monitor {
             scope,
             next_round: Time::ZERO,
             next_survey: Time::ZERO,
+            next_follow: Time::ZERO,
         })))
     }
 
@@ -160,7 +165,11 @@ impl State {
             nodes.extend(
                 topology.nodes.keys().copied().filter(|it| !topology.sequencer.contains(it)).filter(is_due),
             );
+        } else if context.now < self.next_follow {
+            return;
         } else {
+            let machines: BTreeSet<_> = topology.nodes.values().map(|spec| &spec.machine).collect();
+            self.next_follow = context.now + FOLLOW_INTERVAL_PER_MACHINE * machines.len() as u32;
             self.contacts.retain(|node, _| nodes.contains(node));
             if nodes.iter().all(|node| self.report(*node).is_none()) {
                 // The sequencer may have moved since this topology, and anyone may know where.
@@ -188,10 +197,11 @@ impl Node for Monitor {
                 );
                 if topology_version > state.requested_version {
                     state.requested_version = topology_version;
-                    context.send(from, Admin::GetTopology);
+                    context.send(from, Admin::GetUpdate { known: state.topology.version });
                 }
             }
-            Message::Admin(Admin::Topology(topology)) if topology.version > state.topology.version => {
+            Message::Admin(Admin::Update(update)) => {
+                let Some(topology) = update.apply(&state.topology) else { return };
                 state.contacts.retain(|node, _| topology.nodes.contains_key(node));
                 state.topology = topology;
             }

@@ -12,7 +12,8 @@ use anyhow::{Result, bail, ensure};
 use console::{Monitor, Scope};
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
-use protocol::{Message, Topology};
+use protocol::{Message, Role, Topology};
+use rand::seq::IndexedRandom;
 use runtime::{Access, Call, Endpoint};
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -24,6 +25,8 @@ const QUIET_WAIT: Duration = Duration::from_secs(20);
 const DISCOVERY_TIME: Duration = Duration::from_secs(2);
 /// More than one, since a machine's first node may have been drained.
 const DISCOVERY_PORTS: usize = 3;
+/// How many are asked at a time, besides the sequencer's. If all asked all, a large fleet could not start.
+const DISCOVERY_MACHINES: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -152,7 +155,7 @@ async fn join(file: &ClusterFile, access: &Access) -> Result<Arc<Topology>> {
     }
 }
 
-/// The newest topology that one of the first nodes of any machine in `file` knows.
+/// The newest topology that one of the first nodes of some machines in `file` knows.
 async fn discover(file: &ClusterFile, access: &Access) -> Result<Option<Arc<Topology>>> {
     let cluster = file.cluster()?;
     let ask = async |address: String| {
@@ -171,6 +174,9 @@ async fn discover(file: &ClusterFile, access: &Access) -> Result<Option<Arc<Topo
         }
     };
     let ports = (file.ports.first_node..=u16::MAX).take(DISCOVERY_PORTS);
-    let addresses = ports.flat_map(|port| file.machines.iter().map(move |it| format!("{}:{port}", it.host)));
+    let (mut machines, others): (Vec<_>, Vec<_>) =
+        file.machines.iter().partition(|it| it.count(Role::Sequencer) > 0);
+    machines.extend(others.choose_multiple(&mut rand::rng(), DISCOVERY_MACHINES));
+    let addresses = ports.flat_map(|port| machines.iter().map(move |it| format!("{}:{port}", it.host)));
     Ok(join_all(addresses.map(ask)).await.into_iter().flatten().max_by_key(|topology| topology.version))
 }

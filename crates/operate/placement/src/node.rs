@@ -88,7 +88,7 @@ impl Placement {
             self.seats.take_over(self.host, &self.topology, context.now);
         }
         if topology_version > self.topology.version {
-            context.send(self.host, Admin::GetTopology);
+            context.send(self.host, Admin::GetUpdate { known: self.topology.version });
         }
     }
 
@@ -131,8 +131,8 @@ impl Node for Placement {
             Message::Seating(message) if self.survey.is_some() => {
                 self.seats.hear_checker(from, message, self.host, &self.topology, &mut self.steps, context);
             }
-            Message::Admin(Admin::Topology(topology)) if topology.version > self.topology.version => {
-                self.topology = topology;
+            Message::Admin(Admin::Update(update)) => {
+                update.apply(&self.topology).into_iter().for_each(|topology| self.topology = topology);
             }
             Message::Load(load) => {
                 if let Some(survey) = &mut self.survey {

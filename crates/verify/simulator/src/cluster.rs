@@ -71,6 +71,13 @@ impl Cluster {
         Cluster::start_with(plan)
     }
 
+    /// A cluster with one process on each of so many hosts, most of them storage.
+    pub fn start_fleet(hosts: usize, adjust: impl FnOnce(&mut Settings)) -> Cluster {
+        let mut plan = Plan::fleet(hosts);
+        adjust(&mut plan.settings);
+        Cluster::start_with(plan)
+    }
+
     pub(crate) fn start_with(plan: Plan) -> Cluster {
         let mut cluster = Cluster::found(plan, Dice::new(0), Trace::default());
         while cluster.unready().next().is_some() {

@@ -31,6 +31,9 @@ impl Node for Inspectable {
                     .send(from, Admin::Report { report, pid: 0, topology_version: self.topology().version });
             }
             Message::Admin(Admin::GetTopology) => context.send(from, Admin::Topology(self.topology())),
+            Message::Admin(Admin::GetUpdate { known }) => {
+                context.send(from, Admin::Update(self.topology().update_from(known)))
+            }
             message => self.node.receive(from, message, context),
         }
     }

@@ -79,6 +79,44 @@ impl Plan {
         plan
     }
 
+    /// The roles in about the customer's proportions, each process on a host of its own, with the settings as shipped.
+    pub fn fleet(hosts: usize) -> Plan {
+        let (mut topology, mut machines) = (Topology::empty(1), Vec::new());
+        let mut add = |role, count| -> Vec<NodeId> {
+            let add_one = |_| {
+                let host = format!("machine{}", machines.len());
+                machines.push(host.clone());
+                topology.add_node(NodeSpec::new(role, format!("{host}:9400"), host))
+            };
+            (0..count).map(add_one).collect()
+        };
+        let (seats, shards, journals, trios) = (hosts / 64, hosts / 125, hosts / 21, hosts / 5);
+        let others = 3 + placement::checkers_for(seats) + 2 * shards + 3 * (journals + trios);
+        add(Role::Gateway, hosts - others);
+        add(Role::Checker, placement::checkers_for(seats));
+        let (sequencer, routers) = (add(Role::Sequencer, 3), add(Role::Router, 2 * shards));
+        let (replicas, storage) = (add(Role::Journal, 3 * journals), add(Role::Storage, 3 * trios));
+        let journal = |(id, trio): (u32, &[NodeId])| {
+            (JournalId(id), JournalSpec { replicas: trio.to_vec(), open: true, founding: false })
+        };
+        let range = |(id, trio): (u64, &[NodeId])| RangeSpec {
+            id: RangeId(id),
+            since: Epoch(0),
+            replicas: trio.to_vec(),
+            joining: Vec::new(),
+        };
+        let topology = Topology {
+            sequencer,
+            journals: (0..).zip(replicas.chunks(3)).map(journal).collect(),
+            shards: RangeMap::even(routers.chunks(2).map(<[_]>::to_vec).collect()),
+            checkers: RangeMap::even(vec![None; seats]),
+            ranges: RangeMap::even((0..).zip(storage.chunks(3)).map(range).collect()),
+            ..topology
+        };
+        let (topology, settings) = (Arc::new(topology), Settings::default());
+        Plan { topology, machines, latency_micros: 500, sync_micros: 400, settings }
+    }
+
     pub fn draw(dice: &mut Dice) -> Plan {
         let machines = dice.pick(&[3, 3, 3, 4, 5]);
         let shape = Shape {

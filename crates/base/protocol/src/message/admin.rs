@@ -1,6 +1,6 @@
 //! Between an operator's tools and any node. The driver answers the questions, not the node.
 
-use crate::{NodeId, Report, Topology};
+use crate::{NodeId, Report, Topology, TopologyUpdate};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -24,4 +24,9 @@ pub enum Admin {
     /// For timing a round trip. The driver answers with the same number.
     Ping(u64),
     Pong(u64),
+    /// Like `GetTopology`, for those who have an earlier version.
+    GetUpdate {
+        known: u64,
+    },
+    Update(TopologyUpdate),
 }

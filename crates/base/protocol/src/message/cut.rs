@@ -2,7 +2,7 @@
 
 use super::stream::Progress;
 use super::tail::Trim;
-use crate::{Epoch, Generation, JournalId, KeyRange, NodeId, Position, Throttled, Topology};
+use crate::{Difference, Epoch, Generation, JournalId, KeyRange, NodeId, Position, Throttled, Topology};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +18,8 @@ pub struct Cut {
     pub positions: Vec<(JournalId, Position)>,
     /// No change of schema is ordered after this epoch, up to this cut. It may be later than the last that was.
     pub schema_changed: Epoch,
-    /// The topology that comes into force with this cut, if any.
-    pub topology: Option<Arc<Topology>>,
+    /// The change of topology that comes into force with this cut, if any. The first cut's is from an empty one.
+    pub topology: Option<Arc<Difference>>,
     pub throttled: Throttled,
     /// Nobody is expected to ask for the epochs up to here.
     pub unwanted: Epoch,

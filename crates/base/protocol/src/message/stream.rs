@@ -2,7 +2,7 @@
 
 use super::Credit;
 use super::cut::Snapshot;
-use crate::{Changes, Epoch, KeyRange, Throttled, Topology};
+use crate::{Changes, Epoch, KeyRange, Throttled, Topology, TopologyUpdate};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,5 +128,5 @@ pub enum FromRouter {
         request: u64,
         snapshot: Snapshot,
     },
-    Topology(Arc<Topology>),
+    Topology(TopologyUpdate),
 }

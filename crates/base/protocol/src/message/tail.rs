@@ -6,9 +6,8 @@
 
 use super::Credit;
 use super::append::Entry;
-use crate::{Epoch, JournalId, KeyRange, NodeId, Position, Topology};
+use crate::{Epoch, JournalId, KeyRange, NodeId, Position, TopologyUpdate};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 /// All that a stretch of a journal holds for one key range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +89,7 @@ pub enum ToJournal {
         /// An epoch that has been cut. An entry whose deadline is no later can never commit now.
         epoch: Epoch,
     },
-    Topology(Arc<Topology>),
+    Topology(TopologyUpdate),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,7 +115,9 @@ pub enum FromJournal {
         slice: Result<Slice, Missing>,
     },
     /// A journal has no stream to tell it of changes. So it asks a router that seems to know more.
-    GetTopology,
+    GetTopology {
+        known: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

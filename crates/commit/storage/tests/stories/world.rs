@@ -107,6 +107,7 @@ impl World {
             draining: false,
         };
         let seed = Arc::new(Topology {
+            lineage: Default::default(),
             cluster: 1,
             version: 0,
             since: Epoch(0),
@@ -305,7 +306,7 @@ impl World {
                 .map(|(epoch, changes)| (*epoch, slices(changes)))
                 .filter(|it| !it.1.is_empty())
                 .collect();
-            send(FromRouter::Topology(self.topology.clone()));
+            send(FromRouter::Topology(TopologyUpdate::Whole(self.topology.clone())));
             send(FromRouter::Batch(Batch {
                 skipped_bytes: 0,
                 session,

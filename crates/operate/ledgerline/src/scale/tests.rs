@@ -68,8 +68,8 @@ impl Cluster {
                     kept.map(|(keys, _)| KeptRange { keys: keys.clone(), size_bytes: 0, middle: None });
                 Some(Message::Load(Load { ranges: kept.collect(), ..Load::default() }))
             }
-            Message::Admin(Admin::GetTopology) => {
-                Some(Admin::Topology(Arc::new(self.topology.clone())).into())
+            Message::Admin(Admin::GetUpdate { known }) => {
+                Some(Admin::Update(Arc::new(self.topology.clone()).update_from(known)).into())
             }
             Message::Admin(Admin::Inspect) => {
                 let report = Report { ready: true, leader: true, epoch: Some(Epoch(0)), metrics: Vec::new() };

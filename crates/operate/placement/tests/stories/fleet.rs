@@ -211,7 +211,9 @@ impl Fleet {
     ) -> Option<Message> {
         match message {
             Message::GetLoad(_) => loads.remove(&node).map(Message::Load),
-            Message::Admin(Admin::GetTopology) => Some(Admin::Topology(self.topology().clone()).into()),
+            Message::Admin(Admin::GetUpdate { known }) => {
+                Some(Admin::Update(self.topology().update_from(known)).into())
+            }
             Message::Admin(Admin::Inspect) => {
                 let lateness = self.lateness.get(&self.topology().nodes[&node].machine);
                 let lateness = if self.calm_tenths.contains(&self.tenth) { Some(&0) } else { lateness };

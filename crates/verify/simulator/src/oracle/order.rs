@@ -130,9 +130,14 @@ impl Order {
         let cut = self.cuts.get(&self.newest)?.clone();
         assert!(cut.epoch > self.newest, "forked order: {cut:?} goes back");
         self.newest = cut.epoch;
-        if let Some(topology) = &cut.topology {
-            trace.note(format_args!("{} brings in {}", cut.epoch, describe(topology)));
-            self.adopt(topology.clone());
+        if let Some(difference) = &cut.topology {
+            assert_eq!(
+                difference.version(),
+                self.topology.version + 1,
+                "forked order: {cut:?} skips a topology"
+            );
+            self.adopt(Arc::new(difference.apply(&self.topology).expect("forked order: ranges do not fit")));
+            trace.note(format_args!("{} brings in {}", cut.epoch, describe(&self.topology)));
         }
         let mut committed = Vec::new();
         for &(journal, through) in &cut.positions {
