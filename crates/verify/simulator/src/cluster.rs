@@ -40,6 +40,8 @@ pub struct Cluster {
     pub(crate) destroyed: Option<String>,
     /// How late each machine says that it is.
     pub(crate) lateness: BTreeMap<String, Rc<Cell<Duration>>>,
+    /// Where each gateway's thread and each placement runs.
+    visitors_machines: BTreeMap<NodeId, String>,
     visitors: u64,
 }
 
@@ -71,9 +73,9 @@ impl Cluster {
         Cluster::start_with(plan)
     }
 
-    /// A cluster with one process on each of so many hosts, most of them storage.
+    /// A cluster of so many hosts, most of them for storage.
     pub fn start_fleet(hosts: usize, adjust: impl FnOnce(&mut Settings)) -> Cluster {
-        let mut plan = Plan::fleet(hosts);
+        let mut plan = Plan::of_hosts(hosts);
         adjust(&mut plan.settings);
         Cluster::start_with(plan)
     }
@@ -142,6 +144,7 @@ impl Cluster {
             destroyed: None,
             lateness: BTreeMap::new(),
             dice,
+            visitors_machines: BTreeMap::new(),
             visitors: 0,
         };
         for &id in seed.nodes.keys() {
@@ -163,8 +166,19 @@ impl Cluster {
         self.disks.insert(id, Disk::Log(disk));
     }
 
-    pub(crate) fn topology(&self) -> Arc<Topology> {
+    /// The newest that the oracle has heard of.
+    pub fn topology(&self) -> Arc<Topology> {
         self.oracle.borrow().topology().clone()
+    }
+
+    /// Where a member or a visitor runs.
+    pub fn machine_of(&self, node: NodeId) -> Option<String> {
+        self.topology()
+            .nodes
+            .get(&node)
+            .map(|spec| &spec.machine)
+            .or(self.visitors_machines.get(&node))
+            .cloned()
     }
 
     pub(crate) fn start_node(&mut self, id: NodeId) {
@@ -195,6 +209,7 @@ impl Cluster {
         if let Some(config) = config.filter(|_| seed.nodes[&host].role == Role::Sequencer) {
             let id = planner_of(host);
             self.planners.insert(host, id);
+            self.visitors_machines.insert(id, seed.nodes[&host].machine.clone());
             self.world.start(id, Box::new(placement::Placement::new(host, seed, config)), None);
         }
     }
@@ -227,6 +242,7 @@ impl Cluster {
         tasks: impl FnOnce(&Database) -> Vec<LocalBoxFuture<'static, ()>>,
     ) -> (NodeId, Database) {
         let id = self.visitor_id();
+        self.visitors_machines.extend(machine.map(|machine| (id, machine.to_owned())));
         let topology = self.topology();
         let proxy = topology.nodes_in(Role::Gateway).find(|id| Some(&*topology.nodes[id].machine) == machine);
         let config = transaction::Config {

@@ -46,6 +46,17 @@ struct Shape {
     storage: usize,
 }
 
+/// A large cluster in which each role has machines of its own. The gateways' come first.
+pub struct Fleet {
+    pub gateways: usize,
+    pub seats: usize,
+    pub shards: usize,
+    pub journals: usize,
+    pub storage: usize,
+    /// A machine runs three checkers, eight journals' followers or ten storage processes, and not just one.
+    pub is_packed: bool,
+}
+
 impl Plan {
     /// Two of most things, as shipped, on a fast network.
     pub fn ordinary() -> Plan {
@@ -79,25 +90,31 @@ impl Plan {
         plan
     }
 
-    /// The roles in about the customer's proportions, each process on a host of its own, with the settings as shipped.
-    pub fn fleet(hosts: usize) -> Plan {
-        let (mut topology, mut machines) = (Topology::empty(1), Vec::new());
-        let mut add = |role, count| -> Vec<NodeId> {
-            let add_one = |_| {
-                let host = format!("machine{}", machines.len());
-                machines.push(host.clone());
-                topology.add_node(NodeSpec::new(role, format!("{host}:9400"), host))
-            };
-            (0..count).map(add_one).collect()
+    /// About the customer's proportions on so many hosts, nearly all with a single process.
+    pub fn of_hosts(hosts: usize) -> Plan {
+        let (seats, shards, journals, storage) = (hosts / 64, hosts / 125, hosts / 21, 3 * (hosts / 5));
+        let gateways = hosts - (3 + placement::checkers_for(seats) + 2 * shards + 2 * journals + storage);
+        Plan::fleet(Fleet { gateways, seats, shards, journals, storage, is_packed: false }, 500)
+    }
+
+    /// The settings are as shipped. Each journal's leader is on a gateway's machine.
+    pub fn fleet(fleet: Fleet, latency_micros: u64) -> Plan {
+        let Fleet { gateways, seats, shards, journals, storage, is_packed } = fleet;
+        let mut topology = Topology::empty(1);
+        let mut add = |role, count: usize, host_role: Role, hosts: usize| -> Vec<NodeId> {
+            let on_host = |host| NodeSpec::new(role, "", format!("{host_role}{}", host % hosts));
+            (0..count).map(|host| topology.add_node(on_host(host))).collect()
         };
-        let (seats, shards, journals, trios) = (hosts / 64, hosts / 125, hosts / 21, hosts / 5);
-        let others = 3 + placement::checkers_for(seats) + 2 * shards + 3 * (journals + trios);
-        add(Role::Gateway, hosts - others);
-        add(Role::Checker, placement::checkers_for(seats));
-        let (sequencer, routers) = (add(Role::Sequencer, 3), add(Role::Router, 2 * shards));
-        let (replicas, storage) = (add(Role::Journal, 3 * journals), add(Role::Storage, 3 * trios));
-        let journal = |(id, trio): (u32, &[NodeId])| {
-            (JournalId(id), JournalSpec { replicas: trio.to_vec(), open: true, founding: false })
+        add(Role::Gateway, gateways, Role::Gateway, gateways);
+        let leaders = add(Role::Journal, journals, Role::Gateway, gateways);
+        let mut pack =
+            |role, count: usize, each| add(role, count, role, if is_packed { count / each } else { count });
+        pack(Role::Checker, placement::checkers_for(seats), 3);
+        let (sequencer, routers) = (pack(Role::Sequencer, 3, 1), pack(Role::Router, 2 * shards, 1));
+        let (followers, storage) = (pack(Role::Journal, 2 * journals, 8), pack(Role::Storage, storage, 10));
+        let journal = |(id, (leader, followers)): (u32, (&NodeId, &[NodeId]))| {
+            let replicas = [&[*leader], followers].concat();
+            (JournalId(id), JournalSpec { replicas, open: true, founding: false })
         };
         let range = |(id, trio): (u64, &[NodeId])| RangeSpec {
             id: RangeId(id),
@@ -107,14 +124,17 @@ impl Plan {
         };
         let topology = Topology {
             sequencer,
-            journals: (0..).zip(replicas.chunks(3)).map(journal).collect(),
+            journals: (0..).zip(leaders.iter().zip(followers.chunks(2))).map(journal).collect(),
             shards: RangeMap::even(routers.chunks(2).map(<[_]>::to_vec).collect()),
             checkers: RangeMap::even(vec![None; seats]),
             ranges: RangeMap::even((0..).zip(storage.chunks(3)).map(range).collect()),
             ..topology
         };
+        let mut machines: Vec<_> = topology.nodes.values().map(|spec| spec.machine.clone()).collect();
+        let mut seen = protocol::HashSet::default();
+        machines.retain(|machine| seen.insert(machine.clone()));
         let (topology, settings) = (Arc::new(topology), Settings::default());
-        Plan { topology, machines, latency_micros: 500, sync_micros: 400, settings }
+        Plan { topology, machines, latency_micros, sync_micros: 400, settings }
     }
 
     pub fn draw(dice: &mut Dice) -> Plan {

@@ -134,6 +134,12 @@ impl World {
         self.wake(id);
     }
 
+    /// Puts a running process's node inside another, such as one that measures it.
+    pub fn wrap(&mut self, id: NodeId, wrapper: impl FnOnce(Box<dyn Node>) -> Box<dyn Node>) {
+        let process = self.processes.remove(&id).expect("it is running");
+        self.processes.insert(id, Process { node: wrapper(process.node), ..process });
+    }
+
     /// Ends a process. If its machine lives on, its peers see their connections break.
     pub fn kill(&mut self, id: NodeId, machine_lives: bool) {
         let Some(process) = self.processes.remove(&id) else { return };

@@ -8,7 +8,7 @@ use super::{Connection, engine};
 use crate::Cluster;
 use crate::clock::Clock;
 use crate::dice::Dice;
-use crate::plan::Plan;
+use crate::plan::{Fleet, Plan};
 use futures_util::FutureExt;
 use protocol::message::check::{FromChecker, Question, Reply, ToChecker};
 use protocol::message::stream::{FromRouter, ToRouter};
@@ -21,21 +21,32 @@ use std::time::Duration;
 use types::Result;
 
 const SCHEMA: &str = include_str!("../../../../../benchmarks/onsale/schema.sql");
-const REAL_PAIRS: f64 = 2_000.0;
-const PAIRS: i64 = 40;
-const ACCOUNTS: i64 = 50_000;
-const EVENTS: i64 = 100;
-/// How many of the real cluster's requests, clients or messages each one here stands for.
-const SCALE: f64 = REAL_PAIRS / PAIRS as f64;
-const GATEWAYS: usize = 4;
-/// Long enough for the gateways to learn what to read ahead, and for placement to draw the seats.
-const WARM_UP: Duration = Duration::from_secs(8);
+const TARGET_RATE: u32 = 150_000;
+const REAL_PAIRS: i64 = 2_000;
+/// What one gateway's machine of eight cores is given, in commits a second, and the threads that it runs.
+const RATE_PER_GATEWAY: u32 = 3_125;
+const THREADS_PER_GATEWAY: usize = 4;
+/// How many rows one statement of the load inserts.
+const LOAD_ROWS: usize = 50_000;
+
+/// How much of the real sale is simulated.
+struct Size {
+    /// How many of the real cluster's requests, clients or messages each one here stands for.
+    scale: f64,
+    pairs: i64,
+    accounts: i64,
+    events: i64,
+    /// The machine of each of the gateways' threads.
+    threads: Vec<String>,
+    /// Long enough for the gateways to learn what to read ahead, and for placement to draw the seats.
+    warm_up: Duration,
+}
 
 /// Runs the benchmark's peak on a simulated network, and reports its latencies.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Contention {
     /// The commits a second whose contention is to be felt
-    #[arg(long, default_value_t = 150_000)]
+    #[arg(long, default_value_t = TARGET_RATE)]
     rate: u32,
     /// Reads of one row each second, beside the commits
     #[arg(long, default_value_t = 0)]
@@ -91,44 +102,81 @@ struct Tally {
 }
 
 impl Contention {
+    /// Runs a fiftieth of the sale, and returns its report.
     pub fn run(&self) -> String {
+        let (pairs, threads) = (40, (0..4).map(|gateway| format!("machine{gateway}")).collect());
+        let (scale, warm_up) = ((REAL_PAIRS / pairs) as f64, Duration::from_secs(8));
+        let size = Size { scale, pairs, accounts: 50_000, events: 100, threads, warm_up };
+        self.sell(self.plan(scale), &size, |_| {})
+    }
+
+    /// Runs the whole sale on the customer's fleet, and calls `watch` when its last second begins. Gateways and
+    /// contested seats are in proportion to `rate`, so each pair is wanted as often as at the target.
+    pub fn on_fleet(rate: u32, warm_up_seconds: u64, watch: impl FnOnce(&mut Cluster)) -> String {
+        let usual = <Contention as clap::Parser>::parse_from(["contention"]);
+        let sale = Contention { rate, reads: 10 * rate, clients: rate as usize / 5, seconds: 1, ..usual };
+        let gateways = rate.div_ceil(RATE_PER_GATEWAY) as usize;
+        let fleet = Fleet { gateways, seats: 16, shards: 8, journals: 48, storage: 300, is_packed: true };
+        let mut plan = Plan::fleet(fleet, sale.round_trip_micros / 3);
+        plan.settings.placement = Some(placement::Config::default());
+        let size = Size {
+            scale: 1.0,
+            pairs: REAL_PAIRS * i64::from(rate) / i64::from(TARGET_RATE),
+            accounts: 500_000,
+            events: 1_000,
+            threads: plan.machines[..gateways]
+                .iter()
+                .cycle()
+                .take(gateways * THREADS_PER_GATEWAY)
+                .cloned()
+                .collect(),
+            warm_up: Duration::from_secs(warm_up_seconds),
+        };
+        sale.sell(plan, &size, watch)
+    }
+
+    fn sell(&self, plan: Plan, size: &Size, watch: impl FnOnce(&mut Cluster)) -> String {
+        let &Size { scale, warm_up, .. } = size;
         let mut dice = Dice::new(self.seed);
-        let mut cluster = Cluster::start_with(self.plan());
+        let mut cluster = Cluster::start_with(plan);
         let tally = Rc::new(RefCell::new(Tally::default()));
-        let (length, clock) = (WARM_UP + Duration::from_secs(self.seconds), cluster.clock());
-        let (mut requests, unsold_pairs) = self.requests(length, &mut dice);
+        let (length, clock) = (warm_up + Duration::from_secs(self.seconds), cluster.clock());
+        let (mut requests, unsold_pairs) = self.requests(size, length, &mut dice);
         cluster.world.wiretap = Box::new(|_, _, _| {});
-        load(&mut cluster, unsold_pairs);
+        load(&mut cluster, size, unsold_pairs);
 
         let start = clock.now() + Duration::from_millis(100);
-        cluster.world.checker_message_cost = Duration::from_secs_f64(self.message_micros * SCALE / 1e6);
+        cluster.world.checker_message_cost = Duration::from_secs_f64(self.message_micros * scale / 1e6);
         self.starve(&mut cluster, &mut dice);
         requests.reverse();
-        for gateway in 0..GATEWAYS {
-            let share: Vec<_> = requests.iter().skip(gateway).step_by(GATEWAYS).copied().collect();
+        let threads = size.threads.len();
+        for (thread, machine) in size.threads.iter().enumerate() {
+            let share: Vec<_> = requests.iter().skip(thread).step_by(threads).copied().collect();
             let share = Rc::new(RefCell::new(share));
-            cluster.start_gateway(Some(&format!("machine{gateway}")), |database| {
+            cluster.start_gateway(Some(machine), |database| {
                 let engine = engine(database, clock.clone(), dice.fork());
                 let fan = |_| Fan {
                     connection: Connection::open(engine.clone()),
                     clock: clock.clone(),
+                    warm_up,
                     round_trip: Duration::from_micros(self.client_round_trip_micros),
                 };
-                let fans = (0..self.clients / SCALE as usize / GATEWAYS).map(fan);
+                let fans = (0..self.clients / scale as usize / threads).map(fan);
                 fans.map(|fan| fan.serve(start, share.clone(), tally.clone()).boxed_local()).collect()
             });
         }
-        cluster.block_on(clock.sleep(start + WARM_UP - clock.now()));
+        cluster.block_on(clock.sleep(start + warm_up - clock.now()));
         let listener = tally.clone();
         cluster.world.wiretap =
             Box::new(move |from, to, message| listener.borrow_mut().hear(from, to, message));
+        watch(&mut cluster);
         self.freeze_until(start + length, &mut cluster, &mut dice);
-        let rates = tally.borrow().rates(self.seconds);
+        let rates = tally.borrow().rates(scale / self.seconds as f64);
         cluster.block_on(clock.sleep(Duration::from_secs(2)));
         format!("{}\n{rates}", tally.take().report())
     }
 
-    fn plan(&self) -> Plan {
+    fn plan(&self, scale: f64) -> Plan {
         let mut plan = Plan::wide(self.checkers, self.round_trip_micros / 3);
         if self.placement {
             let (topology, shipped) = (Arc::make_mut(&mut plan.topology), placement::Config::default());
@@ -139,7 +187,7 @@ impl Contention {
                     &plan.machines[standby % plan.machines.len()],
                 ));
             }
-            let least_checker_requests = shipped.least_checker_requests / SCALE as u64;
+            let least_checker_requests = shipped.least_checker_requests / scale as u64;
             plan.settings.placement = Some(placement::Config {
                 least_checker_requests,
                 least_excess_reads: u64::MAX / 2,
@@ -150,26 +198,29 @@ impl Contention {
     }
 
     /// In order of arrival, with the number of uncontested pairs that they buy.
-    fn requests(&self, length: Duration, dice: &mut Dice) -> (Vec<(Duration, Request)>, i64) {
+    fn requests(&self, size: &Size, length: Duration, dice: &mut Dice) -> (Vec<(Duration, Request)>, i64) {
+        let &Size { scale, pairs, accounts, events, warm_up, .. } = size;
         // For each commit, 0.75 checkouts elsewhere, 0.25 contested ones and 0.25 refunds.
-        let each_second = 1.25 * f64::from(self.rate) / SCALE;
+        let each_second = 1.25 * f64::from(self.rate) / scale;
         let (mut requests, mut sold) = (Vec::new(), 0);
         for _ in 0..(each_second * length.as_secs_f64()) as u64 {
-            let (order, account) = (dice.between(1..=i64::MAX), dice.between(0..=ACCOUNTS - 1));
-            let seat = 2 * dice.between(0..=PAIRS - 1);
+            let (order, account) = (dice.between(1..=i64::MAX), dice.between(0..=accounts - 1));
+            let seat = 2 * dice.between(0..=pairs - 1);
             let request = match dice.between(1..=5) {
                 1 => Request::Refund { seat },
                 2 => Request::Checkout { order, account, event: 0, seat },
                 _ => {
                     sold += 1;
-                    Request::Checkout { order, account, event: 1 + sold % EVENTS, seat: 2 * (sold / EVENTS) }
+                    Request::Checkout { order, account, event: 1 + sold % events, seat: 2 * (sold / events) }
                 }
             };
             requests.push((dice.between(Duration::ZERO..=length), request));
         }
-        for _ in 0..(f64::from(self.reads) / SCALE * length.as_secs_f64()) as u64 {
-            let request = Request::Read { account: dice.between(0..=ACCOUNTS - 1) };
-            requests.push((dice.between(Duration::ZERO..=length), request));
+        // Reads take most of the time to simulate, and need little warming up.
+        let first_read = warm_up.saturating_sub(Duration::from_millis(300));
+        for _ in 0..(f64::from(self.reads) / scale * (length - first_read).as_secs_f64()) as u64 {
+            let request = Request::Read { account: dice.between(0..=accounts - 1) };
+            requests.push((dice.between(first_read..=length), request));
         }
         requests.sort_by_key(|(arrival, _)| *arrival);
         (requests, sold)
@@ -203,22 +254,29 @@ impl Contention {
     }
 }
 
-fn load(cluster: &mut Cluster, unsold_pairs: i64) {
+fn load(cluster: &mut Cluster, &Size { pairs, accounts, events, .. }: &Size, unsold_pairs: i64) {
     let mut connection = Connection::open(engine(&cluster.add_gateway(), cluster.clock(), Dice::new(0)));
-    let last_seat = 2 * (unsold_pairs / EVENTS).max(PAIRS) + 1;
-    let rows = format!(
-        "INSERT INTO wallets SELECT n, 1000000 FROM generate_series(0, {ACCOUNTS}) n;
-         INSERT INTO inventory SELECT n, 50000, 50000 FROM generate_series(0, {EVENTS}) n;
-         INSERT INTO seats SELECT e, s, 50 FROM generate_series(0, {EVENTS}) e, generate_series(0, {last_seat}) s"
-    );
-    for text in [SCHEMA, &rows] {
-        cluster.block_on(connection.simple(text)).expect("nothing else is going on");
+    let mut run = |text: &str| cluster.block_on(connection.simple(text)).expect("nothing else is going on");
+    run(SCHEMA);
+    let seats = 2 * (unsold_pairs / events + 1);
+    for (rows, count) in [
+        ("wallets SELECT n, 1000000".to_owned(), accounts),
+        ("inventory SELECT n, 50000, 50000".to_owned(), events + 1),
+        ("seats SELECT 0, n, 50".to_owned(), 2 * pairs),
+        (format!("seats SELECT 1 + n / {seats}, n % {seats}, 50"), events * seats),
+    ] {
+        for first in (0..count).step_by(LOAD_ROWS) {
+            let last = count.min(first + LOAD_ROWS as i64) - 1;
+            run(&format!("INSERT INTO {rows} FROM generate_series({first}, {last}) n"));
+        }
     }
 }
 
 struct Fan {
     connection: Connection,
     clock: Clock,
+    /// Requests that arrive before its end are not counted.
+    warm_up: Duration,
     round_trip: Duration,
 }
 
@@ -248,7 +306,7 @@ impl Fan {
                 (Request::Refund { .. }, false) => &["refusals", "refusals: refunds"],
                 (Request::Read { .. }, _) => &["reads"],
             };
-            for &kind in kinds.iter().filter(|_| arrival >= WARM_UP) {
+            for &kind in kinds.iter().filter(|_| arrival >= self.warm_up) {
                 let latency = self.clock.now() - (start + arrival);
                 tally.borrow_mut().latencies.entry(kind).or_default().push(latency);
             }
@@ -348,9 +406,9 @@ impl Tally {
         *self.counts.entry(kind).or_default() += 1;
     }
 
-    /// As the real cluster would have them.
-    fn rates(&self, seconds: u64) -> String {
-        let rate = |count: u64| (count as f64 * SCALE / seconds as f64).round();
+    /// As the real cluster would have them, where each thing that was counted stands for `each` in a second.
+    fn rates(&self, each: f64) -> String {
+        let rate = |count: u64| (count as f64 * each).round();
         let count = |kind| rate(self.latencies.get(kind).map_or(0, Vec::len) as u64);
         let contested = count("commits: contested checkouts") + count("commits: refunds");
         let busiest =
