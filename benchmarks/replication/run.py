@@ -191,7 +191,7 @@ def move_in(cluster):
             selling.enter_context(repeating(keep_selling))
             began = time.monotonic()
             with importer():
-                wait_for(lambda: is_true("count(*) > 10 FROM ledgerline_import.copied"))
+                wait_for(lambda: is_true("count(*) > 2 FROM ledgerline_import.copied"))
             with importer():
                 wait_for(lambda: is_true("phase = 'Copied' FROM ledgerline_import.progress"))
                 copied = time.monotonic()

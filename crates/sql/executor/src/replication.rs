@@ -4,7 +4,7 @@
 //! gateway can go on where another stopped. Which session uses a slot is recorded nowhere: whoever wants one asks
 //! all gateways. That only spares two consumers a muddle. If both got in, each would still be sent a correct stream.
 //!
-//! Invariant: a slot keeps the log from its confirmed position on, and from the start of every bulk load that was
+//! Invariant: a slot keeps the log from its confirmed position on, and from the first row of every bulk load that was
 //! under way there, since a load's rows are committed long before the transaction that makes them visible.
 
 mod past;
@@ -158,6 +158,12 @@ impl Services {
             .into_iter()
             .find(|slot| slot.name == name)
             .ok_or_else(|| no_slot(name))?)
+    }
+
+    /// Where the log of the `known` slot begins by now.
+    pub async fn log_kept_after(&self, known: &LogicalSlot) -> Outcome<Epoch> {
+        let slots = self.database.slots().await?;
+        Ok(slots.values().find(|slot| slot.id == known.id).ok_or_else(|| no_slot(&known.name))?.after)
     }
 
     async fn edit_slot(&self, known: &LogicalSlot, edit: impl Fn(&mut Slot, &mut SlotState)) -> Outcome<()> {

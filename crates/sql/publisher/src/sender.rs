@@ -174,8 +174,13 @@ impl<'a> Sender<'a> {
         commit: &Commit,
         decoder: &Decoder<'_>,
     ) -> Result<(), Stop> {
+        // The slot may have passed `began` before the load's lease was committed, and so before any of its rows were.
+        let slot = self.slot.slot.clone();
+        let context = self.context;
+        let kept_after = self.persist(async || context.services.log_kept_after(&slot).await).await?;
         let tables = Tables::Only(vec![TableId(table.indexes[0].storage)]);
-        let mut reader = self.database().read_log(LogQuery { keys: KeyRange::all(), tables }, began);
+        let query = LogQuery { keys: KeyRange::all(), tables };
+        let mut reader = self.database().read_log(query, began.max(kept_after));
         let through = Epoch(commit.epoch.0 - 1);
         while reader.position() < through {
             let batch = self.persist(async || Ok(reader.next(through).await?)).await?;

@@ -4,8 +4,9 @@ mod support;
 
 use std::time::Duration;
 
+use executor::replication::{epoch_before, lsn_after};
 use futures_util::future::{join, select};
-use protocol::Role;
+use protocol::{Epoch, Role};
 use session::BulkSizes;
 use simulator::Cluster;
 use support::{Connection, Transcript, World};
@@ -91,6 +92,24 @@ fn a_bulk_load_comes_whole_with_its_commit_though_the_consumer_has_confirmed_pas
     run_all(&mut world, &mut loader, &["BEGIN", "DELETE FROM t", LOAD, "COMMIT"]);
     let changes = consume(&mut world).unwrap();
     assert_eq!((changes[1].as_str(), changes.len()), ("t: TRUNCATE: (no-flags)", 303));
+}
+
+#[test]
+fn a_slot_may_stop_at_any_epoch_around_the_start_of_a_load() {
+    let (mut world, mut loader, mut other) = loading_world();
+    run_all(&mut world, &mut other, &[CREATE_SLOT]);
+    let mut present = |world: &mut World| {
+        epoch_before(world.ask(&mut other, "SELECT pg_current_wal_lsn()").parse().unwrap()).0
+    };
+    let first = present(&mut world);
+    run_all(&mut world, &mut loader, &["BEGIN", LOAD]);
+    for epoch in first..present(&mut world) {
+        let advance = format!("SELECT pg_replication_slot_advance('s', '{}')", lsn_after(Epoch(epoch)));
+        run_all(&mut world, &mut other, &[&advance]);
+    }
+    world.cluster.block_on(loader.wait(1_000));
+    run_all(&mut world, &mut loader, &["COMMIT"]);
+    assert_eq!(consume(&mut world).map(|changes| changes.len()), Ok(302));
 }
 
 #[test]
