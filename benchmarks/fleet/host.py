@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One host's share of a trial on many machines. Run each command on all hosts at once, with the same arguments.
 
-  start [PLAN_ARGUMENT...]  Run this host's processes and its sampler, and wait until the cluster is healthy. With
+  start [PLAN_ARGUMENT...]  Run this host's processes, sampler and echo, and wait for a healthy cluster. With
                             the arguments of `ledgerline plan`, init first. Without, also come back after a crash
   init PLAN_ARGUMENT...     Prepare the disk. Do this apart from start if hosts may begin seconds apart
   bench BENCH_ARGUMENT...   Beside each gateway, run one part of `ledgerline bench`. A bare --steer names them all
@@ -67,8 +67,9 @@ def start(*arguments):
     is_new = not (DATA / "running.json").exists()
     if not started("supervisor"):
         launch("supervisor", BINARY, "run", *SITE, *os.environ.get("FLEET_RUN", "").split())
-    if not started("sampler"):
-        launch("sampler", sys.executable, Path(__file__).with_name("sample.py"))
+    for name, script in (("sampler", "sample.py"), ("echo", "echo.py")):
+        if not started(name):
+            launch(name, sys.executable, Path(__file__).with_name(script))
     time.sleep(1)
     if not started("supervisor"):
         return log_tail()[-1000:]
@@ -81,8 +82,8 @@ def bench(command, *arguments):
         return 0
     selling = [] if command in ("load", "audit") else ["--save", summary, "--name", NAME]
     gateway = url(NAME) + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
-    steer = "--steer=" + ",".join(f"{host}:{port('balancer')}" for host in gateways)
-    options = [steer if argument == "--steer" else argument for argument in arguments]
+    steer = lambda: "--steer=" + ",".join(f"{host}:{port('balancer')}" for host in gateways)
+    options = [steer() if argument == "--steer" else argument for argument in arguments]
     status = run("bench", command, *options, *selling, f"--part={gateways.index(NAME)}/{len(gateways)}", gateway)
     if summary.exists():
         keep("bench", json.dumps({"command": " ".join((command, *arguments))} | json.loads(summary.read_text())) + "\n")

@@ -38,6 +38,13 @@ def read_samples(directories):
     return samples
 
 
+def echo_ms(directories, window):
+    """The median and the p99 of the bare round trips between hosts, in the seconds of `window`."""
+    lines = [line for lines in read(directories, "echoes.gz").values() for line in lines]
+    times = sorted(us / 1000 for line in lines if line["at"] in window for us in line["us"])
+    return {"p50": times[len(times) // 2], "p99": times[len(times) * 99 // 100]} if times else None
+
+
 def start_of(figures):
     return figures["from_unix_ms"] / 1000
 
@@ -113,6 +120,8 @@ def describe(run, figures, used, faults, pauses):
             worst = sorted(hosts, key=lambda host: -hosts[host][name])[:SHOWN]
             worst = ", ".join(f"{host} {hosts[host][name]:.0f} ({'+'.join(hosts[host]['roles'])})" for host in worst)
             yield f"{label}: median {median(host[name] for host in hosts.values()):.0f}; {worst}"
+    if used["echo_ms"]:
+        yield "a bare echo: p50 {p50:.1f} ms, p99 {p99:.1f} ms".format(**used["echo_ms"])
     for stage, it in used["waits"].items():
         yield f"wait for {stage:10}{it['per_s']:9.0f}/s {it['mean_ms']:6.2f} ms; at worst {it['worst_ms']:.2f} ms on {it['host']}"
     if pauses and "journal" in used["roles"]:
@@ -197,7 +206,8 @@ def main():
     run["began"], ended = start_of(run["timeline"][0]), start_of(run["timeline"][-1])
     figures = run if options.round is None else (run["ramp"] or [run])[options.round]
     first, last = start_of(figures), start_of(figures) + figures["seconds"]
-    used = usage(samples, range(int(first) + 1, int(last)), figures["commits_per_s"])
+    window = range(int(first) + 1, int(last))
+    used = usage(samples, window, figures["commits_per_s"]) | {"echo_ms": echo_ms(options.directories, window)}
 
     events = [event for events in read(options.directories, "events").values() for event in events]
     events += [{"at": float(at), "event": what} for at, what in options.fault]
@@ -217,6 +227,7 @@ def main():
             table.writerows(rows)
         summary = {name: value for name, value in run.items() if name not in ("timeline", "longest_gap_by_gateway")}
         summary = {"commit": options.commit, "report": lines, **summary, "faults": faults, "roles": used["roles"]}
+        summary["echo_ms"] = used["echo_ms"]
         Path(f"{options.out}.json").write_text(json.dumps(summary, indent=1) + "\n")
         marks = [(fault["at"] - run["began"], fault["event"]) for fault in faults]
         draw(rows, marks, run["command"], f"{options.out}.svg")
