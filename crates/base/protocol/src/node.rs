@@ -25,6 +25,12 @@ pub trait Node {
     /// A peer that is frozen or cut off gives no such hint.
     fn disconnected(&mut self, _peer: NodeId, _context: &mut Context) {}
 
+    /// Until this time, messages from other threads of its process need not wake it, because it would not act on
+    /// them sooner. It gets a turn then.
+    fn ignores_siblings_until(&self) -> Time {
+        Time::ZERO
+    }
+
     /// The newest topology that this node knows. The driver finds its peers' addresses there.
     fn topology(&self) -> Arc<Topology>;
 

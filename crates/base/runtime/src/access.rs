@@ -27,6 +27,20 @@ pub struct Loopback {
     pub port_offset: u16,
 }
 
+impl Access {
+    /// Whether the node that has `address` in the topology is called by a Unix socket, which has no TLS.
+    ///
+    /// A switch takes such calls from its own user anyway. A cluster on one host has no switch, so if it has
+    /// credentials it asks every caller for them.
+    pub(crate) fn has_unix_socket(&self, address: &str) -> bool {
+        match &self.route {
+            Route::Direct => false,
+            Route::Loopback(_) => !self.security.uses_tls(),
+            Route::Switch(switch) => switch.is_beside(address),
+        }
+    }
+}
+
 impl Route {
     /// Where to find the node that has `address` in the topology.
     pub fn locate(&self, address: &str) -> String {

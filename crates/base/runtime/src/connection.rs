@@ -135,7 +135,7 @@ pub struct Offer {
 }
 
 impl Offer {
-    /// From a caller that a switch has let in.
+    /// From a caller that needs no TLS: a switch has let it in, or it is on this machine.
     pub async fn hear(mut stream: Stream, cluster: u64, me: NodeId) -> io::Result<Offer> {
         let hello = Hello::read(&mut stream).await?;
         Offer::check(stream, hello, cluster, me).await

@@ -4,14 +4,17 @@ use crate::alarm::Alarm;
 use crate::connection::{Caller, GREETING_TIME, Offer};
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
-use crate::{Access, Route, SwitchAddress, lateness, metrics};
+use crate::mailbox::Mailbox;
+use crate::scheduler::wake_after_sockets;
+use crate::transport::Stream;
+use crate::{Access, Route, SwitchAddress, lateness, machine, metrics};
 use protocol::message::admin::Admin;
-use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time};
+use protocol::{Context, Fatal, HashMap, Message, Node, NodeId, Report, Role, Time};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
@@ -32,17 +35,46 @@ pub struct Endpoint {
     me: NodeId,
     listener: Option<std::net::TcpListener>,
     access: Access,
+    direct_roles: &'static [Role],
+    mailbox: Arc<Mailbox>,
+    /// The nodes on other threads of this process that this one talks with.
+    siblings: HashMap<NodeId, Arc<Mailbox>>,
 }
 
 impl Endpoint {
+    fn new(me: NodeId, listener: Option<std::net::TcpListener>, access: Access) -> Endpoint {
+        Endpoint {
+            me,
+            listener,
+            access,
+            direct_roles: &[],
+            mailbox: Arc::default(),
+            siblings: HashMap::default(),
+        }
+    }
+
     /// A member of the topology, which others dial.
     pub fn member(me: NodeId, listener: std::net::TcpListener, access: Access) -> Endpoint {
-        Endpoint { me, listener: Some(listener), access }
+        Endpoint::new(me, Some(listener), access)
     }
 
     /// A visitor with a fresh id.
     pub fn visitor(access: Access) -> Endpoint {
-        Endpoint { me: NodeId::visitor(rand::random()), listener: None, access }
+        Endpoint::new(NodeId::visitor(rand::random()), None, access)
+    }
+
+    /// A visitor for another thread of this process. The two exchange their messages through memory.
+    pub fn sibling(&mut self) -> Endpoint {
+        let mut sibling = Endpoint::visitor(self.access.clone());
+        sibling.siblings.insert(self.me, self.mailbox.clone());
+        self.siblings.insert(sibling.me, sibling.mailbox.clone());
+        sibling
+    }
+
+    /// Dials nodes in these roles itself, and not through the switch. That saves two wake-ups for each message,
+    /// and costs a packet of its own. So it is for the few peers whose every message is waited for.
+    pub fn dialling_directly(self, direct_roles: &'static [Role]) -> Endpoint {
+        Endpoint { direct_roles, ..self }
     }
 
     pub fn id(&self) -> NodeId {
@@ -60,11 +92,12 @@ pub async fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
 
 async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fatal> {
     let (listener, mut alarm) = (endpoint.listener.map(register).transpose()?, Alarm::new()?);
-    let network = Network::new(endpoint.me, endpoint.access, node.topology());
+    let network = Network::new(endpoint.me, endpoint.access, endpoint.direct_roles, node.topology());
     if let Some(listener) = listener {
         lateness::follow(&node.topology(), endpoint.me);
         let host = network.clone();
         network.spawn(listen(listener, move |socket| greet(socket, host.clone())));
+        listen_on_this_machine(&network);
     }
     if let Route::Switch(switch) = network.access.route.clone() {
         network.spawn(tend_line(switch, network.clone()));
@@ -76,6 +109,9 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         context,
         network,
         events: Vec::new(),
+        mailbox: endpoint.mailbox,
+        mail: Vec::new(),
+        siblings: endpoint.siblings,
         started: Instant::now(),
         due: Time::NEVER,
         recovered: Time::ZERO,
@@ -94,6 +130,10 @@ struct Driver<N> {
     network: Rc<Network>,
     /// Swapped with the network's, so that neither is allocated again.
     events: Vec<Event>,
+    mailbox: Arc<Mailbox>,
+    /// Swapped with the mailbox's contents.
+    mail: Vec<(NodeId, Message)>,
+    siblings: HashMap<NodeId, Arc<Mailbox>>,
     started: Instant,
     /// When the node wants its next turn.
     due: Time,
@@ -105,7 +145,8 @@ struct Driver<N> {
 impl<N: Node> Driver<N> {
     /// Whatever woke the task, the node gets a turn.
     fn poll(&mut self, task: &mut task::Context, alarm: &mut Alarm) -> Result<(), Fatal> {
-        self.network.driver.set(Some(task.waker().clone()));
+        self.network.driver.set(None);
+        self.network.tasks.run_ready(task);
         self.context.now = Time::ZERO + self.started.elapsed();
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
@@ -114,7 +155,13 @@ impl<N: Node> Driver<N> {
         if self.context.now < self.recovered {
             return Ok(alarm.wake_by(self.recovered, self.context.now, task)?);
         }
-        let wanted = self.turn()?;
+        self.network.tasks.hold_wake_ups();
+        let mut wanted = self.turn(task)?;
+        self.network.tasks.run_ready(task);
+        match self.node.ignores_siblings_until() {
+            until if until > self.context.now => wanted = wanted.min(until),
+            _ => self.mailbox.wake_for_next(task.waker()),
+        }
         self.context.last_turn = Time::ZERO + self.started.elapsed() - self.context.now;
         self.due = wanted.max(self.context.now);
         if wanted <= self.context.now {
@@ -124,8 +171,10 @@ impl<N: Node> Driver<N> {
         Ok(alarm.wake_by(wanted, self.context.now, task)?)
     }
 
-    fn turn(&mut self) -> Result<Time, Fatal> {
-        let Driver { node, context, network, events, stop_by, .. } = self;
+    fn turn(&mut self, task: &mut task::Context) -> Result<Time, Fatal> {
+        let Driver { node, context, network, events, mailbox, mail, siblings, stop_by, .. } = self;
+        mailbox.collect(mail);
+        mail.drain(..).for_each(|(from, message)| node.receive(from, message, context));
         std::mem::swap(events, &mut network.events.borrow_mut());
         for event in events.drain(..) {
             match event {
@@ -152,6 +201,7 @@ impl<N: Node> Driver<N> {
                 Event::WantsReport(asker) => drop(asker.send(report(node))),
             }
         }
+        network.driver.set(Some(task.waker().clone()));
         let wanted = node.tick(context)?;
         let topology = node.topology();
         if network.topology.replace(topology.clone()).version != topology.version && !context.me.is_visitor()
@@ -160,7 +210,10 @@ impl<N: Node> Driver<N> {
         }
         metrics::count_turn(context.outbox.len());
         for (to, message) in context.outbox.drain(..) {
-            network.send(to, message);
+            match siblings.get(&to) {
+                Some(sibling) => sibling.post(context.me, message),
+                None => network.send(to, message),
+            }
         }
         Ok(wanted.min(self.stop_if_due()))
     }
@@ -185,28 +238,14 @@ impl<N> Drop for Driver<N> {
     }
 }
 
-fn wake_after_sockets(task: &mut task::Context) {
-    let _ = pin!(tokio::task::yield_now()).poll(task);
-}
-
 /// Keeps up the line to our switch, and answers the circuits that come in on it.
 async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
     let (topology, me) = (network.topology.borrow().clone(), network.me);
-    let accept = |circuit| {
-        let greeting = timeout(GREETING_TIME, Offer::hear(Box::new(circuit), topology.cluster, me));
-        let host = network.clone();
-        network.spawn(async move {
-            match greeting.await {
-                Ok(Ok(offer)) => host.offer(offer),
-                Ok(Err(error)) => crate::complain(&error, format_args!("refused a caller")),
-                Err(_) => {}
-            }
-        });
-    };
+    let accept = |circuit| greet_trusted(Box::new(circuit), &network);
     loop {
         let line = network.line.borrow().clone();
         topology.nodes.get(&me).inspect(|spec| line.listen_at(&spec.address));
-        let Err(error) = match switch.dial().await {
+        let Err(error) = match switch.dial() {
             Ok(mut connection) => poll_fn(|task| line.poll_exchange(task, &mut connection, accept)).await,
             Err(error) => Err(error),
         };
@@ -214,6 +253,38 @@ async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
         network.line.take().close();
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+}
+
+/// Callers on this machine fall back on TCP if this fails.
+fn listen_on_this_machine(network: &Rc<Network>) {
+    let (topology, access) = (network.topology.borrow().clone(), &network.access);
+    let Some(spec) = topology.nodes.get(&network.me).filter(|spec| access.has_unix_socket(&spec.address))
+    else {
+        return;
+    };
+    match machine::Listener::bind(&access.route.locate(&spec.address)) {
+        Ok(listener) => {
+            let host = network.clone();
+            network.spawn(listener.serve(move |stream| greet_trusted(stream, &host)));
+        }
+        Err(error) => {
+            tracing::warn!(%error, "cannot listen on a Unix socket, so this machine's nodes will use TCP")
+        }
+    }
+}
+
+/// Hears out a caller whom a switch or the kernel has vouched for.
+fn greet_trusted(stream: Stream, network: &Rc<Network>) {
+    let cluster = network.topology.borrow().cluster;
+    let (greeting, host) =
+        (timeout(GREETING_TIME, Offer::hear(stream, cluster, network.me)), network.clone());
+    network.spawn(async move {
+        match greeting.await {
+            Ok(Ok(offer)) => host.offer(offer),
+            Ok(Err(error)) => crate::complain(&error, format_args!("refused a caller")),
+            Err(_) => {}
+        }
+    });
 }
 
 async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {

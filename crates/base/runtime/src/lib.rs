@@ -1,8 +1,8 @@
 //! Drives a [`protocol::Node`] with real sockets and a real clock, and knows no role.
 //!
 //! Everything happens on one thread, without locks. Each peer has a task that turns its socket into
-//! events and its queue into writes, and [`drive`] gives the node one turn for all the events that
-//! have gathered. Other tasks, such as a gateway's client sessions, may share the thread.
+//! events and its queue into writes. [`drive`] runs those tasks itself, just before and after it gives the
+//! node one turn for all the events that have gathered. Other tasks, such as a gateway's client sessions, may share the thread.
 
 mod access;
 mod alarm;
@@ -17,8 +17,11 @@ pub mod http;
 mod lateness;
 mod link;
 mod listener;
+mod machine;
+mod mailbox;
 mod metrics;
 mod pace;
+mod scheduler;
 mod security;
 mod switch;
 mod transport;
@@ -29,6 +32,7 @@ pub use driver::{Endpoint, drive};
 pub use exposition::{Exposition, Labels, METRICS_CONTENT_TYPE, is_counter};
 pub use listener::{listen, register};
 pub use metrics::resident_bytes;
+pub use scheduler::{Priority, Scheduler};
 pub use security::{Security, tls_for_clients};
 pub use switch::{Switch, SwitchAddress};
 pub use transport::Transport;

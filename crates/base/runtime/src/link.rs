@@ -5,8 +5,8 @@
 
 use crate::circuit::Line;
 use crate::connection::{Connection, Hello, Offer};
-use crate::{Access, Route, frame};
-use protocol::{HashMap, Message, NodeId, Report, Topology};
+use crate::{Access, Route, Scheduler, frame, machine};
+use protocol::{HashMap, Message, NodeId, Report, Role, Topology};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 
 /// What may wait for one peer, besides room for two of its largest messages. Beyond that the peer
 /// is taken for frozen, and its connection is dropped with all that waits.
@@ -33,12 +32,15 @@ pub enum Event {
 pub struct Network {
     pub me: NodeId,
     pub access: Access,
+    /// Nodes in these roles are dialled without the switch.
+    direct_roles: &'static [Role],
     pub topology: RefCell<Arc<Topology>>,
     /// Emptied by every turn. A link that has read for a while must let the turn happen.
     pub events: RefCell<Vec<Event>>,
     pub driver: Cell<Option<Waker>>,
     links: RefCell<HashMap<NodeId, Rc<RefCell<Link>>>>,
-    tasks: RefCell<JoinSet<()>>,
+    /// The driver runs them.
+    pub tasks: Scheduler,
     /// To our switch, if we have one.
     pub line: RefCell<Line>,
 }
@@ -79,15 +81,21 @@ impl Link {
 }
 
 impl Network {
-    pub fn new(me: NodeId, access: Access, topology: Arc<Topology>) -> Rc<Network> {
+    pub fn new(
+        me: NodeId,
+        access: Access,
+        direct_roles: &'static [Role],
+        topology: Arc<Topology>,
+    ) -> Rc<Network> {
         Rc::new(Network {
             me,
             access,
+            direct_roles,
             topology: RefCell::new(topology),
             events: RefCell::default(),
             driver: Cell::default(),
             links: RefCell::default(),
-            tasks: RefCell::default(),
+            tasks: Scheduler::default(),
             line: RefCell::default(),
         })
     }
@@ -113,13 +121,11 @@ impl Network {
 
     /// Starts a task that ends no later than [`Network::close`].
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
-        let mut tasks = self.tasks.borrow_mut();
-        while tasks.try_join_next().is_some() {}
-        tasks.spawn_local(task);
+        self.tasks.spawn(|_| task);
     }
 
     pub fn close(&self) {
-        self.tasks.borrow_mut().abort_all();
+        self.tasks.clear();
     }
 
     pub fn notify(&self, event: Event) {
@@ -210,13 +216,16 @@ impl Tender {
         let topology = self.network.topology.borrow().clone();
         let spec = topology.nodes.get(&self.peer).ok_or_else(|| io::Error::other("not in the topology"))?;
         let hello = Hello::new(topology.cluster, self.network.me, self.peer);
-        match &self.network.access.route {
-            Route::Switch(switch) if !switch.is_beside(&spec.address) => {
-                let circuit = self.network.line.borrow().open(&spec.address);
-                Connection::greet(Box::new(circuit), hello).await
+        let Network { access, direct_roles, line, .. } = &*self.network;
+        if access.has_unix_socket(&spec.address) {
+            if let Ok(stream) = machine::dial(&access.route.locate(&spec.address)) {
+                return Connection::greet(stream, hello).await;
             }
-            _ => Connection::dial(&spec.address, &self.network.access, hello).await,
+        } else if matches!(access.route, Route::Switch(_)) && !direct_roles.contains(&spec.role) {
+            let circuit = line.borrow().open(&spec.address);
+            return Connection::greet(Box::new(circuit), hello).await;
         }
+        Connection::dial(&spec.address, access, hello).await
     }
 
     /// Moves bytes both ways until the connection is of no more use.

@@ -13,7 +13,7 @@ use crate::connection::{Caller, Connection, Hello, Offer};
 use crate::frame::invalid;
 use crate::listener::listen;
 use crate::pace::{Pace, WIDEST_GAP};
-use crate::{Access, register};
+use crate::{Access, machine, register};
 use protocol::{HashMap, NodeId, Report, Time};
 use std::cell::RefCell;
 use std::cmp::Reverse;
@@ -21,12 +21,9 @@ use std::collections::BinaryHeap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::SocketAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
-use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 
@@ -47,14 +44,12 @@ pub struct SwitchAddress {
 }
 
 impl SwitchAddress {
-    fn local(&self) -> io::Result<SocketAddr> {
-        SocketAddr::from_abstract_name(format!("ledgerline {}:{}", self.host, self.port))
+    fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
     }
 
-    pub(crate) async fn dial(&self) -> io::Result<Connection> {
-        let socket = std::os::unix::net::UnixStream::connect_addr(&self.local()?)?;
-        socket.set_nonblocking(true)?;
-        between_our_own(UnixStream::from_std(socket)?)
+    pub(crate) fn dial(&self) -> io::Result<Connection> {
+        machine::dial(&self.address()).map(Connection::new)
     }
 
     pub(crate) fn is_beside(&self, address: &str) -> bool {
@@ -71,18 +66,10 @@ fn id_of(host: &str) -> NodeId {
     NodeId(xxhash_rust::xxh3::xxh3_64(host.as_bytes()))
 }
 
-/// A line within a machine has no TLS, so no other user may be at its far end.
-fn between_our_own(socket: UnixStream) -> io::Result<Connection> {
-    match socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
-        true => Ok(Connection::new(Box::new(local::Stream::new(socket.into_std()?)?))),
-        false => Err(invalid("the other end of the line belongs to another user")),
-    }
-}
-
 pub struct Switch {
     setting: Setting,
     for_switches: std::net::TcpListener,
-    for_nodes: std::os::unix::net::UnixListener,
+    for_nodes: machine::Listener,
     packets_per_second: u32,
 }
 
@@ -101,8 +88,7 @@ impl Switch {
         access: Access,
         packets_per_second: u32,
     ) -> io::Result<Switch> {
-        let for_nodes = std::os::unix::net::UnixListener::bind_addr(&address.local()?)?;
-        for_nodes.set_nonblocking(true)?;
+        let for_nodes = machine::Listener::bind(&address.address())?;
         Ok(Switch {
             setting: Setting { cluster, address, access },
             for_switches,
@@ -128,7 +114,10 @@ impl Switch {
         });
         let answerer = board.clone();
         spawn_local(listen(register(self.for_switches)?, move |socket| answerer.clone().answer(socket)));
-        spawn_local(board.clone().answer_nodes(UnixListener::from_std(self.for_nodes)?));
+        let adopter = board.clone();
+        spawn_local(self.for_nodes.serve(move |stream| {
+            adopter.adopt(Line { last_number: 1, ..Line::default() }, async { Ok(Connection::new(stream)) })
+        }));
         let mut alarm = Alarm::new()?;
         poll_fn(|context| {
             board.keep_time(&mut alarm, context)?;
@@ -292,22 +281,6 @@ impl Board {
             }
         }
         Ok(())
-    }
-
-    async fn answer_nodes(self: Rc<Self>, listener: UnixListener) {
-        loop {
-            match listener.accept().await.map(|(socket, _)| between_our_own(socket)) {
-                Ok(Ok(connection)) => {
-                    self.adopt(Line { last_number: 1, ..Line::default() }, async { Ok(connection) })
-                }
-                // Any user may knock, so a refusal must cost the next caller nothing.
-                Ok(Err(error)) => crate::complain(&error, format_args!("the switch refused a line")),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a node's line");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            }
-        }
     }
 
     async fn answer(self: Rc<Self>, socket: tokio::net::TcpStream) -> io::Result<()> {

@@ -293,6 +293,42 @@ fn nodes_that_dial_each_other_at_once_lose_nothing_large_or_small() {
 }
 
 #[test]
+fn siblings_on_two_threads_lose_nothing_and_need_no_socket() {
+    const MESSAGES: u64 = 10_000;
+    let topology = topology_of([]);
+    let mut first = Endpoint::visitor(Access::default());
+    let second = first.sibling();
+    let talk = |endpoint: Endpoint, peer: NodeId, has_heard_all: &AtomicBool, peer_has: &AtomicBool| {
+        runtime::block_on(async {
+            let (puppet, _) = Puppet::start_at(&topology, endpoint);
+            for id in 0..MESSAGES {
+                puppet.send(peer, id, 1);
+                tokio::task::yield_now().await;
+            }
+            puppet.until(|memory| memory.received.iter().map(|(id, _)| *id).eq(0..MESSAGES)).await;
+            has_heard_all.store(true, Relaxed);
+            puppet.until(|_| peer_has.load(Relaxed)).await;
+        })
+    };
+    let (ids, done) = ([first.id(), second.id()], [false, false].map(AtomicBool::new));
+    std::thread::scope(|scope| {
+        scope.spawn(|| talk(first, ids[1], &done[0], &done[1]));
+        scope.spawn(|| talk(second, ids[0], &done[1], &done[0]));
+    });
+}
+
+#[test]
+fn nodes_of_one_machine_talk_without_their_switch() {
+    runtime::block_on(async {
+        let (topology, [_near, mut far]) = Machine::pair();
+        let [b, c] = [B, C].map(|id| Puppet::start_at(&topology, far.endpoint(id)).0);
+        far.switch_off();
+        reach(&b, &c, C).await;
+        reach(&c, &b, B).await;
+    });
+}
+
+#[test]
 fn a_restart_is_hinted_at_and_the_next_message_redials() {
     runtime::block_on(async {
         let (topology, [first, second]) = two_nodes();

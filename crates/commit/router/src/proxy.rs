@@ -99,6 +99,10 @@ impl Node for Proxy {
         self.listeners.remove(&peer);
     }
 
+    fn ignores_siblings_until(&self) -> Time {
+        self.snapshots.next_request_at
+    }
+
     fn topology(&self) -> Arc<Topology> {
         self.topology.clone()
     }

@@ -6,7 +6,7 @@
 use crate::Config;
 use crate::run::Run;
 use flow::credit;
-use protocol::message::stream::{Batch, FromRouter, Place, Subscribe};
+use protocol::message::stream::{Batch, FromRouter, Place, Stride, Subscribe};
 use protocol::{Context, Epoch, KeyRange, NodeId, Time, Topology};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +21,7 @@ pub struct Cursor {
     pub place: Place,
     credit: credit::Sender,
     may_replay: bool,
+    stride: Stride,
     is_storage: bool,
     topology_version: u64,
     expires: Time,
@@ -53,7 +54,8 @@ impl Sessions {
         config: &Config,
         now: Time,
     ) {
-        let Subscribe { session, ranges, after, mut credit, may_replay, topology_version } = subscribe;
+        let Subscribe { session, ranges, after, mut credit, may_replay, topology_version, stride } =
+            subscribe;
         let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return };
         let is_full = self.len() >= MOST_SESSIONS && !self.cursors.contains_key(&(node, session));
         if is_full || !ranges.iter().flat_map(|range| [&range.start, &range.end]).is_sorted() {
@@ -70,12 +72,15 @@ impl Sessions {
             credit: credit::Sender::new(credit),
             is_storage,
             may_replay,
+            stride,
             topology_version,
             expires: now,
         });
         cursor.place = cursor.place.max(after);
         cursor.credit.update(credit);
-        (cursor.may_replay, cursor.topology_version) = (may_replay, topology_version);
+        cursor.may_replay = may_replay;
+        cursor.stride = stride;
+        cursor.topology_version = topology_version;
         cursor.expires = now + config.session_lease;
     }
 
@@ -112,6 +117,7 @@ impl Sessions {
     ) {
         self.cursors.retain(|_, cursor| context.now < cursor.expires);
         let mut informed = None;
+        let newest = runs.clone().map(Run::through).max().unwrap_or_default();
         // Sending takes a while, and every commit waits for its gateway and its checkers.
         let (storage, others): (Vec<_>, Vec<_>) =
             self.cursors.iter_mut().partition(|(_, cursor)| cursor.is_storage);
@@ -121,6 +127,10 @@ impl Sessions {
                 if informed.replace(node) != Some(node) {
                     context.send(node, FromRouter::Topology(topology.update_from(known)));
                 }
+            }
+            // A new topology may have ended the subscriber's attempts, so it is not kept waiting for that epoch.
+            if !cursor.stride.is_due(cursor.place.epoch, newest) && cursor.place.epoch >= topology.since {
+                continue;
             }
             while cursor.has_credit()
                 && let Some(run) = runs.clone().find(|run| run.has_next(cursor.place.epoch, &cursor.span))

@@ -15,8 +15,11 @@ use protocol::{Context, Epoch, NodeId, Time, Topology};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 
-/// Beyond this many in flight, the next waits for an answer or until patience runs out.
-const MOST_IN_FLIGHT: usize = 4;
+/// More requests in a round trip would cost more in packets than they save in waiting.
+const REQUESTS_PER_ROUND_TRIP: u32 = 4;
+/// Beyond this many in flight, the next waits for an answer or for the retry interval. It is ample, because a request
+/// that is held back during a stall needs a whole round trip of its own afterwards.
+const MOST_IN_FLIGHT: usize = 16;
 /// Beyond these, the oldest request or the newest asker is forgotten. Subscribers ask again.
 const MOST_REMEMBERED: usize = 64;
 const MOST_WAITING: usize = 1 << 14;
@@ -45,11 +48,13 @@ impl Request {
 pub struct Snapshots {
     waiting: Vec<(NodeId, u64)>,
     in_flight: VecDeque<Request>,
-    /// The newest cut that we know to be committed.
-    committed: Snapshot,
+    /// The newest cuts that we know to be committed, oldest first.
+    committed: VecDeque<Snapshot>,
     /// How long an answer takes.
     latency: Latency,
     pub requests: u64,
+    /// While askers are frequent: no request will leave before this, unless an answer comes.
+    pub next_request_at: Time,
 }
 
 impl Snapshots {
@@ -60,7 +65,12 @@ impl Snapshots {
     }
 
     pub fn note_cut(&mut self, cut: Snapshot) {
-        self.committed = self.committed.max(cut);
+        if self.committed.back().is_none_or(|newest| *newest < cut) {
+            if self.committed.len() == MOST_REMEMBERED {
+                self.committed.pop_front();
+            }
+            self.committed.push_back(cut);
+        }
     }
 
     pub fn hear(&mut self, from: NodeId, number: u64, reply: ReadIndex) {
@@ -72,12 +82,15 @@ impl Snapshots {
 
     /// An answer is also good for all who were sent earlier.
     pub fn answer(&mut self, context: &mut Context) {
-        let snapshot = self.committed;
-        let Some(last) =
-            self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(snapshot.epoch))
-        else {
+        let Some(newest) = self.committed.back() else { return };
+        let Some(last) = self.in_flight.iter().rposition(|it| it.rules_out_cuts_after(newest.epoch)) else {
             return;
         };
+        // The oldest cut that will do is the one that storage is likeliest to have applied already.
+        let too_old =
+            self.committed.partition_point(|cut| !self.in_flight[last].rules_out_cuts_after(cut.epoch));
+        self.committed.drain(..too_old);
+        let snapshot = self.committed[0];
         self.latency.observe(context.now - self.in_flight[last].sent);
         for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
             context.send(node, FromRouter::Snapshot { request, snapshot });
@@ -97,19 +110,25 @@ impl Snapshots {
         config: &Config,
         context: &mut Context,
     ) -> Time {
-        if self.waiting.is_empty() {
-            return Time::NEVER;
+        if !self.waiting.is_empty() && context.now >= self.due(askers, config) {
+            self.send_request(topology, context);
         }
+        let is_busy = !self.waiting.is_empty() || self.in_flight.len() > 1;
+        self.next_request_at = if is_busy { self.due(askers, config) } else { Time::ZERO };
+        if self.waiting.is_empty() { Time::NEVER } else { self.next_request_at }
+    }
+
+    /// The earliest time for the next request.
+    fn due(&self, askers: usize, config: &Config) -> Time {
         let spacing = if self.in_flight.len() < MOST_IN_FLIGHT {
-            // More requests in a round trip would cost more in packets than they save in waiting.
-            config.snapshot_spacing(askers).max(self.latency.mean() / MOST_IN_FLIGHT as u32)
+            config.snapshot_spacing(askers).max(self.latency.mean() / REQUESTS_PER_ROUND_TRIP)
         } else {
             config.retry_interval
         };
-        let due = self.in_flight.back().map_or(Time::ZERO, |last| last.sent + spacing);
-        if context.now < due {
-            return due;
-        }
+        self.in_flight.back().map_or(Time::ZERO, |last| last.sent + spacing)
+    }
+
+    fn send_request(&mut self, topology: &Topology, context: &mut Context) {
         if self.in_flight.len() == MOST_REMEMBERED {
             self.in_flight.pop_front();
         }
@@ -124,6 +143,5 @@ impl Snapshots {
         for &replica in &topology.sequencer {
             context.send(replica, ToSequencer::GetSnapshot { request: number });
         }
-        Time::NEVER
     }
 }

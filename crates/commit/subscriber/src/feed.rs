@@ -10,7 +10,7 @@ use crate::restarts::Restarts;
 use crate::routers::Routers;
 use crate::session::Session;
 use flow::Latency;
-use protocol::message::stream::{Batch, Place};
+use protocol::message::stream::{Batch, Place, Stride};
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time};
 use std::collections::VecDeque;
 
@@ -18,6 +18,7 @@ pub struct Feed {
     /// In order, never empty, and all in one shard.
     ranges: Vec<KeyRange>,
     pub through: Epoch,
+    stride: Stride,
     /// Waiting for the owner. Credit is withheld while these fill the window.
     epochs: VecDeque<(Epoch, Changes)>,
     buffered_bytes: u64,
@@ -31,7 +32,7 @@ pub struct Feed {
     advanced_at: Time,
     /// When to try something else, unless the stream moves first.
     alarm_at: Time,
-    /// The time from one batch to the next.
+    /// The time from one batch to the next, beyond the stride.
     gaps: Latency,
     /// Alarms since the stream last moved.
     alarms: usize,
@@ -39,10 +40,11 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn new(ranges: Vec<KeyRange>, after: Epoch) -> Feed {
+    pub fn new(ranges: Vec<KeyRange>, after: Epoch, stride: Stride) -> Feed {
         Feed {
             ranges,
             through: after,
+            stride,
             epochs: VecDeque::new(),
             buffered_bytes: 0,
             unfinished: Vec::new(),
@@ -121,9 +123,9 @@ impl Feed {
             }
         }
         self.through = batch.through;
-        self.gaps.observe(now - self.advanced_at);
+        self.gaps.observe((now - self.advanced_at).saturating_sub(self.stride.duration()));
         self.advanced_at = now;
-        self.alarm_at = now + routers.config.patience(&self.gaps);
+        self.alarm_at = now + self.stride.duration() + routers.config.patience(&self.gaps);
         self.alarms = 0;
         self.restarts.note_progress();
     }
@@ -138,9 +140,16 @@ impl Feed {
 
     /// A cut of `epoch` exists, so even a stream that is usually quiet should move soon.
     pub fn expect(&mut self, epoch: Epoch, by: Time) {
-        if self.alarms == 0 && epoch > self.through {
+        if self.alarms == 0 && self.stride.is_due(self.through, epoch) {
             self.alarm_at = self.alarm_at.min(by);
         }
+    }
+
+    /// Tells the routers in this very turn.
+    pub fn set_stride(&mut self, stride: Stride) {
+        self.alarm_at = self.alarm_at + stride.duration().saturating_sub(self.stride.duration());
+        self.stride = stride;
+        self.main.iter_mut().chain(&mut self.backup).for_each(|session| session.credit.renew_at = Time::ZERO);
     }
 
     pub fn lost(&mut self, router: NodeId) {
@@ -163,7 +172,7 @@ impl Feed {
         let home = routers.home(&self.ranges[0].start, context.me);
         if self.main.as_ref().map(|session| session.router) != home {
             replace(&mut self.main, home, routers, context);
-            self.alarm_at = context.now + routers.config.patience(&self.gaps);
+            self.alarm_at = context.now + self.stride.duration() + routers.config.patience(&self.gaps);
         }
         let is_exhausted =
             self.main.iter().chain(&self.backup).any(|session| session.credit.sender_is_blocked);
@@ -184,7 +193,14 @@ impl Feed {
                 replace(slot, Some(router), routers, context);
             }
             if let Some(session) = slot {
-                wake = wake.min(session.renew(&self.ranges, place, self.buffered_bytes, routers, context));
+                wake = wake.min(session.renew(
+                    &self.ranges,
+                    place,
+                    self.stride,
+                    self.buffered_bytes,
+                    routers,
+                    context,
+                ));
             }
         }
         wake

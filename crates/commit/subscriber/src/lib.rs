@@ -17,7 +17,7 @@ mod subscription;
 
 use flow::Latency;
 use protocol::message::cut::Snapshot;
-use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, ToRouter};
+use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, Stride, ToRouter};
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate};
 use rand::seq::IteratorRandom;
 use routers::Routers;
@@ -135,6 +135,11 @@ impl Subscriber {
         };
         self.subscriptions.insert(id, subscription);
         id
+    }
+
+    /// Says how often the subscription is to be sent a batch. A new one is sent one for every cut.
+    pub fn set_stride(&mut self, id: SubscriptionId, stride: Stride) {
+        self.subscriptions.get_mut(&id).into_iter().for_each(|subscription| subscription.set_stride(stride));
     }
 
     /// No further event names it.

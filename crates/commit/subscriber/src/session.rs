@@ -3,7 +3,7 @@
 use crate::Config;
 use crate::routers::Routers;
 use flow::credit;
-use protocol::message::stream::{Place, Subscribe, ToRouter};
+use protocol::message::stream::{Place, Stride, Subscribe, ToRouter};
 use protocol::{Context, KeyRange, NodeId, Time};
 
 pub struct Session {
@@ -26,6 +26,7 @@ impl Session {
         &mut self,
         ranges: &[KeyRange],
         after: Place,
+        stride: Stride,
         buffered_bytes: u64,
         routers: &Routers,
         context: &mut Context,
@@ -39,6 +40,7 @@ impl Session {
                 credit,
                 may_replay: self.may_replay,
                 topology_version: routers.topology.version,
+                stride,
             };
             context.send(self.router, ToRouter::Subscribe(subscribe));
         }

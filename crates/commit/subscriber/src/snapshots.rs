@@ -15,9 +15,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Beyond this many, new tickets wait for an answer or for the next hedge.
-const MOST_IN_FLIGHT: usize = 16;
+const MOST_IN_FLIGHT: usize = 64;
 /// Beyond this many the oldest request is forgotten, and a later one answers its tickets.
-const MOST_REMEMBERED: usize = 64;
+const MOST_REMEMBERED: usize = 2 * MOST_IN_FLIGHT;
 /// More requests to routers in one round trip would cost more in packets than they save in waiting.
 const REQUESTS_PER_ROUND_TRIP: u32 = 4;
 
@@ -99,9 +99,13 @@ impl Snapshots {
         }
         let is_healthy = |proxy| self.selector.silence(proxy, now) < self.patience(&routers.config);
         let proxy_alone = self.proxy.is_some_and(is_healthy);
-        // Requests to a proxy cost no packets.
-        let each_round_trip = if proxy_alone { MOST_IN_FLIGHT as u32 } else { REQUESTS_PER_ROUND_TRIP };
-        let spacing = routers.config.snapshot_spacing.max(self.selector.usual().mean() / each_round_trip);
+        let usual = self.selector.usual().mean();
+        let spacing = match proxy_alone {
+            // Requests to a proxy cost no packets, and it spaces its own.
+            true if self.in_flight.len() < MOST_IN_FLIGHT / 2 => Duration::ZERO,
+            true => 2 * usual / MOST_IN_FLIGHT as u32,
+            false => routers.config.snapshot_spacing.max(usual / REQUESTS_PER_ROUND_TRIP),
+        };
         if let Some(due) = last.map(|request| request.sent + spacing).filter(|due| now < *due) {
             return due;
         }

@@ -5,6 +5,7 @@
 use crate::feed::Feed;
 use crate::routers::Routers;
 use crate::{Event, SubscriptionId};
+use protocol::message::stream::Stride;
 use protocol::{Changes, Epoch, Key, KeyRange, NodeId, Topology};
 
 enum State {
@@ -16,6 +17,7 @@ enum State {
 pub struct Subscription {
     ranges: Vec<KeyRange>,
     state: State,
+    stride: Stride,
     /// In key order.
     feeds: Vec<Feed>,
 }
@@ -23,7 +25,12 @@ pub struct Subscription {
 impl Subscription {
     pub fn awaiting(ranges: Vec<KeyRange>, ticket: u64) -> Subscription {
         let state = State::AwaitingSnapshot { ticket };
-        Subscription { ranges: KeyRange::coalesce(ranges), state, feeds: Vec::new() }
+        Subscription {
+            ranges: KeyRange::coalesce(ranges),
+            state,
+            stride: Stride::EVERY_CUT,
+            feeds: Vec::new(),
+        }
     }
 
     pub fn after(ranges: Vec<KeyRange>, after: Epoch, topology: &Topology) -> Subscription {
@@ -41,11 +48,12 @@ impl Subscription {
     fn start(&mut self, after: Epoch, topology: &Topology) {
         let feed = |(shard, _): &(KeyRange, _)| {
             let parts: Vec<_> = self.ranges.iter().filter_map(|range| range.intersection(shard)).collect();
-            (!parts.is_empty()).then(|| Feed::new(parts, after))
+            (!parts.is_empty()).then(|| Feed::new(parts, after, self.stride))
         };
         self.feeds = topology.shards.pieces().iter().filter_map(feed).collect();
         if self.feeds.is_empty() {
-            self.feeds.push(Feed::new(vec![KeyRange { start: Key::start(), end: Key::start() }], after));
+            let nothing = KeyRange { start: Key::start(), end: Key::start() };
+            self.feeds.push(Feed::new(vec![nothing], after, self.stride));
         }
         self.state = State::Streaming { yielded: after };
     }
@@ -55,6 +63,12 @@ impl Subscription {
         if let Some(yielded) = self.position() {
             self.close(routers);
             self.start(yielded, &routers.topology);
+        }
+    }
+
+    pub fn set_stride(&mut self, stride: Stride) {
+        if std::mem::replace(&mut self.stride, stride) != stride {
+            self.feeds.iter_mut().for_each(|feed| feed.set_stride(stride));
         }
     }
 

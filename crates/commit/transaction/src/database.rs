@@ -24,6 +24,7 @@ use protocol::message::check::{FromChecker, ToChecker};
 use protocol::message::cut::FromSequencer;
 use protocol::message::probe::{Finding, Question};
 use protocol::message::read::{Answer, Lookup};
+use protocol::message::stream::Stride;
 use protocol::{
     AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Scout, Time, Topology,
     TransactionId,
@@ -46,6 +47,8 @@ pub struct Config {
     /// What has been learned of the application's transactions. Clones of a `Config` share it.
     pub shapes: Shapes,
     pub subscriber: subscriber::Config,
+    /// How often the gateway's own subscription is sent a batch, while nobody waits for it.
+    pub stream_stride: Stride,
     pub admission: admission::Config,
     /// A read fails after this long, the wait for its snapshot included.
     pub read_patience: Duration,
@@ -82,6 +85,7 @@ impl Default for Config {
             proxy: None,
             shapes: Shapes::default(),
             subscriber: subscriber::Config::default(),
+            stream_stride: Stride(32),
             admission: admission::Config::default(),
             read_patience: Duration::from_millis(1950),
             hedge_after: Duration::from_millis(10),
@@ -285,6 +289,11 @@ impl Database {
         Ok(self.request(|parts, sender| parts.stream.await_epoch(epoch, sender)).await?.0)
     }
 
+    /// Waits until every change of schema up to `epoch` is known.
+    pub(crate) async fn know_schema_through(&self, epoch: Epoch) -> Result<()> {
+        self.request(|parts, sender| parts.stream.await_schema(epoch, sender)).await.map(drop)
+    }
+
     pub(crate) fn hears_the_cluster(&self) -> bool {
         let parts = self.parts();
         parts.stream.is_flowing(parts.now)
@@ -465,7 +474,7 @@ impl Node for Database {
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.questions.tick(context),
             parts.wake_sleepers(),
-            parts.stream.tick(config, context),
+            parts.stream.tick(&parts.attempts, config, context),
             parts.scout.tick(parts.stream.topology(), context),
         ];
         Ok(next.into_iter().fold(Time::NEVER, Time::min))

@@ -3,6 +3,9 @@
 //!
 //! Invariant: no transaction is given a snapshot until the subscription has passed the last change of schema
 //! before it. So the schema version of every snapshot is known without reading the catalog.
+//!
+//! While the cuts tell it all that it needs, the gateway asks for its subscription in long strides. That spares the
+//! routers a message, and this thread a wake-up, for nearly every cut. It changes when things are heard, never what.
 
 pub mod notifications;
 mod schema_log;
@@ -15,19 +18,27 @@ use crate::state::schema::guarded_table;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use protocol::message::cut::{Cut, Snapshot};
+use protocol::message::stream::Stride;
 use protocol::{
     Changes, Context, Epoch, Generation, Key, KeyRange, NodeId, Operation, Role, TableId, Time, Topology,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
-use subscriber::{Event, Subscriber};
+use subscriber::{Event, Subscriber, SubscriptionId};
 
 /// With more gateways than this, their proxies would cost the sequencer more packets than it can take.
 const MOST_PROXIES: usize = 64;
 
+/// Once somebody has had to wait for the subscription, it is sent every cut for this long.
+const EAGER_TIME: Duration = Duration::from_secs(1);
+
 pub struct Stream {
     pub subscriber: Subscriber,
+    subscription: SubscriptionId,
+    eager_until: Time,
+    /// A cut has come since the waiters were last looked at.
+    has_new_cut: bool,
     receipt_key: Key,
     /// `None` until the subscription has started.
     position: Option<Epoch>,
@@ -58,15 +69,29 @@ struct Waiter {
 enum Wants {
     Ticket(u64),
     Exactly(Snapshot),
+    /// The subscription itself must get this far.
     AtLeast(Epoch),
+    /// Only the changes of schema must be known this far.
+    SchemaThrough(Epoch),
+}
+
+/// Subscribes to a gateway's receipts, and to the tables' guards in the same bucket.
+fn subscribe(subscriber: &mut Subscriber, receipt_key: &Key) -> SubscriptionId {
+    let guards = KeyRange::with_prefix(Key::new(receipt_key.bucket(), TableId::SCHEMA, &[]));
+    subscriber.subscribe(vec![KeyRange::only(receipt_key.clone()), guards], None)
 }
 
 impl Stream {
     pub fn new(me: NodeId, seed: Arc<Topology>, config: &Config) -> Stream {
         let name = me.0.to_be_bytes();
+        let receipt_key = Key::new(Key::bucket_for(&name), TableId::RECEIPTS, &name);
+        let mut subscriber = Subscriber::new(seed, config.subscriber.clone());
         let mut stream = Stream {
-            subscriber: Subscriber::new(seed, config.subscriber.clone()),
-            receipt_key: Key::new(Key::bucket_for(&name), TableId::RECEIPTS, &name),
+            subscription: subscribe(&mut subscriber, &receipt_key),
+            subscriber,
+            eager_until: Time::ZERO,
+            has_new_cut: false,
+            receipt_key,
             position: None,
             advanced: Time::ZERO,
             last_cut: None,
@@ -78,15 +103,8 @@ impl Stream {
             next_limit: Time::NEVER,
             stopwatch: Stopwatch::default(),
         };
-        stream.subscribe();
         stream.review_proxy();
         stream
-    }
-
-    fn subscribe(&mut self) {
-        let guards = KeyRange::with_prefix(Key::new(self.receipt_key.bucket(), TableId::SCHEMA, &[]));
-        self.subscriber.subscribe(vec![KeyRange::only(self.receipt_key.clone()), guards], None);
-        self.position = None;
     }
 
     fn review_proxy(&mut self) {
@@ -103,6 +121,7 @@ impl Stream {
             attempts.judge_by_cut(last, &cut, now);
         }
         self.last_cut = Some((cut, now));
+        self.has_new_cut = true;
     }
 
     /// Whether the proxy has lately passed on a cut.
@@ -147,15 +166,41 @@ impl Stream {
     }
 
     pub fn await_epoch(&mut self, epoch: Epoch, sender: Sender<Result<(Epoch, Duration)>>) {
-        match self.position.filter(|&position| position >= epoch) {
-            Some(position) => sender.send(Ok((position, Duration::ZERO))),
-            None => self.waiters.push_back(Waiter {
-                wants: Wants::AtLeast(epoch),
-                since: None,
-                waited: Duration::ZERO,
-                sender,
-            }),
+        self.wait(Wants::AtLeast(epoch), sender);
+    }
+
+    pub fn await_schema(&mut self, epoch: Epoch, sender: Sender<Result<(Epoch, Duration)>>) {
+        self.wait(Wants::SchemaThrough(epoch), sender);
+    }
+
+    fn wait(&mut self, wants: Wants, sender: Sender<Result<(Epoch, Duration)>>) {
+        match self.answer_to(wants) {
+            Some(epoch) => sender.send(Ok((epoch, Duration::ZERO))),
+            None => self.waiters.push_back(Waiter { wants, since: None, waited: Duration::ZERO, sender }),
         }
+    }
+
+    fn answer_to(&self, wants: Wants) -> Option<Epoch> {
+        let position = self.position?;
+        match wants {
+            Wants::Ticket(_) => None,
+            Wants::Exactly(snapshot) => (snapshot.schema_changed <= position).then_some(snapshot.epoch),
+            Wants::AtLeast(epoch) => (epoch <= position).then_some(position),
+            Wants::SchemaThrough(epoch) => self.newest_epoch().filter(|newest| epoch <= *newest),
+        }
+    }
+
+    /// Whether somebody waits for what only the subscription can tell.
+    fn is_awaited(&self, attempts: &Attempts, now: Time) -> bool {
+        let hears_cuts = self.hears_cuts(now);
+        let schema_is_behind =
+            self.last_cut.as_ref().is_some_and(|(cut, _)| Some(cut.schema_changed) > self.position);
+        let needs_subscription = |waiter: &Waiter| match waiter.wants {
+            Wants::Ticket(_) => false,
+            Wants::Exactly(_) | Wants::AtLeast(_) => true,
+            Wants::SchemaThrough(_) => schema_is_behind || !hears_cuts,
+        };
+        attempts.needs_receipts(hears_cuts) || self.waiters.iter().any(needs_subscription)
     }
 
     /// Takes in all that the subscriber has, and answers those who waited for it.
@@ -189,13 +234,16 @@ impl Stream {
                 }
                 Event::Trimmed { .. } => {
                     attempts.give_up_all(context);
-                    self.subscribe();
+                    self.subscription = subscribe(&mut self.subscriber, &self.receipt_key);
+                    self.position = None;
                 }
                 Event::Topology(_) => self.review_proxy(),
             }
         }
+        if std::mem::take(&mut self.has_new_cut) || news {
+            self.answer_waiters(context.now);
+        }
         if let Some(position) = self.position.filter(|_| news) {
-            self.answer_waiters(position, context.now);
             attempts.expire(position, self.topology().generation, context);
         }
     }
@@ -210,22 +258,27 @@ impl Stream {
         }
     }
 
-    fn answer_waiters(&mut self, position: Epoch, now: Time) {
+    fn answer_waiters(&mut self, now: Time) {
         for _ in 0..self.waiters.len() {
             let waiter = self.waiters.pop_front().expect("counted above");
+            let Some(epoch) = self.answer_to(waiter.wants) else {
+                self.waiters.push_back(waiter);
+                continue;
+            };
             let waited = waiter.waited + (now - waiter.since.unwrap_or(now));
-            match waiter.wants {
-                Wants::Exactly(Snapshot { epoch, schema_changed, .. }) if schema_changed <= position => {
-                    self.stopwatch.add(waited);
-                    waiter.sender.send(Ok((epoch, waited)));
-                }
-                Wants::AtLeast(epoch) if epoch <= position => waiter.sender.send(Ok((position, waited))),
-                _ => self.waiters.push_back(waiter),
+            if let Wants::Exactly(_) = waiter.wants {
+                self.stopwatch.add(waited);
             }
+            waiter.sender.send(Ok((epoch, waited)));
         }
     }
 
-    pub fn tick(&mut self, config: &Config, context: &mut Context) -> Time {
+    pub fn tick(&mut self, attempts: &Attempts, config: &Config, context: &mut Context) -> Time {
+        if self.is_awaited(attempts, context.now) {
+            self.eager_until = context.now + EAGER_TIME;
+        }
+        let stride = if context.now < self.eager_until { Stride::EVERY_CUT } else { config.stream_stride };
+        self.subscriber.set_stride(self.subscription, stride);
         let now = context.now;
         let limit = |waiter: &Waiter| {
             waiter.since.unwrap_or(now) + config.read_patience.saturating_sub(waiter.waited)

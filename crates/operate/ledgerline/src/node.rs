@@ -54,7 +54,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let data = directory.node(spec.role, me);
     std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
     let share = Share::of(&seed, &site);
-    let endpoint = Endpoint::member(me, listener, access.clone());
+    let endpoint = Endpoint::member(me, listener, access.clone()).dialling_directly(direct_peers(spec.role));
     Ok(match spec.role {
         Role::Gateway => {
             // The supervisor keeps the port open across our restarts.
@@ -81,7 +81,6 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 max_sessions: within_file_limit(site.tuning.max_connections),
                 // The switch has the first.
                 first_core: site.tuning.pin.then_some(1),
-                access,
                 transactions: transaction::Config {
                     machine: switch.map(|it| it.host),
                     proxy: Some(me),
@@ -120,6 +119,19 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             drive(storage::Storage::new(me, seed, engine, config), endpoint)
         }
     })
+}
+
+/// The roles that a node in `role` reaches without the switch. These links carry the steps of every snapshot and
+/// every commit, one after another, and each carries a message or two for a cut however many transactions there are.
+fn direct_peers(role: Role) -> &'static [Role] {
+    match role {
+        Role::Gateway => &[Role::Sequencer],
+        Role::Journal => &[Role::Journal, Role::Sequencer, Role::Router],
+        Role::Sequencer => &[Role::Sequencer, Role::Router, Role::Gateway, Role::Journal],
+        Role::Router => &[Role::Journal, Role::Sequencer, Role::Checker],
+        Role::Checker => &[Role::Router],
+        Role::Storage => &[],
+    }
 }
 
 fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {

@@ -27,7 +27,7 @@ use std::time::Duration;
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
 use router::Proxy;
-use runtime::{Access, Endpoint};
+use runtime::Endpoint;
 pub use tokio_rustls::TlsAcceptor;
 
 use crate::balancing::Weight;
@@ -55,7 +55,6 @@ pub struct Config {
     pub first_core: Option<usize>,
     /// The most memory that the process may hold. Statements are stopped well before that.
     pub memory_bytes: usize,
-    pub access: Access,
     pub transactions: transaction::Config,
     /// If set, clients must use TLS and give a password.
     pub guard: Option<Guard>,
@@ -78,12 +77,12 @@ impl Guard {
 }
 
 /// Serves clients until something fails for good.
-pub fn run(config: Config) -> Fatal {
+pub fn run(mut config: Config) -> Fatal {
     governor::set_process_limit(config.memory_bytes);
     governor::allow_helper_threads(HELPER_THREADS);
     runtime::block_on(async {
         let (surveys, survey_events) = survey::channel();
-        let (crew, mut failures) = match Crew::start(&config, conversation::spawn, surveys) {
+        let (crew, mut failures) = match Crew::start(&mut config, conversation::spawn, surveys) {
             Ok(started) => started,
             Err(error) => return error.into(),
         };
@@ -157,6 +156,10 @@ impl Node for Member {
             Message::Survey(message) => self.surveyor.receive(from, message, context),
             message => self.proxy.receive(from, message, context),
         }
+    }
+
+    fn ignores_siblings_until(&self) -> Time {
+        self.proxy.ignores_siblings_until()
     }
 
     fn may_stop(&self) -> bool {

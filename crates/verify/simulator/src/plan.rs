@@ -226,7 +226,7 @@ struct Shrinker {
 
 /// Gives each of these settings a chance to take a value from its range.
 macro_rules! shrink {
-    ($shrinker:expr, $config:expr; $($($field:ident).+: $unit:ident $range:expr,)*) => {{
+    ($shrinker:expr, $config:expr; $($($field:tt).+: $unit:ident $range:expr,)*) => {{
         let mut config = $config;
         $(if $shrinker.dice.percent($shrinker.percent) {
             config.$($field).+ = shrink!(@draw $shrinker.dice, $unit, $range);
@@ -425,6 +425,7 @@ impl Shrinker {
             read_patience: millis 200..=1_000,
             hedge_after: millis 2..=10,
             ask_again_after: millis 20..=60,
+            stream_stride.0: count 1..=64,
             least_deadline: millis 1..=16,
             commit_patience: millis 200..=1_000,
             large_commit_bytes: count 40..=400,

@@ -31,6 +31,28 @@ pub struct Subscribe {
     pub may_replay: bool,
     /// If the router's topology is newer, it sends that before any batch.
     pub topology_version: u64,
+    pub stride: Stride,
+}
+
+/// How often a subscriber wants a batch: whenever the stream enters a new run of this many epochs. The runs are the
+/// same for everyone, so the batches for one machine share a packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stride(pub u32);
+
+impl Stride {
+    /// A batch for every cut.
+    pub const EVERY_CUT: Stride = Stride(0);
+
+    /// Whether a subscriber that has got `through` is owed a batch, once there is a cut of `epoch`.
+    pub fn is_due(self, through: Epoch, epoch: Epoch) -> bool {
+        let run_of = |epoch: Epoch| epoch.0 / u64::from(self.0.max(1));
+        run_of(epoch) > run_of(through)
+    }
+
+    /// About how long a run lasts.
+    pub fn duration(self) -> std::time::Duration {
+        Epoch(self.0.into()).since(Epoch(0))
+    }
 }
 
 /// Every committed change to a session's ranges in the epochs after `after`, up to `through`.

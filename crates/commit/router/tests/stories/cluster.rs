@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
-use subscriber::{Event, Subscriber};
+use subscriber::{Event, Subscriber, SubscriptionId};
 
 /// A message takes one step to arrive.
 const STEP: Duration = Duration::from_micros(250);
@@ -27,6 +27,8 @@ pub const GATEWAY: NodeId = NodeId(1 << 63);
 /// A subscriber that remembers what it is told, and insists that its stream has no gap.
 pub struct Listener {
     pub subscriber: Subscriber,
+    pub subscription: SubscriptionId,
+    pub batches: usize,
     pub through: Epoch,
     pub keys: Vec<(Epoch, Key)>,
     pub snapshot: Option<(u64, Epoch)>,
@@ -41,6 +43,7 @@ impl Listener {
             match event {
                 Event::Batch { after, through, epochs, .. } => {
                     assert_eq!(std::mem::replace(&mut self.through, through), after);
+                    self.batches += 1;
                     for (epoch, changes) in epochs {
                         self.keys.extend(changes.iter().map(|change| (epoch, Key::from(change.key))));
                     }
@@ -135,13 +138,22 @@ impl Cluster {
             subscriber::Config { window_bytes: 16 << 10, ..Default::default() },
         );
         let through = if role == Some(Role::Checker) { self.epoch() } else { Epoch(0) };
-        subscriber.subscribe(vec![KeyRange::all()], Some(through));
+        let subscription = subscriber.subscribe(vec![KeyRange::all()], Some(through));
         if role == Some(Role::Checker) {
             subscriber.offer_checker(self.now.micros);
         }
         let (keys, is_storage) = (Vec::new(), role == Some(Role::Storage));
-        let listener =
-            Listener { subscriber, through, keys, snapshot: None, trimmed: false, polls: true, is_storage };
+        let listener = Listener {
+            subscriber,
+            subscription,
+            batches: 0,
+            through,
+            keys,
+            snapshot: None,
+            trimmed: false,
+            polls: true,
+            is_storage,
+        };
         self.listeners.insert(me, listener);
     }
 

@@ -1,6 +1,7 @@
 //! The ring, replay, trimming and throttling.
 
 use crate::cluster::*;
+use protocol::message::stream::Stride;
 use protocol::{JournalId, RangeMap, Topology};
 
 const MEMORY_BYTES: u64 = 1 << 20;
@@ -36,6 +37,27 @@ fn a_laggard_falls_off_the_ring_and_is_replayed() {
     cluster.sell_for(200);
     wait_until_storage_agrees(&mut cluster, 2200);
     assert!(cluster.metric(SHARDS[0][0], "router_replay_chunks_total") > 0);
+}
+
+#[test]
+fn a_subscriber_with_a_stride_hears_the_same_in_fewer_batches() {
+    let mut cluster = Cluster::start();
+    let set_stride = |cluster: &mut Cluster, stride| {
+        let listener = cluster.listener(GATEWAY);
+        listener.subscriber.set_stride(listener.subscription, stride);
+        listener.batches = 0;
+    };
+    set_stride(&mut cluster, Stride(16));
+    cluster.sell_for(640);
+    let batches = cluster.listener(GATEWAY).batches;
+    assert!((30..=2 * 41).contains(&batches), "{batches} batches from two shards in 40 strides");
+
+    set_stride(&mut cluster, Stride::EVERY_CUT);
+    cluster.sell_for(640);
+    assert!(cluster.listener(GATEWAY).batches > 3 * batches);
+    wait_until_storage_agrees(&mut cluster, 1280);
+    let stored = cluster.listener(STORAGE[0]).keys.clone();
+    cluster.run_until(|cluster| cluster.listener(GATEWAY).keys == stored);
 }
 
 #[test]

@@ -59,6 +59,8 @@ pub struct Attempts {
     granted: VecDeque<AttemptId>,
     /// Where entries are in their journals, until a cut goes that far.
     placed: Vec<(AttemptId, JournalId, Position)>,
+    /// The latest attempt whose fate the cuts will not tell.
+    left_to_stream: Option<AttemptId>,
     /// How long an attempt takes to be ordered, by the epochs.
     latency: Latency,
     /// Only a commit shows the latency, so if it outgrows every deadline nothing would ever tell us.
@@ -201,10 +203,18 @@ impl Attempts {
             if is_ours && is_first_to_cover && !needs_stream && self.live.get(&id).is_some_and(is_in_time) {
                 self.commits_by_cut += 1;
                 self.committed(id, cut.epoch, now);
+            } else {
+                self.left_to_stream = Some(id);
             }
             false
         });
         self.placed = placed;
+    }
+
+    /// Whether some attempt waits for a verdict that only the stream can give.
+    pub fn needs_receipts(&self, hears_cuts: bool) -> bool {
+        (!hears_cuts && !self.live.is_empty())
+            || self.left_to_stream.is_some_and(|id| self.live.contains_key(&id))
     }
 
     /// Every receipt up to `position` has been seen, and `generation` is the newest known.

@@ -175,7 +175,7 @@ impl Transaction {
         if self.isolation() != Isolation::ReadCommitted {
             return self.refresh(key, to).await;
         }
-        self.database.reach(to).await?;
+        self.database.know_schema_through(to).await?;
         let from = self.working_snapshot().await?;
         self.check_guards(from, to)?;
         self.state().leave_snapshot_for(to);

@@ -28,7 +28,7 @@ impl Transaction {
             return Err(Error::Conflict(key));
         }
         let from = self.working_snapshot().await?;
-        self.database.reach(to).await?;
+        self.database.know_schema_through(to).await?;
         self.check_guards(from, to)?;
         let mut compared = Compared::new();
         let give_up = self.database.now() + self.database.config().read_patience;

@@ -1,0 +1,62 @@
+//! Connections within one machine, over Unix sockets, which cost about half as much as TCP on the loopback.
+//!
+//! Whoever listens at `host:port` also listens at an abstract socket named after that address. Such a connection
+//! has no TLS. Instead each end checks that the other belongs to the same user, who could read its keys anyway.
+
+use crate::frame::invalid;
+use crate::transport::Stream;
+use socket2::{Domain, SockAddr, Socket, Type};
+use std::io;
+use std::time::Duration;
+use tokio::net::{UnixListener, UnixStream};
+
+/// How long a listener rests when it cannot accept, as when the process is out of descriptors.
+const REST: Duration = Duration::from_millis(100);
+
+fn socket_for(address: &str) -> io::Result<(Socket, SockAddr)> {
+    let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+    Ok((socket, SockAddr::unix(format!("\0ledgerline {address}"))?))
+}
+
+/// Fails at once if nobody listens, or if the listener's backlog is full.
+pub fn dial(address: &str) -> io::Result<Stream> {
+    let (socket, name) = socket_for(address)?;
+    socket.connect(&name)?;
+    of_our_own_user(UnixStream::from_std(socket.into())?)
+}
+
+fn of_our_own_user(socket: UnixStream) -> io::Result<Stream> {
+    match socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
+        true => Ok(Box::new(local::Stream::new(socket.into_std()?)?)),
+        false => Err(invalid("the other end of the socket belongs to another user")),
+    }
+}
+
+/// Takes calls from processes of this machine and this user.
+pub struct Listener(Socket);
+
+impl Listener {
+    /// Others may dial from now on.
+    pub fn bind(address: &str) -> io::Result<Listener> {
+        let (socket, name) = socket_for(address)?;
+        socket.bind(&name)?;
+        socket.listen(i32::MAX)?;
+        Ok(Listener(socket))
+    }
+
+    /// Hands each caller to `take`. It never returns.
+    pub async fn serve(self, mut take: impl FnMut(Stream)) {
+        let listener = UnixListener::from_std(self.0.into()).expect("it runs in an event loop");
+        loop {
+            match listener.accept().await.map(|(socket, _)| of_our_own_user(socket)) {
+                Ok(Ok(stream)) => take(stream),
+                // Any user may knock, so a refusal must cost the next caller nothing.
+                Ok(Err(error)) => crate::complain(&error, format_args!("refused a caller on this machine")),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a caller on this machine");
+                    tokio::time::sleep(REST).await;
+                }
+            }
+        }
+    }
+}
