@@ -5,7 +5,7 @@ use crate::connection::{Caller, GREETING_TIME, Offer};
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
-use crate::scheduler::wake_after_sockets;
+use crate::tasks::wake_after_sockets;
 use crate::transport::Stream;
 use crate::{Access, Route, SwitchAddress, lateness, machine, metrics};
 use protocol::message::admin::Admin;

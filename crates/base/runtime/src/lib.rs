@@ -21,9 +21,9 @@ mod machine;
 mod mailbox;
 mod metrics;
 mod pace;
-mod scheduler;
 mod security;
 mod switch;
+mod tasks;
 mod transport;
 
 pub use access::{Access, Loopback, Route};
@@ -32,7 +32,6 @@ pub use driver::{Endpoint, drive};
 pub use exposition::{Exposition, Labels, METRICS_CONTENT_TYPE, is_counter};
 pub use listener::{listen, register};
 pub use metrics::resident_bytes;
-pub use scheduler::{Priority, Scheduler};
 pub use security::{Security, tls_for_clients};
 pub use switch::{Switch, SwitchAddress};
 pub use transport::Transport;

@@ -5,7 +5,8 @@
 
 use crate::circuit::Line;
 use crate::connection::{Connection, Hello, Offer};
-use crate::{Access, Route, Scheduler, frame, machine};
+use crate::tasks::Tasks;
+use crate::{Access, Route, frame, machine};
 use protocol::{HashMap, Message, NodeId, Report, Role, Topology};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -40,7 +41,7 @@ pub struct Network {
     pub driver: Cell<Option<Waker>>,
     links: RefCell<HashMap<NodeId, Rc<RefCell<Link>>>>,
     /// The driver runs them.
-    pub tasks: Scheduler,
+    pub tasks: Tasks,
     /// To our switch, if we have one.
     pub line: RefCell<Line>,
 }
@@ -95,7 +96,7 @@ impl Network {
             events: RefCell::default(),
             driver: Cell::default(),
             links: RefCell::default(),
-            tasks: Scheduler::default(),
+            tasks: Tasks::default(),
             line: RefCell::default(),
         })
     }
@@ -121,7 +122,7 @@ impl Network {
 
     /// Starts a task that ends no later than [`Network::close`].
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
-        self.tasks.spawn(|_| task);
+        self.tasks.spawn(task);
     }
 
     pub fn close(&self) {

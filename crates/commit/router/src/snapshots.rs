@@ -48,8 +48,8 @@ impl Request {
 pub struct Snapshots {
     waiting: Vec<(NodeId, u64)>,
     in_flight: VecDeque<Request>,
-    /// The newest cuts that we know to be committed, oldest first.
-    committed: VecDeque<Snapshot>,
+    /// The newest cut that we know to be committed.
+    committed: Snapshot,
     /// How long an answer takes.
     latency: Latency,
     pub requests: u64,
@@ -65,12 +65,7 @@ impl Snapshots {
     }
 
     pub fn note_cut(&mut self, cut: Snapshot) {
-        if self.committed.back().is_none_or(|newest| *newest < cut) {
-            if self.committed.len() == MOST_REMEMBERED {
-                self.committed.pop_front();
-            }
-            self.committed.push_back(cut);
-        }
+        self.committed = self.committed.max(cut);
     }
 
     pub fn hear(&mut self, from: NodeId, number: u64, reply: ReadIndex) {
@@ -82,15 +77,12 @@ impl Snapshots {
 
     /// An answer is also good for all who were sent earlier.
     pub fn answer(&mut self, context: &mut Context) {
-        let Some(newest) = self.committed.back() else { return };
-        let Some(last) = self.in_flight.iter().rposition(|it| it.rules_out_cuts_after(newest.epoch)) else {
+        let snapshot = self.committed;
+        let Some(last) =
+            self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(snapshot.epoch))
+        else {
             return;
         };
-        // The oldest cut that will do is the one that storage is likeliest to have applied already.
-        let too_old =
-            self.committed.partition_point(|cut| !self.in_flight[last].rules_out_cuts_after(cut.epoch));
-        self.committed.drain(..too_old);
-        let snapshot = self.committed[0];
         self.latency.observe(context.now - self.in_flight[last].sent);
         for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
             context.send(node, FromRouter::Snapshot { request, snapshot });

@@ -12,7 +12,6 @@ use std::task::Poll;
 use std::time::Instant;
 
 use futures_util::FutureExt;
-use runtime::Priority;
 use session::{Formats, Session, Status};
 use types::{Error, Result, code};
 
@@ -26,14 +25,10 @@ use crate::worker::{Arrival, Shedding, Worker};
 const NOTIFICATIONS_AT_ONCE: usize = 65_536;
 /// Serves a client in a task of its own, on this thread.
 pub fn spawn(arrival: Arrival, worker: Rc<Worker>) {
-    worker.scheduler.spawn(|priority| serve(arrival, worker.clone(), priority));
+    tokio::task::spawn_local(serve(arrival, worker));
 }
 
-async fn serve(
-    Arrival { caller, seat: _seat, mut slot, eviction }: Arrival,
-    worker: Rc<Worker>,
-    priority: Priority,
-) {
+async fn serve(Arrival { caller, seat: _seat, mut slot, eviction }: Arrival, worker: Rc<Worker>) {
     let address = caller.address();
     let Ok(socket) = Socket::new(caller) else { return };
     let greeting =
@@ -54,7 +49,7 @@ async fn serve(
     let governor = session.governor();
     let termination = session.termination();
     let mut conversation =
-        Conversation { socket, session, worker: &worker, shedding, priority, bound: None, is_busy: false };
+        Conversation { socket, session, worker: &worker, shedding, bound: None, is_busy: false };
     let outcome = {
         let run = pin!(conversation.run());
         let mut run = pin!(AssertUnwindSafe(governor.run(run)).catch_unwind());
@@ -97,7 +92,6 @@ struct Conversation<'a> {
     session: Session,
     worker: &'a Worker,
     shedding: &'a Shedding,
-    priority: Priority,
     /// Of the statement that was bound last, which is nearly always the one that is executed.
     bound: Option<Rc<Shape>>,
     is_busy: bool,
@@ -150,8 +144,6 @@ impl Conversation<'_> {
                 skipping = !ends_exchange;
             }
             if ends_exchange {
-                // A transaction that is under way may hold locks, and waits for this thread many times over.
-                self.priority.set_urgent(self.session.status() != Status::Idle);
                 if self.session.is_listening() {
                     Box::pin(self.send_notifications()).await?;
                 }

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::future::LocalBoxFuture;
 use protocol::{Fatal, Node, NodeId, Report, Topology};
-use runtime::{Endpoint, Scheduler};
+use runtime::Endpoint;
 use session::{Answer, Canceller, Engine, Question, Survey};
 use tokio::sync::{mpsc, oneshot};
 use transaction::Database;
@@ -195,8 +195,6 @@ impl Member {
 pub struct Worker {
     pub crew: Arc<Crew>,
     pub engine: Rc<Engine>,
-    /// Runs the sessions.
-    pub scheduler: Scheduler,
     pub counters: Counters,
     pub timings: Timings,
     /// Those in a transaction or an exchange.
@@ -241,7 +239,6 @@ impl Worker {
         let (counters, timings, sessions) = Default::default();
         Rc::new(Worker {
             busy_sessions: Cell::new(0),
-            scheduler: Scheduler::default(),
             crew,
             engine,
             counters,
@@ -262,14 +259,9 @@ impl Worker {
         tokio::task::spawn_local(self.clone().every(PUBLISH_EVERY, Worker::publish));
         tokio::task::spawn_local(self.clone().every(SWEEP_EVERY, Worker::sweep));
         tokio::task::spawn_local(self.engine.clone().tidy());
-        tokio::task::spawn_local(self.clone().run_sessions());
-        // The node has a turn after each slice of the sessions, and so batches their requests.
+        // As a task of its own, the node's turn queues behind the sessions that are ready, and so batches their requests.
         let driver = tokio::task::spawn_local(runtime::drive(self.database.clone(), endpoint));
         driver.await.unwrap_or_else(|error| Fatal(error.to_string()))
-    }
-
-    async fn run_sessions(self: Rc<Worker>) {
-        self.scheduler.run().await
     }
 
     async fn obey(self: Rc<Worker>, mut inbox: mpsc::Receiver<Command>, serve: Serve) {
