@@ -7,7 +7,7 @@ use crate::history::History;
 use crate::intents::Intent;
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{
-    self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Refusal, Reply,
+    self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Preview, Refusal, Reply, Waiter,
 };
 use protocol::{Context, Epoch, HashMap, HashSet, Key, KeyRange, Time, TransactionId};
 use smallvec::SmallVec;
@@ -57,6 +57,8 @@ pub struct Claim {
     pub check: Option<Box<Check>>,
     /// The epoch at which it began to wait, if it has had to.
     waits_from: Option<Epoch>,
+    /// The holder that was last asked for a preview.
+    previewer: Option<TransactionId>,
 }
 
 #[derive(Default)]
@@ -67,6 +69,8 @@ struct Claimant {
     chain: Vec<TransactionId>,
     /// A claim whose reply is held back.
     waiting: Option<Box<(u64, Claim, Patience)>>,
+    /// It has been told that the turn is its own once the holder commits, which it may see before we do.
+    is_heir: bool,
 }
 
 impl Queue {
@@ -79,6 +83,11 @@ impl Queue {
         ahead
             .find(|(other, held)| *other != transaction && held.conflicts_with(mode))
             .map(|(other, _)| *other)
+    }
+
+    /// Whether nobody but `holder` is ahead of `transaction`, or would be if it joined now.
+    fn has_only(&self, holder: TransactionId, transaction: TransactionId) -> bool {
+        self.places.iter().take_while(|(other, _)| *other != transaction).all(|(other, _)| *other == holder)
     }
 
     /// Returns whether the transaction is new to this queue.
@@ -114,6 +123,7 @@ impl Claim {
             slots: claim.keys.iter().map(|key| keys.slot(key)).collect(),
             check: None,
             waits_from: None,
+            previewer: None,
         }
     }
 
@@ -150,6 +160,21 @@ impl Claim {
         if let Some(Check { attempt, revision, .. }) = self.check.as_deref() {
             let (attempt, revision) = (*attempt, *revision);
             context.send(attempt.gateway, FromChecker::Checked { attempt, revision, result: Err(refusal) });
+        }
+    }
+
+    /// Asks the holder of `slot` for a preview of its commit, if that would end this wait.
+    fn ask_for_preview(&mut self, id: u64, slot: &Slot, wait: Patience, context: &mut Context) {
+        let Some(holder) = self.blocker(slot).filter(|holder| self.previewer != Some(*holder)) else {
+            return;
+        };
+        let would_end =
+            wait == Patience::UntilChanged || slot.queue.borrow().has_only(holder, self.transaction);
+        if would_end && self.mode == ClaimMode::Exclusive && self.slots.len() <= MOST_ROWS {
+            self.previewer = Some(holder);
+            let keys = self.slots.iter().map(|slot| slot.key.clone()).collect();
+            let waiter = Waiter { transaction: self.transaction, id, keys };
+            context.send(holder.gateway, FromChecker::Wanted { holder, waiter });
         }
     }
 
@@ -226,6 +251,8 @@ impl Claims {
             return context.send(transaction.gateway, FromChecker::Reply { id, reply: Reply::Turn });
         };
         claimant.waiting = None;
+        // Whoever is in an heir's way has committed already, and the stream is about to say so.
+        let is_early = claimant.is_heir && claim.snapshot > history.position();
         let obstacle = claimant.advance(&claim).cloned();
         match &obstacle {
             Some(slot) => claim.put_off_check(Refusal::Claimed(slot.key.clone()), context),
@@ -233,10 +260,13 @@ impl Claims {
         }
         let reply = match (claim.reply(obstacle.is_none(), wait, history), obstacle) {
             (Some(reply), _) => reply,
-            (None, Some(slot)) if wait == Patience::None => {
+            (None, Some(slot)) if wait == Patience::None && !is_early => {
                 Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, &slot) }
             }
-            (None, _) => {
+            (None, obstacle) => {
+                if let Some(slot) = obstacle.filter(|_| !is_early) {
+                    claim.ask_for_preview(id, &slot, wait, context);
+                }
                 let claimant = self.claimants.get_mut(&transaction).expect("it was admitted above");
                 claim.waits_from = Some(history.position().max(claim.snapshot));
                 claimant.waiting = Some(Box::new((id, claim, wait)));
@@ -245,6 +275,37 @@ impl Claims {
             }
         };
         context.send(transaction.gateway, FromChecker::Reply { id, reply });
+    }
+
+    /// Passes a holder's preview on to `waiter`, if that still waits for the reply to question `id`.
+    pub fn pass_on(
+        &mut self,
+        holder: TransactionId,
+        waiter: TransactionId,
+        id: u64,
+        preview: Box<Preview>,
+        context: &mut Context,
+    ) {
+        let Some(claimant) = self.claimants.get_mut(&waiter) else { return };
+        let Some(waiting) = claimant.waiting.take_if(|waiting| waiting.0 == id) else { return };
+        let (_, claim, wait) = &*waiting;
+        let is_replaced = |slot: &Rc<Slot>| preview.rows.iter().any(|(key, _)| *key == slot.key);
+        let is_next = |slot: &Rc<Slot>| slot.queue.borrow().has_only(holder, waiter);
+        let has_turn = claim.slots.iter().all(|slot| is_replaced(slot) && is_next(slot));
+        if has_turn {
+            // The holder has all of these rows already, so to join out of order can block nobody who is ahead.
+            claim.slots.iter().for_each(|slot| claimant.join(claim, slot));
+            claimant.is_heir = true;
+        }
+        if has_turn || *wait == Patience::UntilChanged {
+            context.send(waiter.gateway, FromChecker::Preview { id, has_turn, preview });
+        }
+        claimant.waiting = Some(waiting);
+    }
+
+    /// Whether the transaction may have gone on from a commit that the stream has yet to bring.
+    pub fn is_heir(&self, transaction: TransactionId) -> bool {
+        self.claimants.get(&transaction).is_some_and(|claimant| claimant.is_heir)
     }
 
     pub fn pick(&mut self, claim: Claim, eligible: u32, mut want: u32, now: Time) -> Vec<Pick> {
@@ -353,13 +414,16 @@ impl Claims {
         let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
         let Some(mut waiting) = claimant.waiting.take() else { return };
         let (id, claim, wait) = &mut *waiting;
-        let has_turn = claimant.advance(claim).is_none();
-        if has_turn {
+        let obstacle = claimant.advance(claim).cloned();
+        if obstacle.is_none() {
             self.due_checks.extend(claim.take_check(history));
         }
-        match claim.reply(has_turn, *wait, history) {
+        match claim.reply(obstacle.is_none(), *wait, history) {
             Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
-            None => claimant.waiting = Some(waiting),
+            None => {
+                obstacle.into_iter().for_each(|slot| claim.ask_for_preview(*id, &slot, *wait, context));
+                claimant.waiting = Some(waiting);
+            }
         }
     }
 }

@@ -208,6 +208,10 @@ impl Checker {
         }
         let caught_up = self.can_judge(footprint, footprint.snapshot)?;
         self.keys.sort_for(footprint)?;
+        if !caught_up && self.claims.is_heir(intent.transaction) {
+            // Its rival has committed, and would be gone a moment after we had refused.
+            return Ok(false);
+        }
         let values =
             if caught_up { self.history.validate(footprint, position, &self.keys)? } else { Values::new() };
         self.history.learn_values(footprint, &values);
@@ -383,6 +387,9 @@ impl Node for Checker {
                 context.send(from, FromChecker::Reply { id, reply });
             }
             ToChecker::Release { transaction, keys } => self.claims.release(transaction, keys),
+            ToChecker::Preview { holder, waiter, id, preview } => {
+                self.claims.pass_on(holder, waiter, id, preview, context)
+            }
             ToChecker::Renew(leases) => self.claims.renew(leases, context.now),
         }
     }

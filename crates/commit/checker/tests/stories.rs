@@ -10,14 +10,16 @@
 //! | `lock a@10 x` | a claim that carries a check of its row |
 //! | `revise a@10 write:x` | a check of a higher revision than `check` has |
 //! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
+//! | `preview b a x y` | `a` answers that its entry, which `b` waits for, replaces `x` and `y` |
 //! | `seat p` | the checker's seat now has just the keys before `p` |
 //! | `prepare z` | it may be about to get those before `z` |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
 //! `b turn at 11 +x` is news of a change: `b` has its turn if it moves to epoch 11, and is sent the row `x`.
-//! Every attempt's deadline is epoch 100.
+//! Every attempt's deadline is epoch 100. Requests for previews are shown only in stories that have previews.
 
 use checker::{Checker, Config};
+use protocol::message::append::Appended;
 use protocol::message::check::*;
 use protocol::message::load::Seating;
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
@@ -355,6 +357,40 @@ fn a_lock_does_not_come_back_with_its_key() {
     );
 }
 
+#[test]
+fn the_next_in_line_may_go_on_from_a_preview_before_the_stream_has_the_commit() {
+    check(
+        "
+        claim a@10 x y z                    => a turn
+        check a@10 write:x write:y write:z  => a granted
+        claim b@10 x y                      => a wanted by b
+        claim c@10 x                        => a wanted by c
+        preview b a x y                     => b is heir
+        preview c a x                       => c previews
+        poll b@11 z                         =>
+        check b@11 write:x write:y          =>
+        poll d@10 y                         => d blocked by a
+        cut 11 a                            => b granted, b turn, c changed at 11 +x
+    ",
+    );
+}
+
+#[test]
+fn a_preview_gives_no_turn_for_a_row_that_it_lacks_or_that_another_waits_for() {
+    check(
+        "
+        claim a@10 x y z    => a turn
+        claim b@10 y        => a wanted by b
+        claim c@10 x y      => a wanted by c
+        preview c a x y     => c previews
+        claim d@10 z        => a wanted by d
+        preview d a x       => d previews
+        release c           =>
+        preview c a x y     =>
+    ",
+    );
+}
+
 fn check(story: &str) {
     World::new(Config::default()).tell(story);
 }
@@ -401,7 +437,9 @@ impl World {
             if let Some((from, message)) = self.parse(&step.split_whitespace().collect::<Vec<_>>()) {
                 self.checker.receive(from, message, &mut self.context);
             }
-            assert_eq!(self.turn().join(", "), expected.trim(), "after: {}", step.trim());
+            let mut heard = self.turn();
+            heard.retain(|words| story.contains("preview") || !words.contains("wanted"));
+            assert_eq!(heard.join(", "), expected.trim(), "after: {}", step.trim());
         }
     }
 
@@ -452,6 +490,14 @@ impl World {
                 ToChecker::Ask { id: attempt.number, question: Question::Refresh { footprint, to } }
             }
             "abandon" => ToChecker::Abandon(attempt),
+            "preview" => {
+                let holder = TransactionId { number: words[2].as_bytes()[0].into(), ..transaction };
+                let (journal, position) = (JournalId(0), Position::default());
+                let entry = Appended { journal, position, deadline: Epoch(100), generation: GENERATION };
+                let rows = words[3..].iter().map(|name| (key(name), None)).collect();
+                let preview = Box::new(Preview { entry, rows });
+                ToChecker::Preview { holder, waiter: transaction, id: attempt.number, preview }
+            }
             _ => {
                 let footprint = footprint(snapshot, &words[2..]);
                 self.footprints.insert(attempt.number, footprint.clone());
@@ -568,6 +614,10 @@ fn describe(message: FromChecker) -> String {
                 Err(Refusal::NotNow) => "not now".into(),
             },
         ),
+        FromChecker::Wanted { holder, waiter } => (holder.number, format!("wanted by {}", letter(waiter.id))),
+        FromChecker::Preview { id, has_turn, .. } => {
+            (id, if has_turn { "is heir" } else { "previews" }.into())
+        }
         FromChecker::Reply { id, reply } => (
             id,
             match reply {

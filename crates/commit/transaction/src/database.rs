@@ -432,11 +432,14 @@ impl Node for Database {
             Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
             Message::ProbeReply(reply) => parts.questions.receive(reply),
             Message::FromSequencer(FromSequencer::Cut(cut)) => {
-                parts.stream.hear_cut(cut, &mut parts.attempts, context.now)
+                parts.stream.hear_cut(cut, &mut parts.attempts, &mut parts.checkers, context.now)
             }
             Message::AppendReply(AppendReply::Placed { numbers, position }) => {
                 for (journal, attempt) in parts.journals.appends_numbered(from, &numbers) {
-                    parts.attempts.placed(attempt, journal, position);
+                    if let Some((holder, entry, changes)) = parts.attempts.placed(attempt, journal, position)
+                    {
+                        parts.checkers.note_entry(holder, entry, changes);
+                    }
                 }
             }
             Message::AppendReply(reply) => {
@@ -446,6 +449,12 @@ impl Node for Database {
             }
             Message::FromChecker(FromChecker::Reply { id, reply }) => {
                 parts.checkers.receive(from, id, reply, context.now)
+            }
+            Message::FromChecker(FromChecker::Wanted { holder, waiter }) => {
+                parts.checkers.note_waiter(from, holder, waiter)
+            }
+            Message::FromChecker(FromChecker::Preview { id, has_turn, preview }) => {
+                parts.checkers.note_preview((from, id), *preview, has_turn)
             }
             Message::FromChecker(FromChecker::Checked { attempt, revision, result }) => {
                 parts.attempts.checked(from, attempt, revision, result, context);
@@ -501,6 +510,7 @@ impl Node for Database {
             ("gateway_tentative_hits_total", parts.counters.tentative_hits),
             ("gateway_tentative_misses_total", parts.counters.tentative_misses),
             ("gateway_intention_locks_total", parts.contested.locks_taken),
+            ("gateway_hand_overs_total", parts.checkers.hand_overs),
             ("gateway_rereads_total", parts.counters.rereads),
             ("gateway_checker_window_waits_total", parts.counters.window_waits),
             ("gateway_detours_total", parts.scout.detours_taken),

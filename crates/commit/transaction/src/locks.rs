@@ -4,6 +4,7 @@
 //! every write is checked at commit. A client may depend on it, and [`lost`] sees to that.
 
 pub(crate) mod checkers;
+pub(crate) mod hand_over;
 pub(crate) mod intention;
 mod lost;
 pub(crate) mod positions;

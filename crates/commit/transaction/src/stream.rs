@@ -13,6 +13,7 @@ mod schema_log;
 pub use schema_log::SchemaLog;
 
 use crate::commit::attempts::Attempts;
+use crate::locks::checkers::Checkers;
 use crate::oneshot::Sender;
 use crate::state::schema::guarded_table;
 use crate::stopwatch::Stopwatch;
@@ -113,12 +114,13 @@ impl Stream {
     }
 
     /// Takes a committed cut from the proxy.
-    pub fn hear_cut(&mut self, cut: Arc<Cut>, attempts: &mut Attempts, now: Time) {
+    pub fn hear_cut(&mut self, cut: Arc<Cut>, attempts: &mut Attempts, checkers: &mut Checkers, now: Time) {
         if let Some((last, _)) = &self.last_cut {
             if cut.epoch <= last.epoch {
                 return;
             }
             attempts.judge_by_cut(last, &cut, now);
+            checkers.judge_by_cut(last, &cut, now);
         }
         self.last_cut = Some((cut, now));
         self.has_new_cut = true;

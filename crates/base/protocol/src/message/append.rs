@@ -1,6 +1,7 @@
 //! Between a gateway and a journal.
 
-use crate::{Changes, Epoch, Generation, NodeId, Position};
+use crate::message::cut::Cut;
+use crate::{Changes, Epoch, Generation, JournalId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 /// A transaction's whole write set, with its receipt and a mark for each checker that needs one.
@@ -15,6 +16,42 @@ impl Entry {
     /// The verdict rule: whether this entry commits if a cut of `epoch` and `generation` orders it.
     pub fn commits_at(&self, epoch: Epoch, generation: Generation) -> bool {
         epoch <= self.deadline && generation == self.generation
+    }
+}
+
+/// An entry that a journal's leader has put in its log. This is enough to read its verdict off the cuts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appended {
+    pub journal: JournalId,
+    pub position: Position,
+    pub deadline: Epoch,
+    pub generation: Generation,
+}
+
+/// What one cut shows of an [`Appended`] entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The cut does not reach it.
+    NotYet,
+    /// It is committed, in exactly the cut's epoch.
+    Committed,
+    /// It may be void, or have committed earlier. Only the stream can tell.
+    Unclear,
+}
+
+impl Appended {
+    /// Applies the verdict rule as every router is about to, if `cut`, heard next after `last`, allows that.
+    pub fn verdict(&self, last: &Cut, cut: &Cut) -> Verdict {
+        let covered = cut.position(self.journal);
+        if covered.index < self.position.index {
+            return Verdict::NotYet;
+        }
+        // In a later term, another leader may have put another entry at this index.
+        let is_ours = covered.term == self.position.term;
+        let is_first_to_cover =
+            cut.previous == last.epoch && last.position(self.journal).index < self.position.index;
+        let is_in_time = cut.epoch <= self.deadline && cut.generation == self.generation;
+        if is_ours && is_first_to_cover && is_in_time { Verdict::Committed } else { Verdict::Unclear }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Between a gateway and a checker.
 
+use crate::message::append::Appended;
 use crate::row::{Columns, Filter};
 use crate::{AttemptId, Epoch, Generation, Key, KeyRange, TransactionId};
 use bytes::Bytes;
@@ -22,12 +23,53 @@ pub enum ToChecker {
     },
     /// Renews claims. Each transaction comes with the chain of those that it waits for.
     Renew(Vec<(TransactionId, Vec<TransactionId>)>),
+    /// Answers [`FromChecker::Wanted`], once the holder's entry is in a journal.
+    Preview {
+        holder: TransactionId,
+        waiter: TransactionId,
+        id: u64,
+        preview: Box<Preview>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromChecker {
-    Checked { attempt: AttemptId, revision: u32, result: Result<Grant, Refusal> },
-    Reply { id: u64, reply: Reply },
+    Checked {
+        attempt: AttemptId,
+        revision: u32,
+        result: Result<Grant, Refusal>,
+    },
+    Reply {
+        id: u64,
+        reply: Reply,
+    },
+    /// Somebody waits for a row that `holder` has locked.
+    Wanted {
+        holder: TransactionId,
+        waiter: Waiter,
+    },
+    /// What the reply to a claim will be, if the previewed entry commits.
+    Preview {
+        id: u64,
+        has_turn: bool,
+        preview: Box<Preview>,
+    },
+}
+
+/// A claim whose reply a checker is holding back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Waiter {
+    pub transaction: TransactionId,
+    /// The number of its question.
+    pub id: u64,
+    pub keys: Vec<Key>,
+}
+
+/// What an entry that is not yet committed would leave at some keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Preview {
+    pub entry: Appended,
+    pub rows: Vec<(Key, Image)>,
 }
 
 /// Asks for intents on this checker's part of an attempt.

@@ -11,7 +11,7 @@ use crate::stopwatch::Stopwatch;
 use crate::stream::Stream;
 use crate::{Config, Trace};
 use flow::{Backoff, Latency};
-use protocol::message::append::Entry;
+use protocol::message::append::{Appended, Entry, Verdict};
 use protocol::message::check::{Footprint, Grant, Refusal, ToChecker};
 use protocol::message::cut::Cut;
 use protocol::{
@@ -58,7 +58,7 @@ pub struct Attempts {
     /// Those with every grant, which wait for a journal.
     granted: VecDeque<AttemptId>,
     /// Where entries are in their journals, until a cut goes that far.
-    placed: Vec<(AttemptId, JournalId, Position)>,
+    placed: Vec<(AttemptId, Appended)>,
     /// The latest attempt whose fate the cuts will not tell.
     left_to_stream: Option<AttemptId>,
     /// How long an attempt takes to be ordered, by the epochs.
@@ -93,8 +93,9 @@ struct Live {
     doublings: u32,
     commits_before: u64,
     grants: Grants,
-    /// `None` once it has been sent.
-    changes: Option<Changes>,
+    transaction: TransactionId,
+    changes: Changes,
+    is_sent: bool,
     sender: Sender<Fate>,
     trace: Trace,
 }
@@ -178,33 +179,35 @@ impl Attempts {
         self.live.get(&id).into_iter().for_each(|live| live.trace.note(what));
     }
 
-    /// The leader of `journal` has put the attempt's entry at `position` in its log.
-    pub fn placed(&mut self, id: AttemptId, journal: JournalId, position: Position) {
-        self.trace(id, format_args!("the leader of {journal} has it, at index {}", position.index));
-        self.placed.push((id, journal, position));
+    /// The leader of `journal` has put the attempt's entry at `position` in its log. Returns whose entry that is.
+    pub fn placed(
+        &mut self,
+        id: AttemptId,
+        journal: JournalId,
+        position: Position,
+    ) -> Option<(TransactionId, Appended, Changes)> {
+        let live = self.live.get(&id)?;
+        live.trace.note(format_args!("the leader of {journal} has it, at index {}", position.index));
+        let entry = Appended { journal, position, deadline: live.deadline, generation: live.generation };
+        self.placed.push((id, entry));
+        Some((live.transaction, entry, live.changes.clone()))
     }
 
-    /// Applies the verdict rule to the entries that `cut` orders, as every router is about to. Whatever it
-    /// cannot tell is left to the stream, and so is every void.
+    /// Acknowledges the entries that `cut` commits. Whatever it cannot tell is left to the stream, and so is
+    /// every void.
     pub fn judge_by_cut(&mut self, last: &Cut, cut: &Cut, now: Time) {
+        // Whoever changes the schema expects this gateway to know of it from then on.
+        let needs_stream = cut.schema_changed == cut.epoch;
         let mut placed = std::mem::take(&mut self.placed);
-        placed.retain(|&(id, journal, position)| {
-            let covered = cut.position(journal);
-            if covered.index < position.index {
-                return true;
-            }
-            // In a later term, another leader may have put another entry at this index.
-            let is_ours = covered.term == position.term;
-            let is_first_to_cover =
-                cut.previous == last.epoch && last.position(journal).index < position.index;
-            let is_in_time = |live: &Live| cut.epoch <= live.deadline && cut.generation == live.generation;
-            // Whoever changes the schema expects this gateway to know of it from then on.
-            let needs_stream = cut.schema_changed == cut.epoch;
-            if is_ours && is_first_to_cover && !needs_stream && self.live.get(&id).is_some_and(is_in_time) {
-                self.commits_by_cut += 1;
-                self.committed(id, cut.epoch, now);
-            } else {
-                self.left_to_stream = Some(id);
+        placed.retain(|&(id, entry)| {
+            match entry.verdict(last, cut) {
+                Verdict::NotYet => return true,
+                _ if !self.live.contains_key(&id) => {}
+                Verdict::Committed if !needs_stream => {
+                    self.commits_by_cut += 1;
+                    self.committed(id, cut.epoch, now);
+                }
+                _ => self.left_to_stream = Some(id),
             }
             false
         });
@@ -241,21 +244,15 @@ impl Attempts {
 
     fn end(&mut self, id: AttemptId, fate: Fate, context: &mut Context) {
         let live = self.live.remove(&id).expect("only a live attempt ends");
-        assert!(
-            live.changes.is_some() || !matches!(fate, Fate::Refused(_)),
-            "{id:?} was sent, and then refused"
-        );
+        assert!(!live.is_sent || !matches!(fate, Fate::Refused(_)), "{id:?} was sent, and then refused");
         // An early grant outlasts the entry's deadline, and would be in the way of the next attempt.
         if !matches!(fate, Fate::Unknown) {
             live.grants.checkers().for_each(|checker| context.send(checker, ToChecker::Abandon(id)));
         }
-        if live.changes.is_none() && live.commits_before == self.commits {
+        if live.is_sent && live.commits_before == self.commits {
             self.doublings = self.doublings.max(live.doublings + 1);
         }
-        if live.changes.is_some()
-            && live.doublings == 0
-            && matches!(fate, Fate::Void | Fate::Refused(Refusal::Late))
-        {
+        if !live.is_sent && live.doublings == 0 && matches!(fate, Fate::Void | Fate::Refused(Refusal::Late)) {
             // Its checks alone took all the time allowed. The attempts that do commit would never show that.
             self.latency.observe(live.deadline.since(live.due));
         }
@@ -376,7 +373,9 @@ impl Attempts {
                 doublings,
                 commits_before: self.commits,
                 grants,
-                changes: Some(changes),
+                transaction,
+                changes,
+                is_sent: false,
                 sender,
                 trace,
             },
@@ -393,7 +392,9 @@ impl Attempts {
         while let Some(id) = self.granted.front() {
             if let Some(live) = self.live.get_mut(id) {
                 let Some(journal) = journals.choose(stream.topology(), config, context) else { return };
-                let changes = live.changes.take().expect("an attempt is sent once");
+                assert!(!live.is_sent, "{id:?} would be sent twice");
+                live.is_sent = true;
+                let changes = live.changes.clone();
                 let entry = Entry { deadline: live.deadline, generation: live.generation, changes };
                 live.trace
                     .note(format_args!("appends to journal {journal}, with the deadline {}", live.deadline));
@@ -419,7 +420,7 @@ impl Attempts {
 
 impl Live {
     fn without_verdict(&self) -> Fate {
-        if self.changes.is_some() { Fate::Void } else { Fate::Unknown }
+        if self.is_sent { Fate::Unknown } else { Fate::Void }
     }
 }
 

@@ -2,14 +2,20 @@
 
 use crate::Config;
 use crate::admission::window::{self, Window};
+use crate::locks::hand_over::{self, Asked, Previews};
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
-use protocol::message::check::{Question, Reply, ToChecker};
-use protocol::{Context, Epoch, Generation, HashMap, Key, NodeId, Time, TransactionId};
+use protocol::message::append::Appended;
+use protocol::message::check::{Preview, Question, Reply, ToChecker, Waiter};
+use protocol::message::cut::Cut;
+use protocol::{Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Weak;
+
+/// A holder gives previews to this many waiters at most. The rest hear from their checker.
+const MOST_WAITERS: usize = 8;
 
 /// Everything here belongs to a checker or to a transaction that lives or has just ended, which bounds it.
 #[derive(Default)]
@@ -17,8 +23,11 @@ pub struct Checkers {
     outbox: Vec<(NodeId, ToChecker)>,
     windows: BTreeMap<NodeId, Window>,
     /// Each with the time at which it was sent. It is kept for as long as anybody wants the reply.
-    asked: HashMap<(NodeId, u64), (Time, Sender<Reply>)>,
-    unstamped: Vec<((NodeId, u64), Sender<Reply>)>,
+    asked: HashMap<Asked, (Time, Sender<Reply>)>,
+    unstamped: Vec<(Asked, Sender<Reply>)>,
+    previews: Previews,
+    /// Claims that were answered from a preview.
+    pub hand_overs: u64,
     generation: Generation,
     next_review: Time,
     leases: HashMap<TransactionId, Lease>,
@@ -36,6 +45,10 @@ struct Lease {
     checkers: SmallVec<[NodeId; 4]>,
     /// Whom it waits for. Passed on to those who wait for it, this is how a deadlock is found.
     chain: Vec<TransactionId>,
+    /// Those who wait for it, and at which checker.
+    waiters: Vec<(NodeId, Waiter)>,
+    /// Its latest entry, once that is in a journal.
+    entry: Option<(Appended, Changes)>,
 }
 
 /// A lock that is to be given back at a certain time, whatever its transaction is doing then.
@@ -67,9 +80,56 @@ impl Checkers {
 
     pub fn receive(&mut self, from: NodeId, id: u64, reply: Reply, now: Time) {
         self.windows.get_mut(&from).into_iter().for_each(|window| window.note_reply(id, &reply));
-        if let Some((sent, sender)) = self.asked.remove(&(from, id)) {
-            self.stopwatch.add(now - sent);
-            sender.send(reply);
+        self.answer((from, id), reply, now);
+    }
+
+    /// Returns whether the question was still open.
+    fn answer(&mut self, question: Asked, reply: Reply, now: Time) -> bool {
+        let Some((sent, sender)) = self.asked.remove(&question) else { return false };
+        self.stopwatch.add(now - sent);
+        sender.send(reply);
+        true
+    }
+
+    /// A checker says that somebody waits for one of our transactions.
+    pub fn note_waiter(&mut self, checker: NodeId, holder: TransactionId, waiter: Waiter) {
+        if let Some(lease) = self.leases.get_mut(&holder).filter(|it| it.waiters.len() < MOST_WAITERS) {
+            lease.waiters.push((checker, waiter));
+            self.send_previews(holder);
+        }
+    }
+
+    /// One of our transactions has its entry in a journal.
+    pub fn note_entry(&mut self, holder: TransactionId, entry: Appended, changes: Changes) {
+        if let Some(lease) = self.leases.get_mut(&holder) {
+            lease.entry = Some((entry, changes));
+            self.send_previews(holder);
+        }
+    }
+
+    fn send_previews(&mut self, holder: TransactionId) {
+        let Some(Lease { waiters, entry: Some((entry, changes)), .. }) = self.leases.get_mut(&holder) else {
+            return;
+        };
+        for (checker, waiter) in waiters.drain(..) {
+            if let Some(preview) = hand_over::preview(&waiter, *entry, changes).map(Box::new) {
+                let (id, waiter) = (waiter.id, waiter.transaction);
+                self.outbox.push((checker, ToChecker::Preview { holder, waiter, id, preview }));
+            }
+        }
+    }
+
+    /// A checker passes on the preview from a transaction that one of ours waits for.
+    pub fn note_preview(&mut self, question: Asked, preview: Preview, has_turn: bool) {
+        if self.asked.contains_key(&question) {
+            self.previews.watch(question, preview, has_turn);
+        }
+    }
+
+    /// Answers the claims whose previews `cut` commits.
+    pub fn judge_by_cut(&mut self, last: &Cut, cut: &Cut, now: Time) {
+        for (question, news) in self.previews.judge_by_cut(last, cut) {
+            self.hand_overs += u64::from(self.answer(question, Reply::Changed(news), now));
         }
     }
 
@@ -143,6 +203,7 @@ impl Checkers {
         if now >= self.next_review {
             self.next_review = now + window::PERIOD;
             self.asked.retain(|_, (_, sender)| !sender.is_abandoned());
+            self.previews.keep_only(|question| self.asked.contains_key(question));
             self.windows.values_mut().for_each(|window| window.review(config.read_patience));
         }
         let mut next = self.renew(config, context).min(next_lapse);

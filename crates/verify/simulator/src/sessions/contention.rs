@@ -379,6 +379,7 @@ impl Tally {
                     ToChecker::Ask { .. } => "other questions",
                     ToChecker::Release { .. } => "releases",
                     ToChecker::Renew(_) => "renewals",
+                    ToChecker::Preview { .. } => "previews",
                 };
                 *self.checkers.entry(to).or_default()[0].entry(kind).or_default() += 1;
                 "messages to checkers"
@@ -390,6 +391,8 @@ impl Tally {
                     FromChecker::Reply { reply: Reply::Turn, .. } => "turns",
                     FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
                     FromChecker::Reply { .. } => "other replies",
+                    FromChecker::Wanted { .. } => "requests for previews",
+                    FromChecker::Preview { .. } => "previews",
                 };
                 *self.checkers.entry(from).or_default()[1].entry(kind).or_default() += 1;
                 "messages from checkers"
