@@ -41,9 +41,13 @@ pub enum Effect {
     },
 }
 
+const WITHIN_A_MACHINE: Duration = Duration::from_micros(50);
+
 pub struct Network {
     /// Their hosts are short of processors, so whatever passes through them takes 3 to 8 ms longer.
     pub starved: Vec<NodeId>,
+    /// Pairs of nodes that run on one machine, and so reach each other at once.
+    pub neighbours: protocol::HashSet<[NodeId; 2]>,
     dice: Dice,
     latency_micros: u64,
     disturbances: Vec<Disturbance>,
@@ -52,8 +56,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(dice: Dice, latency_micros: u64) -> Network {
-        let (starved, disturbances) = Default::default();
-        Network { starved, dice, latency_micros, disturbances, last_arrival: HashMap::default() }
+        let (starved, neighbours, disturbances) = Default::default();
+        Network { starved, neighbours, dice, latency_micros, disturbances, last_arrival: HashMap::default() }
     }
 
     pub fn disturb(&mut self, disturbance: Disturbance) {
@@ -72,6 +76,9 @@ impl Network {
 
     /// When something that is sent now arrives: never, once or several times.
     pub fn arrivals(&mut self, now: Time, from: NodeId, to: NodeId) -> SmallVec<[Time; 2]> {
+        if self.neighbours.contains(&[from, to]) || self.neighbours.contains(&[to, from]) {
+            return smallvec![now + WITHIN_A_MACHINE];
+        }
         let dice = &mut self.dice;
         let mut arrival =
             now + Duration::from_micros(dice.between(self.latency_micros..=2 * self.latency_micros));

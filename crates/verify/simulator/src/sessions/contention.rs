@@ -153,7 +153,8 @@ impl Contention {
         for (thread, machine) in size.threads.iter().enumerate() {
             let share: Vec<_> = requests.iter().skip(thread).step_by(threads).copied().collect();
             let share = Rc::new(RefCell::new(share));
-            cluster.start_gateway(Some(machine), |database| {
+            let topology = cluster.topology();
+            let (id, _) = cluster.start_gateway(Some(machine), |database| {
                 let engine = engine(database, clock.clone(), dice.fork());
                 let fan = |_| Fan {
                     connection: Connection::open(engine.clone()),
@@ -164,6 +165,8 @@ impl Contention {
                 let fans = (0..self.clients / scale as usize / threads).map(fan);
                 fans.map(|fan| fan.serve(start, share.clone(), tally.clone()).boxed_local()).collect()
             });
+            let beside = topology.nodes.iter().filter(|(_, spec)| spec.machine == *machine);
+            cluster.world.network.neighbours.extend(beside.map(|(node, _)| [id, *node]));
         }
         cluster.block_on(clock.sleep(start + warm_up - clock.now()));
         let listener = tally.clone();
