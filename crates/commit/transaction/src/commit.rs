@@ -71,7 +71,7 @@ impl Transaction {
                 Step::Attempt => {}
                 Step::Pause(duration) => self.database.sleep(duration).await,
                 Step::Rebase(key) => self.rebase_on(key).await?,
-                Step::Reread => self.reread_at_new_snapshot().await?,
+                Step::Reread => Box::pin(self.reread_at_new_snapshot()).await?,
                 Step::Queue(key) => {
                     self.queue_for(key, machine.validation.covers_reads()).await?;
                     // A lock may be any time in coming.

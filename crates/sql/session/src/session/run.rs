@@ -1,6 +1,7 @@
 //! Runs one statement, and runs it or its transaction again when that is called for.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::rc::Rc;
 
 use executor::context::Context;
@@ -216,7 +217,8 @@ impl Session {
         // Its triggers may raise notices, and change settings.
         let mark = program.writes.then(|| self.context.mark());
         transaction.begin_statement();
-        let done = self.interruptible(async {
+        // Pinned here, or its callee would hold a second copy. Every statement's future is copied several times.
+        let work = pin!(async {
             loop {
                 let mut done = run(program).await;
                 if !matches!(done, Err(Failure::Transaction(_))) {
@@ -238,7 +240,7 @@ impl Session {
                 }
             }
         });
-        let done = done.await;
+        let done = self.interruptible(work).await;
         transaction.end_statement();
         done
     }
