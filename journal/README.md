@@ -25,6 +25,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Early slices](early-slices.md): routers get an entry while the journal replicates it
 - [A direct line](a-direct-line.md): snapshots and cuts without a router between
 - [A grant is a refresh](a-grant-is-a-refresh.md): tentative snapshots, and checks ahead of COMMIT
+- [Hand-over by preview](hand-over-by-preview.md): a waiter reads the holder's verdict off the cuts
+- [Fewer wake-ups](fewer-wake-ups.md): threads taken out of a commit's way, and five things that gained nothing
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
 - [Admission](admission.md): waiting is free, and refusing is not

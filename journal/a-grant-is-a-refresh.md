@@ -21,7 +21,7 @@ its history, against pending intents and against all later checks, and the simul
 3. Anything else that the statement wants first waits for the fresh snapshot. If it has read something unproven, it runs again. The client has seen nothing.
 
 If the transaction then commits no more than those keys, as a lone `UPDATE` or a `SELECT … FOR UPDATE` and its `UPDATE` do, **the same grant is its check**. That takes a
-round trip out of the hold of a contested row without any learning, which is what the conditional hand-over was for. So that was not built.
+round trip out of the hold of a contested row without any learning, which is what the conditional hand-over was for. So that was not built at first. [It was later](hand-over-by-preview.md).
 
 For longer transactions the gateway learns, for each statement, which keys follow from its parameters and its first row. Once a guess has been right four times, it checks
 them all beside the reads. A counter's amount is not yet known then, so the check asks for an *allowance* that is wide enough for every amount seen so far. At `COMMIT`, a grant
