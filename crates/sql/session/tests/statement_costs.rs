@@ -56,6 +56,16 @@ fn a_busy_sequence_is_restocked_before_it_runs_out() {
     world.cluster.block_on(select(pin!(draw), pin!(upkeep)));
 }
 
+/// The first would take hours if each place of the template looked at all before it.
+#[test]
+fn long_templates_and_wide_formats_take_linear_time() {
+    let mut world = World::new();
+    let mut gateway = world.connect();
+    assert_eq!(world.ask(&mut gateway, "SELECT length(to_char(1, repeat('9', 20000000)))"), "20000001");
+    let padded = "SELECT format('<%70000s|%-3s>', 'x', 'y') = '<' || repeat(' ', 69999) || 'x|y  >'";
+    assert_eq!(world.ask(&mut gateway, padded), "t");
+}
+
 const SHOP: &str = "
     CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, name text);
     CREATE TABLE items (id int PRIMARY KEY);

@@ -38,10 +38,17 @@ macro_rules! setters {
     )*};
 }
 
+/// A message may quote its input, and to send one of many megabytes would outlast the statement's timeout.
+const LONGEST_MESSAGE_BYTES: usize = 1 << 20;
+
 impl Error {
     #[cold]
     pub fn new(code: &'static str, message: impl Into<String>) -> Self {
-        Self(Box::new(Details { code, message: message.into(), ..Details::default() }))
+        let mut message = message.into();
+        if message.len() > LONGEST_MESSAGE_BYTES {
+            message = format!("{}...", &message[..message.floor_char_boundary(LONGEST_MESSAGE_BYTES)]);
+        }
+        Self(Box::new(Details { code, message, ..Details::default() }))
     }
 
     /// 0A000: "`feature` is not supported".

@@ -97,10 +97,19 @@ fn pad(arguments: &[Value]) -> Result<(&str, String)> {
     Ok((characters(text, 0..length), fill.take(length.saturating_sub(text.chars().count())).collect()))
 }
 
-fn format(arguments: &[Value], call: &Call) -> Result<String> {
-    let (mut out, mut rest, mut index) = (String::new(), arguments[0].text(), 0);
+/// Appends so many spaces, with checkpoints. A short format can ask for hundreds of megabytes of them.
+fn push_spaces(out: &mut Text, count: usize) {
+    let spaces = " ".repeat(count.min(PIECE_BYTES));
+    for start in (0..count).step_by(PIECE_BYTES) {
+        governor::work_on_bytes(spaces.len());
+        out.push_str(&spaces[..spaces.len().min(count - start)]);
+    }
+}
+
+fn format(arguments: &[Value], call: &Call) -> Result<Text> {
+    let (mut out, mut rest, mut index) = (Text::new(), arguments[0].text(), 0);
     while let Some((literal, specifier)) = rest.split_once('%') {
-        out += literal;
+        out.push_str(literal);
         let end = specifier.find(|c: char| !c.is_ascii_digit() && !"$-".contains(c));
         let (options, tail) = specifier.split_at(end.unwrap_or(specifier.len()));
         if tail.starts_with('*') {
@@ -132,14 +141,14 @@ fn format(arguments: &[Value], call: &Call) -> Result<String> {
         let missing =
             width.trim_start_matches('-').parse().unwrap_or(0_usize).saturating_sub(text.chars().count());
         check_length(missing.saturating_add(out.len() + text.len()))?;
-        let padding = repeat(" ", missing)?;
-        out.extend(if width.starts_with('-') {
-            [text.as_str(), &padding]
-        } else {
-            [&padding, text.as_str()]
-        });
+        check_size(1, missing)?;
+        let (before, after) = if width.starts_with('-') { (0, missing) } else { (missing, 0) };
+        push_spaces(&mut out, before);
+        out.push_str(&text);
+        push_spaces(&mut out, after);
     }
-    Ok(out + rest)
+    out.push_str(rest);
+    Ok(out)
 }
 
 fn measuring(table: &mut Table) {
@@ -238,7 +247,8 @@ fn split(arguments: &[Value]) -> Vec<Value> {
         match (arguments[0].non_null().map_or("", Value::text), arguments[1].non_null().map(Value::text)) {
             ("", _) => Vec::new(),
             (text, None) => paced(text.split_inclusive(|_| true)).collect(),
-            (text, Some("")) => vec![text],
+            // To prepare the search takes as long as the delimiter is.
+            (text, Some(delimiter)) if delimiter.is_empty() || delimiter.len() > text.len() => vec![text],
             (text, Some(delimiter)) => paced(text.split(delimiter)).collect(),
         };
     let parts = paced(parts).map(Value::from);

@@ -268,9 +268,9 @@ fn format_number(round: impl Fn(usize) -> Result<Numeric>, has_sign: bool, templ
     } else {
         ""
     };
-    let mut reversed = String::new();
+    let (mut reversed, first_zero) = (String::new(), whole.find('0'));
     for (index, place) in whole.char_indices().rev() {
-        let shown = digits.clone().next().is_some() || whole[..=index].contains('0');
+        let shown = digits.clone().next().is_some() || first_zero.is_some_and(|zero| zero <= index);
         reversed.extend(shown.then(|| if place == ',' { ',' } else { digits.next().unwrap_or('0') }));
     }
     if digits.next().is_some() {
