@@ -161,6 +161,21 @@ impl Catalog {
         self.named(0, name).map(Object::oid).ok_or_else(missing)
     }
 
+    /// Each extension of this database, with its schema.
+    pub fn extensions(&self) -> impl Iterator<Item = (&Schema, &InstalledExtension)> {
+        let schemas = self.names.get(&0).into_iter().flat_map(BTreeMap::values).filter_map(|&oid| match self
+            .get(
+            oid,
+        )? {
+            Object::Schema(schema) => Some(&**schema),
+            _ => None,
+        });
+        schemas.flat_map(|schema| schema.extensions.iter().map(move |extension| (schema, extension)))
+    }
+
+    pub fn extension(&self, name: &str) -> Option<(&Schema, &InstalledExtension)> {
+        self.extensions().find(|(_, extension)| extension.name == name)
+    }
     pub fn schema_name(&self, oid: Oid) -> &str {
         self.get(oid).map_or("", |schema| schema.identity().2)
     }
@@ -185,7 +200,7 @@ impl Catalog {
             Object::Table(table) if table.name != name.name => {
                 table.indexes.iter().find(|index| index.name == name.name).map(|index| index.oid)
             }
-            Object::Enum(_) | Object::Routine(_) => None,
+            Object::Type(_) | Object::Routine(_) => None,
             object => Some(object.oid()),
         }
     }

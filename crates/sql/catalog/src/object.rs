@@ -3,6 +3,7 @@
 mod publication;
 mod role;
 mod routine;
+mod user_type;
 
 use std::rc::Rc;
 
@@ -13,6 +14,7 @@ use types::Type;
 pub use self::publication::*;
 pub use self::role::*;
 pub use self::routine::*;
+pub use self::user_type::*;
 use super::DATABASES;
 
 /// Identifies an object. The ids of stored rows, `protocol::TableId`, come from the same counter.
@@ -24,7 +26,7 @@ pub enum Object {
     Table(Rc<Table>),
     View(Rc<View>),
     Sequence(Rc<Sequence>),
-    Enum(Rc<Enum>),
+    Type(Rc<UserType>),
     Role(Rc<Role>),
     Database(Rc<Database>),
     Routine(Rc<Routine>),
@@ -45,6 +47,16 @@ pub struct Database {
 pub struct Schema {
     pub oid: Oid,
     pub database: Oid,
+    pub name: String,
+    /// Those that were created in it.
+    pub extensions: Vec<InstalledExtension>,
+    pub comment: Option<String>,
+}
+
+/// One of [`types::Extension::ALL`]. Its functions are built in, and all that this does is to make them known.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InstalledExtension {
+    pub oid: Oid,
     pub name: String,
     pub comment: Option<String>,
 }
@@ -76,6 +88,8 @@ pub struct Column {
     #[serde(with = "type_as_oid")]
     pub ty: Type,
     pub modifier: i32,
+    /// The domain that it was declared with. `ty` and `modifier` are then those of its base.
+    pub domain: Option<Oid>,
     pub not_null: bool,
     pub default: Option<String>,
     pub generated: Generated,
@@ -108,6 +122,7 @@ pub struct Index {
     pub storage: Oid,
     pub name: String,
     pub kind: IndexKind,
+    pub method: IndexMethod,
     pub keys: Vec<IndexKey>,
     pub included: Vec<usize>,
     pub predicate: Option<String>,
@@ -126,6 +141,33 @@ pub enum IndexKind {
     RowId,
 }
 
+/// The access method that an index was asked for with. All are stored as B-trees, which answer what `Hash` and
+/// `Brin` can. A `Gin` index has no entries, and no query uses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexMethod {
+    Btree,
+    Hash,
+    Brin,
+    Gin,
+}
+
+impl IndexMethod {
+    /// Each with its name and its oid in `pg_am`.
+    pub const ALL: [(IndexMethod, &str, Oid); 4] = [
+        (Self::Btree, "btree", 403),
+        (Self::Hash, "hash", 405),
+        (Self::Brin, "brin", 3580),
+        (Self::Gin, "gin", 2742),
+    ];
+
+    pub fn name(self) -> &'static str {
+        Self::ALL[self as usize].1
+    }
+
+    pub fn oid(self) -> Oid {
+        Self::ALL[self as usize].2
+    }
+}
 /// Entries are always stored ascending, and read backwards when that helps.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexKey {
@@ -148,6 +190,16 @@ pub struct Check {
     pub expression: String,
     /// Rows older than the constraint are known to satisfy it.
     pub validated: bool,
+    /// Present if it is the table's copy of a domain's constraint, which no statement can name.
+    pub copied: Option<DomainConstraint>,
+}
+
+/// Where a table's check comes from. With its own copy, a table enforces and validates it like any other.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DomainConstraint {
+    /// The place of the column that has the domain.
+    pub column: usize,
+    pub is_not_null: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -231,16 +283,6 @@ pub struct Sequence {
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Enum {
-    pub oid: Oid,
-    pub schema: Oid,
-    pub name: String,
-    /// (rank, label), by rank.
-    pub labels: Vec<(i64, String)>,
-    pub comment: Option<String>,
-}
-
 impl Object {
     pub fn oid(&self) -> Oid {
         self.identity().0
@@ -253,7 +295,7 @@ impl Object {
             Object::Table(table) => (table.oid, table.schema, &table.name),
             Object::View(view) => (view.oid, view.schema, &view.name),
             Object::Sequence(sequence) => (sequence.oid, sequence.schema, &sequence.name),
-            Object::Enum(enumeration) => (enumeration.oid, enumeration.schema, &enumeration.name),
+            Object::Type(ty) => (ty.oid, ty.schema, &ty.name),
             Object::Routine(routine) => (routine.oid, routine.schema, &routine.signature),
             Object::Publication(publication) => (publication.oid, publication.database, &publication.name),
             Object::Role(role) => (role.oid, ROLES, &role.name),
@@ -277,6 +319,13 @@ impl Object {
         match self {
             Object::Table(table) => Rc::make_mut(table).expressions_mut(),
             Object::View(view) => vec![&mut Rc::make_mut(view).query],
+            Object::Type(ty) => match &mut Rc::make_mut(ty).definition {
+                Definition::Domain(domain) => {
+                    let checks = domain.checks.iter_mut().map(|check| &mut check.expression);
+                    checks.chain(&mut domain.base.default).collect()
+                }
+                _ => Vec::new(),
+            },
             Object::Routine(routine) => {
                 Rc::make_mut(routine).parameters.iter_mut().flat_map(|it| &mut it.default).collect()
             }
@@ -290,7 +339,7 @@ impl Object {
             Object::Table(_) => "table",
             Object::View(_) => "view",
             Object::Sequence(_) => "sequence",
-            Object::Enum(_) => "type",
+            Object::Type(_) => "type",
             Object::Routine(routine) => routine.kind(),
             Object::Publication(_) => "publication",
             Object::Role(_) => "role",
@@ -309,11 +358,21 @@ macro_rules! into_object {
     )*};
 }
 
-into_object!(Schema, Table, View, Sequence, Enum, Role, Database, Routine, Publication);
+impl From<UserType> for Object {
+    fn from(ty: UserType) -> Object {
+        Object::Type(Rc::new(ty))
+    }
+}
+
+into_object!(Schema, Table, View, Sequence, Role, Database, Routine, Publication);
 
 impl Schema {
     pub fn public(oid: Oid, database: Oid) -> Schema {
-        Schema { oid, database, name: "public".into(), comment: Some("standard public schema".into()) }
+        Schema { comment: Some("standard public schema".into()), ..Schema::new(oid, database, "public") }
+    }
+
+    pub fn new(oid: Oid, database: Oid, name: &str) -> Schema {
+        Schema { oid, database, name: name.into(), extensions: Vec::new(), comment: None }
     }
 }
 
@@ -371,8 +430,13 @@ impl Table {
     /// The names of all its constraints.
     pub fn constraint_names(&self) -> impl Iterator<Item = &String> {
         let indexes = self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &index.name);
-        let checks = self.checks.iter().map(|check| &check.name);
+        let checks = self.own_checks().map(|check| &check.name);
         indexes.chain(checks).chain(self.foreign_keys.iter().map(|key| &key.name))
+    }
+
+    /// Its checks, but for those of its columns' domains.
+    pub fn own_checks(&self) -> impl Iterator<Item = &Check> {
+        self.checks.iter().filter(|check| check.copied.is_none())
     }
 }
 
@@ -382,6 +446,7 @@ impl Column {
             name: name.into(),
             ty,
             modifier,
+            domain: None,
             not_null: false,
             default: None,
             generated: Generated::No,
@@ -391,9 +456,9 @@ impl Column {
         }
     }
 
-    /// The enum that it holds, or holds an array of.
-    pub fn enumeration(&self) -> Option<Oid> {
-        self.ty.element_or_self().enumeration_id()
+    /// The objects that define its type.
+    pub fn user_types(&self) -> impl Iterator<Item = Oid> + use<> {
+        self.ty.user_id().into_iter().chain(self.domain)
     }
 
     pub fn is_identity(&self) -> bool {
@@ -426,12 +491,6 @@ impl IndexKey {
             nulls_first: false,
             operator_class: None,
         }
-    }
-}
-
-impl Enum {
-    pub fn ty(&self) -> Type {
-        Type::enumeration(self.oid)
     }
 }
 

@@ -6,8 +6,8 @@ use super::Oid;
 
 /// As in PostgreSQL, where tools take smaller oids to be built in.
 pub const FIRST_OID: Oid = protocol::TableId::FIRST_FOR_USERS.0;
-/// The oids from here on are the types of enums.
-pub const END_OF_OIDS: Oid = 1 << 30;
+/// Each object may define types, whose oids are derived from its own. Those of larger oids would not fit.
+pub const END_OF_OIDS: Oid = 1 << 29;
 
 /// The oids that an edit of the catalog may give out.
 ///

@@ -12,6 +12,8 @@ mod database;
 mod defaults;
 mod difference;
 mod drop;
+mod extension;
+mod like;
 mod object;
 mod publication;
 mod rename;
@@ -21,6 +23,7 @@ mod table;
 mod task;
 mod text;
 mod trigger;
+mod user_type;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -82,6 +85,11 @@ pub async fn run(
             require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
             return Ok((editor.vacuum(vacuum)?, None));
         }
+        Syntax::ReindexStmt(reindex) => return Ok((editor.reindex(reindex)?, None)),
+        // Every commit is durable already.
+        Syntax::CheckPointStmt(_) => {
+            return Ok((editor.require_superuser("do CHECKPOINT").map(|()| "CHECKPOINT")?, None));
+        }
         Syntax::LockStmt(lock) => return Ok((editor.lock(lock).await?, None)),
         Syntax::CreateStmt(create) => editor.create_table(create)?,
         Syntax::IndexStmt(index) => {
@@ -100,6 +108,9 @@ pub async fn run(
         Syntax::CreateSchemaStmt(create) => editor.create_schema(create)?,
         Syntax::CreateEnumStmt(create) => editor.create_enum(create)?,
         Syntax::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
+        Syntax::CompositeTypeStmt(create) => editor.create_composite(create)?,
+        Syntax::CreateDomainStmt(create) => editor.create_domain(create)?,
+        Syntax::AlterDomainStmt(alter) => editor.alter_domain(alter)?,
         Syntax::CreateFunctionStmt(create) => editor.create_routine(create)?,
         Syntax::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
         Syntax::CreateTrigStmt(create) => editor.create_trigger(create)?,
@@ -108,12 +119,7 @@ pub async fn run(
         Syntax::CommentStmt(comment) => editor.comment(comment)?,
         Syntax::CreatedbStmt(create) => editor.create_database(create, is_alone)?,
         Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,
-        // Every PostgreSQL database has it, so dumps of a schema ask for it whether or not they use it.
-        Syntax::CreateExtensionStmt(create) if create.extname == "plpgsql" && create.if_not_exists => {
-            "CREATE EXTENSION"
-        }
-        // Its view and its function are built in.
-        Syntax::CreateExtensionStmt(create) if create.extname == "pg_stat_statements" => "CREATE EXTENSION",
+        Syntax::CreateExtensionStmt(create) => editor.create_extension(create)?,
         Syntax::CreateRoleStmt(create) => editor.create_role(create)?,
         Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
         Syntax::AlterRoleSetStmt(alter) => editor.set_role_default(alter)?,
@@ -311,7 +317,7 @@ impl<'a> Editor<'a> {
         let (code, kind) = match self.catalog.named(schema, name) {
             None => return Ok(true),
             Some(Object::Schema(_)) => (code::DUPLICATE_SCHEMA, "schema"),
-            Some(Object::Enum(_)) => (code::DUPLICATE_OBJECT, "type"),
+            Some(Object::Type(_)) => (code::DUPLICATE_OBJECT, "type"),
             Some(_) => (code::DUPLICATE_TABLE, "relation"),
         };
         if !if_not_exists {
@@ -359,6 +365,23 @@ impl<'a> Editor<'a> {
         Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
     }
 
+    /// An index here does not bloat, so rebuilding it would give the same entries in the same space.
+    fn reindex(&self, reindex: &ast::ReindexStmt) -> Result<&'static str> {
+        let is_of_index = reindex.kind() == ast::ReindexObjectType::ReindexObjectIndex;
+        let kind = if is_of_index { ast::ObjectType::ObjectIndex } else { ast::ObjectType::ObjectTable };
+        if let Some(name) = reindex.relation.as_ref().map(Name::of) {
+            let Some(Object::Table(table)) = self.object(kind, name)? else {
+                return Err(undefined_relation(name));
+            };
+            refuse([(
+                table.indexes.iter().any(|index| !index.ready),
+                "REINDEX of an index that is being built",
+            )])?;
+        } else if reindex.kind() == ast::ReindexObjectType::ReindexObjectSchema {
+            self.require_own(self.catalog.schema_oid(&reindex.name)?)?;
+        }
+        Ok("REINDEX")
+    }
     async fn lock(&self, lock: &ast::LockStmt) -> Outcome<&'static str> {
         let mode = Mode::try_from(lock.mode).map_err(|_| parser::malformed())?;
         if mode != Mode::AccessShareLock && !self.context.locks_keys() {

@@ -3,10 +3,10 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Object, Oid, Privileges};
+use catalog::{Catalog, Column, Oid, Privileges};
 use planner::bind::BindContext;
 use planner::plan::{Layout, Statistics};
-use types::{Enumeration, Environment, Result, TimeZone, Type, Value};
+use types::{Attribute, Enumeration, Environment, Result, TimeZone, Type, Value};
 
 use crate::context::Context;
 use crate::system::Sight;
@@ -38,8 +38,14 @@ impl Environment for Context {
 
     fn enumeration(&self, ty: Type) -> Option<Rc<Enumeration>> {
         let catalog = self.catalog();
-        let Object::Enum(found) = catalog.get(ty.enumeration_id()?)? else { return None };
-        Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels.clone() }))
+        let found = catalog.user_type(ty.enumeration_id()?)?;
+        Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels().to_vec() }))
+    }
+
+    fn attributes(&self, ty: Type) -> Option<Vec<Attribute>> {
+        let attribute =
+            |it: &Column| Attribute { name: it.name.as_str().into(), ty: it.ty, modifier: it.modifier };
+        Some(self.catalog().get(ty.composite_id()?)?.fields()?.map(attribute).collect())
     }
 
     fn object_name(&self, ty: Type, oid: u32) -> Option<String> {

@@ -225,6 +225,8 @@ impl<'a> Printer<'a> {
             }
             Op::Call(call) => format!("{}({})", call.name, self.list(&expr.arguments, ", ")),
             Op::Routine(callee) => format!("{}({})", callee.routine.name, self.list(&expr.arguments, ", ")),
+            Op::Inline(inline) => format!("{}({})", inline.routine.name, self.list(&expr.arguments, ", ")),
+            Op::Domain(test) => format!("{}::{}", self.expr(&expr.arguments[0]), test.name),
             Op::Cast(cast) => format!("{}::{}", self.expr(&expr.arguments[0]), cast.to),
             Op::Not => format!("NOT {}", self.expr(&expr.arguments[0])),
             Op::IsNull => format!("({} IS NULL)", self.expr(&expr.arguments[0])),

@@ -5,8 +5,10 @@
 mod call;
 mod counter;
 mod cte;
+mod domain;
 mod expression;
 mod from;
+mod inline;
 mod lock;
 mod operator;
 mod query;
@@ -89,7 +91,7 @@ pub struct Binder<'a> {
     needs_literals: bool,
     allow_deltas: bool,
     made_deltas: bool,
-    uses_row_type: bool,
+
     /// Within a view, what its names mean.
     view_sources: Option<Vec<ViewSource>>,
     /// The relations that the statement names, each with the slot of each of its places.
@@ -107,6 +109,8 @@ pub struct Binder<'a> {
     /// The routines that are called. The binders of defaults add to it too.
     callees: Rc<RefCell<Vec<Rc<Routine>>>>,
     is_in_default_argument: bool,
+    /// How many pieces of stored text this binder is within.
+    stored_depth: usize,
     tables: Vec<Rc<Layout>>,
     has_before_triggers: bool,
     shows_updated_rows: bool,
@@ -121,6 +125,7 @@ struct SlotInfo {
     modifier: i32,
     /// The table and attribute number that it is read from.
     origin: (Oid, i16),
+    domain: Option<Oid>,
     /// Its fields, if it is a record of a known shape.
     fields: &'static [(&'static str, Type)],
 }
@@ -201,7 +206,7 @@ impl<'a> Binder<'a> {
             needs_literals: false,
             allow_deltas: false,
             made_deltas: false,
-            uses_row_type: false,
+
             view_sources: None,
             sources: Vec::new(),
             uses: Vec::new(),
@@ -211,6 +216,7 @@ impl<'a> Binder<'a> {
             unsettled_arrays: 0,
             callees: Rc::default(),
             is_in_default_argument: false,
+            stored_depth: 0,
             tables: Vec::new(),
             has_before_triggers: false,
             shows_updated_rows: false,
@@ -236,9 +242,7 @@ impl<'a> Binder<'a> {
 
     pub fn finish(mut self, mut query: Query, tag: &'static str) -> Result<Program> {
         self.settle_outputs(&mut query)?;
-        if self.scope.is_none() {
-            query.outputs.iter().try_for_each(|output| self.check_shown_type(output.value.ty))?;
-        }
+
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
         let calls_volatile = self.calls_volatile();
         let nesting = Nesting {
@@ -279,13 +283,20 @@ impl<'a> Binder<'a> {
     fn describe(&self, output: &Output) -> OutputColumn {
         let (table, attribute) = output.value.as_slot().map_or((0, 0), |slot| self.slots[slot].origin);
         let modifier = self.modifier(&output.value);
-        OutputColumn { name: output.name.clone(), ty: output.value.ty, modifier, table, attribute }
+        let domain = self.domain_of(&output.value);
+        OutputColumn {
+            table,
+            attribute,
+            domain,
+            ..OutputColumn::new(output.name.clone(), output.value.ty, modifier)
+        }
     }
 
     fn modifier(&self, expr: &Expr) -> i32 {
         match &expr.op {
             Op::Slot(slot) => self.slots[*slot].modifier,
             Op::Cast(cast) => cast.modifier,
+            Op::Domain(_) => self.modifier(&expr.arguments[0]),
             Op::Subquery(subquery) if subquery.output.ty == expr.ty => self.modifier(&subquery.output),
             _ => NO_MODIFIER,
         }
@@ -293,7 +304,13 @@ impl<'a> Binder<'a> {
 
     fn new_slot(&mut self, name: impl Into<Text>) -> Slot {
         governor::work(1);
-        self.slots.push(SlotInfo { name: name.into(), modifier: NO_MODIFIER, origin: (0, 0), fields: &[] });
+        self.slots.push(SlotInfo {
+            name: name.into(),
+            modifier: NO_MODIFIER,
+            origin: (0, 0),
+            domain: None,
+            fields: &[],
+        });
         self.slots.len() - 1
     }
 
@@ -301,6 +318,7 @@ impl<'a> Binder<'a> {
     fn slot_like(&mut self, output: &Output) -> Slot {
         let slot = self.new_slot(output.name.clone());
         self.slots[slot].modifier = self.modifier(&output.value);
+        self.slots[slot].domain = self.domain_of(&output.value);
         if let Some(source) = output.value.as_slot() {
             (self.slots[slot].origin, self.slots[slot].fields) =
                 (self.slots[source].origin, self.slots[source].fields);

@@ -34,12 +34,22 @@ pub struct OutputColumn {
     /// The table and the attribute number that it comes straight from, or zeroes.
     pub table: u32,
     pub attribute: i16,
+    /// A client is told only of the base type, but a table that is made from the result gets the domain.
+    pub domain: Option<catalog::Oid>,
 }
 
 impl OutputColumn {
     /// One that comes straight from no table.
     pub fn new(name: impl Into<Text>, ty: Type, modifier: i32) -> OutputColumn {
-        OutputColumn { name: name.into(), ty, modifier, table: 0, attribute: 0 }
+        OutputColumn { name: name.into(), ty, modifier, table: 0, attribute: 0, domain: None }
+    }
+
+    /// The column of a table or a view that holds these values.
+    pub fn to_column(&self) -> catalog::Column {
+        catalog::Column {
+            domain: self.domain,
+            ..catalog::Column::new(self.name.as_str(), self.ty, self.modifier)
+        }
     }
 }
 
@@ -417,6 +427,8 @@ pub struct OnConflict {
     pub arbiters: Vec<usize>,
     /// The first slot of the row that was to be inserted.
     pub excluded: Slot,
+    /// Is set to zero for a row that was inserted, and to something else for one that was updated.
+    pub xmax: Slot,
     pub update: Option<Update>,
 }
 

@@ -418,7 +418,7 @@ impl Session {
         let Some(statement) = prepared.statement.as_ref().filter(|_| self.status != Status::Failed) else {
             return Ok(prepared);
         };
-        let is_in_catalog = |ty: Type| ty.enumeration_id().is_some() || ty.is_object_name();
+        let is_in_catalog = |ty: Type| ty.user_id().is_some() || ty.is_object_name();
         if prepared.parameters.iter().any(|ty| is_in_catalog(ty.element_or_self())) {
             Box::pin(self.preview_catalog()).await?;
         }

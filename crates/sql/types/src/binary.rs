@@ -17,7 +17,7 @@ const NAN: u16 = 0xc000;
 const INFINITY: u16 = 0xd000;
 const MINUS_INFINITY: u16 = 0xf000;
 
-fn malformed() -> Error {
+pub(crate) fn malformed() -> Error {
     Error::new(code::INVALID_BINARY_REPRESENTATION, "incorrect binary data format")
 }
 
@@ -27,7 +27,7 @@ fn take<const N: usize>(input: &mut &[u8]) -> Result<[u8; N]> {
     Ok(*head)
 }
 
-fn take_i32(input: &mut &[u8]) -> Result<i32> {
+pub(crate) fn take_i32(input: &mut &[u8]) -> Result<i32> {
     take(input).map(i32::from_be_bytes)
 }
 
@@ -65,6 +65,8 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::UUID => take::<16>(input)?[..].into(),
         Type::INET => Inet::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into(),
         Type::BYTEA => std::mem::take(input).into(),
+        Type::BIT | Type::VARBIT => crate::bits::read(input)?,
+        _ if ty.composite_id().is_some() => crate::composite::read(ty, input, environment)?,
         Type::JSONB if take(input)? != [JSONB_VERSION] => return Err(malformed()),
         _ if ty == Type::OID || ty == Type::XID || ty.is_object_name() => (take_i32(input)? as u32).into(),
         _ => match ty.element() {
@@ -169,6 +171,7 @@ pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
                 })?;
             }
         }
+        Value::Text(bits) if matches!(ty, Type::BIT | Type::VARBIT) => crate::bits::write(bits, out),
         Value::Null | Value::Int(_) | Value::Text(_) | Value::Char(_) => {
             write_text(value, ty, environment, out)?
         }

@@ -69,7 +69,7 @@ impl Cast {
         let [from, to] = [self.from, self.to].map(Type::element_or_self);
         let is_through_text = [self.from, self.to].iter().any(|ty| ty.category() != Category::DateTime);
         // The fields of a record may be of any type.
-        let always_depends = |ty: Type| matches!(ty, Type::TIMESTAMPTZ | Type::RECORD) || ty.is_object_name();
+        let always_depends = |ty: Type| ty == Type::TIMESTAMPTZ || ty.is_record() || ty.is_object_name();
         let text_depends = |ty: Type| matches!(ty.category(), Category::DateTime | Category::Enumeration);
         let depends = match (from, to) {
             _ if self.convert.is_none() => false,
@@ -109,6 +109,9 @@ impl Cast {
         Ok(match value {
             Value::Array(_) => array::map(&value, &mut |element| self.fit(element.clone()))?,
             Value::Numeric(number) => number.fit(limit, scale.unwrap_or(0))?.into(),
+            Value::Text(bits) if self.to.element_or_self().category() == Category::BitString => {
+                crate::bits::fit(&bits, limit as usize, self)?
+            }
             Value::Text(text) if text.len() <= limit as usize => Value::Text(text),
             Value::Text(text) => self.shorten(&text, limit as usize)?.into(),
             Value::Char(text) => {
@@ -160,6 +163,15 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
         (Type::UNKNOWN | Type::VARCHAR | Type::NAME | Type::CHAR, Type::TEXT) => Some((Implicit, None)),
         (Type::UNKNOWN | Type::TEXT, Type::VARCHAR) => Some((Implicit, None)),
         (Type::UNKNOWN, _) => by(Implicit, through_text),
+        (Type::BIT, Type::VARBIT) | (Type::VARBIT, Type::BIT) => Some((Implicit, None)),
+        (Type::INT4 | Type::INT8, Type::BIT) => by(Explicit, |number, cast, _| {
+            crate::bits::from_integer(number.int(), cast.modifier.max(1) as usize)
+        }),
+        (Type::BIT, Type::INT4 | Type::INT8) => {
+            by(Explicit, |bits, cast, _| crate::bits::to_integer(bits.text(), cast.to))
+        }
+        (_, Type::RECORD) if from.is_record() => Some((Implicit, None)),
+        (Type::RECORD, _) if to.is_record() => by(Implicit, crate::composite::from_record),
         _ if let Some(needs) = widening(&NUMBERS, from, to) => by(needs, convert_number),
         _ if let Some(needs) = widening(&MOMENTS, from, to) => by(needs, convert_moment),
         (Type::TIMESTAMP | Type::TIMESTAMPTZ, Type::TIME) => by(Assignment, convert_moment),
@@ -216,7 +228,8 @@ fn convert_array(value: Value, cast: &Cast, environment: &dyn Environment) -> Re
 
 fn convert_elements(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
     let [from, to] = [cast.from, cast.to].map(|ty| ty.element().expect("both are arrays"));
-    let cast = Cast::explicit(from, to)?;
+    let modifier = if to == Type::BIT && from.is_integer() { cast.modifier } else { NO_MODIFIER };
+    let cast = Cast::explicit(from, to)?.with_modifier(modifier);
     array::map(&value, &mut |element| cast.apply(element.clone(), environment))
 }
 

@@ -5,9 +5,9 @@
 
 use protocol::row::Cell;
 
-use crate::{Error, Fixed, Numeric, Result, Type, Value, code, parse_binary, write_binary};
+use crate::{Error, Field, Fixed, Numeric, Result, Type, Value, code, parse_binary, write_binary};
 
-/// In an array's cell, each element starts with one of these and a length.
+/// In the cell of an array or a record, each part starts with one of these and a length.
 const NULL: u8 = 0;
 const INTEGER: u8 = 1;
 const BYTES: u8 = 2;
@@ -45,24 +45,37 @@ impl Value {
         }
     }
 
-    /// The wire's binary format, except for arrays, whose wire format would need their type.
+    /// The wire's binary format, except for arrays and records, whose wire formats would need the catalog.
     fn store(&self, out: &mut Vec<u8>) {
-        let Value::Array(elements) = self else {
-            return write_binary(self, Type::INT8, &Fixed::default(), out).expect("a column holds no record");
-        };
-        for element in governor::paced(elements.iter()) {
-            out.push(match element {
-                Value::Null => NULL,
-                Value::Int(_) => INTEGER,
-                Value::Array(_) => ROW,
-                _ => BYTES,
-            });
-            let store = |out: &mut Vec<u8>| {
-                element.store(out);
-                Ok(())
-            };
-            crate::write_framed(element, out, store).expect("storing cannot fail");
+        match self {
+            Value::Array(elements) => {
+                governor::paced(elements.iter()).for_each(|element| element.store_part(out))
+            }
+            // Reading a cell needs no catalog, so each field says what it is.
+            Value::Record(fields) => {
+                for Field { name, ty, value } in fields.iter() {
+                    Value::from(name.clone()).store_part(out);
+                    out.extend(ty.oid().to_be_bytes());
+                    value.store_part(out);
+                }
+            }
+            _ => write_binary(self, Type::INT8, &Fixed::default(), out).expect("a scalar needs no catalog"),
         }
+    }
+
+    /// As an element or a field.
+    fn store_part(&self, out: &mut Vec<u8>) {
+        out.push(match self {
+            Value::Null => NULL,
+            Value::Int(_) => INTEGER,
+            Value::Array(_) => ROW,
+            _ => BYTES,
+        });
+        let store = |out: &mut Vec<u8>| {
+            self.store(out);
+            Ok(())
+        };
+        crate::write_framed(self, out, store).expect("storing cannot fail");
     }
 }
 
@@ -71,27 +84,42 @@ fn corrupt(ty: Type) -> Error {
 }
 
 fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
-    if matches!(ty, Type::TEXT | Type::VARCHAR | Type::JSON) {
+    if matches!(ty, Type::TEXT | Type::VARCHAR | Type::JSON | Type::BIT | Type::VARBIT) {
         return std::str::from_utf8(bytes).ok().map(Value::from);
     }
-    let Some(element_type) = ty.element() else {
+    if ty.is_record() {
+        let mut fields = Vec::new();
+        while !bytes.is_empty() {
+            let Value::Text(name) = load_part(&mut bytes, Type::TEXT)? else { return None };
+            let ty = Type::from_oid(u32::from_be_bytes(bytes.split_off(..4)?.try_into().ok()?))?;
+            fields.push(Field { name, ty, value: load_part(&mut bytes, ty)? });
+        }
+        return Some(Value::Record(fields.into()));
+    }
+    if ty.element().is_none() {
         let stored_as = match ty {
             Type::FLOAT4 => Type::FLOAT8,
             Type::INET => Type::BYTEA,
             _ => ty,
         };
         return parse_binary(stored_as, bytes, &Fixed::default()).ok();
-    };
+    }
     let mut elements = Vec::new();
-    while let Some(&tag) = bytes.split_off_first() {
-        let length = i32::from_be_bytes(bytes.split_off(..4)?.try_into().ok()?);
-        let element = bytes.split_off(..length.max(0) as usize)?;
-        elements.push(match tag {
-            NULL => Value::Null,
-            INTEGER => load(element, Type::INT8)?,
-            ROW => load(element, ty)?,
-            _ => load(element, element_type)?,
-        });
+    while !bytes.is_empty() {
+        elements.push(load_part(&mut bytes, ty)?);
     }
     Some(elements.into())
+}
+
+/// Takes a field of this type, or else an element or a row of this type of array.
+fn load_part(bytes: &mut &[u8], ty: Type) -> Option<Value> {
+    let tag = *bytes.split_off_first()?;
+    let length = i32::from_be_bytes(bytes.split_off(..4)?.try_into().ok()?);
+    let part = bytes.split_off(..length.max(0) as usize)?;
+    match tag {
+        NULL => Some(Value::Null),
+        INTEGER => load(part, Type::INT8),
+        ROW => load(part, ty),
+        _ => load(part, ty.element_or_self()),
+    }
 }

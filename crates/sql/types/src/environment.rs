@@ -36,6 +36,10 @@ pub trait Environment {
         None
     }
 
+    /// The fields of a composite type, or of a table's rows.
+    fn attributes(&self, _type: Type) -> Option<Vec<Attribute>> {
+        None
+    }
     /// The name that a `regclass`, `regtype` or the like prints as.
     fn object_name(&self, _type: Type, _oid: u32) -> Option<String> {
         None
@@ -60,6 +64,13 @@ pub struct Enumeration {
     pub labels: Vec<(i64, String)>,
 }
 
+/// One field of a composite type.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attribute {
+    pub name: crate::Text,
+    pub ty: Type,
+    pub modifier: i32,
+}
 /// An environment without a catalog, in UTC, where time stands still and randomness repeats.
 #[derive(Default)]
 pub struct Fixed {

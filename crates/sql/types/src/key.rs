@@ -207,6 +207,7 @@ impl Reader<'_, '_> {
                 self.text()?.into()
             }
             Type::BPCHAR => Value::Char(self.text()?.into()),
+            Type::BIT | Type::VARBIT => self.text()?.into(),
             Type::BOOL => (self.byte()? != 0).into(),
             Type::NUMERIC => self.numeric()?.into(),
             Type::FLOAT4 | Type::FLOAT8 => {
@@ -224,7 +225,7 @@ impl Reader<'_, '_> {
                 Interval::new(months.into(), days.into(), micros.into()).ok()?.into()
             }
             Type::JSONB => self.byte().and_then(|_| self.json())?.into(),
-            Type::RECORD => return None,
+            _ if ty.is_record() => return None,
             _ => match ty.element() {
                 Some(element) => self.array(element)?,
                 None => self.integer()?.into(),

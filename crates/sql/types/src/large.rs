@@ -141,6 +141,9 @@ impl Environment for Detached {
         self.guess(None)
     }
 
+    fn attributes(&self, _: Type) -> Option<Vec<crate::Attribute>> {
+        self.guess(None)
+    }
     fn object_name(&self, _: Type, _: u32) -> Option<String> {
         self.guess(None)
     }

@@ -10,9 +10,11 @@
 
 mod array;
 mod binary;
+mod bits;
 pub mod calendar;
 mod cast;
 mod cell;
+mod composite;
 mod environment;
 mod error;
 mod functions;
@@ -31,9 +33,9 @@ pub use array::{slice, subscript};
 pub use binary::{parse_binary, write_binary, write_framed};
 pub use calendar::interval::Interval;
 pub use cast::{Cast, Coercion, common_type};
-pub use environment::{Enumeration, Environment, Fixed, TimeZone, Volatility};
+pub use environment::{Attribute, Enumeration, Environment, Fixed, TimeZone, Volatility};
 pub use error::{Details, Error, Result, code};
-pub use functions::{Accumulator, Function, Kind, Rows};
+pub use functions::{Accumulator, Extension, Function, Kind, Rows};
 pub use json::Json;
 pub use large::stopped;
 pub use lsn::Lsn;

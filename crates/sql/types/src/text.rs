@@ -61,6 +61,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
             calendar::parse(ty, input, environment)?.into()
         }
         Type::INTERVAL => Value::Interval(input.parse()?),
+        Type::BIT | Type::VARBIT => crate::bits::parse(input)?,
         Type::BYTEA => match input.strip_prefix("\\x") {
             Some(digits) => parse_hex(digits)?.into(),
             None => parse_escaped(input)?.into(),
@@ -79,6 +80,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
             _ => input.parse().or_else(|_| environment.object_oid(ty, input))?.into(),
         },
         _ if ty.enumeration_id().is_some() => parse_label(ty, input, environment)?,
+        _ if ty.composite_id().is_some() => crate::composite::parse(ty, input, environment)?,
         _ => match ty.element() {
             Some(element) if array::is_vector(ty) => input
                 .split_ascii_whitespace()
@@ -163,7 +165,7 @@ fn parse_uuid(input: &str) -> Option<Vec<u8>> {
     hex::decode(groups.collect::<String>()).ok().filter(|bytes| well_grouped && bytes.len() == 16)
 }
 
-fn missing_type(ty: Type) -> Error {
+pub(crate) fn missing_type(ty: Type) -> Error {
     Error::new(code::UNDEFINED_OBJECT, format!("type with OID {} does not exist", ty.oid()))
 }
 

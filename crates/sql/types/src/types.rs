@@ -9,8 +9,8 @@ pub const NO_MODIFIER: i32 = -1;
 /// PostgreSQL adds this to most modifiers, and clients know it.
 pub(crate) const MODIFIER_BIAS: i32 = 4;
 
-/// Enums take even OIDs from here on, and their arrays the odd ones.
-const FIRST_ENUMERATION: u32 = 1 << 30;
+/// Each id of the catalog has four OIDs from here on: as an enum, an array of that, a composite type and an array of that.
+const FIRST_OF_USERS: u32 = 1 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Type(u32);
@@ -21,6 +21,7 @@ pub struct Type(u32);
 pub enum Category {
     Array = b'A',
     Boolean = b'B',
+    Composite = b'C',
     DateTime = b'D',
     Enumeration = b'E',
     Network = b'I',
@@ -29,6 +30,7 @@ pub enum Category {
     String = b'S',
     Timespan = b'T',
     Other = b'U',
+    BitString = b'V',
     Unknown = b'X',
     Internal = b'Z',
 }
@@ -94,7 +96,9 @@ builtins! {
     TIMESTAMP 1114 1115 "timestamp" "timestamp without time zone" 8 DateTime;
     TIMESTAMPTZ 1184 1185 "timestamptz" "timestamp with time zone" 8 DateTime;
     INTERVAL 1186 1187 "interval" "interval" 16 Timespan;
-    NUMERIC 1700 1231 "numeric" "numeric" -1 Number;
+        BIT 1560 1561 "bit" "bit" -1 BitString;
+    VARBIT 1562 1563 "varbit" "bit varying" -1 BitString;
+NUMERIC 1700 1231 "numeric" "numeric" -1 Number;
     REGPROCEDURE 2202 2207 "regprocedure" "regprocedure" 4 Number;
     REGCLASS 2205 2210 "regclass" "regclass" 4 Number;
     REGTYPE 2206 2211 "regtype" "regtype" 4 Number;
@@ -119,11 +123,30 @@ builtins! {
 impl Type {
     /// The type of the user's enum with this id, which must be below 2²⁹.
     pub const fn enumeration(id: u32) -> Type {
-        Type(FIRST_ENUMERATION + 2 * id)
+        Type(FIRST_OF_USERS + 4 * id)
+    }
+
+    /// The type of a row of the composite type, table or view with this id.
+    pub const fn composite(id: u32) -> Type {
+        Type(FIRST_OF_USERS + 4 * id + 2)
+    }
+
+    /// The id of the object that defines this type or its elements, unless it is built in.
+    pub fn user_id(self) -> Option<u32> {
+        self.0.checked_sub(FIRST_OF_USERS).map(|offset| offset / 4)
     }
 
     pub fn enumeration_id(self) -> Option<u32> {
-        self.0.checked_sub(FIRST_ENUMERATION).filter(|offset| offset % 2 == 0).map(|offset| offset / 2)
+        self.user_id().filter(|&id| self == Type::enumeration(id))
+    }
+
+    pub fn composite_id(self) -> Option<u32> {
+        self.user_id().filter(|&id| self == Type::composite(id))
+    }
+
+    /// Whether its values are [records](crate::Value::Record).
+    pub fn is_record(self) -> bool {
+        self == Type::RECORD || self.composite_id().is_some()
     }
 
     pub const fn oid(self) -> u32 {
@@ -132,7 +155,7 @@ impl Type {
 
     pub fn from_oid(oid: u32) -> Option<Type> {
         let ty = Type(oid);
-        (oid != 0 && (oid >= FIRST_ENUMERATION || ty.builtin().is_some() || ty.builtin_element().is_some()))
+        (oid != 0 && (oid >= FIRST_OF_USERS || ty.builtin().is_some() || ty.builtin_element().is_some()))
             .then_some(ty)
     }
 
@@ -144,10 +167,11 @@ impl Type {
         }
     }
 
-    /// The name in `pg_type`; for an array, its element's. Only the catalog knows an enum's.
+    /// The name in `pg_type`; for an array, its element's. Only the catalog knows that of a user's type.
     pub fn name(self) -> &'static str {
         match self.builtin() {
             Some(builtin) => builtin.name,
+            None if self.is_record() => "record",
             None => self.element().map_or("enum", Type::name),
         }
     }
@@ -156,7 +180,7 @@ impl Type {
     pub fn array(self) -> Option<Type> {
         match self.builtin() {
             Some(builtin) => Self::from_oid(builtin.array),
-            None if self.enumeration_id().is_some() => Some(Type(self.0 + 1)),
+            None if self.element().is_none() => Some(Type(self.0 + 1)),
             None => Some(self),
         }
     }
@@ -165,7 +189,7 @@ impl Type {
         match self {
             Type::INT2VECTOR => Some(Type::INT2),
             Type::OIDVECTOR => Some(Type::OID),
-            Type(oid @ FIRST_ENUMERATION..) => (oid % 2 == 1).then_some(Type(oid - 1)),
+            Type(oid @ FIRST_OF_USERS..) => (oid % 2 == 1).then_some(Type(oid - 1)),
             _ => self.builtin_element(),
         }
     }
@@ -183,6 +207,7 @@ impl Type {
         match self.builtin() {
             Some(builtin) => builtin.category,
             None if self.enumeration_id().is_some() => Category::Enumeration,
+            None if self.is_record() => Category::Composite,
             None => Category::Array,
         }
     }
@@ -191,7 +216,13 @@ impl Type {
     pub fn is_preferred(self) -> bool {
         matches!(
             self,
-            Type::BOOL | Type::TEXT | Type::FLOAT8 | Type::OID | Type::TIMESTAMPTZ | Type::INTERVAL
+            Type::BOOL
+                | Type::TEXT
+                | Type::FLOAT8
+                | Type::OID
+                | Type::TIMESTAMPTZ
+                | Type::INTERVAL
+                | Type::VARBIT
         )
     }
 
@@ -222,6 +253,10 @@ impl Type {
             (Type::VARCHAR | Type::BPCHAR, _) => {
                 invalid(format!("length for type {} must be between 1 and 10485760", self.name()))
             }
+            (Type::BIT | Type::VARBIT, &[length @ 1..=83_886_080]) => Ok(length),
+            (Type::BIT | Type::VARBIT, _) => {
+                invalid("length for type bit must be between 1 and 83886080".into())
+            }
             (Type::NUMERIC, &[precision]) => self.modifier(&[precision, 0]),
             (Type::NUMERIC, &[precision @ 1..=1000, scale @ -1000..=1000]) => {
                 Ok((precision << 16 | scale & 0x7ff) + MODIFIER_BIAS)
@@ -247,6 +282,7 @@ impl Type {
         match self.element_or_self() {
             _ if modifier < 0 => (None, None),
             Type::VARCHAR | Type::BPCHAR => (Some(unbiased), None),
+            Type::BIT | Type::VARBIT => (Some(modifier), None),
             Type::NUMERIC => (Some(unbiased >> 16), Some(unbiased << 21 >> 21)),
             _ => (Some(modifier & 0xffff), None),
         }
@@ -255,7 +291,7 @@ impl Type {
     /// The name as SQL spells it, such as `timestamp(3) with time zone`.
     pub fn format(self, modifier: i32) -> String {
         let Some(builtin) = self.builtin() else {
-            return self.element().map_or("enum".into(), |element| element.format(modifier) + "[]");
+            return self.element().map_or(self.name().into(), |element| element.format(modifier) + "[]");
         };
         let name = builtin.sql_name;
         let (head, tail) = name.split_at(name.find(" with").unwrap_or(name.len()));

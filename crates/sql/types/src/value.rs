@@ -26,7 +26,7 @@ pub enum Value {
     /// `double precision`, or `real` widened.
     Float(f64),
     Numeric(Numeric),
-    /// `text`, `varchar`, `name`, `"char"`, `json` and a literal of unknown type.
+    /// `text`, `varchar`, `name`, `"char"`, `json` and a literal of unknown type. Also a bit string, as its digits.
     Text(Text),
     /// `char(n)`, whose trailing spaces do not count.
     Char(Text),

@@ -88,7 +88,7 @@ impl Class {
             Object::Table(_) | Object::View(_) => Some(Class::TablesAndViews),
             Object::Sequence(_) => Some(Class::Sequences),
             Object::Schema(_) => Some(Class::Schemas),
-            Object::Enum(_)
+            Object::Type(_)
             | Object::Routine(_)
             | Object::Role(_)
             | Object::Database(_)

@@ -163,10 +163,10 @@ impl Routine {
         if self.is_procedure { "procedure" } else { "function" }
     }
 
-    /// The enums, and the table, that its parameters and result are made of.
+    /// The types, and the tables, that its parameters and result are made of.
     pub fn foundations(&self) -> impl Iterator<Item = Oid> {
         let types = self.parameters.iter().map(|parameter| parameter.ty).chain([self.result]);
-        types.filter_map(|ty| ty.element_or_self().enumeration_id()).chain(self.row_of)
+        types.filter_map(Type::user_id).chain(self.row_of)
     }
 }
 

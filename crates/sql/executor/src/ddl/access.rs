@@ -359,7 +359,7 @@ impl Editor<'_> {
                             kind == ObjectTable && object.identity().1 == schema
                         }
                         Object::Sequence(it) => kind == ObjectSequence && it.schema == schema,
-                        Object::Enum(_)
+                        Object::Type(_)
                         | Object::Routine(_)
                         | Object::Role(_)
                         | Object::Database(_)

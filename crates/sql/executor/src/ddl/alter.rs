@@ -10,7 +10,7 @@ use planner::expression::Expr;
 use types::{Error, Result, Type, Value, code};
 
 use super::constraint::{add_check, check_key_types};
-use super::table::{check_column_type, identity_kind};
+use super::table::identity_kind;
 use super::task::Task;
 use super::{Editor, check_storage_options};
 use crate::failure::Outcome;
@@ -140,6 +140,13 @@ impl Editor<'_> {
             AtSetRelOptions | AtResetRelOptions => {
                 check_storage_options(&unpack!(definition()?, List)?.items, &[])?
             }
+            // These tune how PostgreSQL stores and samples a table.
+            AtSetStatistics | AtSetStorage | AtSetCompression | AtSetOptions | AtResetOptions => {
+                table.place_of(&command.name)?;
+            }
+            AtDropOids | AtDropCluster | AtSetLogged | AtSetUnLogged => {}
+            AtClusterOn if table.index_names().any(|name| name == command.name) => {}
+            AtAlterConstraint => alter_deferral(table, unpack!(definition()?, AtalterConstraint)?)?,
             AtAlterColumnType => {
                 return self.change_type(
                     table,
@@ -213,7 +220,7 @@ impl Editor<'_> {
                 let test = format!("{} IS NOT NULL", types::quote_identifier(&command.name));
                 let (oid, expression) = (self.catalog.allocate_oid(), self.store(&test, table.schema)?);
                 let name = self.invent_name(table, &[&command.name], "not_null");
-                add_check(table, Check { oid, name, expression, validated: false });
+                add_check(table, Check { oid, name, expression, validated: false, copied: None });
                 self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: Some(oid) });
             }
             AtSetNotNull => {
@@ -252,10 +259,6 @@ impl Editor<'_> {
         place: usize,
         definition: &ast::ColumnDef,
     ) -> Result<Rewrite> {
-        definition
-            .coll_clause
-            .iter()
-            .try_for_each(|collate| planner::bind::check_collation(&collate.collname))?;
         refuse([(
             !self.views_using(table.oid, Some(place)).is_empty(),
             "altering the type of a column that a view uses",
@@ -269,8 +272,8 @@ impl Editor<'_> {
             ),
             (is_generated && definition.raw_default.is_some(), "USING for a generated column"),
         ])?;
-        let (ty, modifier) = self.binder().type_name(required(&definition.type_name)?)?;
-        check_column_type(&table.columns[place].name, ty)?;
+        let Column { ty, modifier, domain, .. } =
+            self.declared_column(&table.columns[place].name, &definition.type_name, &definition.coll_clause)?;
         let mut binder = self.binder().over_table(table);
         let old = table.columns[place].clone();
         let value = match &definition.raw_default {
@@ -296,6 +299,8 @@ impl Editor<'_> {
         if old.is_identity() {
             self.retype_sequences(table, place)?;
         }
+        table.columns[place].domain = domain;
+        self.copy_domain_checks(table, place)?;
         let is_unchanged = value.as_slot() == Some(place) || is_widened;
         let this = Rc::new(table.clone());
         let current = |oid| if oid == this.oid { &this } else { self.catalog.table(oid) };
@@ -314,6 +319,14 @@ impl Editor<'_> {
     }
 }
 
+fn alter_deferral(table: &mut Table, alter: &ast::AtAlterConstraint) -> Result<()> {
+    let oid = constraint_oid(table, &alter.conname)?;
+    refuse([(alter.alter_enforceability || alter.alter_inheritability, "this change of a constraint")])?;
+    let key = table.foreign_keys.iter_mut().find(|key| key.oid == oid);
+    let key = key.ok_or_else(|| super::wrong_kind(Name::bare(&alter.conname), "foreign key constraint"))?;
+    (key.deferrable, key.initially_deferred) = (alter.deferrable, alter.initdeferred);
+    Ok(())
+}
 /// Whether each value that `old` can hold is stored just the same in `new`, and means the same there.
 fn holds_every_value(new: &Column, old: &Column) -> bool {
     let ((new_size, new_scale), (old_size, old_scale)) =
@@ -358,7 +371,7 @@ fn check_retypings_are_apart(commands: &[&ast::AlterTableCmd]) -> Result<()> {
 pub fn constraint_oid(table: &Table, name: &str) -> Result<u32> {
     let indexes =
         table.indexes.iter().filter(|index| index.is_constraint()).map(|index| (&index.name, index.oid));
-    let checks = table.checks.iter().map(|check| (&check.name, check.oid));
+    let checks = table.own_checks().map(|check| (&check.name, check.oid));
     let found = indexes
         .chain(checks)
         .chain(table.foreign_keys.iter().map(|key| (&key.name, key.oid)))

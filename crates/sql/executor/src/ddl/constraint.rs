@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{Check, ForeignKey, Index, IndexKey, IndexKind, KeySource, ReferentialAction, Table, Validity};
+use catalog::{
+    Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, ReferentialAction, Table, Validity,
+};
 use parser::{Name, Syntax, ast, parse_expression, refuse, required, strings, unpack, unsupported};
 use planner::bind::{check_collation, check_distinct, column_name, nulls_first};
 use planner::plan::Slots;
@@ -22,28 +24,26 @@ fn names<'a>(table: &'a Table, places: impl IntoIterator<Item = &'a usize>) -> V
 impl Editor<'_> {
     pub(super) fn create_index(&mut self, create: &ast::IndexStmt) -> Result<&'static str> {
         refuse([(!create.table_space.is_empty(), "a tablespace")])?;
-        // A B-tree answers every query that these can.
-        if !matches!(create.access_method.as_str(), "btree" | "hash" | "brin") {
-            return Err(Error::unsupported(format_args!("an index using {}", create.access_method)));
-        }
-        if create.access_method == "brin" {
-            refuse([(create.unique, "a unique index using brin")])?;
-            check_storage_options(&create.options, &["pages_per_range", "autosummarize"])?;
-        } else {
-            check_storage_options(&create.options, &[])?;
-        }
+        let method = IndexMethod::ALL.iter().find(|method| method.1 == create.access_method);
+        let method = method
+            .ok_or_else(|| Error::unsupported(format_args!("an index using {}", create.access_method)))?
+            .0;
+        refuse([(create.unique && method != IndexMethod::Btree, "a unique index other than a B-tree")])?;
+        check_storage_options(
+            &create.options,
+            match method {
+                IndexMethod::Btree => &["deduplicate_items"],
+                IndexMethod::Hash => &[],
+                IndexMethod::Brin => &["pages_per_range", "autosummarize"],
+                IndexMethod::Gin => &["fastupdate", "gin_pending_list_limit"],
+            },
+        )?;
         let mut table = self.own_table(required(&create.relation)?)?;
         let (mut keys, mut labels) = (Vec::new(), Vec::new());
         for element in &create.index_params {
             let element = unpack!(element, IndexElem)?;
-            keys.push(index_key(self, &table, element)?);
-            labels.push(
-                element
-                    .expr
-                    .as_deref()
-                    .map(column_name)
-                    .map_or(&*element.name, |(name, firm)| if firm { name } else { "expr" }),
-            );
+            keys.push(index_key(self, &table, method, element)?);
+            labels.push(element.expr.as_deref().map_or(&*element.name, expression_label));
         }
         let included = create
             .index_including_params
@@ -66,7 +66,7 @@ impl Editor<'_> {
                 self.new_index(name, if create.unique { IndexKind::Unique } else { IndexKind::Plain }, keys);
             self.add_index(
                 &mut table,
-                Index { included, predicate, nulls_distinct: !create.nulls_not_distinct, ..index },
+                Index { method, included, predicate, nulls_distinct: !create.nulls_not_distinct, ..index },
             );
             self.catalog.put(table);
         }
@@ -74,6 +74,14 @@ impl Editor<'_> {
     }
 
     fn add_index(&mut self, table: &mut Table, index: Index) {
+        if index.method == IndexMethod::Gin {
+            let message = format!(
+                "the GIN index \"{}\" holds no entries, so queries scan the table instead",
+                index.name
+            );
+            self.context.notice(message);
+            return table.indexes.push(index);
+        }
         self.tasks.push(Task::Fill { table: table.oid, index: index.oid });
         table.indexes.push(Index { ready: !self.online, ..index });
     }
@@ -113,7 +121,7 @@ impl Editor<'_> {
                     .row_expression("check constraint", &parse_expression(&expression)?)?
                     .add_slots_to(&mut read);
                 let name = name(self, &names(table, read.iter().filter(|_| read.len() == 1)), "check");
-                add_check(table, Check { oid, name, expression, validated });
+                add_check(table, Check { oid, name, expression, validated, copied: None });
             }
             ConstrForeign => {
                 let key = self.foreign_key(table, constraint)?;
@@ -307,13 +315,27 @@ fn promotable(table: &Table, name: &str) -> Result<usize> {
     Ok(place)
 }
 
-fn index_key(editor: &Editor, table: &Table, element: &ast::IndexElem) -> Result<IndexKey> {
+/// What stands for a key that is an expression, in the name that its index is given.
+pub fn expression_label(expression: &ast::Node) -> &str {
+    if let (name, true) = column_name(expression) { name } else { "expr" }
+}
+
+fn index_key(
+    editor: &Editor,
+    table: &Table,
+    method: IndexMethod,
+    element: &ast::IndexElem,
+) -> Result<IndexKey> {
     if !element.collation.is_empty() {
         check_collation(&element.collation)?;
     }
     // Under the C collation these order text just as the default does.
     let operator_class = strings(&element.opclass)?.pop().map(str::to_owned);
-    if let Some(class) = operator_class.as_ref().filter(|class| !class.ends_with("_pattern_ops")) {
+    let is_known = |class: &str| match method {
+        IndexMethod::Gin => ["jsonb_ops", "jsonb_path_ops", "array_ops"].contains(&class),
+        _ => class.ends_with("_pattern_ops") || is_default_operator_class(class),
+    };
+    if let Some(class) = operator_class.as_ref().filter(|class| !is_known(class)) {
         return Err(Error::unsupported(format_args!("operator class {class}")));
     }
     let source = match element.expr.as_deref() {
@@ -323,6 +345,17 @@ fn index_key(editor: &Editor, table: &Table, element: &ast::IndexElem) -> Result
         }
         Some(expr) => KeySource::Expression(editor.store_expression(expr, table.schema)?),
     };
+    if let (IndexMethod::Gin, KeySource::Column(place)) = (method, &source)
+        && let ty = table.columns[*place].ty
+        && ty != types::Type::JSONB
+        && ty.element().is_none()
+        && editor.catalog.extension("btree_gin").is_none()
+    {
+        let message = format!("data type {ty} has no default operator class for access method \"gin\"");
+        return Err(Error::new(code::UNDEFINED_OBJECT, message));
+    }
+    // Naming the default is the same as naming none.
+    let operator_class = operator_class.filter(|class| !is_default_operator_class(class));
     let descending = element.ordering() == ast::SortByDir::SortbyDesc;
     Ok(IndexKey {
         source,
@@ -330,4 +363,10 @@ fn index_key(editor: &Editor, table: &Table, element: &ast::IndexElem) -> Result
         nulls_first: nulls_first(element.nulls_ordering(), descending),
         operator_class,
     })
+}
+
+fn is_default_operator_class(class: &str) -> bool {
+    class
+        .strip_suffix("_ops")
+        .is_some_and(|ty| ty == "array" || ty == "enum" || types::Type::from_name(ty).is_some())
 }

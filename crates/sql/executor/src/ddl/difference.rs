@@ -79,7 +79,7 @@ impl Difference {
                 self.redefined.extend(
                     matches!(
                         old,
-                        Object::Table(_) | Object::Enum(_) | Object::Sequence(_) | Object::Routine(_)
+                        Object::Table(_) | Object::Type(_) | Object::Sequence(_) | Object::Routine(_)
                     )
                     .then_some(oid),
                 );
@@ -93,7 +93,10 @@ impl Difference {
         match object {
             Object::Schema(schema) => foundations.extend([schema.database]),
             Object::Table(table) => {
-                foundations.extend(table.columns.iter().filter_map(Column::enumeration));
+                foundations.extend(table.columns.iter().flat_map(Column::user_types));
+                // It has copies of the checks of the domains that its own are based on, too.
+                let domains = table.columns.iter().flat_map(|column| after.domains(column.domain));
+                foundations.extend(domains.map(|(ty, _)| ty.oid));
                 foundations.extend(table.triggers.iter().map(|trigger| trigger.function));
                 for key in &table.foreign_keys {
                     foundations.insert(key.parent);
@@ -105,11 +108,12 @@ impl Difference {
                 }
             }
             Object::View(view) => {
-                foundations.extend(view.columns.iter().filter_map(Column::enumeration));
+                foundations.extend(view.columns.iter().flat_map(Column::user_types));
                 // Indirect sources count too, or two changes could close a cycle of views between them.
                 foundations.extend(all_sources(after, view.oid));
             }
             Object::Routine(routine) => foundations.extend(routine.foundations()),
+            Object::Type(ty) => foundations.extend(ty.parts().iter().flat_map(Column::user_types)),
             Object::Sequence(sequence) => foundations.extend(sequence.owner.map(|(table, _)| table)),
             Object::Role(role) => {
                 let grantees = role.default_grants.keys().map(|grant| grant.grantee);
@@ -141,9 +145,8 @@ impl Difference {
             }
         }
         // A label mentions its enum without naming it.
-        for other in catalog.objects() {
-            let Object::Enum(enumeration) = other else { continue };
-            let mut labels = enumeration.labels.iter();
+        for enumeration in catalog.user_types() {
+            let mut labels = enumeration.labels().iter();
             if labels.any(|(_, label)| texts.iter().any(|text| may_name_label(text, label))) {
                 self.mentioned.extend(key_of_name(catalog, enumeration.oid));
             }

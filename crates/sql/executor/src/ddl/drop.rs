@@ -51,17 +51,20 @@ impl Editor<'_> {
         found.iter().try_for_each(|found| self.require_own(found.oid()))?;
         let is_index = found.is_some_and(|found| found.identity().2 != name.name);
         match (kind, found) {
-            (ObjectSchema | ObjectTable | ObjectIndex | ObjectView | ObjectSequence | ObjectType, None) => {
-                Ok(None)
-            }
+            (ObjectDomain, Some(Object::Type(ty))) if ty.domain().is_some() => Ok(found.cloned()),
+            (
+                ObjectSchema | ObjectTable | ObjectIndex | ObjectView | ObjectSequence | ObjectType
+                | ObjectDomain,
+                None,
+            ) => Ok(None),
             (ObjectSchema, Some(Object::Schema(_)))
             | (ObjectView, Some(Object::View(_)))
             | (ObjectSequence, Some(Object::Sequence(_)))
-            | (ObjectType, Some(Object::Enum(_))) => Ok(found.cloned()),
+            | (ObjectType, Some(Object::Type(_))) => Ok(found.cloned()),
             (ObjectTable | ObjectIndex, Some(Object::Table(_))) if is_index == (kind == ObjectIndex) => {
                 Ok(found.cloned())
             }
-            (ObjectTable | ObjectIndex | ObjectView | ObjectSequence | ObjectType, _) => {
+            (ObjectTable | ObjectIndex | ObjectView | ObjectSequence | ObjectType | ObjectDomain, _) => {
                 Err(wrong_kind(name, &kind_name(kind)))
             }
             _ => Err(unsupported(&kind)),
@@ -80,6 +83,8 @@ impl Editor<'_> {
             ObjectView => "DROP VIEW",
             ObjectSequence => "DROP SEQUENCE",
             ObjectType => "DROP TYPE",
+            ObjectDomain => "DROP DOMAIN",
+            ObjectExtension => return self.drop_extensions(drop),
             ObjectSchema => "DROP SCHEMA",
             other => {
                 return Err(Error::unsupported(format_args!("DROP {}", kind_name(other).to_uppercase())));
@@ -113,20 +118,25 @@ impl Editor<'_> {
         let routines = governor::paced(self.catalog.routines())
             .filter(|routine| routine.foundations().any(|it| it == oid));
         dependants.extend(routines.map(|routine| routine.oid));
+        let is_of_type = |column: &Column| column.user_types().any(|ty| ty == oid);
+        let views = self.catalog.views().filter(|view| view.columns.iter().any(is_of_type));
+        dependants.extend(views.map(|view| view.oid));
         match &object {
             Object::Routine(routine) => dependants.extend(self.drop_calls(&what, routine, cascade, doomed)?),
             Object::Table(_) => {
                 self.drop_references(&what, |child, key| key.parent == oid && child != oid, cascade, doomed)?
             }
             Object::Sequence(sequence) => self.drop_defaults(&what, sequence, cascade)?,
-            Object::Enum(enumeration) => {
-                let is_of_type = |column: &Column| column.ty.element_or_self() == enumeration.ty();
-                dependants.extend(
-                    self.catalog
-                        .views()
-                        .filter(|view| view.columns.iter().any(is_of_type))
-                        .map(|view| view.oid),
-                );
+            Object::Type(_) => {
+                for user in self.catalog.user_types().filter(|user| user.parts().iter().any(is_of_type)) {
+                    // PostgreSQL would take only the field away.
+                    let goes_anyway = doomed.contains(&user.oid) || doomed.contains(&user.schema);
+                    parser::refuse([(
+                        cascade && user.domain().is_none() && !goes_anyway,
+                        "dropping a field's type",
+                    )])?;
+                    dependants.push(user.oid);
+                }
                 self.drop_columns(&what, is_of_type, cascade)?;
             }
             Object::View(_)
@@ -151,8 +161,7 @@ impl Editor<'_> {
         doomed: &[Oid],
     ) -> Result<Vec<Oid>> {
         let (callers, before) = (self.callers_of(routine), self.context.catalog());
-        let is_call =
-            &mut |expr: &Expr| matches!(&expr.op, Op::Routine(callee) if callee.routine.oid == routine.oid);
+        let is_call = &mut |expr: &Expr| calls(expr, routine.oid);
         let is_affected = |table: &&Rc<Table>| {
             table.triggers.iter().any(|trigger| trigger.function == routine.oid)
                 || callers.iter().any(|caller| caller.oid() == table.oid)
@@ -166,6 +175,21 @@ impl Editor<'_> {
                     depended_on(cascade, what, &format!("default value for column {}", column.name))?;
                     edited.columns[place].default = None;
                 }
+            }
+            let layout = Binder::new(self.context, &before).unrestricted().layout(&table)?;
+            let indexes = table.indexes.iter().zip(&layout.indexes);
+            let indexes = indexes
+                .filter(|(_, own)| own.keys.iter().chain(&own.predicate).any(|it| calls(it, routine.oid)));
+            let checks = table.checks.iter().zip(&layout.checks).filter(|(_, test)| calls(test, routine.oid));
+            let parts =
+                indexes.map(|(it, _)| (it.oid, &it.name)).chain(checks.map(|(it, _)| (it.oid, &it.name)));
+            for (part, name) in parts {
+                depended_on(cascade, what, name)?;
+                remove_part(&mut edited, part);
+            }
+            for (place, _) in layout.generated.iter().filter(|(_, value)| calls(value, routine.oid)) {
+                depended_on(cascade, what, &format!("column {}", table.columns[*place].name))?;
+                self.drop_column(&mut edited, *place, cascade)?;
             }
             self.cascade_to(edited);
         }
@@ -344,6 +368,7 @@ impl Editor<'_> {
             .zip(&layout.checks)
             .filter(|(_, test)| reads(test))
             .for_each(|(check, _)| remove_part(table, check.oid));
+        table.checks.retain(|check| check.copied.is_none_or(|copied| copied.column != place));
         table.foreign_keys.retain(|key| !key.columns.contains(&place));
         table.columns[place] =
             Column { state: ColumnState::Dropped, ..Column::new("", Type::BOOL, types::NO_MODIFIER) };
@@ -393,6 +418,15 @@ impl Editor<'_> {
     }
 }
 
+/// Whether an expression calls this routine, also by way of the functions and domains that were bound with it.
+fn calls(expr: &Expr, routine: Oid) -> bool {
+    expr.any(&mut |part| match &part.op {
+        Op::Routine(callee) => callee.routine.oid == routine,
+        Op::Inline(inline) => inline.routine.oid == routine || calls(&inline.body, routine),
+        Op::Domain(test) => test.checks.iter().any(|(_, check)| calls(check, routine)),
+        _ => false,
+    })
+}
 /// Whether a trigger's condition names a column of the old or the new row, other than as part of the whole row.
 fn names_column(condition: &Expr, place: usize, width: usize) -> bool {
     let is_whole_row =
@@ -408,7 +442,9 @@ fn kind_name(kind: ast::ObjectType) -> String {
 pub fn missing(kind: ast::ObjectType, name: Name) -> Error {
     let code = match kind {
         ast::ObjectType::ObjectSchema => code::INVALID_SCHEMA_NAME,
-        ast::ObjectType::ObjectIndex | ast::ObjectType::ObjectType => code::UNDEFINED_OBJECT,
+        ast::ObjectType::ObjectIndex | ast::ObjectType::ObjectType | ast::ObjectType::ObjectDomain => {
+            code::UNDEFINED_OBJECT
+        }
         _ => code::UNDEFINED_TABLE,
     };
     Error::new(code, format!("{} \"{name}\" does not exist", kind_name(kind)))

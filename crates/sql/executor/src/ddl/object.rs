@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Enum, Object, Routine, Schema, View};
+use catalog::{Definition, Object, Routine, Schema, UserType, View};
 use parser::{Name, ast, refuse, required, statement_text, strings, syntax_error};
 use types::{Error, Result, code};
 
@@ -73,12 +73,7 @@ impl Editor<'_> {
         check_schema_name(&create.schemaname)?;
         if self.is_free(0, &create.schemaname, create.if_not_exists)? {
             let oid = self.catalog.allocate_oid();
-            self.catalog.put(Schema {
-                oid,
-                database: self.catalog.database,
-                name: create.schemaname.clone(),
-                comment: None,
-            });
+            self.catalog.put(Schema::new(oid, self.catalog.database, &create.schemaname));
             if let Some(owner) = &create.authrole {
                 self.give(oid, self.new_owner(owner)?);
             }
@@ -87,33 +82,22 @@ impl Editor<'_> {
     }
 
     pub(super) fn create_enum(&mut self, create: &ast::CreateEnumStmt) -> Result<&'static str> {
-        let name = Name::from_nodes(&create.type_name)?;
-        let schema = self.schema_for(name)?;
-        self.is_free(schema, name.name, false)
-            .map_err(|_| Error::new(code::DUPLICATE_OBJECT, format!("type \"{name}\" already exists")))?;
-        let mut enumeration = Enum {
-            oid: self.catalog.allocate_oid(),
-            schema,
-            name: name.name.into(),
-            labels: Vec::new(),
-            comment: None,
-        };
+        let mut labels = Vec::new();
         for label in strings(&create.vals)? {
-            let end = enumeration.labels.len();
-            insert_label(&mut enumeration, end, label)?;
+            let end = labels.len();
+            insert_label(&mut labels, end, label)?;
         }
-        self.catalog.put(enumeration);
+        let ty = self.new_type(Name::from_nodes(&create.type_name)?, Definition::Enum(labels))?;
+        self.catalog.put(ty);
         Ok("CREATE TYPE")
     }
 
     pub(super) fn alter_enum(&mut self, alter: &ast::AlterEnumStmt) -> Result<&'static str> {
-        let (kind, name) = (ast::ObjectType::ObjectType, Name::from_nodes(&alter.type_name)?);
-        let Some(Object::Enum(enumeration)) = self.object(kind, name)? else {
-            return Err(missing(kind, name));
-        };
-        let mut enumeration = Enum::clone(&enumeration);
+        let name = Name::from_nodes(&alter.type_name)?;
+        let ty = self.own_type(ast::ObjectType::ObjectType, name)?;
+        let Definition::Enum(mut labels) = ty.definition else { return Err(super::wrong_kind(name, "enum")) };
         let place_of = |label: &str| {
-            let place = enumeration.labels.iter().position(|known| known.1 == label);
+            let place = labels.iter().position(|known| known.1 == label);
             place.ok_or_else(|| {
                 Error::new(
                     code::INVALID_PARAMETER_VALUE,
@@ -123,8 +107,8 @@ impl Editor<'_> {
         };
         if !alter.old_val.is_empty() {
             let place = place_of(&alter.old_val)?;
-            check_label_is_new(&enumeration, &alter.new_val)?;
-            enumeration.labels[place].1.clone_from(&alter.new_val);
+            check_label_is_new(&labels, &alter.new_val)?;
+            labels[place].1.clone_from(&alter.new_val);
             // Stored expressions name labels, so they must not name this one.
             let names_it = |text: &&mut String| may_name_label(text, &alter.old_val);
             let is_user = |object: &Object| object.clone().texts_mut().iter().any(names_it);
@@ -134,12 +118,12 @@ impl Editor<'_> {
             )])?;
         } else if !(alter.skip_if_new_val_exists && place_of(&alter.new_val).is_ok()) {
             let place = match alter.new_val_neighbor.as_str() {
-                "" => enumeration.labels.len(),
+                "" => labels.len(),
                 neighbour => place_of(neighbour)? + usize::from(alter.new_val_is_after),
             };
-            insert_label(&mut enumeration, place, &alter.new_val)?;
+            insert_label(&mut labels, place, &alter.new_val)?;
         }
-        self.catalog.put(enumeration);
+        self.catalog.put(UserType { definition: Definition::Enum(labels), ..ty });
         Ok("ALTER TYPE")
     }
 
@@ -153,6 +137,9 @@ impl Editor<'_> {
             return Ok("COMMENT");
         }
         let mut parts = object_name(subject)?;
+        if statement.objtype() == ast::ObjectType::ObjectExtension {
+            return self.comment_on_extension(&parts.concat(), text).map(|()| "COMMENT");
+        }
         let (kind, part) = match statement.objtype() {
             ast::ObjectType::ObjectColumn | ast::ObjectType::ObjectTabconstraint => {
                 (ast::ObjectType::ObjectTable, parts.pop())
@@ -189,7 +176,7 @@ impl Editor<'_> {
             Object::Schema(schema) => &mut Rc::make_mut(schema).comment,
             Object::View(view) => &mut Rc::make_mut(view).comment,
             Object::Sequence(sequence) => &mut Rc::make_mut(sequence).comment,
-            Object::Enum(enumeration) => &mut Rc::make_mut(enumeration).comment,
+            Object::Type(ty) => &mut Rc::make_mut(ty).comment,
             Object::Role(_) | Object::Database(_) | Object::Routine(_) | Object::Publication(_) => {
                 return Err(Error::unsupported("a comment on this"));
             }
@@ -209,12 +196,12 @@ pub fn check_schema_name(name: &str) -> Result<()> {
     }
 }
 
-fn check_label_is_new(enumeration: &Enum, label: &str) -> Result<()> {
+fn check_label_is_new(labels: &[(i64, String)], label: &str) -> Result<()> {
     const LONGEST_LABEL_BYTES: usize = 63;
     if label.len() > LONGEST_LABEL_BYTES {
         return Err(Error::new(code::INVALID_NAME, format!("invalid enum label \"{label}\"")));
     }
-    let exists = enumeration.labels.iter().any(|known| known.1 == label);
+    let exists = labels.iter().any(|known| known.1 == label);
     if exists {
         Err(Error::new(code::DUPLICATE_OBJECT, format!("enum label \"{label}\" already exists")))
     } else {
@@ -222,9 +209,9 @@ fn check_label_is_new(enumeration: &Enum, label: &str) -> Result<()> {
     }
 }
 
-fn insert_label(enumeration: &mut Enum, place: usize, label: &str) -> Result<()> {
-    check_label_is_new(enumeration, label)?;
-    let rank_at = |place: Option<usize>| enumeration.labels.get(place?).map(|label| label.0);
+fn insert_label(labels: &mut Vec<(i64, String)>, place: usize, label: &str) -> Result<()> {
+    check_label_is_new(labels, label)?;
+    let rank_at = |place: Option<usize>| labels.get(place?).map(|label| label.0);
     let rank = match (rank_at(place.checked_sub(1)), rank_at(Some(place))) {
         (Some(before), Some(after)) if after - before < 2 => {
             return Err(Error::unsupported("adding yet another label between these two"));
@@ -233,6 +220,6 @@ fn insert_label(enumeration: &mut Enum, place: usize, label: &str) -> Result<()>
         (None, Some(after)) => after - RANK_GAP,
         (before, None) => before.unwrap_or(0) + RANK_GAP,
     };
-    enumeration.labels.insert(place, (rank, label.into()));
+    labels.insert(place, (rank, label.into()));
     Ok(())
 }

@@ -20,6 +20,7 @@ fn tag(kind: ast::ObjectType) -> &'static str {
         ast::ObjectType::ObjectView => "ALTER VIEW",
         ast::ObjectType::ObjectSequence => "ALTER SEQUENCE",
         ast::ObjectType::ObjectType => "ALTER TYPE",
+        ast::ObjectType::ObjectDomain => "ALTER DOMAIN",
         ast::ObjectType::ObjectSchema => "ALTER SCHEMA",
         _ => "ALTER TABLE",
     }
@@ -124,7 +125,7 @@ impl Editor<'_> {
             Object::Sequence(own) => {
                 (Rc::make_mut(own).schema, Rc::make_mut(own).name) = (schema, name.into())
             }
-            Object::Enum(own) => (Rc::make_mut(own).schema, Rc::make_mut(own).name) = (schema, name.into()),
+            Object::Type(own) => (Rc::make_mut(own).schema, Rc::make_mut(own).name) = (schema, name.into()),
         }
         self.catalog.put(object.clone());
         let self_named =

@@ -302,8 +302,11 @@ impl Editor<'_> {
             let was_called = Binder::new(self.context, before).routines_called_by(old)?;
             let is_called = self.binder().routines_called_by(new);
             let is_redefined = self.unchecked_routine == Some(old.oid());
+            // A function that is replaced may come to call others, which are then bound with it.
+            let is_replaced = self.unchecked_routine.is_some_and(|oid| was_called.contains(&oid));
             if !is_redefined
-                && !is_called.is_ok_and(|called| called.iter().all(|oid| was_called.contains(oid)))
+                && !is_called
+                    .is_ok_and(|called| is_replaced || called.iter().all(|oid| was_called.contains(oid)))
             {
                 return Err(Error::unsupported("a change of the function that a view or a default calls"));
             }

@@ -2,7 +2,7 @@
 
 use catalog::{Column, ColumnState, Generated, Index, IndexKey, IndexKind, Table};
 use parser::{Name, Syntax, ast, node, refuse, required, strings, syntax_error, unpack, unsupported};
-use planner::bind::check_collation;
+
 use planner::plan::Program;
 use transaction::Transaction;
 use types::{Category, Error, NO_MODIFIER, Result, Type, Value, code};
@@ -27,14 +27,18 @@ impl Editor<'_> {
         let Some(mut table) = self.new_table(required(&create.relation)?, create.if_not_exists)? else {
             return Ok("CREATE TABLE");
         };
-        let mut constraints = Vec::new();
+        let (mut constraints, mut copied) = (Vec::new(), Vec::new());
         for element in &create.table_elts {
             match required(&element.node)? {
                 Syntax::ColumnDef(definition) => constraints.extend(self.add_column(&mut table, definition)?),
                 Syntax::Constraint(constraint) => constraints.push(ast::Constraint::clone(constraint)),
+                Syntax::TableLikeClause(like) => copied.extend(self.copy_definition(&mut table, like)?),
                 other => return Err(unsupported(other)),
             }
         }
+        let copied_keys: Vec<_> =
+            copied.extract_if(.., |index| index.kind == IndexKind::PrimaryKey).collect();
+        copied_keys.into_iter().try_for_each(|key| self.add_copied_index(&mut table, key))?;
         // A foreign key may refer to a key that is written after it.
         let turn = |constraint: &ast::Constraint| match constraint.contype() {
             ast::ConstrType::ConstrPrimary => 0,
@@ -42,10 +46,13 @@ impl Editor<'_> {
             _ => 1,
         };
         constraints.sort_by_key(turn);
-        if constraints.first().is_none_or(|first| turn(first) != 0) {
+        let (keys, others) = constraints.split_at(constraints.partition_point(|it| turn(it) == 0));
+        keys.iter().try_for_each(|key| self.add_constraint(&mut table, key, true))?;
+        if table.indexes.is_empty() {
             self.key_by_row_id(&mut table);
         }
-        constraints.iter().try_for_each(|constraint| self.add_constraint(&mut table, constraint, true))?;
+        copied.into_iter().try_for_each(|index| self.add_copied_index(&mut table, index))?;
+        others.iter().try_for_each(|constraint| self.add_constraint(&mut table, constraint, true))?;
         // There are no rows to see to.
         self.tasks.clear();
         self.catalog.put(table);
@@ -82,6 +89,7 @@ impl Editor<'_> {
             storage: oid,
             name,
             kind,
+            method: catalog::IndexMethod::Btree,
             keys,
             included,
             predicate: None,
@@ -98,12 +106,15 @@ impl Editor<'_> {
         definition: &ast::ColumnDef,
     ) -> Result<Vec<ast::Constraint>> {
         use ast::ConstrType::*;
-        definition.coll_clause.iter().try_for_each(|collate| check_collation(&collate.collname))?;
-        let written = required(&definition.type_name)?;
-        let serial = serial_type(written)?;
-        let (ty, modifier) =
-            serial.map_or_else(|| self.binder().type_name(written), |ty| Ok((ty, NO_MODIFIER)))?;
-        let place = push_column(table, Column::new(&definition.colname, ty, modifier))?;
+        let serial = serial_type(required(&definition.type_name)?)?;
+        let column = match serial {
+            Some(ty) => Column::new(&definition.colname, ty, NO_MODIFIER),
+            None => {
+                self.declared_column(&definition.colname, &definition.type_name, &definition.coll_clause)?
+            }
+        };
+        let place = push_column(table, column)?;
+        self.copy_domain_checks(table, place)?;
         if serial.is_some() {
             self.number_from_sequence(table, place, Generated::No, &[])?;
         }
@@ -191,9 +202,8 @@ pub fn check_column_is_new(table: &Table, name: &str) -> Result<()> {
     if table.place_of(name).is_ok() { Err(Error::new(code::DUPLICATE_COLUMN, message())) } else { Ok(()) }
 }
 
-fn push_column(table: &mut Table, column: Column) -> Result<usize> {
+pub fn push_column(table: &mut Table, column: Column) -> Result<usize> {
     check_column_is_new(table, &column.name)?;
-    check_column_type(&column.name, column.ty)?;
     if table.columns.len() >= MOST_COLUMNS {
         return Err(Error::new(
             code::TOO_MANY_COLUMNS,
@@ -226,15 +236,16 @@ pub async fn create_table_as(
     };
     let mut names = strings(&into.col_names)?.into_iter();
     for column in query.columns.as_deref().unwrap_or_default() {
-        push_column(
-            &mut table,
-            Column::new(names.next().unwrap_or(&column.name), column.ty, column.modifier),
-        )?;
+        let column = Column { name: names.next().unwrap_or(&column.name).into(), ..column.to_column() };
+        editor.check_storable(&column)?;
+        let place = push_column(&mut table, column)?;
+        editor.copy_domain_checks(&mut table, place)?;
     }
     if names.next().is_some() {
         return Err(syntax_error("too many column names were specified").into());
     }
     editor.key_by_row_id(&mut table);
+    editor.tasks.clear();
     let oid = table.oid;
     editor.catalog.put(table);
     editor.publish().await?;

@@ -56,6 +56,12 @@ pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Re
     }
     for (test, check) in layout.checks.iter().zip(&table.checks) {
         if matches!(test.compute(row, context)?, Value::Bool(false)) {
+            if let Some(copied) = check.copied {
+                let catalog = context.catalog();
+                let domain = catalog.domains(table.columns[copied.column].domain).next();
+                let name = (!copied.is_not_null).then_some(check.name.as_str());
+                return Err(planner::expression::domain_violation(domain.map_or("", |it| &it.0.name), name));
+            }
             let message = format!(
                 "new row for relation \"{}\" violates check constraint \"{}\"",
                 table.name, check.name

@@ -285,6 +285,7 @@ impl Execution<'_> {
                             (&updating, change)
                         }
                     };
+                self.set(clause.xmax, i64::from(!matches!(change, Change::Row { old: None, .. })).into());
                 self.record(write, operation.as_ref(), change);
                 self.emit().await;
             }

@@ -9,7 +9,7 @@ use catalog::*;
 use parser::{Name, parse, split_identifiers};
 use pg_query::protobuf::Token;
 use serde_json::Value as Tree;
-use types::{Category, Error, Function, NO_MODIFIER, Result, Type, quote_identifier, quote_literal};
+use types::{Category, Error, Function, Result, Type, quote_identifier, quote_literal};
 
 use super::outline::{Constraint, Rule, action_names};
 use super::{Sight, relation_oid};
@@ -96,7 +96,7 @@ pub fn keep_meaning(text: &str, from: Namespace, to: Namespace) -> Result<String
     let Mentions { types, functions, classes, .. } = mentions(text);
     let find_type = |(catalog, path): Namespace, parts: &[String]| {
         let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()).ok()?;
-        catalog.find(name, path).filter(|found| matches!(found, Object::Enum(_))).map(Object::oid)
+        catalog.find(name, path).filter(|found| matches!(found, Object::Type(_))).map(Object::oid)
     };
     let types = types.iter().map(|(start, parts)| (*start, [from, to].map(|it| find_type(it, parts)), false));
     let classes = classes.iter().map(|(start, name, _)| {
@@ -167,14 +167,21 @@ impl Sight<'_> {
         });
         let types = types.iter().filter_map(|(start, parts)| {
             let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()).ok()?;
-            let Object::Enum(enumeration) = self.catalog.find(name, &path)? else { return None };
-            Some((*start, self.format_type(enumeration.ty(), NO_MODIFIER)))
+            let Object::Type(ty) = self.catalog.find(name, &path)? else { return None };
+            Some((*start, self.short_name(ty.schema, &ty.name)))
         });
         let classes = classes.iter().filter_map(|(start, name, is_cast)| {
             let name = self.object_name(Type::REGCLASS, relation_oid(&self.catalog, &path, name).ok()?)?;
             Some((*start, quote_literal(&name) + if *is_cast { "" } else { "::regclass" }))
         });
         let functions = functions.iter().filter_map(|(start, parts)| {
+            if let [name] = &parts[..]
+                && let Some((schema, _)) =
+                    types::Extension::providing(name).and_then(|it| self.catalog.extension(it.name))
+                && !self.path.contains(&schema.name)
+            {
+                return Some((*start, self.full_name(schema.oid, name)));
+            }
             Some((*start, self.routine_name(called_routine((&self.catalog, &path), parts)?, false)))
         });
         let keywords = keywords.iter().map(|&start| (start, text[span_at(text, start)].to_uppercase()));
@@ -281,7 +288,7 @@ impl Sight<'_> {
             text
         };
         let mut text = format!(
-            "CREATE {}INDEX {} ON {} USING btree ({})",
+            "CREATE {}INDEX {} ON {} USING {} ({})",
             if index.is_unique() { "UNIQUE " } else { "" },
             quote_identifier(&index.name),
             if pretty {
@@ -289,6 +296,7 @@ impl Sight<'_> {
             } else {
                 self.full_name(table.schema, &table.name)
             },
+            index.method.name(),
             index.keys.iter().map(key).collect::<Vec<_>>().join(", "),
         );
         clause(
@@ -308,6 +316,25 @@ impl Sight<'_> {
         if pretty { text } else { format!("({text})") }
     }
 
+    pub(super) fn domain_checks(&self) -> impl Iterator<Item = (&catalog::UserType, &catalog::Check)> {
+        let domains = self.catalog.user_types().filter_map(|ty| Some((ty, ty.domain()?)));
+        domains.flat_map(|(ty, domain)| domain.checks.iter().map(move |check| (ty, check)))
+    }
+
+    pub(super) fn domain_condition(
+        &self,
+        ty: &catalog::UserType,
+        check: &catalog::Check,
+        pretty: bool,
+    ) -> String {
+        // `VALUE` would be quoted if it were given as the new name.
+        const STAND_IN: &str = "value_of_the_domain";
+        let text = self.respell(&check.expression, ty.schema, &[]);
+        let text = parser::rename_column(&text, catalog::Domain::VALUE, STAND_IN)
+            .unwrap_or(text)
+            .replace(STAND_IN, "VALUE");
+        if pretty { text } else { format!("({text})") }
+    }
     pub(super) fn constraint_definition(&self, constraint: Constraint, pretty: bool) -> String {
         let (table, mut text) = (constraint.table, constraint.kind().0.to_owned());
         match constraint.rule {

@@ -146,6 +146,12 @@ impl Sight<'_> {
             Generated::IdentityAlways => row!(rows + identity_generation: "ALWAYS"),
             Generated::IdentityByDefault => row!(rows + identity_generation: "BY DEFAULT"),
         }
+        if let Some((domain, _)) = self.catalog.domains(column.domain).next() {
+            self.name(rows, "domain", domain.schema, &domain.name);
+            if self.catalog.domains(column.domain).any(|(_, domain)| domain.base.not_null) {
+                row!(rows + is_nullable: yes(false));
+            }
+        }
         let (limit, scale) = ty.unpack(column.modifier);
         match ty {
             Type::VARCHAR | Type::BPCHAR | Type::TEXT => {
@@ -164,7 +170,8 @@ impl Sight<'_> {
                 row!(rows + numeric_precision: 8 * ty.length(), numeric_precision_radix: 2, numeric_scale: 0)
             }
             _ if array_element(ty).is_some() => row!(rows + data_type: "ARRAY"),
-            _ if ty.enumeration_id().is_some() => row!(rows + data_type: "USER-DEFINED"),
+            Type::BIT | Type::VARBIT => row!(rows + character_maximum_length: limit),
+            _ if ty.user_id().is_some() => row!(rows + data_type: "USER-DEFINED"),
             _ => {}
         }
     }

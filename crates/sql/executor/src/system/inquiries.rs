@@ -65,6 +65,11 @@ impl Sight<'_> {
             "pg_get_indexdef" => {
                 self.describe_index(oid(), arguments.get(1).map_or(0, Value::int), says_yes).into()
             }
+            "pg_get_constraintdef"
+                if let Some((ty, check)) = self.domain_checks().find(|it| it.1.oid == oid()) =>
+            {
+                format!("CHECK ({})", self.domain_condition(ty, check, says_yes)).into()
+            }
             "pg_get_constraintdef" => self
                 .constraints()
                 .find(|it| it.oid == oid())
@@ -86,6 +91,9 @@ impl Sight<'_> {
                 .map(Relation::identity)
                 .map(|(_, schema, name)| self.is_visible(schema, name))
                 .into(),
+            "pg_type_is_visible" if let Some((ty, _)) = self.domain(oid()) => {
+                self.is_visible(ty.schema, &ty.name).into()
+            }
             "pg_type_is_visible" => {
                 let identity = Type::from_oid(oid()).map(|ty| self.type_identity(ty.element_or_self()));
                 identity.map(|(schema, name)| self.is_visible(schema, &name)).into()
@@ -133,6 +141,7 @@ impl Sight<'_> {
         let modifier = modifier.non_null().map(|modifier| modifier.int() as i32);
         Some(match (oid.non_null()?.int() as Oid, modifier) {
             (0, _) => "-".into(),
+            (oid, _) if self.domain(oid).is_some() => self.object_name(Type::REGTYPE, oid)?,
             // Said to have no length, it must not be read back as `character(1)`.
             (oid, Some(NO_MODIFIER)) if oid == Type::BPCHAR.oid() => "bpchar".into(),
             (oid, _) => Type::from_oid(oid)

@@ -32,8 +32,8 @@ impl Sight<'_> {
     }
 
     pub(super) fn format_type(&self, ty: Type, modifier: i32) -> String {
-        match (self.enum_of(ty), array_element(ty)) {
-            (Some(enumeration), _) => self.short_name(enumeration.schema, &enumeration.name),
+        match (self.definer_of(ty).map(Object::identity), array_element(ty)) {
+            (Some((_, schema, name)), _) => self.short_name(schema, name),
             (_, Some(element)) => self.format_type(element, modifier) + "[]",
             _ => ty.format(modifier),
         }
@@ -43,6 +43,7 @@ impl Sight<'_> {
     pub fn name_for_cast(&self, ty: Type) -> String {
         match ty.element_or_self() {
             Type::BPCHAR => self.format_type(ty, NO_MODIFIER).replace("character", "bpchar"),
+            Type::BIT => self.format_type(ty, NO_MODIFIER).replace("bit", "\"bit\""),
             _ => self.format_type(ty, NO_MODIFIER),
         }
     }
@@ -54,6 +55,9 @@ impl Sight<'_> {
                 .relation(oid)
                 .map(|found| found.identity())
                 .map(|(_, schema, name)| self.short_name(schema, name)),
+            Type::REGTYPE if let Some((ty, _)) = self.domain(oid) => {
+                Some(self.short_name(ty.schema, &ty.name))
+            }
             Type::REGTYPE => Type::from_oid(oid).map(|ty| self.format_type(ty, NO_MODIFIER)),
             Type::REGNAMESPACE => {
                 self.schemas().find(|schema| schema.0 == oid).map(|schema| quote_identifier(schema.1))
@@ -74,7 +78,7 @@ impl Sight<'_> {
         }
         let (found, code, what) = match kind {
             Type::REGCLASS => return relation_oid(&self.catalog, &self.path, text),
-            Type::REGTYPE => return self.parse_type(text).map(Type::oid),
+            Type::REGTYPE => return self.parse_type(text),
             Type::REGNAMESPACE => (
                 self.schemas().find(|schema| schema.1 == name).map(|schema| schema.0),
                 code::INVALID_SCHEMA_NAME,
@@ -91,11 +95,13 @@ impl Sight<'_> {
         found.ok_or_else(|| Error::new(code, format!("{what} \"{name}\" does not exist")))
     }
 
-    fn parse_type(&self, text: &str) -> Result<Type> {
+    fn parse_type(&self, text: &str) -> Result<Oid> {
         let Some(Syntax::TypeCast(cast)) = parse_expression(&format!("NULL::{text}"))?.node else {
             return Err(syntax_error(format!("invalid type name \"{text}\"")));
         };
-        Ok(Binder::new(self.context, &self.catalog).type_name(required(&cast.type_name)?)?.0)
+        let declared =
+            Binder::new(self.context, &self.catalog).declared_column("", required(&cast.type_name)?)?;
+        Ok(declared.domain.unwrap_or(declared.ty.oid()))
     }
 
     /// On a cluster without passwords, a user who is no role is the founder under another name.

@@ -14,6 +14,7 @@ pub enum Relation<'a> {
     Index(&'a Table, &'a Index),
     View(&'a View),
     Sequence(&'a Sequence),
+    Composite(&'a UserType),
     System(&'static SystemTable),
 }
 
@@ -25,6 +26,7 @@ impl<'a> Relation<'a> {
             Relation::Index(table, index) => (index.oid, table.schema, &index.name),
             Relation::View(view) => (view.oid, view.schema, &view.name),
             Relation::Sequence(sequence) => (sequence.oid, sequence.schema, &sequence.name),
+            Relation::Composite(ty) => (ty.oid, ty.schema, &ty.name),
             Relation::System(table) => (table.oid, table.schema(), table.name),
         }
     }
@@ -39,6 +41,7 @@ impl<'a> Relation<'a> {
             Relation::Table(_) => "r",
             Relation::Index(..) => "i",
             Relation::Sequence(_) => "S",
+            Relation::Composite(_) => "c",
             Relation::View(_) | Relation::System(_) => "v",
         }
     }
@@ -49,7 +52,7 @@ impl<'a> Relation<'a> {
             Relation::Index(_, index) => &index.comment,
             Relation::View(view) => &view.comment,
             Relation::Sequence(sequence) => &sequence.comment,
-            Relation::System(_) => &None,
+            Relation::Composite(_) | Relation::System(_) => &None,
         }
     }
 }
@@ -135,14 +138,14 @@ impl Sight<'_> {
             .map_or_else(|| self.catalog.schema_name(oid), |schema| schema.1)
     }
 
-    pub(super) fn enums(&self) -> impl Iterator<Item = &Enum> {
-        self.catalog
-            .objects()
-            .filter_map(|object| if let Object::Enum(found) = object { Some(&**found) } else { None })
+    /// The enum, composite type, table or view that defines a type other than an array.
+    pub(super) fn definer_of(&self, ty: Type) -> Option<&Object> {
+        self.catalog.get(ty.enumeration_id().or(ty.composite_id())?)
     }
 
-    pub(super) fn enum_of(&self, ty: Type) -> Option<&Enum> {
-        if let Object::Enum(found) = self.catalog.get(ty.enumeration_id()?)? { Some(found) } else { None }
+    /// The domain that has this oid in `pg_type`.
+    pub(super) fn domain(&self, oid: Oid) -> Option<(&UserType, &catalog::Domain)> {
+        self.catalog.domains(Some(oid)).next()
     }
 
     pub(super) fn indexes(&self) -> impl Iterator<Item = (&Table, &Index)> {
@@ -162,6 +165,7 @@ impl Sight<'_> {
             Object::Table(table) => Some(Relation::Table(table)),
             Object::View(view) => Some(Relation::View(view)),
             Object::Sequence(sequence) => Some(Relation::Sequence(sequence)),
+            Object::Type(ty) if object.fields().is_some() => Some(Relation::Composite(ty)),
             _ => None,
         }
     }
@@ -182,6 +186,7 @@ impl Sight<'_> {
         let columns: Vec<_> = match relation {
             Relation::Table(table) => stored(&table.columns),
             Relation::View(view) => stored(&view.columns),
+            Relation::Composite(ty) => stored(ty.parts()),
             Relation::System(table) => table.columns.iter().map(made_up).collect(),
             Relation::Sequence(_) => {
                 [("last_value", Type::INT8), ("log_cnt", Type::INT8), ("is_called", Type::BOOL)]
@@ -216,7 +221,7 @@ impl Sight<'_> {
                 .iter()
                 .filter(|index| index.is_constraint())
                 .map(|it| (it.oid, &it.name, Rule::Key(it)));
-            let checks = table.checks.iter().map(|it| (it.oid, &it.name, Rule::Check(it)));
+            let checks = table.own_checks().map(|it| (it.oid, &it.name, Rule::Check(it)));
             let foreign = table.foreign_keys.iter().map(|it| (it.oid, &it.name, Rule::Foreign(it)));
             keys.chain(checks).chain(foreign).map(move |(oid, name, rule)| Constraint {
                 oid,
@@ -229,15 +234,19 @@ impl Sight<'_> {
 
     /// Each type that is not an array, followed by its array.
     pub(super) fn types(&self) -> impl Iterator<Item = Type> {
-        let elements = Type::BUILTIN.iter().copied().chain(self.enums().map(Enum::ty));
+        let defined = self.catalog.objects().filter_map(|object| match object {
+            Object::Type(ty) => ty.domain().is_none().then(|| ty.ty()),
+            _ => object.fields().map(|_| Type::composite(object.oid())),
+        });
+        let elements = Type::BUILTIN.iter().copied().chain(defined);
         elements.flat_map(|ty| [Some(ty), ty.array()]).flatten()
     }
 
     /// Its schema, and its name in `pg_type`.
     pub(super) fn type_identity(&self, ty: Type) -> (Oid, String) {
         let (prefix, element) = array_element(ty).map_or(("", ty), |element| ("_", element));
-        match self.enum_of(element) {
-            Some(enumeration) => (enumeration.schema, format!("{prefix}{}", enumeration.name)),
+        match self.definer_of(element).map(Object::identity) {
+            Some((_, schema, name)) => (schema, format!("{prefix}{name}")),
             None => (super::PG_CATALOG, format!("{prefix}{}", element.name())),
         }
     }

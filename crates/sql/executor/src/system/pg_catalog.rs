@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use catalog::*;
-use types::{Category, Type, Value};
+use types::{Category, Extension, Type, Value};
 
 use super::definitions::mentions;
 use super::names::PROCEDURES;
@@ -18,6 +18,8 @@ const PG_ATTRDEF: Oid = 2604;
 const PG_CONSTRAINT: Oid = 2606;
 const PG_REWRITE: Oid = 2618;
 
+const PG_EXTENSION: Oid = 3079;
+const PLPGSQL_EXTENSION: Oid = 13_500;
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
 const DEFAULT_COLLATION: Oid = 100;
@@ -48,13 +50,34 @@ impl Sight<'_> {
         match rows.table.name {
             "pg_attribute" => self.relations().for_each(|relation| self.pg_attribute(relation, rows)),
             "pg_class" => self.relations().for_each(|relation| self.pg_class(relation, rows)),
-            "pg_constraint" => self.pg_constraint(rows),
+            "pg_constraint" => {
+                self.pg_constraint(rows);
+                for (ty, check) in self.domain_checks() {
+                    row!(rows; oid: check.oid, conname: check.name.as_str(), connamespace: ty.schema, contype: "c",
+                        contypid: ty.oid, connoinherit: false, conbin: self.domain_condition(ty, check, false));
+                }
+            }
+            "pg_extension" => {
+                row!(rows; oid: PLPGSQL_EXTENSION, extname: "plpgsql", extowner: FOUNDER, extnamespace: PG_CATALOG, extversion: "1.0");
+                for (schema, extension) in self.catalog.extensions() {
+                    let known = Extension::ALL.iter().find(|known| known.name == extension.name);
+                    row!(rows; oid: extension.oid, extname: extension.name.as_str(), extnamespace: schema.oid,
+                        extowner: self.catalog.owner(schema.oid), extrelocatable: true, extversion: known.map(|it| it.version));
+                }
+            }
+            "pg_available_extensions" => {
+                row!(rows; name: "plpgsql", default_version: "1.0", installed_version: "1.0");
+                for Extension { name, version, .. } in Extension::ALL {
+                    row!(rows; name: *name, default_version: *version, installed_version: self.catalog.extension(name).map(|_| *version));
+                }
+            }
             "pg_database" => self.pg_database(rows),
             "pg_db_role_setting" => self.pg_db_role_setting(rows),
             "pg_default_acl" => self.pg_default_acl(rows),
             "pg_depend" => {
                 self.pg_depend(rows);
                 self.pg_depend_of_parts(rows);
+                self.pg_depend_on_types(rows);
             }
             "pg_enum" => self.pg_enum(rows),
             "pg_index" => self.indexes().for_each(|(table, index)| pg_index(table, index, rows)),
@@ -65,7 +88,10 @@ impl Sight<'_> {
             }
             "pg_trigger" => self.triggers().for_each(|(table, trigger)| self.pg_trigger(table, trigger, rows)),
             "pg_sequence" => self.catalog.sequences().for_each(|it| pg_sequence(it, rows)),
-            "pg_type" => self.types().for_each(|ty| self.pg_type(ty, rows)),
+            "pg_type" => {
+                self.types().for_each(|ty| self.pg_type(ty, rows));
+                self.catalog.user_types().for_each(|ty| self.pg_type_of_domain(ty, rows));
+            }
             "pg_attrdef" => self.defaults().for_each(|(oid, table, place)| {
                 let text = self.default_definition(table, &table.columns[place]);
                 row!(rows; oid: oid, adrelid: table.oid, adnum: table.attribute_number(place), adbin: text);
@@ -93,7 +119,7 @@ impl Sight<'_> {
         match rows.table.name {
             "pg_am" => {
                 row!(rows; oid: HEAP, amname: "heap", amtype: "t");
-                row!(rows; oid: BTREE, amname: "btree", amtype: "i");
+                IndexMethod::ALL.into_iter().for_each(|(_, name, oid)| row!(rows; oid: oid, amname: name, amtype: "i"));
             }
             "pg_collation" => {
                 row!(rows; oid: DEFAULT_COLLATION, collname: "default", collprovider: "d");
@@ -120,16 +146,19 @@ impl Sight<'_> {
                 // Tools look for foreign keys only where there are triggers, which is how PostgreSQL enforces them.
                 let in_foreign_key =
                     !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
-                row!(rows + relam: HEAP, relfilenode: table.indexes[0].storage, relchecks: table.checks.len() as i64,
+                row!(rows + relam: HEAP, relfilenode: table.indexes[0].storage, relchecks: table.own_checks().count() as i64,
                     relhasindex: table.indexes.iter().any(|index| index.kind != IndexKind::RowId),
                     relhastriggers: in_foreign_key || !table.triggers.is_empty(),
                     relreplident: if table.has_full_identity { "f" } else { "d" });
             }
             Relation::Index(table, index) => {
-                row!(rows + relam: BTREE, relfilenode: index.storage, relowner: self.catalog.owner(table.oid));
+                row!(rows + relam: index.method.oid(), relfilenode: index.storage, relowner: self.catalog.owner(table.oid));
             }
             Relation::View(_) => row!(rows + relhasrules: true),
-            Relation::Sequence(_) | Relation::System(_) => {}
+            Relation::Sequence(_) | Relation::Composite(_) | Relation::System(_) => {}
+        }
+        if self.catalog.get(oid).is_some_and(|object| object.fields().is_some()) {
+            row!(rows + reltype: Type::composite(oid).oid());
         }
     }
 
@@ -143,6 +172,9 @@ impl Sight<'_> {
             row!(rows + attname: column.name.as_str(), atttypid: column.ty.oid(), atttypmod: column.modifier,
                 attndims: i64::from(column.ty.element().is_some()), attnotnull: column.not_null,
                 atthasdef: column.default.is_some() && !column.is_identity(), attcollation: collation(column.ty));
+            if let Some(domain) = column.domain {
+                row!(rows + atttypid: domain, atttypmod: types::NO_MODIFIER);
+            }
             match column.generated {
                 Generated::No => {}
                 Generated::IdentityByDefault => row!(rows + attidentity: "d"),
@@ -213,6 +245,29 @@ impl Sight<'_> {
         self.depend_on_routines(rows);
     }
 
+    /// pg_dump orders types by name, unless one is made of another or needs a function.
+    fn pg_depend_on_types(&self, rows: &mut Rows) {
+        let mut depend = |(class, oid): (Oid, Oid), (on_class, on): (Oid, Oid)| {
+            row!(rows; classid: class, objid: oid, refclassid: on_class, refobjid: on, deptype: "n");
+        };
+        let binder = planner::bind::Binder::new(self.context, &self.catalog);
+        for ty in self.catalog.user_types() {
+            for part in
+                ty.parts().iter().flat_map(Column::user_types).filter_map(|oid| self.catalog.user_type(oid))
+            {
+                depend((PG_TYPE, ty.type_oid()), (PG_TYPE, part.type_oid()));
+            }
+            for called in binder.routines_called_by(&ty.clone().into()).unwrap_or_default() {
+                depend((PG_TYPE, ty.type_oid()), (PG_PROC, called));
+            }
+        }
+        for routine in self.catalog.routines() {
+            let relations = routine
+                .foundations()
+                .filter(|&oid| Some(oid) != routine.row_of && self.catalog.user_type(oid).is_none());
+            relations.for_each(|relation| depend((PG_PROC, routine.oid), (PG_CLASS, relation)));
+        }
+    }
     /// What views, and the defaults of parameters, call.
     fn depend_on_routines(&self, rows: &mut Rows) {
         let binder = planner::bind::Binder::new(self.context, &self.catalog);
@@ -255,11 +310,12 @@ impl Sight<'_> {
         let mut all = Vec::new();
         for object in self.catalog.objects() {
             match object {
-                Object::Schema(schema) => all.push((PG_NAMESPACE, schema.oid, 0, &schema.comment)),
-                Object::Routine(routine) => all.push((PG_PROC, routine.oid, 0, &routine.comment)),
-                Object::Enum(enumeration) => {
-                    all.push((PG_TYPE, enumeration.ty().oid(), 0, &enumeration.comment))
+                Object::Schema(schema) => {
+                    all.push((PG_NAMESPACE, schema.oid, 0, &schema.comment));
+                    all.extend(schema.extensions.iter().map(|it| (PG_EXTENSION, it.oid, 0, &it.comment)));
                 }
+                Object::Routine(routine) => all.push((PG_PROC, routine.oid, 0, &routine.comment)),
+                Object::Type(ty) => all.push((PG_TYPE, ty.type_oid(), 0, &ty.comment)),
                 Object::View(view) => all.extend(
                     (1..).zip(&view.columns).map(|(number, it)| (PG_CLASS, view.oid, number, &it.comment)),
                 ),
@@ -285,8 +341,9 @@ impl Sight<'_> {
 
     fn pg_enum(&self, rows: &mut Rows) {
         let labels = self
-            .enums()
-            .flat_map(|it| (1..).zip(&it.labels).map(move |(order, label)| (it.ty(), order, &label.1)));
+            .catalog
+            .user_types()
+            .flat_map(|it| (1..).zip(it.labels()).map(move |(order, label)| (it.ty(), order, &label.1)));
         for (oid, (ty, order, label)) in (FIRST_COUNTED..).zip(labels) {
             row!(rows; oid: oid, enumtypid: ty.oid(), enumsortorder: f64::from(order), enumlabel: label.as_str());
         }
@@ -299,7 +356,7 @@ impl Sight<'_> {
             typbyval: (1..=8).contains(&ty.length()), typcategory: char::from(ty.category() as u8).to_string(),
             typispreferred: ty.is_preferred(), typcollation: collation(ty), typelem: ty.element().map_or(0, Type::oid),
             typarray: ty.array().filter(|&array| array != ty).map_or(0, Type::oid));
-        if let Some(oid) = element.unwrap_or(ty).enumeration_id() {
+        if let Some(oid) = ty.user_id() {
             row!(rows + typowner: self.catalog.owner(oid));
         }
         match ty.category() {
@@ -307,9 +364,21 @@ impl Sight<'_> {
                 row!(rows + typinput: array_in, typreceive: array_recv, typsubscript: subscript)
             }
             Category::Enumeration => row!(rows + typtype: "e", typinput: enum_in, typreceive: enum_recv),
+            Category::Composite => row!(rows + typtype: "c", typrelid: ty.composite_id()),
             Category::Pseudo | Category::Unknown => row!(rows + typtype: "p"),
             _ => {}
         }
+    }
+
+    fn pg_type_of_domain(&self, ty: &UserType, rows: &mut Rows) {
+        let Some(Domain { base, .. }) = ty.domain() else { return };
+        let default = base.default.as_ref().map(|text| self.value_definition(text, base.ty, ty.schema));
+        row!(rows; oid: ty.oid, typname: ty.name.as_str(), typnamespace: ty.schema, typowner: self.catalog.owner(ty.oid),
+            typtype: "d", typlen: base.ty.length(), typstorage: storage(base.ty), typbyval: (1..=8).contains(&base.ty.length()),
+            typcategory: char::from(base.ty.category() as u8).to_string(), typnotnull: base.not_null,
+            typbasetype: base.domain.unwrap_or(base.ty.oid()), typcollation: collation(base.ty),
+            typtypmod: if base.domain.is_some() { types::NO_MODIFIER } else { base.modifier },
+            typdefault: default.clone(), typdefaultbin: default);
     }
 
     fn summary(&self, relation: Relation, rows: &mut Rows) {

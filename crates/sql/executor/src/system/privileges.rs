@@ -139,8 +139,8 @@ fn has_column(relation: Relation, name_or_number: &Value) -> Result<bool> {
         Relation::Table(table) => table.visible().map(|(place, column)| (place, &*column.name)).collect(),
         Relation::View(view) => view.columns.iter().map(|column| &*column.name).enumerate().collect(),
         Relation::System(table) => table.columns.iter().map(|column| column.0).enumerate().collect(),
-        Relation::Index(..) | Relation::Sequence(_) => {
-            return Err(Error::unsupported("asking about a column of an index or a sequence"));
+        Relation::Index(..) | Relation::Sequence(_) | Relation::Composite(_) => {
+            return Err(Error::unsupported("asking about a column of an index, a sequence or a type"));
         }
     };
     match name_or_number {

@@ -106,7 +106,7 @@ impl Sight<'_> {
         let (database, schema) = (self.context.database_name.as_str(), self.schema_name(routine.schema));
         let data_type = match routine.result {
             ty if ty.element().is_some() => "ARRAY".into(),
-            ty if ty.enumeration_id().is_some() || routine.row_of.is_some() => "USER-DEFINED".into(),
+            ty if ty.user_id().is_some() || routine.row_of.is_some() => "USER-DEFINED".into(),
             ty => ty.to_string(),
         };
         row!(rows; specific_catalog: database, specific_schema: schema, routine_catalog: database,

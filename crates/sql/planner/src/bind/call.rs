@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use parser::{Name, ast, refuse, syntax_error, unpack};
-use types::{Coercion, Error, Function, Kind, NO_MODIFIER, Result, Type, code};
+use types::{Coercion, Error, Extension, Function, Kind, NO_MODIFIER, Result, Type, code};
 
 use super::Binder;
 use super::operator::types_of;
@@ -65,9 +65,9 @@ impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
         let sets_before = self.level().sets.len();
         if let Some(expr) = self.routine_call(call, false)? {
-            let Op::Routine(callee) = &expr.op else { unreachable!("it is a call of a routine") };
+            let Op::Routine(callee) = &expr.op else { return Ok(expr) };
             refuse([(callee.routine.result == Type::TRIGGER, "calling a trigger's function directly")])?;
-            self.uses_row_type |= callee.routine.row_of.is_some();
+
             let name = callee.routine.name.clone();
             return if callee.routine.returns_set {
                 self.set_call(&name, expr, sets_before)
@@ -75,7 +75,7 @@ impl Binder<'_> {
                 Ok(expr)
             };
         }
-        let name = function_name(call)?;
+        let name = self.function_name(call)?;
         if name == "count" && call.args.is_empty() && !call.agg_star {
             let message = "count(*) must be used to call a parameterless aggregate function";
             return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
@@ -177,8 +177,14 @@ impl Binder<'_> {
         if let ("pg_typeof", [Expr { op: Op::Constant(_), ty: Type::UNKNOWN, .. }]) = (name, &arguments[..]) {
             return Ok(Expr::constant(Type::UNKNOWN.oid(), Type::REGTYPE));
         }
-        if let ("pg_typeof", [argument]) = (name, &arguments[..]) {
-            self.check_shown_type(argument.ty)?;
+        if let ("pg_typeof", [argument]) = (name, &arguments[..])
+            && let Some(domain) = self.domain_of(argument)
+        {
+            return Ok(Expr::new(
+                Op::Let,
+                vec![arguments.remove(0), Expr::constant(domain, Type::REGTYPE)],
+                Type::REGTYPE,
+            ));
         }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
             (Ok(function), _) => self.apply(function, arguments),
@@ -284,12 +290,29 @@ impl Binder<'_> {
         let now = self.function("now", Vec::new())?;
         self.cast(now, ty, function.typmod.min(6))
     }
-}
 
-pub fn function_name(call: &ast::FuncCall) -> Result<&str> {
-    refuse([(call.agg_within_group, "WITHIN GROUP"), (call.func_variadic, "VARIADIC")])?;
-    match Name::from_nodes(&call.funcname)? {
-        Name { schema: None | Some("pg_catalog" | "information_schema"), name, .. } => Ok(name),
-        name => Err(Error::new(code::UNDEFINED_FUNCTION, format!("function {name} does not exist"))),
+    /// The name of the built-in function that a call means.
+    pub(super) fn function_name<'c>(&self, call: &'c ast::FuncCall) -> Result<&'c str> {
+        refuse([(call.agg_within_group, "WITHIN GROUP"), (call.func_variadic, "VARIADIC")])?;
+        let name = Name::from_nodes(&call.funcname)?;
+        let missing = || Error::new(code::UNDEFINED_FUNCTION, format!("function {name} does not exist"));
+        self.may_be_built_in(name).then_some(name.name).ok_or_else(missing)
+    }
+
+    /// An extension's functions are there once it has been created, and are in its schema.
+    pub(super) fn may_be_built_in(&self, name: Name) -> bool {
+        let is_in = |extension: &str| {
+            let home = self.catalog.extension(extension);
+            home.is_some_and(|(home, _)| {
+                name.schema.is_none_or(|schema| schema == home.name || schema == "pg_catalog")
+            })
+        };
+        match Extension::providing(name.name) {
+            Some(extension) => is_in(extension.name),
+            None => {
+                matches!(name.schema, None | Some("pg_catalog" | "information_schema"))
+                    || name.name == "gen_random_uuid" && is_in("pgcrypto")
+            }
+        }
     }
 }

@@ -108,7 +108,9 @@ impl Binder<'_> {
             },
             Some(Val::Boolval(truth)) => Expr::constant(truth.boolval, Type::BOOL),
             Some(Val::Sval(text)) => Expr::constant(text.sval.as_str(), Type::UNKNOWN),
-            Some(Val::Bsval(_)) => return Err(Error::unsupported("a bit string")),
+            Some(Val::Bsval(bits)) => {
+                Expr::constant(parse_text(Type::BIT, &bits.bsval, self.context)?, Type::BIT)
+            }
         })
     }
 
@@ -138,12 +140,14 @@ impl Binder<'_> {
         if let Some(text) = count_of_one_field(cast) {
             return Ok(Expr::constant(parse_text(Type::INTERVAL, &text, self.context)?, Type::INTERVAL));
         }
-        let (ty, modifier) = self.type_name(required(&cast.type_name)?)?;
+        let catalog::Column { ty, modifier, domain, .. } =
+            self.declared_column("", required(&cast.type_name)?)?;
         let value = match &required(&cast.arg)?.node {
             Some(Syntax::AArrayExpr(array)) => self.array(array, ty.element())?,
             _ => self.operand(&cast.arg)?,
         };
-        self.cast(value, ty, modifier)
+        let value = self.cast(value, ty, modifier)?;
+        self.enter_domain(value, domain)
     }
 
     fn truth(&mut self, node: &ast::Node, construct: &str) -> Result<Expr> {
@@ -164,7 +168,7 @@ impl Binder<'_> {
         let value = self.operand(&test.arg)?;
         let wants_null = test.nulltesttype() == ast::NullTestType::IsNull;
         Ok(match value.ty {
-            Type::RECORD => Expr::test(Op::FieldsAreNull(wants_null), vec![value]),
+            ty if ty.is_record() => Expr::test(Op::FieldsAreNull(wants_null), vec![value]),
             _ if wants_null => Expr::test(Op::IsNull, vec![value]),
             _ => Expr::test(Op::IsNull, vec![value]).negated(),
         })
@@ -290,6 +294,16 @@ impl Binder<'_> {
                 };
                 return Ok(names.iter().zip(&record.arguments).map(field).collect());
             }
+            _ if let Some(fields) =
+                record.ty.composite_id().and_then(|oid| super::row_type(self.catalog.get(oid)?)) =>
+            {
+                return Ok(super::variable::spread(record, &fields));
+            }
+            _ if !record.ty.is_record() => {
+                let message =
+                    format!("column notation applied to type {}, which is not a composite type", record.ty);
+                return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
+            }
             Op::Slot(slot) => self.slots[*slot].fields,
             Op::Call(function) => function.columns,
             _ => &[],
@@ -408,10 +422,8 @@ fn count_of_one_field(cast: &ast::TypeCast) -> Option<String> {
     Some(format!("{} {unit}", count.sval.parse::<i32>().ok()?))
 }
 
-pub fn record(mut fields: Vec<Expr>) -> Expr {
-    for field in fields.iter_mut().filter(|field| field.ty == Type::UNKNOWN) {
-        field.ty = Type::TEXT;
-    }
+/// Its literals count as text, unless it is cast to a composite type.
+pub fn record(fields: Vec<Expr>) -> Expr {
     Expr::new(
         Op::Record((1..=fields.len()).map(|number| format!("f{number}").into()).collect()),
         fields,

@@ -4,10 +4,11 @@ use std::rc::Rc;
 
 use catalog::system;
 use catalog::{Column, ColumnState, Object, Privileges, View, ViewSource, undefined_relation};
-use parser::{Name, Syntax, ast, malformed, parse, refuse, required, strings, unpack, unsupported};
+use parser::{
+    Name, Syntax, ast, malformed, parse, refuse, required, strings, syntax_error, unpack, unsupported,
+};
 use types::{Error, Function, Kind, Result, Text, Type, code};
 
-use super::call::function_name;
 use super::expression::at;
 use super::lock::{Lockable, Use};
 use super::query::column_name;
@@ -15,7 +16,7 @@ use super::routine::named_results;
 use super::scope::{Allows, Relation, only_match, unqualified};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::{JoinKind, Layout, Node, Plan, SetCall};
+use crate::plan::{Callee, JoinKind, Layout, Node, OutputColumn, Plan, SetCall};
 
 impl Binder<'_> {
     /// Joins `items`, and brings their names into this level.
@@ -72,13 +73,9 @@ impl Binder<'_> {
 
     fn named_source(&mut self, written: &ast::RangeVar) -> Result<(Plan, Relation)> {
         let name = Name::of(written);
-        let relation =
-            |columns| Relation { name: name.name.into(), columns, has_row_type: true, ..Relation::default() };
+        let relation = |columns| Relation { name: name.name.into(), columns, ..Relation::default() };
         if let Some(query) = self.cte_reference(name)? {
-            return Ok((
-                query.plan,
-                Relation { is_constant: true, has_row_type: false, ..relation(query.outputs) },
-            ));
+            return Ok((query.plan, Relation { is_constant: true, ..relation(query.outputs) }));
         }
         if let Some(table) = system::find(name, &self.search_path) {
             let first = self.slots.len();
@@ -114,7 +111,8 @@ impl Binder<'_> {
             }
             Object::View(view) => {
                 let query = self.view(view)?;
-                (query.plan, relation(query.outputs), &view.columns[..])
+                let row_type = Some(Type::composite(view.oid));
+                (query.plan, Relation { row_type, ..relation(query.outputs) }, &view.columns[..])
             }
             Object::Sequence(sequence) => {
                 let query = self.sequence_row(sequence.oid)?;
@@ -160,8 +158,8 @@ impl Binder<'_> {
         Relation {
             name: name.into(),
             columns,
+            row_type: Some(Type::composite(layout.table.oid)),
             table: Some((layout, first)),
-            has_row_type: true,
             ..Relation::default()
         }
     }
@@ -171,6 +169,7 @@ impl Binder<'_> {
         for (place, column) in table.columns.iter().enumerate() {
             let slot = self.new_slot(format!("{qualifier}.{}", column.name));
             self.slots[slot].modifier = column.modifier;
+            self.slots[slot].domain = column.domain;
             self.slots[slot].origin = (table.oid, table.attribute_number(place));
         }
         let output = |(place, column): (usize, &Column)| Output {
@@ -216,11 +215,13 @@ impl Binder<'_> {
     }
 
     fn function_source(&mut self, source: &ast::RangeFunction) -> Result<(Plan, Relation)> {
-        refuse([(!source.coldeflist.is_empty(), "a column definition list")])?;
+        if !source.coldeflist.is_empty() {
+            return self.defined_function_source(source);
+        }
         let mut named = Vec::new();
         for item in &source.functions {
             let [function, definitions] = &unpack!(item, List)?.items[..] else { return Err(malformed()) };
-            refuse([(definitions.node.is_some(), "a column definition list")])?;
+            refuse([(definitions.node.is_some(), "a column definition list in ROWS FROM")])?;
             let calls =
                 self.within_clause("FROM", Allows::Scalars, |binder| binder.source_calls(function))?;
             named.extend(calls.into_iter().map(|call| (column_name(function).0, call)));
@@ -229,24 +230,99 @@ impl Binder<'_> {
         let mut relation = Relation { name: named[0].0.into(), is_constant: true, ..Relation::default() };
         let mut calls = Vec::new();
         for (name, call) in named {
-            let results = named_results(&call);
+            let results = match self.catalog.get(call.ty.composite_id().unwrap_or(0)).and_then(Object::fields)
+            {
+                Some(fields) => fields.map(|field| (field.name.as_str().into(), field.ty)).collect(),
+                None => named_results(&call),
+            };
             let outputs = match &call.op {
                 _ if !results.is_empty() => results.iter().map(|(name, ty)| (name.as_str(), *ty)).collect(),
                 Op::Call(function) if !function.columns.is_empty() => function.columns.to_vec(),
                 Op::Effect(effect) if !effect.columns().is_empty() => effect.columns().to_vec(),
                 _ if call.ty == Type::RECORD => {
-                    return Err(Error::unsupported("a function in FROM that returns records"));
+                    return Err(match call.op {
+                        Op::Routine(_) => syntax_error(
+                            "a column definition list is required for functions returning \"record\"",
+                        ),
+                        _ => Error::unsupported("a function in FROM that returns records"),
+                    });
                 }
                 _ => vec![(alias.unwrap_or(name), call.ty)],
             };
             let slots = outputs.iter().map(|&(name, ty)| self.add_column(&mut relation, name, ty)).collect();
-            calls.push(SetCall { spread: call.ty == Type::RECORD, call, slots });
+            calls.push(SetCall { spread: call.ty.is_record(), call, slots });
         }
         let ordinality = source.ordinality.then(|| self.add_column(&mut relation, "ordinality", Type::INT8));
         relation.is_scalar = relation.columns.len() == 1 && !calls[0].spread;
+        if let ([only], None) = (&calls[..], ordinality) {
+            relation.row_type = only.call.ty.composite_id().map(Type::composite);
+        }
         Ok((Plan::leaf(Node::Functions { calls, ordinality }), relation))
     }
 
+    /// `function(…) AS (name type, …)`, for a function that returns records of any shape.
+    fn defined_function_source(&mut self, source: &ast::RangeFunction) -> Result<(Plan, Relation)> {
+        let ([item], false) = (&source.functions[..], source.ordinality) else {
+            return Err(syntax_error("a column definition list cannot be used here"));
+        };
+        let mut columns = Vec::new();
+        for definition in &source.coldeflist {
+            let definition = unpack!(definition, ColumnDef)?;
+            let (ty, modifier) = self.type_name(required(&definition.type_name)?)?;
+            columns.push(Column::new(&definition.colname, ty, modifier));
+        }
+        let function = unpack!(item, List)?.items.first().ok_or_else(malformed)?;
+        let call =
+            self.within_clause("FROM", Allows::Scalars, |binder| binder.call_with_shape(function, &columns))?;
+        let (mut slots, mut outputs) = (Vec::new(), Vec::new());
+        for column in &columns {
+            slots.push(self.new_slot(column.name.as_str()));
+            let value = self.assign(Expr::slot(self.slots.len() - 1, column.ty), column)?;
+            outputs.push(Output { name: column.name.as_str().into(), value });
+        }
+        let plan = Plan::leaf(Node::Functions {
+            calls: vec![SetCall { call, slots, spread: true }],
+            ordinality: None,
+        });
+        let Query { plan, outputs: columns } = self.materialize_outputs(Query { plan, outputs })?;
+        Ok((
+            plan,
+            Relation {
+                name: column_name(function).0.into(),
+                columns,
+                is_constant: true,
+                ..Relation::default()
+            },
+        ))
+    }
+
+    fn call_with_shape(&mut self, function: &ast::Node, columns: &[Column]) -> Result<Expr> {
+        let redundant =
+            || syntax_error("a column definition list is only allowed for functions returning \"record\"");
+        let written = unpack!(function, FuncCall).map_err(|_| redundant())?;
+        if let Some(mut call) = self.routine_call(written, false)? {
+            let Op::Routine(callee) = &mut call.op else { return Err(redundant()) };
+            if call.ty != Type::RECORD || callee.columns.is_some() {
+                return Err(redundant());
+            }
+            let field = |column: &Column| OutputColumn::new(column.name.as_str(), column.ty, column.modifier);
+            *callee = Rc::new(Callee {
+                routine: callee.routine.clone(),
+                columns: Some(columns.iter().map(field).collect()),
+            });
+            return Ok(call);
+        }
+        // `json_to_record` and its kin populate a record of NULLs.
+        let name = self.function_name(written)?;
+        let Some((prefix @ ("json" | "jsonb"), rest)) = name.split_once("_to_record") else {
+            return Err(Error::unsupported(format_args!("a column definition list for {name}")));
+        };
+        let names = columns.iter().map(|column| column.name.as_str().into()).collect();
+        let nulls = columns.iter().map(|column| Expr::null(column.ty)).collect();
+        let mut arguments = vec![Expr::new(Op::Record(names), nulls, Type::RECORD)];
+        arguments.extend(self.expressions(&written.args)?);
+        self.function(&format!("{prefix}_populate_record{rest}"), arguments)
+    }
     fn add_column(&mut self, relation: &mut Relation, name: &str, ty: Type) -> Slot {
         let slot = self.new_slot(name);
         relation.columns.push(Output { name: name.into(), value: Expr::slot(slot, ty) });
@@ -262,7 +338,7 @@ impl Binder<'_> {
             return Ok(vec![call]);
         }
         if let Some(Syntax::FuncCall(call)) = &function.node
-            && let name = function_name(call)?
+            && let name = self.function_name(call)?
             && Function::kind_of(name) == Some(Kind::Set)
         {
             let arguments = self.expressions(&call.args)?;

@@ -158,7 +158,7 @@ impl Binder<'_> {
             let (spent, values) = (self.operators - before, self.expressions(items)?);
             let types: Vec<_> = std::iter::once(value.ty).chain(types_of(&values)).collect();
             let common =
-                common_type("IN", &types).ok().filter(|ty| ty.element().is_none() && *ty != Type::RECORD);
+                common_type("IN", &types).ok().filter(|ty| ty.element().is_none() && !ty.is_record());
             let Some(ty) = common.filter(|_| !values.iter().any(|value| value.reads(|_| true))) else {
                 self.spend_on_copies(self.operators - spent, values.len())?;
                 let tests = values.into_iter().map(|item| self.operator(name, vec![value.clone(), item]));

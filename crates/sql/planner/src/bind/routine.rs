@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, ColumnState, Language, Object, Oid, Parameter, Privileges, Routine};
+use catalog::{Catalog, Column, Language, Object, Oid, Parameter, Privileges, Routine};
 use parser::{Name, ast, parse_expression, refuse, required, syntax_error, text_option, unpack};
 use types::{Error, Function, NO_MODIFIER, Result, Text, Type, code};
 
@@ -31,7 +31,8 @@ impl Binder<'_> {
         let (names, arguments) = self.named_arguments(&call.args)?;
         let candidates: Vec<_> = overloads.into_iter().filter_map(|it| Candidate::of(it, &names)).collect();
         let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
-        let with_builtins = name.schema.is_none() && names.iter().all(Option::is_none);
+        let with_builtins =
+            name.schema.is_none() && self.may_be_built_in(name) && names.iter().all(Option::is_none);
         let chosen = Function::choose(name.name, with_builtins, &signatures, &types_of(&arguments))?;
         let Some(Candidate { routine, places }) = chosen.map(|place| &candidates[place]) else {
             let missing =
@@ -64,7 +65,11 @@ impl Binder<'_> {
 
     fn invoke(&mut self, routine: Rc<Routine>, arguments: Vec<Expr>) -> Expr {
         self.callees.borrow_mut().push(routine.clone());
-        let (ty, columns) = (routine.result, result_columns(self.catalog, &routine));
+        if let Some(inline) = self.inline(&routine) {
+            return Expr::new(Op::Inline(Rc::new(inline)), arguments, routine.result);
+        }
+        let ty = routine.row_of.map_or(routine.result, Type::composite);
+        let columns = result_columns(self.catalog, &routine);
         Expr::new(Op::Routine(Rc::new(Callee { routine, columns })), arguments, ty)
     }
 
@@ -151,7 +156,7 @@ impl Binder<'_> {
         Query { plan: Plan::leaf(Node::Functions { calls, ordinality: None }), outputs }
     }
 
-    /// The table or view that a type's name means, if it means one.
+    /// The table, view or composite type that a type's name means, if it means one.
     pub fn relation_as_type(&self, written: &ast::TypeName) -> Result<Option<&Object>> {
         if written.pct_type || !written.array_bounds.is_empty() {
             return Ok(None);
@@ -159,7 +164,7 @@ impl Binder<'_> {
         let name = Name::from_nodes(&written.names)?;
         let is_builtin = name.schema.is_none() && Type::from_name(name.name).is_some();
         let found = self.catalog.find(name, &self.search_path).filter(|it| it.identity().2 == name.name);
-        Ok(found.filter(|it| !is_builtin && matches!(it, Object::Table(_) | Object::View(_))))
+        Ok(found.filter(|it| !is_builtin && it.fields().is_some()))
     }
 
     /// What `relation.column%TYPE` means: a type, and its modifier.
@@ -226,15 +231,10 @@ pub fn result_columns(catalog: &Catalog, routine: &Routine) -> Option<Rc<[Output
     has_fields.then(|| (1..).zip(routine.outputs()).map(column).collect())
 }
 
-/// The fields of a row of a table or a view.
+/// The fields of a composite type, or of a row of a table or a view.
 pub fn row_type(relation: &Object) -> Option<Rc<[OutputColumn]>> {
-    let columns = match relation {
-        Object::Table(table) => &table.columns,
-        Object::View(view) => &view.columns,
-        _ => return None,
-    };
     let field = |column: &Column| OutputColumn::new(column.name.as_str(), column.ty, column.modifier);
-    Some(columns.iter().filter(|column| column.state == ColumnState::Visible).map(field).collect())
+    Some(relation.fields()?.map(field).collect())
 }
 
 /// The columns that a call of a user's routine gives in FROM, unless they are named after the call.

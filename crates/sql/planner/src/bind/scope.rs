@@ -45,10 +45,10 @@ pub struct Relation {
     pub columns: Vec<Output>,
     /// Within a view: those that were added after it was made, which only a whole row shows.
     pub later_columns: Vec<Output>,
-    /// A system table's `tableoid`, which only its name shows.
+    /// A system table's `tableoid` or an inserted row's `xmax`, which only its name shows.
     pub hidden_column: Option<Output>,
-    /// It is a table or a view, whose whole row has a type of its own in PostgreSQL.
-    pub has_row_type: bool,
+    /// The type of its whole row, unless that is `record`.
+    pub row_type: Option<Type>,
     /// Its columns are shown through a join, and here only by their qualified names.
     pub qualified_only: bool,
     /// If it is a table: the table, and the slot of its first column.
@@ -79,10 +79,11 @@ impl Relation {
             _ => columns().map(|column| column.name.clone()).collect(),
         };
         let values = columns().map(|column| column.value.clone()).collect();
-        let record = Expr::new(Op::Record(names), values, Type::RECORD);
+        let ty = self.row_type.unwrap_or(Type::RECORD);
+        let record = Expr::new(Op::Record(names), values, ty);
         let Some(presence) = &self.presence else { return record };
         let is_absent = Expr::test(Op::IsNull, vec![presence.clone()]);
-        Expr::new(Op::Case, vec![is_absent, Expr::null(Type::RECORD), record], Type::RECORD)
+        Expr::new(Op::Case, vec![is_absent, Expr::null(ty), record], ty)
     }
 }
 
@@ -158,7 +159,7 @@ impl Binder<'_> {
         if relation.is_scalar {
             return Ok(relation.columns[0].value.clone());
         }
-        self.uses_row_type |= relation.has_row_type;
+
         let record = relation.as_record();
         let level = self.levels.iter_mut().rfind(|level| level.relations.iter().any(|own| own.name == name));
         level
@@ -166,16 +167,6 @@ impl Binder<'_> {
             .into_iter()
             .for_each(|level| level.whole_rows.push(relation.clone()));
         Ok(record)
-    }
-
-    /// A table's whole row is a `record` here, so its type must not show.
-    pub(super) fn check_shown_type(&self, ty: Type) -> Result<()> {
-        if self.uses_row_type && ty.element_or_self() == Type::RECORD {
-            return Err(
-                Error::unsupported("the type of a table's row").with_hint("Cast it to text, or use to_json.")
-            );
-        }
-        Ok(())
     }
 
     pub(super) fn column(&mut self, names: &[&str]) -> Result<Expr> {

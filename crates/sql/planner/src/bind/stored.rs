@@ -23,6 +23,7 @@ impl Binder<'_> {
             callees,
             role: self.role.map(|_| self.context.role()),
             moments: self.moments,
+            stored_depth: self.stored_depth + 1,
             ..Binder::new(self.context, self.catalog)
         }
     }
@@ -39,6 +40,10 @@ impl Binder<'_> {
                 table.columns.iter().try_for_each(|column| binder.default_value(table, column).map(drop))?;
             }
             Object::View(view) => _ = binder.view(view)?,
+            Object::Type(ty) if let Some(domain) = ty.domain() => {
+                binder.domain_checks(ty, domain)?;
+                binder.default_value(&super::domain::as_table(ty, domain), &domain.base)?;
+            }
             Object::Routine(routine) => {
                 routine.inputs().try_for_each(|input| binder.default_argument(routine, input).map(drop))?;
             }
@@ -101,6 +106,7 @@ impl Binder<'_> {
                     KeySource::Column(place) => Expr::slot(*place, table.columns[*place].ty),
                     KeySource::Expression(text) => self.immutable("index expression", text)?,
                 };
+                refuse([(value.ty.element_or_self().is_record(), "an index on a composite type")])?;
                 check_comparable(value.ty).map(|()| value)
             };
             let keys = index.keys.iter().map(key).collect::<Result<_>>()?;
@@ -108,6 +114,9 @@ impl Binder<'_> {
             if let Some(text) = &index.predicate {
                 let condition = self.immutable("index predicate", text)?;
                 predicate = self.coerce_argument(condition, Type::BOOL, "WHERE")?.into_conjuncts();
+            }
+            if index.method == catalog::IndexMethod::Gin {
+                predicate.insert(0, Expr::constant(false, Type::BOOL));
             }
             indexes.push(IndexLayout { storage: TableId(index.storage), keys, predicate });
         }
@@ -138,8 +147,8 @@ impl Binder<'_> {
         let trigger_conditions = conditions.collect::<Result<_>>()?;
         let key = table.indexes[0].columns().expect("a primary key is made of columns");
         let is_referenced = self.catalog.references_to(table.oid).next().is_some();
-        let enumerations = table.columns.iter().filter_map(Column::enumeration);
-        let definitions = [table.oid].into_iter().chain(enumerations).map(TableId).collect();
+        let types = table.columns.iter().flat_map(Column::user_types);
+        let definitions = [table.oid].into_iter().chain(types).map(TableId).collect();
         Ok(Layout {
             table: table.clone(),
             indexes,
@@ -156,7 +165,8 @@ impl Binder<'_> {
     pub fn row_expression(&mut self, clause: &'static str, node: &ast::Node) -> Result<Expr> {
         let value = self.scalar(clause, node).map_err(without_position)?;
         if value.any(&mut |part| matches!(part.op, Op::Routine(_))) {
-            return Err(Error::unsupported(format_args!("a user's function in any {clause}")));
+            let error = Error::unsupported(format_args!("this function of a user's in any {clause}"));
+            return Err(error.with_hint("It must be IMMUTABLE, in SQL, and a single expression."));
         }
         if value.waits() || !self.parameters.is_empty() {
             return Err(Error::unsupported(format_args!("a subquery, sequence or parameter in a {clause}")));
@@ -182,6 +192,11 @@ impl Binder<'_> {
                 return Ok(Expr::new(Op::Effect(Effect::RowId), Vec::new(), column.ty));
             }
             (Some(text), ColumnState::Visible) if column.generated != Generated::Stored => text,
+            (None, ColumnState::Visible)
+                if let Some((ty, domain)) = self.catalog.domains(column.domain).next() =>
+            {
+                return self.default_value(&super::domain::as_table(ty, domain), &domain.base);
+            }
             _ => return Ok(Expr::null(column.ty)),
         };
         let mut binder = self.for_stored(table.schema);
@@ -219,10 +234,7 @@ impl Binder<'_> {
         let has_rows_of_table = self.callees.borrow().iter().any(|routine| routine.row_of.is_some());
         refuse([(has_rows_of_table, "a view of a function that returns a table's rows")])?;
         self.settle_outputs(&mut query)?;
-        let column = |output: &Output| {
-            Column::new(output.name.as_str(), output.value.ty, self.modifier(&output.value))
-        };
-        let columns = query.outputs.iter().map(column).collect();
+        let columns = query.outputs.iter().map(|output| self.describe(output).to_column()).collect();
         let mut outputs = query.values();
         let read = crate::optimize::looked_at(&mut query.plan, &mut outputs, &mut self.ctes);
         let used = |(source, slots): (ViewSource, Vec<(usize, usize)>)| ViewSource {

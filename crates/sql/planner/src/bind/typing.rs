@@ -13,7 +13,7 @@ use super::Binder;
 use crate::plan::expression::{Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
-const MISSING_TYPES: &str = "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon \
+const MISSING_TYPES: &str = "box cidr circle line lseg macaddr macaddr8 money path point polygon \
     timetz tsquery tsvector xml jsonpath int4range int8range numrange tsrange tstzrange daterange tid \
     refcursor anyrange anymultirange anycompatiblerange anycompatiblemultirange anycompatiblenonarray cstring internal \
     event_trigger";
@@ -31,8 +31,16 @@ impl Binder<'_> {
             (Some(ty), _) if ty.category() != Category::Pseudo || matches!(ty, Type::RECORD | Type::VOID) => {
                 ty
             }
-            (_, Some(Object::Enum(enumeration))) => enumeration.ty(),
-            (_, Some(_)) => return Err(Error::unsupported("a table's row type")),
+            (_, Some(Object::Type(ty))) if ty.domain().is_some() => {
+                return Err(Error::unsupported("a domain other than in a column or a cast"));
+            }
+            (_, Some(Object::Type(ty))) => ty.ty(),
+            (_, Some(relation)) if relation.fields().is_some() && relation.identity().2 == name.name => {
+                Type::composite(relation.oid())
+            }
+            (None, None) if system::find(name, &self.search_path).is_some() => {
+                return Err(Error::unsupported("a system table's row type"));
+            }
             _ if builtin.is_some()
                 || MISSING_TYPES.split_whitespace().any(|missing| missing == name.name) =>
             {
@@ -63,6 +71,9 @@ impl Binder<'_> {
         }
         // A literal would be read afresh as each type that it is used as.
         self.needs_literals |= matches!(expr.op, Op::Parameter(place) if self.parameters[place] != to && self.inferred.contains(&place));
+        if let (Op::Record(_), Type::RECORD, Some(oid)) = (&expr.op, expr.ty, to.composite_id()) {
+            return self.coerce_fields(expr.arguments, oid, how).map(Some);
+        }
         let Some(cast) = Cast::find(expr.ty, to, how) else { return Ok(None) };
         let cast = cast.with_modifier(modifier);
         if let Some(value) = expr.as_constant()
@@ -85,6 +96,19 @@ impl Binder<'_> {
         }))
     }
 
+    /// `ROW(…)` as a value of a composite type, whose fields give the literals in it their types.
+    fn coerce_fields(&mut self, given: Vec<Expr>, composite: catalog::Oid, how: Coercion) -> Result<Expr> {
+        let unfit =
+            || Error::new(code::CANNOT_COERCE, "cannot cast a record to a composite type of another shape");
+        let fields = self.catalog.get(composite).and_then(super::row_type);
+        let fields = fields.filter(|fields| fields.len() == given.len()).ok_or_else(unfit)?;
+        let mut values = Vec::new();
+        for (value, field) in given.into_iter().zip(fields.iter()) {
+            values.push(self.try_coerce(value, field.ty, field.modifier, how)?.ok_or_else(unfit)?);
+        }
+        let names = fields.iter().map(|field| field.name.clone()).collect();
+        Ok(Expr::new(Op::Record(names), values, Type::composite(composite)))
+    }
     /// A literal is read when its statement is planned. Plans are kept for one catalog, search path
     /// and time zone, so only the words for the present have to wait.
     fn cast_now(&self, cast: &Cast, value: &Value) -> Result<Option<Value>> {
@@ -107,7 +131,12 @@ impl Binder<'_> {
                         .push((text.to_string(), types::to_text(value, cast.to, &types::Fixed::default())?));
                 }
                 match value {
-                    Err(error) if error.code == code::STRING_DATA_RIGHT_TRUNCATION => Ok(None),
+                    Err(error)
+                        if [code::STRING_DATA_RIGHT_TRUNCATION, code::STRING_DATA_LENGTH_MISMATCH]
+                            .contains(&error.code) =>
+                    {
+                        Ok(None)
+                    }
                     value => Ok(Some(value?).filter(|_| !(is_moment && is_relative()))),
                 }
             }

@@ -45,6 +45,16 @@ impl Variable {
             counts_from_zero: false,
         }
     }
+
+    /// As [`Self::new`], for any type. A variable of a composite type is a record that keeps its shape.
+    pub fn of_type(name: &str, qualifier: &str, ty: Type, catalog: &catalog::Catalog) -> Variable {
+        match ty.composite_id().and_then(|oid| super::row_type(catalog.get(oid)?)) {
+            None => Variable::new(name, qualifier, ty),
+            fields => {
+                Variable { fields, has_fixed_fields: true, ..Variable::new(name, qualifier, Type::RECORD) }
+            }
+        }
+    }
 }
 
 /// The variables that a statement can see.

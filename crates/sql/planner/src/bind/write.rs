@@ -5,7 +5,7 @@ use std::rc::Rc;
 use catalog::system;
 use catalog::{Column, Generated, Object, Privileges, Table, undefined_relation};
 use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
-use types::{Error, Result, code};
+use types::{Error, Result, Type, code};
 
 use super::counter::make_deltas;
 use super::expression::at;
@@ -64,6 +64,11 @@ impl Binder<'_> {
             let on_conflict =
                 insert.on_conflict_clause.as_ref().map(|clause| binder.on_conflict(clause, &layout, first));
             let mut on_conflict = on_conflict.transpose()?;
+            // Clients read `xmax` to tell which rows an upsert has inserted.
+            let xmax = on_conflict
+                .as_ref()
+                .map_or(Expr::constant(0, Type::XID), |it| Expr::slot(it.xmax, Type::XID));
+            binder.level().relations[0].hidden_column = Some(Output { name: "xmax".into(), value: xmax });
             let outputs = binder.returning(&insert.returning_clause)?;
             let names_key = insert.on_conflict_clause.as_ref().is_some_and(|clause| clause.infer.is_some());
             binder.require_select_if(!outputs.is_empty() || names_key, &layout)?;
@@ -180,9 +185,9 @@ impl Binder<'_> {
             }
             None => unique.collect(),
         };
-        let excluded = self.slots.len();
+        let (xmax, excluded) = (self.new_slot("xmax"), self.slots.len());
         if !updates {
-            return Ok(OnConflict { arbiters, excluded, update: None });
+            return Ok(OnConflict { arbiters, excluded, xmax, update: None });
         }
         self.require(Privileges::SELECT | Privileges::UPDATE, layout.table.oid)?;
         let relation = self.table_relation(layout.clone(), "excluded");
@@ -193,6 +198,7 @@ impl Binder<'_> {
         Ok(OnConflict {
             arbiters,
             excluded,
+            xmax,
             update: Some(Update { assignments, condition, ..Update::default() }),
         })
     }

@@ -8,7 +8,7 @@ mod evaluate;
 use std::cmp::Ordering;
 use std::rc::Rc;
 
-use types::{Cast, Function, Text, Type, Value, Volatility};
+use types::{Cast, Error, Function, Text, Type, Value, Volatility, code};
 
 pub use self::evaluate::{Answers, Inputs, Notes, Suspended};
 use crate::plan::{Callee, Plan};
@@ -66,6 +66,10 @@ pub enum Op {
     Effect(Effect),
     /// A call of a user's function or procedure.
     Routine(Rc<Callee>),
+    /// A call of a user's function that is one immutable expression, and so needs no running statement.
+    Inline(Rc<Inline>),
+    /// Its argument, which must satisfy the constraints of a domain.
+    Domain(Rc<DomainTest>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +82,34 @@ pub enum Comparison {
     GreaterOrEqual,
 }
 
+/// A function in SQL whose body has been bound.
+#[derive(Debug, PartialEq)]
+pub struct Inline {
+    pub routine: Rc<catalog::Routine>,
+    /// Slot `n` is argument `n`.
+    pub body: Expr,
+}
+
+/// The constraints of a domain, with those of the domains that it is based on.
+#[derive(Debug, PartialEq)]
+pub struct DomainTest {
+    pub oid: catalog::Oid,
+    pub name: String,
+    pub not_null: bool,
+    /// Each with its name. The value is in slot 0.
+    pub checks: Vec<(String, Expr)>,
+}
+
+/// The error for a value that breaks a check of a domain, or else its NOT NULL.
+pub fn domain_violation(domain: &str, check: Option<&str>) -> Error {
+    match check {
+        Some(check) => {
+            let message = format!("value for domain {domain} violates check constraint \"{check}\"");
+            Error::new(code::CHECK_VIOLATION, message).with_constraint(check)
+        }
+        None => Error::new(code::NOT_NULL_VIOLATION, format!("domain {domain} does not allow null values")),
+    }
+}
 /// The functions that need the transaction, the session or a round trip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {

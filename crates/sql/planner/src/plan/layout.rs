@@ -33,7 +33,7 @@ pub struct Layout {
     pub key: Vec<usize>,
     /// Whether any foreign key refers to this table.
     pub is_referenced: bool,
-    /// The definitions by which its rows are read: its own, and those of its columns' enums.
+    /// The definitions by which its rows are read: its own, and those of its columns' types.
     pub definitions: Vec<TableId>,
 }
 

@@ -96,6 +96,7 @@ impl Node {
                 Action::Insert { values, on_conflict } => {
                     writes.extend(write.layout.slots(write.first));
                     expressions.extend(values);
+                    writes.extend(on_conflict.as_ref().map(|clause| clause.xmax));
                     if let Some(OnConflict { excluded, update: Some(update), .. }) = on_conflict {
                         writes.extend(write.layout.slots(*excluded));
                         expressions.extend(update.expressions());

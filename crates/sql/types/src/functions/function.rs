@@ -366,8 +366,10 @@ impl Overload {
 
     fn instantiate(&'static self, name: &'static str, arguments: &[Type]) -> Result<Function, Failure> {
         let element = self.element_type(arguments).ok_or(Failure::Missing)?;
+
         let concrete = |(argument, parameter): (Type, Type)| match parameter {
             Type::ANY => Ok(if argument == Type::UNKNOWN { Type::TEXT } else { argument }),
+
             _ if !is_polymorphic(parameter) => Ok(parameter),
             _ if element == Type::UNKNOWN => Err(Failure::Indeterminate),
             Type::ANYARRAY if argument != Type::UNKNOWN => Ok(argument),

@@ -4,7 +4,10 @@ use super::aggregates::collect;
 use super::function::{Call, Table};
 use super::{check_size, count, rows};
 use crate::json::raw_children;
-use crate::{Error, Field, Json, Result, Rows, Text, Type, Value, calendar, code, parse_text, to_text};
+use crate::{
+    Attribute, Error, Field, Json, Result, Rows, Text, Type, Value, calendar, code, composite, parse_text,
+    to_text,
+};
 
 pub(super) fn define(table: &mut Table) {
     macro_rules! both {
@@ -14,21 +17,23 @@ pub(super) fn define(table: &mut Table) {
         )*};
     }
     both! {
-        scalar "to_" "" "(anyelement) T stable" => convert;
-        scalar "" "_build_array" "(any...?) T lax stable" => build_array;
-        scalar "" "_build_object" "(any...?) T lax stable" => |all, call| document(&format!("{{{}}}", members(all, call)?), call);
-        aggregate "" "_agg" "(anyelement) T lax stable" => collect, |all, call| if all.is_empty() { Ok(Value::Null) } else { build_array(all, call) };
-        aggregate "" "_object_agg" "(any, any) T lax stable" => collect, object_aggregate;
-        scalar "" "_typeof" "(T) text" => |json, _| Ok(Node::of(&json[0]).kind().into());
-        scalar "" "_array_length" "(T) int4" => |json, _| Ok(count(Node::of(&json[0]).children_of("array")?.len()));
-        scalar "" "_extract_path" "(T, text...) T" => |all, _| Ok(follow(&all[0], &all[1..])?.map(Node::value).into());
-        scalar "" "_extract_path_text" "(T, text...) text" => |all, _| as_text(follow(&all[0], &all[1..])?);
-        set "" "_array_elements" "(T) T value:T" => |json, _| each(json, "array", |_, node| Ok(node.value()));
-        set "" "_array_elements_text" "(T) text value:text" => |json, _| each(json, "array", |_, node| as_text(Some(node)));
-        set "" "_object_keys" "(T) text" => |json, _| each(json, "object", |key, _| Ok(key.into()));
-        set "" "_each" "(T) record key:text value:T" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), node.value()])));
-        set "" "_each_text" "(T) record key:text value:text" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), as_text(Some(node))?])));
-    }
+            scalar "to_" "" "(anyelement) T stable" => convert;
+            scalar "" "_build_array" "(any...?) T lax stable" => build_array;
+            scalar "" "_build_object" "(any...?) T lax stable" => |all, call| document(&format!("{{{}}}", members(all, call)?), call);
+            aggregate "" "_agg" "(anyelement) T lax stable" => collect, |all, call| if all.is_empty() { Ok(Value::Null) } else { build_array(all, call) };
+            aggregate "" "_object_agg" "(any, any) T lax stable" => collect, object_aggregate;
+            scalar "" "_typeof" "(T) text" => |json, _| Ok(Node::of(&json[0]).kind().into());
+            scalar "" "_array_length" "(T) int4" => |json, _| Ok(count(Node::of(&json[0]).children_of("array")?.len()));
+            scalar "" "_extract_path" "(T, text...) T" => |all, _| Ok(follow(&all[0], &all[1..])?.map(Node::value).into());
+            scalar "" "_extract_path_text" "(T, text...) text" => |all, _| as_text(follow(&all[0], &all[1..])?);
+                    scalar "" "_populate_record" "(anyelement, T) anyelement lax stable" => populate_record;
+            set "" "_populate_recordset" "(anyelement, T) anyelement lax stable" => populate_recordset;
+    set "" "_array_elements" "(T) T value:T" => |json, _| each(json, "array", |_, node| Ok(node.value()));
+            set "" "_array_elements_text" "(T) text value:text" => |json, _| each(json, "array", |_, node| as_text(Some(node)));
+            set "" "_object_keys" "(T) text" => |json, _| each(json, "object", |key, _| Ok(key.into()));
+            set "" "_each" "(T) record key:text value:T" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), node.value()])));
+            set "" "_each_text" "(T) record key:text value:text" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), as_text(Some(node))?])));
+        }
     table.scalar("row_to_json(record) json stable", convert);
     table.scalar("array_to_json(anyarray) json stable", convert);
     table.scalar("->(T, text) T | json jsonb", |sides, _| Ok(step(sides)?.map(Node::value).into()));
@@ -155,6 +160,79 @@ fn each(json: &[Value], kind: &str, row: impl Fn(Option<Text>, Node) -> Result<V
     rows(governor::paced(children).map(|(key, node)| row(key, node)).collect::<Result<Vec<_>>>()?)
 }
 
+/// The fields of the record that is to be populated, which is the first argument.
+fn shape(base: &Value, call: &Call) -> Result<Vec<Attribute>> {
+    match (call.argument(0), base) {
+        (ty, _) if ty.composite_id().is_some() => composite::attributes(ty, call.environment),
+        (Type::RECORD, Value::Record(fields)) => {
+            let attribute =
+                |it: &Field| Attribute { name: it.name.clone(), ty: it.ty, modifier: crate::NO_MODIFIER };
+            Ok(fields.iter().map(attribute).collect())
+        }
+        (Type::RECORD, _) => Err(Error::unsupported("populating a NULL of the type record")),
+        _ => Err(Error::new(
+            code::DATATYPE_MISMATCH,
+            format!("first argument of {} must be a row type", call.function.name),
+        )),
+    }
+}
+
+fn populate_record(all: &[Value], call: &Call) -> Result<Value> {
+    let shape = shape(&all[0], call)?;
+    if all[1].is_null() { Ok(all[0].clone()) } else { populated(&shape, &all[0], Node::of(&all[1]), call) }
+}
+
+fn populate_recordset(all: &[Value], call: &Call) -> Result<Rows> {
+    let shape = shape(&all[0], call)?;
+    if all[1].is_null() {
+        rows([])
+    } else {
+        each(&all[1..], "array", |_, node| populated(&shape, &all[0], node, call))
+    }
+}
+
+/// `base`, with the fields that an object has members for taken from those.
+fn populated(shape: &[Attribute], base: &Value, object: Node, call: &Call) -> Result<Value> {
+    let (members, mut fields) = (object.children_of("object")?, Vec::new());
+    for (place, attribute) in shape.iter().enumerate() {
+        governor::work(members.len());
+        let known = base.non_null().map_or(&Value::Null, |base| &base.record()[place].value);
+        let value = match members.iter().rfind(|(key, _)| key.as_ref() == Some(&attribute.name)) {
+            Some((_, node)) => converted(*node, attribute.ty, known, call)?,
+            None => known.clone(),
+        };
+        fields.push(attribute.holding(value, call.environment)?);
+    }
+    Value::new_record(fields.into())
+}
+
+fn converted(node: Node, ty: Type, base: &Value, call: &Call) -> Result<Value> {
+    let not_an_array = || Error::new(code::INVALID_TEXT_REPRESENTATION, "expected JSON array");
+    match (node.kind(), ty.element()) {
+        ("null", _) => Ok(Value::Null),
+        _ if matches!(ty, Type::JSON | Type::JSONB) => {
+            parse_text(ty, &to_text(&node.value(), ty, call.environment)?, call.environment)
+        }
+        ("array", Some(element)) => {
+            let children = node.children()?;
+            let is_nested = children.first().is_some_and(|(_, first)| first.kind() == "array");
+            let item = |(_, child): &(_, Node)| match child.kind() {
+                "array" if is_nested => converted(*child, ty, &Value::Null, call),
+                _ if is_nested => Err(not_an_array()),
+                _ => converted(*child, element, &Value::Null, call),
+            };
+            let items = governor::paced(&children).map(item).collect::<Result<_>>()?;
+            Value::new_array(items)
+                .map_err(|_| Error::new(code::INVALID_TEXT_REPRESENTATION, "malformed JSON array"))
+        }
+        ("string", _) => parse_text(ty, as_text(Some(node))?.text(), call.environment),
+        (_, Some(_)) => Err(not_an_array()),
+        _ if ty.composite_id().is_some() => {
+            populated(&composite::attributes(ty, call.environment)?, base, node, call)
+        }
+        _ => parse_text(ty, as_text(Some(node))?.text(), call.environment),
+    }
+}
 fn document(text: &str, call: &Call) -> Result<Value> {
     parse_text(call.result(), text, call.environment)
 }

@@ -5,6 +5,8 @@
 mod aggregates;
 mod arrays;
 mod automaton;
+mod bits;
+mod extensions;
 mod function;
 mod groups;
 mod inquiries;
@@ -17,6 +19,7 @@ mod strings;
 mod templates;
 mod time;
 
+pub use self::extensions::Extension;
 pub use self::function::{Accumulator, Function, Kind, Rows};
 use self::function::{Call, Table};
 use crate::large::check_size;
@@ -28,6 +31,8 @@ pub(crate) fn define(table: &mut Table) {
     networks::define(table);
     numbers::define(table);
     arrays::define(table);
+    bits::define(table);
+    extensions::define(table);
     inquiries::define(table);
     json::define(table);
     patterns::define(table);
@@ -43,6 +48,7 @@ pub(crate) fn is_missing(name: &str) -> bool {
     // The second list has the rest of its catalog: mostly what operators, types and indexes are made of.
     let lists = [include_str!("missing.txt"), include_str!("missing_internal.txt")];
     governor::paced(lists.into_iter().flat_map(str::split_whitespace)).any(names)
+        || Extension::providing(name).is_some() && Function::kind_of(name).is_none()
 }
 
 fn comparisons(table: &mut Table) {
@@ -50,11 +56,12 @@ fn comparisons(table: &mut Table) {
     let families: [&[Type]; 3] =
         [&[Type::INT2, Type::INT4, Type::INT8], &[Type::FLOAT4, Type::FLOAT8], &[Type::TEXT, Type::NAME]];
     let loners = "bool numeric bpchar char bytea uuid inet pg_lsn date time timestamp timestamptz interval jsonb oid xid xid8 \
-                  anyenum anyarray record";
+                  bit varbit anyenum anyarray record";
     let mut pairs: Vec<_> = loners.split(' ').filter_map(Type::from_name).map(|ty| [ty, ty]).collect();
     for family in families {
         pairs.extend(family.iter().flat_map(|&left| family.iter().map(move |&right| [left, right])));
     }
+    pairs.push([Type::XID, Type::INT4]);
     table.predicate("=", &pairs, |sides, _| Ok((sides[0] == sides[1]).into()));
     table.predicate("<>", &pairs, |sides, _| Ok((sides[0] != sides[1]).into()));
     pairs.retain(|pair| pair[0] != Type::XID);

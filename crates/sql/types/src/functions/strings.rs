@@ -332,12 +332,6 @@ fn binary(table: &mut Table) {
     table.scalar("sha224(bytea) bytea", |bytes, _| Ok(sha2::Sha224::digest(bytes[0].bytes())[..].into()));
     table.scalar("sha384(bytea) bytea", |bytes, _| Ok(sha2::Sha384::digest(bytes[0].bytes())[..].into()));
     table.scalar("sha512(bytea) bytea", |bytes, _| Ok(sha2::Sha512::digest(bytes[0].bytes())[..].into()));
-    table.scalar("gen_random_uuid() uuid volatile", |_, call| {
-        let mut bytes = [(); 2].map(|()| call.environment.random().to_be_bytes()).concat();
-        // Version 4, variant 1.
-        (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
-        Ok(bytes.into())
-    });
 }
 
 fn unknown_encoding(name: &str) -> Error {

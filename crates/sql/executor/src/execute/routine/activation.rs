@@ -73,7 +73,11 @@ impl<'a> Activation<'a> {
     }
 
     pub fn declare(&mut self, name: &str, ty: Type, value: Value) -> &mut Variable {
-        self.push(Variable::new(name, &self.label, ty), value)
+        let variable = match ty.composite_id() {
+            None => Variable::new(name, &self.label, ty),
+            Some(_) => Variable::of_type(name, &self.label, ty, &self.caller.context.catalog()),
+        };
+        self.push(variable, value)
     }
 
     pub fn push(&mut self, variable: Variable, value: Value) -> &mut Variable {
@@ -218,7 +222,7 @@ impl<'a> Activation<'a> {
     /// Adds a row of a query to what the routine returns.
     pub fn give_row(&mut self, columns: &[OutputColumn], mut row: Vec<Value>) -> Result<()> {
         match columns {
-            [only] if self.code.routine.result != Type::RECORD || only.ty == Type::RECORD => {
+            [only] if self.code.routine.result != Type::RECORD || only.ty.is_record() => {
                 self.give(Typed { value: row.remove(0), ty: only.ty })
             }
             _ => self.give(Typed { value: record(columns, row), ty: Type::RECORD }),

@@ -127,7 +127,7 @@ pub fn check_body(routine: &Routine, context: &Context) -> Result<()> {
             });
         }
     };
-    let variable = |it: &catalog::Parameter| Variable::new(&it.name, &routine.name, it.ty);
+    let variable = |it: &catalog::Parameter| Variable::of_type(&it.name, &routine.name, it.ty, &catalog);
     let variables: Vec<_> = routine.inputs().map(variable).collect();
     let scope = Scope { variables: &variables, numbered: variables.len(), precedence: Precedence::Column };
     let mut columns = None;
@@ -146,7 +146,7 @@ pub fn check_final_columns(
     let fits = |given: &OutputColumn, wanted| Cast::find(given.ty, wanted, Coercion::Assignment).is_some();
     let is_right = match (routine.result, fields, given) {
         (Type::VOID, ..) | (Type::RECORD, None, Some(_)) => true,
-        (Type::RECORD, Some(_), Some([only])) if only.ty == Type::RECORD => true,
+        (Type::RECORD, Some(_), Some([only])) if only.ty.is_record() => true,
         (_, Some(fields), Some(given)) => {
             fields.len() == given.len()
                 && given.iter().zip(fields).all(|(given, field)| fits(given, field.ty))

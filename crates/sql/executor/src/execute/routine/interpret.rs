@@ -233,7 +233,7 @@ impl<'a> Activation<'a> {
                         format!("FOREACH expression must yield an array, not {ty}"),
                     )
                 })?;
-                refuse([(element == Type::RECORD || targets.len() > 1, "FOREACH over records")])?;
+                refuse([(targets.len() > 1, "FOREACH with several variables")])?;
                 let rows: Vec<_> = array.elements().into_iter().map(|value| vec![value]).collect();
                 let columns = [OutputColumn::new("", element, NO_MODIFIER)].into();
                 Rounds::Rows { targets, columns, rows: rows.into_iter() }

@@ -11,7 +11,7 @@ use protocol::HashMap;
 use smallvec::SmallVec;
 use types::{Environment, Error, Field, Result, Value, Volatility};
 
-use super::{Comparison, Expr, Op};
+use super::{Comparison, DomainTest, Expr, Op, domain_violation};
 
 /// For each subquery, the outer values of its last run and its answer.
 pub type Answers = RefCell<HashMap<usize, (Vec<Value>, Value)>>;
@@ -178,6 +178,11 @@ impl<'a, 'e> Evaluator<'a, 'e> {
                 value?
             }
             Op::Operand => self.operand.clone(),
+            Op::Inline(inline) => match self.values(arguments)? {
+                values if inline.routine.strict && values.iter().any(Value::is_null) => Value::Null,
+                values => inline.body.compute(&values, self.environment)?,
+            },
+            Op::Domain(test) => test.pass(self.value(&arguments[0])?, self.environment)?,
             Op::Quantified { test, all, sorted } => {
                 let (value, array) = (self.value(&arguments[0])?, self.value(&arguments[1])?);
                 self.quantified(test, *all, *sorted, &value, &array)?
@@ -242,6 +247,19 @@ impl<'a, 'e> Evaluator<'a, 'e> {
     }
 }
 
+impl DomainTest {
+    fn pass(&self, value: Value, environment: &dyn Environment) -> Result<Value> {
+        if self.not_null && value.is_null() {
+            return Err(domain_violation(&self.name, None));
+        }
+        for (name, check) in &self.checks {
+            if check.compute(std::slice::from_ref(&value), environment)? == Value::Bool(false) {
+                return Err(domain_violation(&self.name, Some(name)));
+            }
+        }
+        Ok(value)
+    }
+}
 /// Builds an array or a record, or takes one apart.
 fn structure(expr: &Expr, values: &[Value]) -> Result<Value> {
     Ok(match &expr.op {
@@ -257,7 +275,7 @@ fn structure(expr: &Expr, values: &[Value]) -> Result<Value> {
             let fields = names.iter().zip(&expr.arguments).zip(values);
             let field = |((name, argument), value): ((&types::Text, &Expr), &Value)| Field {
                 name: name.clone(),
-                ty: argument.ty,
+                ty: if argument.ty == types::Type::UNKNOWN { types::Type::TEXT } else { argument.ty },
                 value: value.clone(),
             };
             Value::new_record(fields.map(field).collect())?

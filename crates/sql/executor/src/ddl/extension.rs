@@ -1,0 +1,99 @@
+//! CREATE EXTENSION and DROP EXTENSION, for those that are built in.
+
+use catalog::{InstalledExtension, Object, Schema};
+use parser::{Name, ast, refuse, text_option, unpack};
+use types::{Error, Extension, Result, code};
+
+use super::Editor;
+use super::drop::{depended_on, object_name};
+
+/// Every database has it.
+pub const PLPGSQL: &str = "plpgsql";
+
+impl Editor<'_> {
+    pub(super) fn create_extension(&mut self, create: &ast::CreateExtensionStmt) -> Result<&'static str> {
+        let name = &create.extname;
+        if name == PLPGSQL || self.catalog.extension(name).is_some() {
+            let message = format!("extension \"{name}\" already exists");
+            if !create.if_not_exists {
+                return Err(Error::new(code::DUPLICATE_OBJECT, message));
+            }
+            self.context.notice(format!("{message}, skipping"));
+            return Ok("CREATE EXTENSION");
+        }
+        let known = Extension::ALL.iter().find(|known| known.name == name);
+        let known = known.ok_or_else(|| Error::unsupported(format_args!("the extension \"{name}\"")))?;
+        let mut schema = None;
+        for option in &create.options {
+            let option = unpack!(option, DefElem)?;
+            match option.defname.as_str() {
+                // Its functions can be called as those of `pg_catalog` wherever it is.
+                "schema" => schema = Some(text_option(option)?).filter(|schema| schema != "pg_catalog"),
+                "new_version" => {
+                    refuse([(text_option(option)? != known.version, "this version of an extension")])?
+                }
+                _ => {}
+            }
+        }
+        let schema = self.schema_for(Name { schema: schema.as_deref(), ..Name::bare(name) })?;
+        let Some(Object::Schema(schema)) = self.catalog.get(schema) else {
+            unreachable!("it was found as a schema")
+        };
+        let mut schema = Schema::clone(schema);
+        schema.extensions.push(InstalledExtension {
+            oid: self.catalog.allocate_oid(),
+            name: name.clone(),
+            comment: None,
+        });
+        self.catalog.put(schema);
+        Ok("CREATE EXTENSION")
+    }
+
+    /// The schema that has this extension, to edit and then to put back.
+    fn home_of_extension(&self, name: &str) -> Result<Schema> {
+        let missing = || Error::new(code::UNDEFINED_OBJECT, format!("extension \"{name}\" does not exist"));
+        Ok(self.catalog.extension(name).ok_or_else(missing)?.0.clone())
+    }
+
+    pub(super) fn drop_extensions(&mut self, drop: &ast::DropStmt) -> Result<&'static str> {
+        for object in &drop.objects {
+            let name = object_name(object)?.concat();
+            refuse([(name == PLPGSQL, "dropping the language plpgsql")])?;
+            match self.home_of_extension(&name) {
+                Ok(mut schema) => {
+                    schema.extensions.retain(|extension| extension.name != name);
+                    self.catalog.put(schema);
+                }
+                Err(missing) if drop.missing_ok => {
+                    self.context.notice(format!("{}, skipping", missing.message))
+                }
+                Err(missing) => return Err(missing),
+            }
+            if let Some(user) =
+                self.catalog.objects().find(|object| self.binder().check_stored(object).is_err())
+            {
+                depended_on(
+                    drop.behavior() == ast::DropBehavior::DropCascade,
+                    &format!("extension {name}"),
+                    &user.description(),
+                )?;
+                return Err(Error::unsupported("dropping an extension together with what uses it"));
+            }
+        }
+        Ok("DROP EXTENSION")
+    }
+
+    pub(super) fn comment_on_extension(&mut self, name: &str, text: Option<String>) -> Result<()> {
+        // Old dumps repeat the comment that it has anyway.
+        if name != PLPGSQL {
+            let mut schema = self.home_of_extension(name)?;
+            schema
+                .extensions
+                .iter_mut()
+                .filter(|it| it.name == name)
+                .for_each(|it| it.comment = text.clone());
+            self.catalog.put(schema);
+        }
+        Ok(())
+    }
+}

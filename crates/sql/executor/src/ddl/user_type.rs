@@ -1,0 +1,188 @@
+//! Composite types and domains.
+
+use catalog::{Check, Column, Definition, Domain, DomainConstraint, Object, Oid, Table, UserType};
+use parser::{Name, ast, refuse, rename_column, required, syntax_error, unpack};
+use types::{Error, Result, code, quote_identifier};
+
+use super::constraint::add_check;
+use super::drop::missing;
+use super::table::check_column_type;
+use super::{Editor, Task};
+use crate::system::keep_meaning;
+
+impl Editor<'_> {
+    pub(super) fn new_type(&mut self, name: Name, definition: Definition) -> Result<UserType> {
+        let schema = self.schema_for(name)?;
+        self.is_free(schema, name.name, false)
+            .map_err(|_| Error::new(code::DUPLICATE_OBJECT, format!("type \"{name}\" already exists")))?;
+        Ok(UserType {
+            oid: self.catalog.allocate_oid(),
+            schema,
+            name: name.name.into(),
+            definition,
+            comment: None,
+        })
+    }
+
+    pub(super) fn own_type(&self, kind: ast::ObjectType, name: Name) -> Result<UserType> {
+        match self.object(kind, name)? {
+            Some(Object::Type(ty)) => Ok(UserType::clone(&ty)),
+            _ => Err(missing(kind, name)),
+        }
+    }
+
+    /// A column, a field or the base of a domain, as far as its type and collation go.
+    pub(super) fn declared_column(
+        &self,
+        name: &str,
+        ty: &Option<ast::TypeName>,
+        collation: &Option<Box<ast::CollateClause>>,
+    ) -> Result<Column> {
+        collation.iter().try_for_each(|collate| planner::bind::check_collation(&collate.collname))?;
+        let column = self.binder().declared_column(name, required(ty)?)?;
+        self.check_storable(&column).map(|()| column)
+    }
+
+    /// Stored values keep the shape that they had, so their type must be one whose shape cannot change.
+    pub(super) fn check_storable(&self, column: &Column) -> Result<()> {
+        check_column_type(&column.name, column.ty)?;
+        let is_of_relation = column.ty.user_id().is_some_and(|oid| self.catalog.user_type(oid).is_none());
+        refuse([(is_of_relation, "storing a table's row type")])
+    }
+
+    pub(super) fn create_composite(&mut self, create: &ast::CompositeTypeStmt) -> Result<&'static str> {
+        let mut fields = Table::default();
+        for definition in &create.coldeflist {
+            let definition = unpack!(definition, ColumnDef)?;
+            let field =
+                self.declared_column(&definition.colname, &definition.type_name, &definition.coll_clause)?;
+            refuse([(
+                field.domain.is_some() || definition.coll_clause.is_some(),
+                "a domain or a collation in a composite type",
+            )])?;
+            super::table::push_column(&mut fields, field)?;
+        }
+        let ty =
+            self.new_type(Name::of(required(&create.typevar)?), Definition::Composite(fields.columns))?;
+        self.catalog.put(ty);
+        Ok("CREATE TYPE")
+    }
+
+    pub(super) fn create_domain(&mut self, create: &ast::CreateDomainStmt) -> Result<&'static str> {
+        use ast::ConstrType::*;
+        let base = self.declared_column(Domain::VALUE, &create.type_name, &create.coll_clause)?;
+        let mut domain = Domain { base, checks: Vec::new() };
+        let ty = self.new_type(Name::from_nodes(&create.domainname)?, Definition::Enum(Vec::new()))?;
+        for constraint in &create.constraints {
+            let constraint = unpack!(constraint, Constraint)?;
+            match constraint.contype() {
+                ConstrNull => {}
+                ConstrNotnull => domain.base.not_null = true,
+                ConstrDefault if domain.base.default.is_some() => {
+                    return Err(syntax_error("multiple default expressions"));
+                }
+                ConstrDefault => {
+                    domain.base.default =
+                        Some(self.store_expression(required(&constraint.raw_expr)?, ty.schema)?)
+                }
+                _ => self.add_domain_check(&ty, &mut domain, constraint)?,
+            }
+        }
+        self.catalog.put(UserType { definition: Definition::Domain(Box::new(domain)), ..ty });
+        Ok("CREATE DOMAIN")
+    }
+
+    fn add_domain_check(
+        &mut self,
+        ty: &UserType,
+        domain: &mut Domain,
+        constraint: &ast::Constraint,
+    ) -> Result<()> {
+        if constraint.contype() != ast::ConstrType::ConstrCheck {
+            return Err(syntax_error("this kind of constraint is not possible for domains"));
+        }
+        refuse([(constraint.skip_validation, "a constraint of a domain that is NOT VALID")])?;
+        let mut table =
+            Table { name: ty.name.clone(), checks: std::mem::take(&mut domain.checks), ..Table::default() };
+        super::constraint::check_constraint_is_new(&table, &constraint.conname)?;
+        let name = if constraint.conname.is_empty() {
+            self.invent_name(&table, &[], "check")
+        } else {
+            constraint.conname.clone()
+        };
+        let expression = self.store_expression(required(&constraint.raw_expr)?, ty.schema)?;
+        add_check(
+            &mut table,
+            Check { oid: self.catalog.allocate_oid(), name, expression, validated: true, copied: None },
+        );
+        domain.checks = table.checks;
+        Ok(())
+    }
+
+    pub(super) fn alter_domain(&mut self, alter: &ast::AlterDomainStmt) -> Result<&'static str> {
+        let ty = self.own_type(ast::ObjectType::ObjectDomain, Name::from_nodes(&alter.type_name)?)?;
+        let mut domain = ty.domain().expect("it was found as a domain").clone();
+        // The grammar names each form by a letter.
+        match alter.subtype.as_str() {
+            "T" => {
+                domain.base.default =
+                    alter.def.as_deref().map(|it| self.store_expression(it, ty.schema)).transpose()?
+            }
+            "N" | "O" => domain.base.not_null = alter.subtype == "O",
+            "C" => self.add_domain_check(&ty, &mut domain, unpack!(required(&alter.def)?, Constraint)?)?,
+            _ if !domain.checks.iter().any(|check| check.name == alter.name) => {
+                let message =
+                    format!("constraint \"{}\" of domain \"{}\" does not exist", alter.name, ty.name);
+                if !alter.missing_ok {
+                    return Err(Error::new(code::UNDEFINED_OBJECT, message));
+                }
+                self.context.notice(format!("{message}, skipping"));
+            }
+            "X" => domain.checks.retain(|check| check.name != alter.name),
+            _ => {}
+        }
+        let (oid, altered) =
+            (ty.oid, Object::from(UserType { definition: Definition::Domain(Box::new(domain)), ..ty }));
+        self.catalog.put(altered.clone());
+        self.catalog.put(self.binder().fix_moments(altered)?);
+        for mut table in self.catalog.tables().map(|table| Table::clone(table)).collect::<Vec<_>>() {
+            let uses_it = |column: &Column| self.catalog.domains(column.domain).any(|(ty, _)| ty.oid == oid);
+            let places: Vec<_> =
+                table.visible().filter(|(_, column)| uses_it(column)).map(|(place, _)| place).collect();
+            places.iter().try_for_each(|&place| self.copy_domain_checks(&mut table, place))?;
+            if !places.is_empty() {
+                self.catalog.put(table);
+            }
+        }
+        Ok("ALTER DOMAIN")
+    }
+
+    /// Gives a table the constraints that the domain of one of its columns now has, and has the new ones validated.
+    pub(super) fn copy_domain_checks(&mut self, table: &mut Table, place: usize) -> Result<()> {
+        let old: Vec<_> =
+            table.checks.extract_if(.., |check| check.copied.is_some_and(|it| it.column == place)).collect();
+        let (column, mut wanted) = (&table.columns[place], Vec::new());
+        for (ty, domain) in self.catalog.domains(column.domain) {
+            let [from, to] = [ty.schema, table.schema].map(|schema| self.catalog.path_for_stored(schema));
+            if domain.base.not_null {
+                // Unlike IS NOT NULL, this does not look into the fields of a record.
+                wanted.push((String::new(), format!("num_nulls({}) = 0", quote_identifier(&column.name))));
+            }
+            for check in &domain.checks {
+                let text = keep_meaning(&check.expression, (&self.catalog, &from), (&self.catalog, &to))?;
+                wanted.push((check.name.clone(), rename_column(&text, Domain::VALUE, &column.name)?));
+            }
+        }
+        for (name, expression) in wanted {
+            let known = old.iter().find(|check| check.name == name && check.expression == expression);
+            let oid: Oid = known.map_or_else(|| self.catalog.allocate_oid(), |check| check.oid);
+            self.tasks.extend(known.is_none().then_some(match name.is_empty() {
+                true => Task::NotNull { table: table.oid, column: place, stand_in: None },
+                false => Task::Validate { table: table.oid, constraint: oid, is_new: true },
+            }));
+            let copied = Some(DomainConstraint { column: place, is_not_null: name.is_empty() });
+            add_check(table, Check { oid, name, expression, validated: true, copied });
+        }
+        Ok(())
+    }
+}

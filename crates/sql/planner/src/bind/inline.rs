@@ -1,0 +1,61 @@
+//! Calls of immutable functions whose whole body is `SELECT expression`.
+//!
+//! Such a call is computed like a built-in function, without a statement of its own. So a check, an index or a
+//! generated column can have it.
+
+use std::rc::Rc;
+
+use catalog::{Language, Routine};
+use parser::plpgsql::Precedence;
+use parser::{Syntax, parse};
+use types::Volatility;
+
+use super::{Binder, Scope, Variable};
+use crate::plan::Node;
+use crate::plan::expression::{Inline, Op};
+
+/// Deeper calls, and so those of a function that calls itself, are made in the ordinary way.
+const MOST_NESTED_CALLS: usize = 4;
+
+impl Binder<'_> {
+    /// `None` if the routine has to be called, which is then also left to report what is wrong with its body.
+    pub(super) fn inline(&self, routine: &Rc<Routine>) -> Option<Inline> {
+        let is_plain = routine.language == Language::Sql
+            && routine.volatility == Volatility::Immutable
+            && !(routine.returns_set || routine.is_procedure || routine.security_definer)
+            && routine.settings.is_empty()
+            && !routine.parameters.iter().map(|it| it.ty).chain([routine.result]).any(types::Type::is_record);
+        if !is_plain || self.stored_depth > MOST_NESTED_CALLS {
+            return None;
+        }
+        let [select @ Syntax::SelectStmt(_)] = &parse(&routine.body).ok()?[..] else { return None };
+        let variables: Vec<_> =
+            routine.inputs().map(|it| Variable::new(&it.name, &routine.name, it.ty)).collect();
+        let mut binder = Binder {
+            scope: Some(Scope {
+                variables: &variables,
+                numbered: variables.len(),
+                precedence: Precedence::Column,
+            }),
+            search_path: self.search_path.clone(),
+            callees: Rc::default(),
+            moments: None,
+            ..self.for_stored(routine.schema)
+        };
+        let query = binder.statement(select).ok()?;
+        let ([output], Node::Unit, []) = (&query.outputs[..], &query.plan.node, &binder.ctes[..]) else {
+            return None;
+        };
+        let mut body = binder.coerce_argument(output.value.clone(), routine.result, "a function").ok()?;
+        if body.waits() || body.is_volatile() {
+            return None;
+        }
+        body.rewrite(&mut |part| {
+            if let Op::Parameter(place) = part.op {
+                part.op = Op::Slot(binder.references[place].variable);
+            }
+        });
+        self.callees.borrow_mut().append(&mut binder.callees.take());
+        Some(Inline { routine: routine.clone(), body })
+    }
+}
