@@ -53,6 +53,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The governor](the-governor.md): so that one client cannot hurt the others
 - [Routines](routines.md): a call is part of its statement, and a variable is a parameter
 - [A notification is a key](notifications.md): LISTEN and NOTIFY with no new message
+- [Collations as sort keys](sort-keys.md): Unicode, with nothing below the binder knowing of it
 - [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
 - [Reductions](reductions.md): work that storage may do for a scan, without knowing SQL
 - [Samples on demand](samples-on-demand.md): planning by cost with no stored statistics, and only where rules fail

@@ -20,7 +20,7 @@ use std::rc::Rc;
 
 use parser::Name;
 use protocol::TableId;
-use types::{Error, Result, code};
+use types::{Collation, Error, Result, code};
 
 pub use object::*;
 pub use oids::*;
@@ -111,6 +111,10 @@ impl Catalog {
         if let Object::Database(database) = self.get(oid)? { Some(database) } else { None }
     }
 
+    /// That of all text for which none is named.
+    pub fn default_collation(&self) -> Result<Collation> {
+        self.database_by_oid(self.database).map_or(Ok(Collation::DEFAULT), |it| it.locale.collation())
+    }
     /// False if the name starts with that of another database.
     pub fn is_home_of(&self, name: Name) -> bool {
         name.database.is_none_or(|database| self.database_oid(database) == Ok(self.database))

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use protocol::row::Cell;
 use serde::{Deserialize, Serialize};
-use types::Type;
+use types::{Collation, Type};
 
 pub use self::publication::*;
 pub use self::role::*;
@@ -41,6 +41,31 @@ pub struct Database {
     pub connection_limit: Option<u32>,
     /// From `ALTER DATABASE … SET`, which only its owner may say.
     pub defaults: Defaults,
+    pub locale: Locale,
+    /// Any role that creates databases may copy it, and it cannot be dropped.
+    pub is_template: bool,
+}
+
+/// What a database's default collation is made from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Locale {
+    pub collate: String,
+    pub ctype: String,
+    /// If present, it counts instead of the other two.
+    pub icu: Option<String>,
+}
+
+impl Default for Locale {
+    fn default() -> Locale {
+        let name = Collation::DEFAULT.name();
+        Locale { collate: name.into(), ctype: name.into(), icu: None }
+    }
+}
+
+impl Locale {
+    pub fn collation(&self) -> types::Result<Collation> {
+        Collation::of_database(&self.collate, &self.ctype, self.icu.as_deref())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +115,9 @@ pub struct Column {
     pub modifier: i32,
     /// The domain that it was declared with. `ty` and `modifier` are then those of its base.
     pub domain: Option<Oid>,
+    /// Unless it is the database's.
+    #[serde(with = "collation_as_name")]
+    pub collation: Option<Collation>,
     pub not_null: bool,
     pub default: Option<String>,
     pub generated: Generated,
@@ -175,6 +203,9 @@ pub struct IndexKey {
     pub descending: bool,
     pub nulls_first: bool,
     pub operator_class: Option<String>,
+    /// Unless it is that of the column or the expression.
+    #[serde(with = "collation_as_name")]
+    pub collation: Option<Collation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -447,6 +478,7 @@ impl Column {
             ty,
             modifier,
             domain: None,
+            collation: (ty.element_or_self() == Type::NAME).then_some(Collation::C),
             not_null: false,
             default: None,
             generated: Generated::No,
@@ -490,10 +522,29 @@ impl IndexKey {
             descending: false,
             nulls_first: false,
             operator_class: None,
+            collation: None,
         }
     }
 }
 
+mod collation_as_name {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+    use types::Collation;
+
+    pub(crate) fn serialize<S: Serializer>(
+        collation: &Option<Collation>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        collation.map(Collation::name).serialize(serializer)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<Collation>, D::Error> {
+        let name = Option::<String>::deserialize(deserializer)?;
+        name.map(|name| Collation::named(&name).map_err(de::Error::custom)).transpose()
+    }
+}
 mod type_as_oid {
     use serde::{Deserialize, Deserializer, Serializer, de};
     use types::Type;

@@ -227,6 +227,10 @@ impl<'a> Printer<'a> {
             Op::Routine(callee) => format!("{}({})", callee.routine.name, self.list(&expr.arguments, ", ")),
             Op::Inline(inline) => format!("{}({})", inline.routine.name, self.list(&expr.arguments, ", ")),
             Op::Domain(test) => format!("{}::{}", self.expr(&expr.arguments[0]), test.name),
+            Op::Collate(_) => self.expr(&expr.arguments[0]),
+            Op::SortKey(collation) => {
+                format!("{} COLLATE \"{}\"", self.expr(&expr.arguments[0]), collation.name())
+            }
             Op::Cast(cast) => format!("{}::{}", self.expr(&expr.arguments[0]), cast.to),
             Op::Not => format!("NOT {}", self.expr(&expr.arguments[0])),
             Op::IsNull => format!("({} IS NULL)", self.expr(&expr.arguments[0])),

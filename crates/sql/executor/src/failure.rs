@@ -72,7 +72,11 @@ pub fn describe(
     for key in index.keys.iter().filter(|_| index.kind != IndexKind::RowId) {
         let KeySource::Column(place) = key.source else { break };
         let column = &table.columns[place];
-        let Ok(value) = types::key::decode(column.ty, &mut rest) else { break };
+        let Ok(mut value) = types::key::decode(column.ty, &mut rest) else { break };
+        let collation = key.collation.or(column.collation).or(catalog.default_collation().ok());
+        if column.ty.is_collatable() && collation.and_then(types::Collation::if_it_orders).is_some() {
+            value = types::Collation::from_sort_key(&value);
+        }
         names.push(column.name.as_str());
         values.push(show(&value, column.ty, environment));
     }

@@ -86,8 +86,8 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("is_superuser", "on", Kind::ReadOnly),
     ("jit", "off", Kind::Boolean),
     ("join_collapse_limit", "8", Kind::Text),
-    ("lc_collate", "C", Kind::ReadOnly),
-    ("lc_ctype", "C", Kind::ReadOnly),
+    ("lc_collate", "C.UTF-8", Kind::ReadOnly),
+    ("lc_ctype", "C.UTF-8", Kind::ReadOnly),
     ("lc_messages", "C", Kind::Only(&[])),
     ("lc_monetary", "C", Kind::Only(&[])),
     ("lc_numeric", "C", Kind::Only(&[])),
@@ -278,6 +278,15 @@ impl Settings {
         self.values.iter().map(|(name, value)| name.len() + value.len()).sum()
     }
 
+    /// Shows the locale of the session's database.
+    pub fn show_locale(&mut self, locale: &catalog::Locale) {
+        if *locale != catalog::Locale::default() {
+            self.values.extend([
+                ("lc_collate".into(), locale.collate.clone()),
+                ("lc_ctype".into(), locale.ctype.clone()),
+            ]);
+        }
+    }
     pub fn session_user(&self) -> &str {
         self.get("session_authorization").unwrap_or_default()
     }

@@ -162,9 +162,9 @@ impl<'a> Stage<'a> {
         let layout = &*self.layout;
         let index = layout.indexes.iter().position(|index| key.table() == Some(index.storage));
         let (index, mut columns) = (index.expect("every record is in one of the indexes"), key.columns());
-        let values = layout.indexes[index].keys.iter();
+        let own = &layout.indexes[index];
         let values: Vec<_> =
-            values.map(|part| types::key::decode(part.ty, &mut columns).unwrap_or_default()).collect();
+            (0..own.keys.len()).map(|place| own.decode(place, &mut columns).unwrap_or_default()).collect();
         let error = duplicate_key(layout, index, &values, self.context);
         if self.indexes.start == 0 { error } else { duplicate_in_new_index(error, layout, index) }
     }

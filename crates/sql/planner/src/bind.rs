@@ -3,6 +3,7 @@
 //! Invariant: every part of the tree is either given PostgreSQL's meaning or refused by name.
 
 mod call;
+mod collation;
 mod counter;
 mod cte;
 mod domain;
@@ -30,7 +31,7 @@ use catalog::{Catalog, Oid, Privileges, Routine, ViewSource};
 use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
-pub use self::expression::check_collation;
+pub use self::collation::collation_named;
 pub use self::query::{column_name, nulls_first};
 pub use self::routine::{language_named, result_columns, row_type};
 pub use self::variable::{Reference, Scope, Variable, compile_in};
@@ -126,6 +127,7 @@ struct SlotInfo {
     /// The table and attribute number that it is read from.
     origin: (Oid, i16),
     domain: Option<Oid>,
+    collation: collation::Derived,
     /// Its fields, if it is a record of a known shape.
     fields: &'static [(&'static str, Type)],
 }
@@ -283,11 +285,13 @@ impl<'a> Binder<'a> {
     fn describe(&self, output: &Output) -> OutputColumn {
         let (table, attribute) = output.value.as_slot().map_or((0, 0), |slot| self.slots[slot].origin);
         let modifier = self.modifier(&output.value);
-        let domain = self.domain_of(&output.value);
+        let (domain, collation) =
+            (self.domain_of(&output.value), self.derive(&output.value).unwrap_or_default().declared());
         OutputColumn {
             table,
             attribute,
             domain,
+            collation,
             ..OutputColumn::new(output.name.clone(), output.value.ty, modifier)
         }
     }
@@ -296,7 +300,7 @@ impl<'a> Binder<'a> {
         match &expr.op {
             Op::Slot(slot) => self.slots[*slot].modifier,
             Op::Cast(cast) => cast.modifier,
-            Op::Domain(_) => self.modifier(&expr.arguments[0]),
+            Op::Domain(_) | Op::Collate(_) => self.modifier(&expr.arguments[0]),
             Op::Subquery(subquery) if subquery.output.ty == expr.ty => self.modifier(&subquery.output),
             _ => NO_MODIFIER,
         }
@@ -309,6 +313,7 @@ impl<'a> Binder<'a> {
             modifier: NO_MODIFIER,
             origin: (0, 0),
             domain: None,
+            collation: Default::default(),
             fields: &[],
         });
         self.slots.len() - 1
@@ -319,6 +324,8 @@ impl<'a> Binder<'a> {
         let slot = self.new_slot(output.name.clone());
         self.slots[slot].modifier = self.modifier(&output.value);
         self.slots[slot].domain = self.domain_of(&output.value);
+        self.slots[slot].collation =
+            self.derive(&output.value).map_or(collation::Derived::Conflicting, |it| it.weakened());
         if let Some(source) = output.value.as_slot() {
             (self.slots[slot].origin, self.slots[slot].fields) =
                 (self.slots[source].origin, self.slots[source].fields);

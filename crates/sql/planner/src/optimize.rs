@@ -244,7 +244,12 @@ fn first_row_for_extreme(plan: &Plan) -> Option<Plan> {
         return None;
     }
     let descending = call.function.name == "max";
-    let order = vec![SortKey { slot: call.arguments[0].as_slot()?, descending, nulls_first: descending }];
+    let order = vec![SortKey {
+        slot: call.arguments[0].as_slot()?,
+        descending,
+        nulls_first: descending,
+        collation: None,
+    }];
     let limit = Limit { count: Expr::constant(1, Type::INT8), offset: Expr::null(Type::INT8) };
     let present = Expr::test(Op::IsNull, vec![call.arguments[0].clone()]).negated();
     let mut input = &plan.inputs[0];
@@ -307,9 +312,14 @@ fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
         Node::Project(values) => {
             let mut wish = wish.clone();
             for key in &mut wish.order {
-                let source =
-                    values.iter().find(|value| value.0 == key.slot).and_then(|value| value.1.as_slot());
-                key.slot = source.unwrap_or(key.slot);
+                let Some((_, value)) = values.iter().find(|value| value.0 == key.slot) else { continue };
+                match (&value.op, value.arguments.first().and_then(Expr::as_slot)) {
+                    (Op::Slot(source), _) => key.slot = *source,
+                    (Op::SortKey(collation), Some(source)) => {
+                        (key.slot, key.collation) = (source, Some(*collation))
+                    }
+                    _ => {}
+                }
             }
             (wish, true)
         }

@@ -16,7 +16,7 @@ use catalog::Event;
 use catalog::system::SystemTable;
 use protocol::row::Columns;
 use protocol::{LockMode, Reading};
-use types::{Function, Text, Type};
+use types::{Collation, Function, Text, Type};
 
 use self::expression::{Comparison, Expr, Slot};
 pub use self::layout::{Entry, IndexLayout, Layout};
@@ -36,18 +36,28 @@ pub struct OutputColumn {
     pub attribute: i16,
     /// A client is told only of the base type, but a table that is made from the result gets the domain.
     pub domain: Option<catalog::Oid>,
+    pub collation: Option<Collation>,
 }
 
 impl OutputColumn {
     /// One that comes straight from no table.
     pub fn new(name: impl Into<Text>, ty: Type, modifier: i32) -> OutputColumn {
-        OutputColumn { name: name.into(), ty, modifier, table: 0, attribute: 0, domain: None }
+        OutputColumn {
+            name: name.into(),
+            ty,
+            modifier,
+            table: 0,
+            attribute: 0,
+            domain: None,
+            collation: None,
+        }
     }
 
     /// The column of a table or a view that holds these values.
     pub fn to_column(&self) -> catalog::Column {
         catalog::Column {
             domain: self.domain,
+            collation: self.collation,
             ..catalog::Column::new(self.name.as_str(), self.ty, self.modifier)
         }
     }
@@ -189,11 +199,13 @@ pub struct SortKey {
     pub slot: Slot,
     pub descending: bool,
     pub nulls_first: bool,
+    /// Only in what the optimizer wishes of a scan. An operator that sorts is given a slot with sort keys instead.
+    pub collation: Option<Collation>,
 }
 
 impl SortKey {
     pub fn ascending(slot: Slot) -> SortKey {
-        SortKey { slot, descending: false, nulls_first: false }
+        SortKey { slot, descending: false, nulls_first: false, collation: None }
     }
 }
 

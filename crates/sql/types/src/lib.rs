@@ -1,6 +1,6 @@
 //! PostgreSQL's values, types, casts, operators and functions.
 //!
-//! Invariant: every answer is PostgreSQL's answer under the C collation, or an error. Nothing here
+//! Invariant: every answer is PostgreSQL's answer, or an error. Nothing here
 //! does I/O: the time, the zone, randomness and the catalog come from an [`Environment`].
 //!
 //! A [`Value`] is only a representation, and the [`Type`] that the binder worked out says what it
@@ -14,6 +14,7 @@ mod bits;
 pub mod calendar;
 mod cast;
 mod cell;
+mod collation;
 mod composite;
 mod environment;
 mod error;
@@ -33,6 +34,7 @@ pub use array::{slice, subscript};
 pub use binary::{parse_binary, write_binary, write_framed};
 pub use calendar::interval::Interval;
 pub use cast::{Cast, Coercion, common_type};
+pub use collation::Collation;
 pub use environment::{Attribute, Enumeration, Environment, Fixed, TimeZone, Volatility};
 pub use error::{Details, Error, Result, code};
 pub use functions::{Accumulator, Extension, Function, Kind, Rows};

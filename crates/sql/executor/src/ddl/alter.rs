@@ -272,7 +272,7 @@ impl Editor<'_> {
             ),
             (is_generated && definition.raw_default.is_some(), "USING for a generated column"),
         ])?;
-        let Column { ty, modifier, domain, .. } =
+        let Column { ty, modifier, domain, collation, .. } =
             self.declared_column(&table.columns[place].name, &definition.type_name, &definition.coll_clause)?;
         let mut binder = self.binder().over_table(table);
         let old = table.columns[place].clone();
@@ -299,9 +299,10 @@ impl Editor<'_> {
         if old.is_identity() {
             self.retype_sequences(table, place)?;
         }
-        table.columns[place].domain = domain;
+        (table.columns[place].domain, table.columns[place].collation) = (domain, collation);
         self.copy_domain_checks(table, place)?;
-        let is_unchanged = value.as_slot() == Some(place) || is_widened;
+        // Another collation gives the column's indexes other keys.
+        let is_unchanged = (value.as_slot() == Some(place) || is_widened) && collation == old.collation;
         let this = Rc::new(table.clone());
         let current = |oid| if oid == this.oid { &this } else { self.catalog.table(oid) };
         let own = this.foreign_keys.iter().filter(|key| key.columns.contains(&place)).map(|key| (&this, key));

@@ -6,7 +6,7 @@ use catalog::{
     Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, ReferentialAction, Table, Validity,
 };
 use parser::{Name, Syntax, ast, parse_expression, refuse, required, strings, unpack, unsupported};
-use planner::bind::{check_collation, check_distinct, column_name, nulls_first};
+use planner::bind::{check_distinct, collation_named, column_name, nulls_first};
 use planner::plan::Slots;
 use types::{Cast, Coercion, Error, Result, code};
 
@@ -326,10 +326,6 @@ fn index_key(
     method: IndexMethod,
     element: &ast::IndexElem,
 ) -> Result<IndexKey> {
-    if !element.collation.is_empty() {
-        check_collation(&element.collation)?;
-    }
-    // Under the C collation these order text just as the default does.
     let operator_class = strings(&element.opclass)?.pop().map(str::to_owned);
     let is_known = |class: &str| match method {
         IndexMethod::Gin => ["jsonb_ops", "jsonb_path_ops", "array_ops"].contains(&class),
@@ -356,12 +352,16 @@ fn index_key(
     }
     // Naming the default is the same as naming none.
     let operator_class = operator_class.filter(|class| !is_default_operator_class(class));
+    let ty = if let KeySource::Column(place) = source { table.columns[place].ty } else { types::Type::TEXT };
+    let collation =
+        if element.collation.is_empty() { None } else { collation_named(&element.collation, ty)? };
     let descending = element.ordering() == ast::SortByDir::SortbyDesc;
     Ok(IndexKey {
         source,
         descending,
         nulls_first: nulls_first(element.nulls_ordering(), descending),
         operator_class,
+        collation,
     })
 }
 

@@ -1,6 +1,8 @@
 //! CREATE DATABASE and DROP DATABASE. A database is a set of schemas, which only its own sessions see.
 
-use catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Privileges, Schema, denied};
+use std::collections::BTreeMap;
+
+use catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Locale, Privileges, Schema, denied};
 use parser::{ast, literal_text, text_option, unpack};
 use types::{Error, Result, code};
 
@@ -19,16 +21,24 @@ impl Editor<'_> {
         if !before.role(owner).is_some_and(|role| role.superuser || role.creates_databases) {
             return Err(denied("permission denied to create database").into());
         }
-        let mut connection_limit = None;
+        let (mut database, mut given) = (Database::default(), BTreeMap::new());
         for option in &create.options {
             let option = unpack!(option, DefElem)?;
             match option.defname.as_str() {
                 _ if option.arg.is_none() => {}
                 "owner" => owner = self.new_owner(&role_spec(text_option(option)?))?,
-                "connection_limit" => connection_limit = parse_connection_limit(option)?,
+                "connection_limit" | "is_template" => configure(&mut database, option)?,
+                name @ ("template" | "locale" | "lc_collate" | "lc_ctype" | "icu_locale"
+                | "locale_provider") => {
+                    given.insert(name, text_option(option)?);
+                }
                 name => check_option(name, &text_option(option)?)?,
             }
         }
+        let template =
+            given.get("template").filter(|name| !["template0", "template1"].contains(&name.as_str()));
+        let template = template.map(|name| self.template(name)).transpose()?;
+        database.locale = locale(&given, template.as_ref())?;
         let name = create.dbname.clone();
         if self.catalog.database_oid(&name).is_ok() {
             return Err(
@@ -36,7 +46,7 @@ impl Editor<'_> {
             );
         }
         let (oid, public) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
-        self.catalog.put(Database { oid, name, connection_limit, defaults: Vec::new() });
+        self.catalog.put(Database { oid, name, ..database });
         [oid, public].into_iter().for_each(|object| self.give(object, owner));
         self.edit_role(EVERYONE, |role| {
             role.grants.extend([(oid, Privileges::OPEN_DATABASE), (public, Privileges::USAGE)])
@@ -47,6 +57,9 @@ impl Editor<'_> {
         Ok("CREATE DATABASE")
     }
 
+    fn template(&self, name: &str) -> Result<Database> {
+        Err(Error::unsupported(format_args!("a database with template = {name}")))
+    }
     /// A copy to edit, and then to put back. Only its owner may.
     pub(super) fn own_database(&self, name: &str) -> Result<Database> {
         let oid = self.catalog.database_oid(name)?;
@@ -58,10 +71,7 @@ impl Editor<'_> {
         let mut database = self.own_database(&alter.dbname)?;
         for option in &alter.options {
             let option = unpack!(option, DefElem)?;
-            match option.defname.as_str() {
-                "connection_limit" => database.connection_limit = parse_connection_limit(option)?,
-                name => return Err(Error::unsupported(format_args!("the database option {name}"))),
-            }
+            configure(&mut database, option)?;
         }
         self.catalog.put(database);
         Ok("ALTER DATABASE")
@@ -89,6 +99,9 @@ impl Editor<'_> {
                 "cannot drop the first database, or the one that is open",
             )
             .into());
+        }
+        if before.database_by_oid(oid).is_some_and(|database| database.is_template) {
+            return Err(Error::new(code::WRONG_OBJECT_TYPE, "cannot drop a template database").into());
         }
         let slots = self.context.services.logical_slots().await?;
         if let Some(slot) = slots.iter().find(|slot| slot.state.database == oid) {
@@ -119,15 +132,52 @@ fn role_spec(rolename: String) -> ast::RoleSpec {
     ast::RoleSpec { roletype: ast::RoleSpecType::RolespecCstring.into(), rolename, location: -1 }
 }
 
+/// Applies an option that can also be changed later.
+fn configure(database: &mut Database, option: &ast::DefElem) -> Result<()> {
+    match option.defname.as_str() {
+        "connection_limit" => database.connection_limit = parse_connection_limit(option)?,
+        "is_template" => database.is_template = parser::boolean_option(option)?,
+        name => return Err(Error::unsupported(format_args!("the database option {name}"))),
+    }
+    Ok(())
+}
+
+/// The locale that these options ask for. A copy must keep that of its template, by which the indexes are ordered.
+fn locale(given: &BTreeMap<&str, String>, template: Option<&Database>) -> Result<Locale> {
+    let inherited = template.map_or_else(Locale::default, |template| template.locale.clone());
+    let named = |name| given.get(name).or(given.get("locale")).cloned();
+    let icu = match given.get("locale_provider").map(|provider| provider.to_ascii_lowercase()).as_deref() {
+        None => inherited.icu.clone(),
+        Some("libc") => None,
+        Some("icu") => {
+            let unnamed = || Error::new(code::INVALID_PARAMETER_VALUE, "ICU locale must be specified");
+            Some(given.get("icu_locale").cloned().or(inherited.icu.clone()).ok_or_else(unnamed)?)
+        }
+        Some(other) => {
+            return Err(Error::new(
+                code::INVALID_OBJECT_DEFINITION,
+                format!("unrecognized locale provider: {other}"),
+            ));
+        }
+    };
+    if given.contains_key("icu_locale") && icu.as_ref() != given.get("icu_locale") {
+        let message = "ICU locale cannot be specified unless locale provider is ICU";
+        return Err(Error::new(code::INVALID_OBJECT_DEFINITION, message));
+    }
+    let collate = named("lc_collate").unwrap_or(inherited.collate.clone());
+    let locale = Locale { collate, ctype: named("lc_ctype").unwrap_or(inherited.ctype.clone()), icu };
+    if template.is_some() && locale != inherited {
+        return Err(Error::new(
+            code::INVALID_PARAMETER_VALUE,
+            "the new locale is incompatible with that of the template",
+        ));
+    }
+    locale.collation().map(|_| locale)
+}
 /// Accepts the options that ask for what every database is anyway.
 fn check_option(name: &str, value: &str) -> Result<()> {
     match (name, value.to_ascii_lowercase().as_str()) {
-        ("encoding", "utf8" | "utf-8" | "unicode")
-        | ("locale" | "lc_collate" | "lc_ctype", "c" | "posix")
-        | ("locale_provider", "libc")
-        | ("template", "template0" | "template1")
-        | ("tablespace", "pg_default")
-        | ("strategy", _) => Ok(()),
+        ("encoding", "utf8" | "utf-8" | "unicode") | ("tablespace", "pg_default") | ("strategy", _) => Ok(()),
         _ => Err(Error::unsupported(format_args!("a database with {name} = {value}"))),
     }
 }

@@ -38,8 +38,10 @@ impl Editor<'_> {
         ty: &Option<ast::TypeName>,
         collation: &Option<Box<ast::CollateClause>>,
     ) -> Result<Column> {
-        collation.iter().try_for_each(|collate| planner::bind::check_collation(&collate.collname))?;
-        let column = self.binder().declared_column(name, required(ty)?)?;
+        let mut column = self.binder().declared_column(name, required(ty)?)?;
+        if let Some(clause) = collation {
+            column.collation = planner::bind::collation_named(&clause.collname, column.ty)?;
+        }
         self.check_storable(&column).map(|()| column)
     }
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use planner::expression::Comparison;
-use planner::plan::{KeyBounds, KeyValues, Layout, Pushed, Scan};
+use planner::plan::{IndexLayout, KeyBounds, KeyValues, Layout, Pushed, Scan};
 use protocol::reduce::Reduction;
 use protocol::row::{Filter, Test};
-use protocol::{Key, KeyRange, TableId};
+use protocol::{Key, KeyRange};
 use smallvec::SmallVec;
 use transaction::LockMode;
 use types::Value;
@@ -28,7 +28,7 @@ const WIDE_RANGES: usize = 64;
 
 /// Keys that so far have the same columns.
 struct Prefixes<'a> {
-    storage: TableId,
+    index: &'a IndexLayout,
     keys: SmallVec<[Key; 1]>,
     columns: usize,
     scratch: &'a mut Vec<u8>,
@@ -39,9 +39,9 @@ impl Prefixes<'_> {
         let leading = std::mem::take(&mut self.keys);
         for value in values {
             self.scratch.clear();
-            types::key::encode(value, self.scratch);
+            self.index.encode(self.columns, value, self.scratch);
             if self.columns == 0 {
-                self.keys.push(Key::new(Key::bucket_for(self.scratch), self.storage, self.scratch));
+                self.keys.push(Key::new(Key::bucket_for(self.scratch), self.index.storage, self.scratch));
             }
             self.keys.extend(leading.iter().map(|key| extended(key, self.scratch)));
         }
@@ -169,8 +169,7 @@ impl Execution<'_> {
     async fn add_bounds(&self, scan: &Scan, bounds: &KeyBounds, reader: &mut Reader) -> Outcome<()> {
         let index = &scan.layout.indexes[scan.access.index];
         let mut scratch = self.context.services.scratch.take();
-        let mut prefixes =
-            Prefixes { storage: index.storage, keys: SmallVec::new(), columns: 0, scratch: &mut scratch };
+        let mut prefixes = Prefixes { index, keys: SmallVec::new(), columns: 0, scratch: &mut scratch };
         let mut unique = scan.layout.table.indexes[scan.access.index].is_unique();
         for values in &bounds.prefix {
             match values {

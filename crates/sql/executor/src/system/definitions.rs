@@ -274,6 +274,9 @@ impl Sight<'_> {
     pub(super) fn index_definition(&self, table: &Table, index: &Index, pretty: bool) -> String {
         let key = |key: &IndexKey| {
             let mut text = self.key_definition(table, key);
+            text.extend(
+                key.collation.map(|collation| format!(" COLLATE {}", quote_identifier(collation.name()))),
+            );
             clause(
                 &mut text,
                 key.operator_class.is_some(),

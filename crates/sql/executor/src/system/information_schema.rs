@@ -152,6 +152,9 @@ impl Sight<'_> {
                 row!(rows + is_nullable: yes(false));
             }
         }
+        if let Some(collation) = column.collation {
+            self.name(rows, "collation", super::PG_CATALOG, collation.name());
+        }
         let (limit, scale) = ty.unpack(column.modifier);
         match ty {
             Type::VARCHAR | Type::BPCHAR | Type::TEXT => {

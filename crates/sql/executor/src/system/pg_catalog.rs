@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use catalog::*;
-use types::{Category, Extension, Type, Value};
+use types::{Category, Collation, Extension, Type, Value};
 
 use super::definitions::mentions;
 use super::names::PROCEDURES;
@@ -33,8 +33,25 @@ const OPERATOR_CLASSES: [(Oid, &str); 4] = [
 /// Defaults and enum labels have no oids of their own, so they are counted from here.
 const FIRST_COUNTED: Oid = 1 << 31;
 
-fn collation(ty: Type) -> Oid {
-    if ty.element_or_self().category() == Category::String { DEFAULT_COLLATION } else { 0 }
+/// The oid of a collation that was named, or else of the one that a type has.
+fn collation(ty: Type, named: Option<Collation>) -> Oid {
+    match named.or((ty.element_or_self() == Type::NAME).then_some(Collation::C)) {
+        Some(collation) => collation_oid(collation.name()),
+        None if ty.is_collatable() => DEFAULT_COLLATION,
+        None => 0,
+    }
+}
+
+/// Collations are not objects of the catalog, so any name of one has an oid, which is made from that name.
+fn collation_oid(name: &str) -> Oid {
+    match name {
+        "C" => 950,
+        "POSIX" => 951,
+        _ => {
+            FIRST_COUNTED
+                | name.bytes().fold(0, |hash: Oid, byte| (hash ^ Oid::from(byte)).wrapping_mul(16_777_619))
+        }
+    }
 }
 
 fn storage(ty: Type) -> &'static str {
@@ -123,7 +140,13 @@ impl Sight<'_> {
             }
             "pg_collation" => {
                 row!(rows; oid: DEFAULT_COLLATION, collname: "default", collprovider: "d");
-                row!(rows; oid: 950, collname: "C", collprovider: "c", collcollate: "C", collctype: "C");
+                for name in self.collations() {
+                    row!(rows; oid: collation_oid(&name), collname: name.as_str());
+                    match name.strip_suffix("-x-icu") {
+                        Some(locale) => row!(rows + collprovider: "i", colliculocale: locale),
+                        None => row!(rows + collprovider: "c", collcollate: name.as_str(), collctype: name.as_str()),
+                    }
+                }
             }
             "pg_opclass" => OPERATOR_CLASSES.into_iter().for_each(|(oid, name)| {
                 row!(rows; oid: oid, opcmethod: BTREE, opcname: name, opcnamespace: PG_CATALOG, opcowner: FOUNDER,
@@ -137,6 +160,19 @@ impl Sight<'_> {
         }
     }
 
+    /// The usual ones, and any others that are in use.
+    fn collations(&self) -> BTreeSet<String> {
+        let columns = self.catalog.objects().filter_map(Object::fields).flatten();
+        let columns =
+            columns.chain(self.catalog.user_types().flat_map(UserType::parts)).map(|it| it.collation);
+        let keys = self.indexes().flat_map(|(_, index)| &index.keys).map(|key| key.collation);
+        columns
+            .chain(keys)
+            .flatten()
+            .map(|collation| collation.name().into())
+            .chain(Collation::listed())
+            .collect()
+    }
     fn pg_class(&self, relation: Relation, rows: &mut Rows) {
         let (oid, schema, name) = relation.identity();
         row!(rows; oid: oid, relname: name, relnamespace: schema, relkind: relation.kind(), relacl: self.access_list(oid),
@@ -171,7 +207,7 @@ impl Sight<'_> {
             }
             row!(rows + attname: column.name.as_str(), atttypid: column.ty.oid(), atttypmod: column.modifier,
                 attndims: i64::from(column.ty.element().is_some()), attnotnull: column.not_null,
-                atthasdef: column.default.is_some() && !column.is_identity(), attcollation: collation(column.ty));
+                atthasdef: column.default.is_some() && !column.is_identity(), attcollation: collation(column.ty, column.collation));
             if let Some(domain) = column.domain {
                 row!(rows + atttypid: domain, atttypmod: types::NO_MODIFIER);
             }
@@ -354,7 +390,7 @@ impl Sight<'_> {
         let ((schema, name), element) = (self.type_identity(ty), array_element(ty));
         row!(rows; oid: ty.oid(), typname: name, typnamespace: schema, typlen: ty.length(), typstorage: storage(ty),
             typbyval: (1..=8).contains(&ty.length()), typcategory: char::from(ty.category() as u8).to_string(),
-            typispreferred: ty.is_preferred(), typcollation: collation(ty), typelem: ty.element().map_or(0, Type::oid),
+            typispreferred: ty.is_preferred(), typcollation: collation(ty, None), typelem: ty.element().map_or(0, Type::oid),
             typarray: ty.array().filter(|&array| array != ty).map_or(0, Type::oid));
         if let Some(oid) = ty.user_id() {
             row!(rows + typowner: self.catalog.owner(oid));
@@ -376,7 +412,7 @@ impl Sight<'_> {
         row!(rows; oid: ty.oid, typname: ty.name.as_str(), typnamespace: ty.schema, typowner: self.catalog.owner(ty.oid),
             typtype: "d", typlen: base.ty.length(), typstorage: storage(base.ty), typbyval: (1..=8).contains(&base.ty.length()),
             typcategory: char::from(base.ty.category() as u8).to_string(), typnotnull: base.not_null,
-            typbasetype: base.domain.unwrap_or(base.ty.oid()), typcollation: collation(base.ty),
+            typbasetype: base.domain.unwrap_or(base.ty.oid()), typcollation: collation(base.ty, base.collation),
             typtypmod: if base.domain.is_some() { types::NO_MODIFIER } else { base.modifier },
             typdefault: default.clone(), typdefaultbin: default);
     }
@@ -419,11 +455,17 @@ fn pg_index(table: &Table, index: &Index, rows: &mut Rows) {
         }
     }
     attributes.extend(index.included.iter().map(|&place| table.attribute_number(place)));
+    let collations = index.keys.iter().map(|key| match key.source {
+        KeySource::Column(place) => {
+            collation(table.columns[place].ty, key.collation.or(table.columns[place].collation))
+        }
+        KeySource::Expression(_) => collation(Type::VOID, key.collation),
+    });
     let each_key = |value: fn(&IndexKey) -> Oid| index.keys.iter().map(value).collect::<Value>();
     row!(rows; indexrelid: index.oid, indrelid: table.oid, indnatts: attributes.len() as i64,
         indnkeyatts: index.keys.len() as i64, indisunique: index.is_unique(), indnullsnotdistinct: !index.nulls_distinct,
         indisprimary: index.kind == IndexKind::PrimaryKey, indisvalid: index.ready, indkey: Value::from_iter(attributes),
-        indcollation: each_key(|_| 0), indclass: each_key(operator_class),
+        indcollation: Value::from_iter(collations), indclass: each_key(operator_class),
         indoption: each_key(|key| u32::from(key.descending) | u32::from(key.nulls_first) << 1),
         indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
         indpred: index.predicate.as_ref().map(|text| format!("({text})")));

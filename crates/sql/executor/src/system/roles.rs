@@ -30,9 +30,11 @@ impl Sight<'_> {
     }
 
     pub(super) fn pg_database(&self, rows: &mut Rows) {
-        for &Database { oid, connection_limit, .. } in self.databases() {
+        for &Database { oid, connection_limit, ref locale, is_template, .. } in self.databases() {
             row!(rows; oid: oid, datname: self.database_name(oid), datdba: self.catalog.owner(oid),
-                datconnlimit: limit(connection_limit), datacl: self.access_list(oid));
+                datconnlimit: limit(connection_limit), datacl: self.access_list(oid), datistemplate: is_template,
+                datcollate: locale.collate.as_str(), datctype: locale.ctype.as_str(), daticulocale: locale.icu.as_deref(),
+                datlocprovider: if locale.icu.is_some() { "i" } else { "c" });
         }
     }
 

@@ -106,6 +106,7 @@ impl Binder<'_> {
             return Ok(Expr::slot(same.slots[0], expr.ty));
         }
         let (slot, ty) = (self.new_slot(name), expr.ty);
+        self.derive_slot(slot, [&expr])?;
         if let Op::Call(function) = &expr.op {
             self.slots[slot].fields = function.columns;
         }
@@ -201,9 +202,13 @@ impl Binder<'_> {
         })
     }
 
-    pub(super) fn apply(&mut self, function: Function, arguments: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn apply(&mut self, mut function: Function, arguments: Vec<Expr>) -> Result<Expr> {
         let coerce = |(argument, &ty)| self.coerce(argument, ty);
-        let arguments = arguments.into_iter().zip(&function.arguments).map(coerce).collect::<Result<_>>()?;
+        let arguments: Vec<_> =
+            arguments.into_iter().zip(&function.arguments).map(coerce).collect::<Result<_>>()?;
+        if function.collation.is_some() {
+            function.collation = Some(self.collation_of(&arguments)?);
+        }
         let (name, ty) = (function.name, function.result);
         self.accept_vectors(name, Expr::new(Op::Call(Rc::new(function)), arguments, ty))
     }
@@ -234,14 +239,18 @@ impl Binder<'_> {
             }
         }
         let slot = self.new_slot(name);
+        self.derive_slot(slot, &aggregate.arguments[..aggregate.function.arguments.len()])?;
         self.level().aggregates.push(AggregateCall { slot, ..aggregate });
         Ok(Expr::slot(slot, ty))
     }
 
     pub(super) fn aggregate_call(&mut self, name: &str, call: &ast::FuncCall) -> Result<AggregateCall> {
         let arguments = self.expressions(&call.args)?;
-        let function = Function::resolve(name, &types_of(&arguments))?;
+        let mut function = Function::resolve(name, &types_of(&arguments))?;
         let mut arguments = self.apply(function.clone(), arguments)?.arguments;
+        if let ("min" | "max", Some(collation)) = (name, self.ordering_of(&arguments).ok().flatten()) {
+            function = function.extreme_under(collation);
+        }
         let mut order = Vec::new();
         for item in &call.agg_order {
             let item = unpack!(item, SortBy)?;
@@ -254,8 +263,18 @@ impl Binder<'_> {
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
                 return Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
             }
+            let key = self.sort_key_of(key)?;
+            let place = place.filter(|_| !matches!(key.op, Op::SortKey(_)));
             order.push(sort_key(item, place.unwrap_or(arguments.len()))?);
             arguments.extend(place.is_none().then_some(key));
+        }
+        // PostgreSQL finds the distinct values by sorting them, and some aggregates show that order.
+        if let (true, [], Some(first)) = (call.agg_distinct, &order[..], arguments.first())
+            && !["count", "min", "max"].contains(&name)
+            && let key @ Expr { op: Op::SortKey(_), .. } = self.sort_key_of(first.clone())?
+        {
+            order.push(crate::plan::SortKey::ascending(arguments.len()));
+            arguments.push(key);
         }
         arguments
             .iter()

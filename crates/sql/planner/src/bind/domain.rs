@@ -20,7 +20,11 @@ impl Binder<'_> {
         if !written.typmods.is_empty() {
             return Err(syntax_error(format!("type modifier is not allowed for type \"{}\"", ty.name)));
         }
-        Ok(Column { domain: Some(ty.oid), ..Column::new(name, domain.base.ty, domain.base.modifier) })
+        Ok(Column {
+            domain: Some(ty.oid),
+            collation: domain.base.collation,
+            ..Column::new(name, domain.base.ty, domain.base.modifier)
+        })
     }
 
     fn domain_named(&self, written: &ast::TypeName) -> Result<Option<(&UserType, &Domain)>> {

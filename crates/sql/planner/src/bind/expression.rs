@@ -2,9 +2,7 @@
 
 use std::cmp::Ordering;
 
-use parser::{
-    Name, Syntax, ast, literal_text, malformed, required, strings, syntax_error, unpack, unsupported,
-};
+use parser::{Syntax, ast, literal_text, malformed, required, strings, syntax_error, unpack, unsupported};
 use types::{Error, NO_MODIFIER, Result, Text, Type, Value, Volatility, code, parse_text};
 
 use super::scope::Allows;
@@ -40,14 +38,9 @@ impl Binder<'_> {
             Syntax::SubLink(link) => self.sublink(link)?,
             Syntax::SqlvalueFunction(function) => self.keyword_function(function)?,
             Syntax::CollateClause(collate) => {
-                check_collation(&collate.collname)?;
-                let value = self.operand(&collate.arg)?;
-                let is_text = value.ty.element_or_self().category() == types::Category::String;
-                if !is_text && value.ty != Type::UNKNOWN {
-                    let message = format!("collations are not supported by type {}", value.ty);
-                    return Err(Error::new(code::DATATYPE_MISMATCH, message));
-                }
-                value
+                let value = self.operand(&collate.arg)?.uncollated();
+                let (collation, ty) = (super::collation_named(&collate.collname, value.ty)?, value.ty);
+                Expr::new(Op::Collate(collation), vec![value], ty)
             }
             Syntax::SetToDefault(_) => return Err(syntax_error("DEFAULT is not allowed in this context")),
             other => return Err(unsupported(other)),
@@ -85,8 +78,10 @@ impl Binder<'_> {
 
     /// Computes now what never changes. An error is left for when, and if, it is reached.
     pub(super) fn fold(&self, expr: Expr) -> Expr {
-        let foldable = matches!(expr.op, Op::Call(_) | Op::Compare(_) | Op::Array | Op::Not | Op::IsNull)
-            && expr.op.volatility() == Volatility::Immutable
+        let foldable = matches!(
+            expr.op,
+            Op::Call(_) | Op::Compare(_) | Op::Array | Op::Not | Op::IsNull | Op::SortKey(_)
+        ) && expr.op.volatility() == Volatility::Immutable
             && expr.arguments.iter().all(|argument| argument.as_constant().is_some());
         match foldable.then(|| expr.compute(&[], self.context)) {
             Some(Ok(value)) => Expr::constant(value, expr.ty),
@@ -219,8 +214,11 @@ impl Binder<'_> {
     fn choice(&mut self, construct: &str, op: Op, nodes: &[ast::Node]) -> Result<Expr> {
         let mut choices = self.expressions(nodes)?;
         let ty = self.unify(construct, choices.iter_mut().collect())?;
-        if op != Op::Coalesce {
+        if let Op::Extreme(wanted) = op {
             check_comparable(ty)?;
+            if let Some(collation) = self.ordering_of(&choices)? {
+                return Ok(Expr::new(Op::CollatedExtreme(wanted, collation), choices, ty));
+            }
         }
         Ok(Expr::new(op, choices, ty))
     }
@@ -438,13 +436,6 @@ pub fn star_qualifier(reference: &ast::ColumnRef) -> Result<Option<Option<&str>>
             Ok(Some(strings(qualifiers)?.pop()))
         }
         _ => Ok(None),
-    }
-}
-
-pub fn check_collation(name: &[ast::Node]) -> Result<()> {
-    match Name::from_nodes(name)?.name {
-        "C" | "POSIX" | "default" | "ucs_basic" => Ok(()),
-        other => Err(Error::unsupported(format_args!("collation \"{other}\""))),
     }
 }
 

@@ -9,6 +9,7 @@ use parser::{
 };
 use types::{Error, Function, Kind, Result, Text, Type, code};
 
+use super::collation::Derived;
 use super::expression::at;
 use super::lock::{Lockable, Use};
 use super::query::column_name;
@@ -84,6 +85,9 @@ impl Binder<'_> {
                 value: Expr::slot(self.new_slot(name), ty),
             };
             let mut columns: Vec<_> = table.columns.iter().map(column).collect();
+            self.slots[first..]
+                .iter_mut()
+                .for_each(|slot| slot.collation = Derived::Implicit(types::Collation::C));
             let hidden_column = columns.pop_if(|last| last.name == "tableoid");
             return Ok((
                 Plan::leaf(Node::System { table, first }),
@@ -170,6 +174,7 @@ impl Binder<'_> {
             let slot = self.new_slot(format!("{qualifier}.{}", column.name));
             self.slots[slot].modifier = column.modifier;
             self.slots[slot].domain = column.domain;
+            self.slots[slot].collation = Derived::of_column(column.collation);
             self.slots[slot].origin = (table.oid, table.attribute_number(place));
         }
         let output = |(place, column): (usize, &Column)| Output {
@@ -249,7 +254,9 @@ impl Binder<'_> {
                 }
                 _ => vec![(alias.unwrap_or(name), call.ty)],
             };
-            let slots = outputs.iter().map(|&(name, ty)| self.add_column(&mut relation, name, ty)).collect();
+            let slots: Vec<_> =
+                outputs.iter().map(|&(name, ty)| self.add_column(&mut relation, name, ty)).collect();
+            slots.iter().try_for_each(|&slot| self.derive_slot(slot, [&call]))?;
             calls.push(SetCall { spread: call.ty.is_record(), call, slots });
         }
         let ordinality = source.ordinality.then(|| self.add_column(&mut relation, "ordinality", Type::INT8));

@@ -47,8 +47,17 @@ impl Binder<'_> {
 
     pub(super) fn operator(&mut self, name: &str, operands: Vec<Expr>) -> Result<Expr> {
         let function = Function::operator(name, &types_of(&operands))?;
-        let op = operator_op(function.clone());
-        let call = self.apply(function, operands)?;
+        let mut op = operator_op(function.clone());
+        let mut call = self.apply(function, operands)?;
+        if Comparison::from_symbol(name).is_some_and(Comparison::orders) {
+            call.arguments = self.sort_keys(call.arguments)?;
+        } else if let Op::Call(_) = op {
+            op = call.op.clone();
+        }
+        if call.ty == Type::BOOL {
+            self.derive_from(&call.arguments)?;
+            call.arguments = call.arguments.into_iter().map(Expr::uncollated).collect();
+        }
         Ok(self.fold(Expr { op, ..call }))
     }
 
@@ -189,7 +198,7 @@ impl Binder<'_> {
         self.settle_first_subscript(&array);
         let mut array = self.coerce(array, array_of(function.arguments[1])?)?;
         super::vector::renumber(&mut array);
-        let test = operator_op(function);
+        let (test, [value, mut array]) = self.collated_test(function, [value, array])?;
         let mut sorted = false;
         if let (Op::Compare(_), Op::Constant(Value::Array(elements))) = (&test, &mut array.op)
             && !matches!(elements.first(), Some(Value::Array(_)))
@@ -200,6 +209,15 @@ impl Binder<'_> {
         Ok(Expr::test(Op::Quantified { test: Box::new(test), all, sorted }, vec![value, array]))
     }
 
+    /// The test that `function` makes of two sides, and the sides that it must be given, under their collation.
+    fn collated_test(&self, mut function: Function, sides: [Expr; 2]) -> Result<(Op, [Expr; 2])> {
+        if function.collation.is_some() {
+            function.collation = Some(self.collation_of(&sides)?);
+        }
+        let orders = Comparison::from_symbol(function.name).is_some_and(Comparison::orders);
+        let collation = if orders { self.ordering_of(&sides)? } else { None };
+        Ok((operator_op(function), sides.map(|side| self.fold(side.sort_key(collation)))))
+    }
     pub(super) fn quantified_subquery(&mut self, link: &ast::SubLink) -> Result<Expr> {
         let name = if link.oper_name.is_empty() { "=" } else { Name::from_nodes(&link.oper_name)?.name };
         let left = match &required(&link.testexpr)?.node {
@@ -212,13 +230,17 @@ impl Binder<'_> {
                 let function = predicate(name, value.ty, output.ty)?;
                 let value = self.coerce(value.clone(), function.arguments[0])?;
                 let output = self.coerce(output.clone(), function.arguments[1])?;
-                (operator_op(function), value, output)
+                let (test, [value, output]) = self.collated_test(function, [value, output])?;
+                (test, value, output)
             }
             (values, outputs) => {
                 let comparison = row_comparison(name, values.len(), outputs.len())?;
                 let (mut left, mut right) = (Vec::new(), Vec::new());
                 for (value, output) in values.iter().zip(outputs) {
                     let mut pair = self.comparable(value.clone(), output.clone())?;
+                    if comparison.orders() {
+                        pair = self.sort_keys(pair)?;
+                    }
                     right.extend(pair.pop());
                     left.extend(pair.pop());
                 }

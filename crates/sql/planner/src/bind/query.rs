@@ -290,14 +290,24 @@ impl Binder<'_> {
     fn finish_select(&mut self, select: &ast::SelectStmt, plan: Plan, selection: Selection) -> Result<Query> {
         let Selection { mut outputs, mut order, mut keys } = selection;
         let mut projected = Vec::new();
-        let slots =
+        let mut collations = Vec::new();
+        for key in &mut keys[..order.len()] {
+            self.settle(key)?;
+            collations.push(self.ordering_of(std::slice::from_ref(key))?);
+            *key = std::mem::replace(key, Expr::null(Type::UNKNOWN)).uncollated();
+        }
+        let mut slots =
             keys.iter_mut().map(|key| self.key_slot(key, &mut projected)).collect::<Result<Vec<_>>>()?;
+        let mut sort_keys = Vec::new();
+        for ((slot, key), collation) in slots.iter_mut().zip(&keys).zip(collations) {
+            *slot = self.key_slot(&mut Expr::slot(*slot, key.ty).sort_key(collation), &mut sort_keys)?;
+        }
         for output in &mut outputs {
             if let Some((slot, _)) = projected.iter().find(|computed| computed.1 == output.value) {
                 output.value = Expr::slot(*slot, output.value.ty);
             }
         }
-        let mut plan = plan.project(projected);
+        let mut plan = plan.project(projected).project(sort_keys);
         let distinct = slots[order.len()..].to_vec();
         if !order.is_empty() {
             order.iter_mut().for_each(|key| key.slot = slots[key.slot]);
@@ -354,6 +364,7 @@ impl Binder<'_> {
             let ty = self.unify("VALUES", rows.iter_mut().map(|row| &mut row[place]).collect())?;
             let name = Text::from(format!("column{}", place + 1));
             slots.push(self.new_slot(name.clone()));
+            self.derive_slot(slots[place], rows.iter().map(|row| &row[place]))?;
             outputs.push(Output { name, value: Expr::slot(slots[place], ty) });
         }
         Ok(Query { plan: Plan::leaf(Node::Values { rows, slots }), outputs })
@@ -399,6 +410,7 @@ impl Binder<'_> {
                 check_comparable(ty)?;
             }
             let slot = self.new_slot(name.clone());
+            self.derive_slot(slot, [&*first, &*second])?;
             if self.modifier(first) == self.modifier(second) {
                 self.slots[slot].modifier = self.modifier(first);
             }
@@ -426,7 +438,12 @@ fn replace_computed(expr: &mut Expr, computed: &[(Slot, Expr)]) {
 pub fn sort_key(item: &ast::SortBy, slot: Slot) -> Result<SortKey> {
     refuse([(item.sortby_dir() == ast::SortByDir::SortbyUsing, "ORDER BY with USING")])?;
     let descending = item.sortby_dir() == ast::SortByDir::SortbyDesc;
-    Ok(SortKey { slot, descending, nulls_first: nulls_first(item.sortby_nulls(), descending) })
+    Ok(SortKey {
+        slot,
+        descending,
+        nulls_first: nulls_first(item.sortby_nulls(), descending),
+        collation: None,
+    })
 }
 
 pub fn nulls_first(written: ast::SortByNulls, descending: bool) -> bool {

@@ -107,9 +107,19 @@ impl Binder<'_> {
                     KeySource::Expression(text) => self.immutable("index expression", text)?,
                 };
                 refuse([(value.ty.element_or_self().is_record(), "an index on a composite type")])?;
-                check_comparable(value.ty).map(|()| value)
+                check_comparable(value.ty)?;
+                let collation = match key.collation {
+                    // The operator classes for patterns order by bytes.
+                    _ if key.operator_class.is_some() => None,
+                    Some(collation) => collation.if_it_orders(),
+                    None => self.ordering_of(std::slice::from_ref(&value))?,
+                };
+                Ok((value.uncollated(), collation))
             };
-            let keys = index.keys.iter().map(key).collect::<Result<_>>()?;
+            let (keys, mut collations): (_, Vec<_>) = index.keys.iter().map(key).collect::<Result<_>>()?;
+            if collations.iter().all(Option::is_none) {
+                collations = Vec::new();
+            }
             let mut predicate = Vec::new();
             if let Some(text) = &index.predicate {
                 let condition = self.immutable("index predicate", text)?;
@@ -118,7 +128,7 @@ impl Binder<'_> {
             if index.method == catalog::IndexMethod::Gin {
                 predicate.insert(0, Expr::constant(false, Type::BOOL));
             }
-            indexes.push(IndexLayout { storage: TableId(index.storage), keys, predicate });
+            indexes.push(IndexLayout { storage: TableId(index.storage), keys, collations, predicate });
         }
         let check = |check: &catalog::Check| {
             let condition = self.row_expression("check constraint", &parse_expression(&check.expression)?)?;

@@ -62,6 +62,12 @@ impl Binder<'_> {
         modifier: i32,
         how: Coercion,
     ) -> Result<Option<Expr>> {
+        if let Op::Collate(_) = expr.op {
+            let Some(value) = self.try_coerce(expr.arguments.remove(0), to, modifier, how)? else {
+                return Ok(None);
+            };
+            return Ok(Some(if to.is_collatable() { Expr::new(expr.op, vec![value], to) } else { value }));
+        }
         if let (Op::Parameter(place), Type::UNKNOWN) = (&expr.op, expr.ty) {
             if self.parameters[*place] == Type::UNKNOWN {
                 self.parameters[*place] = to;

@@ -53,7 +53,12 @@ impl Binder<'_> {
         let definition = self.window_definition(required(&call.over)?)?;
         self.within_clause("a window", Allows::Aggregates, |binder| {
             let arguments = binder.expressions(&call.args)?;
-            let (function, arguments, ty) = binder.window_function(name, arguments)?;
+            let (mut function, arguments, ty) = binder.window_function(name, arguments)?;
+            if let (WindowFunction::Aggregate(extreme), "min" | "max") = (&mut function, name)
+                && let Some(collation) = binder.ordering_of(&arguments)?
+            {
+                *extreme = Function::clone(extreme).extreme_under(collation).into();
+            }
             let filter = binder.condition("FILTER", &call.agg_filter)?;
             let filter = (!filter.is_empty()).then(|| Expr::test(Op::And, filter));
             refuse([(filter.is_some() && !matches!(function, WindowFunction::Aggregate(_)), "FILTER here")])?;
@@ -62,10 +67,12 @@ impl Binder<'_> {
             for item in &definition.order_clause {
                 let item = unpack!(item, SortBy)?;
                 order.push(sort_key(item, keys.len())?);
-                keys.push(binder.operand(&item.node)?);
+                let key = binder.operand(&item.node)?;
+                keys.push(binder.sort_key_of(key)?);
             }
             let frame = binder.frame(&definition, &order, &keys)?;
             let slot = binder.new_slot(name);
+            binder.derive_slot(slot, &arguments)?;
             let window = Window { partition, order, frame, function, arguments, filter, slot };
             binder.level().windows.push(PendingWindow { window, keys });
             Ok(Expr::slot(slot, ty))

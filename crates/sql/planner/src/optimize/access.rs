@@ -4,7 +4,7 @@
 
 use super::{Optimized, TABLE_ROWS, UNCERTAIN_ROWS, Wish, estimate, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
-use crate::plan::{Access, KeyBounds, KeyValues, Node, Plan, Pushed, Scan, SortKey};
+use crate::plan::{Access, IndexLayout, KeyBounds, KeyValues, Node, Plan, Pushed, Scan, SortKey};
 
 /// What it costs, in rows, to ask every bucket.
 const ALL_BUCKETS: f64 = 256.0;
@@ -44,6 +44,7 @@ fn is_ensured(scan: &Scan, access: &Access, conjunct: &Expr) -> bool {
             Some(KeyValues::One(_) | KeyValues::Null) => {}
             // A list that turns out too long is given up, with all that follows it.
             Some(KeyValues::Any(_)) => return false,
+            None if scan.layout.indexes[access.index].collation(place).is_some() => return false,
             None => return range.limits.iter().any(|(comparison, value)| is(*comparison, value)),
         }
     }
@@ -81,11 +82,11 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     let rows_in =
         |ranges: &[KeyBounds]| ranges.iter().map(|range| guess_rows(range, keys.len(), unique)).sum::<f64>();
     let plain: Vec<&Expr> = conjuncts.iter().filter(|conjunct| conjunct.op != Op::Or).collect();
-    let mut ranges = vec![bounds(scan, &keys, &plain)];
+    let mut ranges = vec![bounds(scan, layout, &keys, &plain)];
     for choice in conjuncts.iter().filter(|conjunct| conjunct.op == Op::Or) {
         let range = |alternative: &Expr| {
             let own = alternative.clone().into_conjuncts();
-            bounds(scan, &keys, &own.iter().chain(plain.iter().copied()).collect::<Vec<_>>())
+            bounds(scan, layout, &keys, &own.iter().chain(plain.iter().copied()).collect::<Vec<_>>())
         };
         let alternatives: Vec<_> = choice.arguments.iter().map(range).collect();
         let is_narrower = |range: &KeyBounds| rows_in(std::slice::from_ref(range)) < rows_in(&ranges);
@@ -95,7 +96,7 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     }
     let rows = rows_in(&ranges).min(TABLE_ROWS) / if layout.predicate.is_empty() { 1.0 } else { 10.0 };
     let asks_all = ranges[0].prefix.is_empty();
-    let direction = direction(scan, &keys, &ranges, &wish.order).filter(|_| !wish.order.is_empty());
+    let direction = direction(scan, layout, &keys, &ranges, &wish.order).filter(|_| !wish.order.is_empty());
     let stops_early = wish.limit.is_some() && direction.is_some();
     let read = if stops_early { rows.sqrt() } else { rows };
     let cost = (read + if asks_all { ALL_BUCKETS } else { 0.0 }) * if index == 0 { 1.0 } else { 2.0 };
@@ -104,15 +105,17 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     Choice { access, rows: rows.max(1.0), cost }
 }
 
-fn bounds(scan: &Scan, keys: &[Expr], conjuncts: &[&Expr]) -> KeyBounds {
+fn bounds(scan: &Scan, index: &IndexLayout, keys: &[Expr], conjuncts: &[&Expr]) -> KeyBounds {
     let is_known = |value: &Expr| !value.reads(|slot| scan.slots().contains(&slot)) && !value.is_volatile();
     let mut bounds = KeyBounds::default();
-    for key in keys {
-        let comparisons =
-            conjuncts.iter().filter_map(|conjunct| conjunct.as_comparison(|side| side.is_same(key)));
-        let comparisons = comparisons.filter(|(_, _, value)| is_known(value));
-        let equal = comparisons
-            .clone()
+    for (place, key) in keys.iter().enumerate() {
+        let comparisons = |collation| {
+            let all = conjuncts
+                .iter()
+                .filter_map(move |it| it.as_comparison(|side| side.is_sort_key_of(key, collation)));
+            all.filter(|(_, _, value)| is_known(value))
+        };
+        let equal = comparisons(None)
             .find(|test| test.1 == Comparison::Equal)
             .map(|test| KeyValues::One(test.2.clone()));
         let listed = |conjunct: &&Expr| match (&conjunct.op, &conjunct.arguments[..]) {
@@ -134,12 +137,13 @@ fn bounds(scan: &Scan, keys: &[Expr], conjuncts: &[&Expr]) -> KeyBounds {
             _ => None,
         };
         let Some(values) = equal.or_else(|| conjuncts.iter().find_map(listed)) else {
-            let limits = comparisons.filter(|test| test.1 != Comparison::NotEqual);
+            // The limits of a collated column are sort keys already.
+            let limits = comparisons(index.collation(place)).filter(|test| test.1 != Comparison::NotEqual);
             bounds.limits = limits.map(|(_, comparison, value)| (comparison, value.clone())).collect();
             bounds.pattern = conjuncts
                 .iter()
                 .find_map(|conjunct| pattern_for(key, conjunct))
-                .filter(|pattern| is_known(pattern))
+                .filter(|pattern| is_known(pattern) && index.collation(place).is_none())
                 .cloned();
             break;
         };
@@ -180,19 +184,28 @@ fn guess_rows(range: &KeyBounds, key_length: usize, unique: bool) -> f64 {
 }
 
 /// Whether the index gives `order` when read backwards, or `None` if it does not give it at all.
-fn direction(scan: &Scan, keys: &[Expr], ranges: &[KeyBounds], order: &[SortKey]) -> Option<bool> {
+fn direction(
+    scan: &Scan,
+    index: &IndexLayout,
+    keys: &[Expr],
+    ranges: &[KeyBounds],
+    order: &[SortKey],
+) -> Option<bool> {
     let is_fixed = |place: usize| matches!(ranges, [range] if matches!(range.prefix.get(place), Some(KeyValues::One(_))));
     let fixed: Vec<_> =
         (0..keys.len()).filter(|&place| is_fixed(place)).map(|place| keys[place].as_slot()).collect();
     let slots = keys.iter().map(Expr::as_slot).chain(scan.layout.key_slots(scan.first).map(Some));
-    let mut varying = slots.filter(|slot| slot.is_none() || !fixed.contains(slot));
+    let mut varying = slots.enumerate().filter(|(_, slot)| slot.is_none() || !fixed.contains(slot));
     let mut reverse = None;
     for key in order.iter().filter(|key| !fixed.contains(&Some(key.slot))) {
         let column = scan.layout.table.columns.get(key.slot.checked_sub(scan.first)?)?;
         // Once the primary key is used up, no two rows tie.
-        let Some(next) = varying.next() else { continue };
+        let Some((place, next)) = varying.next() else { continue };
         let nulls_agree = column.not_null || key.nulls_first == key.descending;
-        if next != Some(key.slot) || !nulls_agree || *reverse.get_or_insert(key.descending) != key.descending
+        if next != Some(key.slot)
+            || key.collation != index.collation(place)
+            || !nulls_agree
+            || *reverse.get_or_insert(key.descending) != key.descending
         {
             return None;
         }

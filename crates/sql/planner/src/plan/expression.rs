@@ -8,7 +8,7 @@ mod evaluate;
 use std::cmp::Ordering;
 use std::rc::Rc;
 
-use types::{Cast, Error, Function, Text, Type, Value, Volatility, code};
+use types::{Cast, Collation, Error, Function, Text, Type, Value, Volatility, code};
 
 pub use self::evaluate::{Answers, Inputs, Notes, Suspended};
 use crate::plan::{Callee, Plan};
@@ -70,6 +70,12 @@ pub enum Op {
     Inline(Rc<Inline>),
     /// Its argument, which must satisfy the constraints of a domain.
     Domain(Rc<DomainTest>),
+    /// Its argument. It only tells the binder of a COLLATE clause, where `None` is the database's collation.
+    Collate(Option<Collation>),
+    /// See [`Collation::sort_key`].
+    SortKey(Collation),
+    /// GREATEST or LEAST, under a collation that orders.
+    CollatedExtreme(Ordering, Collation),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -253,6 +259,10 @@ impl Comparison {
         }
     }
 
+    /// Whether it asks which value comes first, and not only whether they are equal.
+    pub(crate) fn orders(self) -> bool {
+        !matches!(self, Comparison::Equal | Comparison::NotEqual)
+    }
     pub fn is_strict(self) -> bool {
         matches!(self, Comparison::Less | Comparison::Greater)
     }
@@ -283,6 +293,30 @@ impl Expr {
         Expr::test(Op::Not, vec![self])
     }
 
+    /// Without the COLLATE clauses around it, which would hide a column from the optimizer.
+    pub(crate) fn uncollated(mut self) -> Expr {
+        while let Op::Collate(_) = self.op {
+            self = Expr { ty: self.ty, ..self.arguments.remove(0) };
+        }
+        self
+    }
+
+    /// Its sort key, if there is a collation that orders.
+    pub(crate) fn sort_key(self, collation: Option<Collation>) -> Expr {
+        let (ty, value) = (self.ty, self.uncollated());
+        match collation {
+            Some(collation) => Expr::new(Op::SortKey(collation), vec![value], ty),
+            None => value,
+        }
+    }
+
+    /// Whether it is the sort key of `value` under a collation, or without one `value` itself.
+    pub(crate) fn is_sort_key_of(&self, value: &Expr, collation: Option<Collation>) -> bool {
+        match collation {
+            Some(collation) => self.op == Op::SortKey(collation) && self.arguments[0].is_same(value),
+            None => self.is_same(value),
+        }
+    }
     pub fn as_slot(&self) -> Option<Slot> {
         if let Op::Slot(slot) = self.op { Some(slot) } else { None }
     }

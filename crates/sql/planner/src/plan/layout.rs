@@ -11,7 +11,7 @@ use bytes::Bytes;
 use catalog::{ColumnState, Index, Table, corrupt};
 use protocol::row::Cell;
 use protocol::{Key, TableId};
-use types::{Environment, Error, Result, Type, Value, code};
+use types::{Collation, Environment, Error, Result, Type, Value, code};
 
 use crate::plan::expression::{Expr, Slot};
 
@@ -41,6 +41,8 @@ pub struct Layout {
 pub struct IndexLayout {
     pub storage: TableId,
     pub keys: Vec<Expr>,
+    /// For each key, the collation whose sort keys stand for its values. Empty if no key has one.
+    pub collations: Vec<Option<Collation>>,
     pub predicate: Vec<Expr>,
 }
 
@@ -57,11 +59,32 @@ impl IndexLayout {
     pub fn key<'a>(&self, values: impl IntoIterator<Item = &'a Value>, scratch: &mut Vec<u8>) -> Key {
         scratch.clear();
         let mut bucket = None;
-        for value in values {
-            types::key::encode(value, scratch);
+        for (place, value) in values.into_iter().enumerate() {
+            self.encode(place, value, scratch);
             bucket.get_or_insert_with(|| Key::bucket_for(scratch));
         }
         Key::new(bucket.expect("a key has a column"), self.storage, scratch)
+    }
+
+    #[inline]
+    pub fn collation(&self, place: usize) -> Option<Collation> {
+        self.collations.get(place).copied().flatten()
+    }
+
+    /// Appends what stands for `value` at this place of a key.
+    #[inline]
+    pub fn encode(&self, place: usize, value: &Value, out: &mut Vec<u8>) {
+        // A value that is too long to have a sort key is too long for any index, and so is found in none.
+        match self.collation(place).and_then(|collation| collation.sort_key(value).ok()) {
+            Some(key) => types::key::encode(&key, out),
+            None => types::key::encode(value, out),
+        }
+    }
+
+    /// The inverse of [`Self::encode`], as far as [`types::key::decode`] is.
+    pub fn decode(&self, place: usize, input: &mut &[u8]) -> Result<Value> {
+        let value = types::key::decode(self.keys[place].ty, input)?;
+        Ok(if self.collation(place).is_some() { Collation::from_sort_key(&value) } else { value })
     }
 }
 
@@ -161,8 +184,8 @@ impl Layout {
         let mut row = smallvec::SmallVec::<[Value; 8]>::new();
         for (index, key) in [(index, key), (0, &Layout::decode_entry(entry)?)] {
             let mut columns = key.columns();
-            for part in &self.indexes[index].keys {
-                let value = types::key::decode(part.ty, &mut columns)?;
+            for (place, part) in self.indexes[index].keys.iter().enumerate() {
+                let value = self.indexes[index].decode(place, &mut columns)?;
                 if let Some(place) = part.as_slot().filter(|&place| self.table.columns[place].ty == part.ty) {
                     row.resize(row.len().max(place + 1), Value::Null);
                     row[place] = value;

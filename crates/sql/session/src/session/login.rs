@@ -111,6 +111,7 @@ fn settings_at_login(
     let user = (context.login, context.user.as_str());
     let mut settings = Settings::new(&context.user)?;
     context.assume(&mut settings, user, executor::settings::NO_ROLE, catalog)?;
+    catalog.database_by_oid(context.database).inspect(|database| settings.show_locale(&database.locale));
     let is_of_database = |name: &str, value: &str| {
         let mut defaults = catalog.database_by_oid(context.database).into_iter().flat_map(|it| &it.defaults);
         defaults.any(|default| default.0 == name && default.1 == value)

@@ -145,7 +145,7 @@ SELECT make_timestamptz(2020, 1, 1, 0, 0, 0, '+2'), to_char(-0.001::float8, '9.9
 --> 2019-12-31 22:00:00+00 |  -.00
 SELECT 'É' ~* 'é' AS a, '-' ~ '[+--]' AS b, 'A' ~ '\x041' AS c, E'a\nb' ~ '(?m)a.b' AS d, 'a b' ~ '(?x)a[ ] b' AS e, 'B' ~* '[^a-c]' AS f;
 --> a:bool | b:bool | c:bool | d:bool | e:bool | f:bool
---> f | t | t | f | t | f
+--> t | t | t | f | t | f
 SELECT regexp_replace(E'a\nb', '[^x]', '-', 'gn'), regexp_match('key=a=b', '^(\w+|-)=(.*)$');
 --> regexp_replace:text | regexp_match:text[]
 --> -\n- | {key,a=b}

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use crate::{
-    Cast, Category, Coercion, Environment, Error, Result, Type, Value, Volatility, code, common_type,
-    functions, large,
+    Cast, Category, Coercion, Collation, Environment, Error, Result, Type, Value, Volatility, code,
+    common_type, functions, large,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,8 @@ pub struct Function {
     pub kind: Kind,
     /// The named outputs of a set-returning function, if it has any.
     pub columns: &'static [(&'static str, Type)],
+    /// Present if the result depends on one. It is C until the binder has put the arguments' in its place.
+    pub collation: Option<Collation>,
     body: Body,
 }
 
@@ -147,6 +149,24 @@ impl Function {
         body(arguments, &Call { function: self, environment })
     }
 
+    /// This `min` or `max` under a collation that orders. It has another name, since neither an index nor storage
+    /// can stand in for it.
+    pub fn extreme_under(self, collation: Collation) -> Function {
+        let name = if self.name == "min" { "collated min" } else { "collated max" };
+        let step: Step = |state, row, call| {
+            let key = call.collation().sort_key(&row[0])?;
+            if state.get(1).is_none_or(|best| (key < *best) == (call.function.name == "collated min")) {
+                *state = vec![row[0].clone(), key];
+            }
+            Ok(())
+        };
+        Function {
+            name,
+            collation: Some(collation),
+            body: Body::Aggregate { step, finish: super::first },
+            ..self
+        }
+    }
     pub fn accumulator(&self) -> Accumulator<'_> {
         Accumulator { function: self, state: Vec::new() }
     }
@@ -159,7 +179,7 @@ impl Function {
 
 impl PartialEq for Function {
     fn eq(&self, other: &Self) -> bool {
-        self.name == other.name && self.arguments == other.arguments
+        self.name == other.name && self.arguments == other.arguments && self.collation == other.collation
     }
 }
 
@@ -221,7 +241,7 @@ static TABLE: LazyLock<Table> = LazyLock::new(|| {
 /// A signature reads `name(type, type) result flags`. It may list several names, as in `ceil,ceiling`.
 /// A last parameter may be `type...`, which repeats, and any may be `type?`, which can be left out with
 /// those after it. `T` stands for each type after a `|` in turn. The flags are `stable`, `volatile`, `casting`,
-/// `lax` (sees NULLs) and `column:type`.
+/// `collated`, `lax` (sees NULLs) and `column:type`.
 pub(crate) struct Table(BTreeMap<&'static str, Vec<Overload>>);
 
 struct Overload {
@@ -234,6 +254,7 @@ struct Overload {
     volatility: Volatility,
     /// It casts its arguments to text, and so is no more immutable than those casts are.
     casts_to_text: bool,
+    is_collated: bool,
     columns: Vec<(&'static str, Type)>,
     body: Body,
 }
@@ -277,6 +298,7 @@ impl Overload {
             result,
             strict: true,
             casts_to_text: false,
+            is_collated: false,
             volatility,
             columns: vec![],
             body,
@@ -301,6 +323,7 @@ impl Overload {
                 "casting" => overload.casts_to_text = true,
                 "volatile" => overload.volatility = Volatility::Volatile,
                 "lax" => overload.strict = false,
+                "collated" => overload.is_collated = true,
                 _ => {
                     let (name, ty) = flag.split_once(':').unwrap_or_else(|| panic!("no flag {flag}"));
                     overload.columns.push((name, parse_type(ty)));
@@ -390,6 +413,7 @@ impl Overload {
             volatility,
             kind: self.kind(),
             columns: &self.columns,
+            collation: self.is_collated.then_some(Collation::C),
             body: self.body,
         })
     }

@@ -108,6 +108,9 @@ impl Call<'_> {
         self.function.result
     }
 
+    fn collation(&self) -> crate::Collation {
+        self.function.collation.unwrap_or(crate::Collation::C)
+    }
     fn argument(&self, index: usize) -> Type {
         self.function.arguments[index]
     }

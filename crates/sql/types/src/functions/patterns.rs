@@ -1,53 +1,99 @@
 //! LIKE, SIMILAR TO and regular expressions.
 
 use std::ops::Range;
+use std::rc::Rc;
 
-use super::function::Table;
-use super::regex::compile;
+use super::function::{Call, Table};
+use super::regex::{Compiled, compile};
 use super::{count, rows};
+use crate::collation::Letters;
 use crate::large::check_length;
 use crate::{Error, Result, Value, code};
 
 pub(super) fn define(table: &mut Table) {
     table.scalar("~~(T, text) bool | text bpchar", |sides, _| like(sides, false).map(Value::Bool));
     table.scalar("like(text, text) bool", |sides, _| like(sides, false).map(Value::Bool));
-    table.scalar("~~*(T, text) bool | text bpchar", |sides, _| like(sides, true).map(Value::Bool));
+    table.scalar("~~*(T, text) bool collated | text bpchar", |sides, call| {
+        like_in_any_case(sides, call).map(Value::Bool)
+    });
     table.scalar("!~~(T, text) bool | text bpchar", |sides, _| Ok((!like(sides, false)?).into()));
-    table.scalar("!~~*(T, text) bool | text bpchar", |sides, _| Ok((!like(sides, true)?).into()));
+    table.scalar("!~~*(T, text) bool collated | text bpchar", |sides, call| {
+        Ok((!like_in_any_case(sides, call)?).into())
+    });
     table.scalar("like_escape(text, text) text", |all, _| {
         standard_escapes(all[0].text(), escape(all)?).map(Value::from)
     });
     table.scalar("similar_to_escape(text, text?) text", |all, _| {
         Ok(similar(all[0].text(), escape(all)?).into())
     });
-    table.scalar("~(T, text) bool | text bpchar", |sides, _| is_match(sides, "").map(Value::Bool));
-    table.scalar("~*(T, text) bool | text bpchar", |sides, _| is_match(sides, "i").map(Value::Bool));
-    table.scalar("!~(T, text) bool | text bpchar", |sides, _| Ok((!is_match(sides, "")?).into()));
-    table.scalar("!~*(T, text) bool | text bpchar", |sides, _| Ok((!is_match(sides, "i")?).into()));
-    table.scalar("regexp_like(text, text, text?) bool", |all, _| {
-        is_match(all, single(flags(all, 2))?).map(Value::Bool)
+    table.scalar("~(T, text) bool collated | text bpchar", |sides, call| {
+        is_match(call, sides, "").map(Value::Bool)
     });
-    table.scalar("regexp_count(text, text) int4", |all, _| Ok(count(matches(all, "g")?.len())));
-    table.scalar("regexp_match(text, text, text?) _text", |all, _| {
-        Ok(groups(all, single(flags(all, 2))?)?.pop().into())
+    table.scalar("~*(T, text) bool collated | text bpchar", |sides, call| {
+        is_match(call, sides, "i").map(Value::Bool)
     });
-    table.set("regexp_matches(text, text, text?) _text", |all, _| rows(groups(all, flags(all, 2))?));
-    table.scalar("substring(text, text) text", |all, _| {
-        Ok(groups(all, "")?.first().map(|groups| groups.array()[0].clone()).into())
+    table.scalar("!~(T, text) bool collated | text bpchar", |sides, call| {
+        Ok((!is_match(call, sides, "")?).into())
+    });
+    table.scalar("!~*(T, text) bool collated | text bpchar", |sides, call| {
+        Ok((!is_match(call, sides, "i")?).into())
+    });
+    table.scalar("regexp_like(text, text, text?) bool collated", |all, call| {
+        is_match(call, all, single(flags(all, 2))?).map(Value::Bool)
+    });
+    table.scalar("regexp_count(text, text) int4 collated", |all, call| {
+        Ok(count(matches(call, all, "g")?.len()))
+    });
+    table.scalar("regexp_match(text, text, text?) _text collated", |all, call| {
+        Ok(groups(call, all, single(flags(all, 2))?)?.pop().into())
+    });
+    table.set("regexp_matches(text, text, text?) _text collated", |all, call| {
+        rows(groups(call, all, flags(all, 2))?)
+    });
+    table.scalar("substring(text, text) text collated", |all, call| {
+        Ok(groups(call, all, "")?.first().map(|groups| groups.array()[0].clone()).into())
     });
     table
         .scalar("substring(text, text, text) text", |_, _| Err(Error::unsupported("SUBSTRING with SIMILAR")));
-    table.scalar("regexp_substr(text, text) text", |all, _| {
-        Ok(matches(all, "")?.first().map(|found| &all[0].text()[found.clone()]).into())
+    table.scalar("regexp_substr(text, text) text collated", |all, call| {
+        Ok(matches(call, all, "")?.first().map(|found| &all[0].text()[found.clone()]).into())
     });
-    table.scalar("regexp_instr(text, text) int4", |all, _| {
+    table.scalar("regexp_instr(text, text) int4 collated", |all, call| {
         Ok(count(
-            matches(all, "")?.first().map_or(0, |found| all[0].text()[..found.start].chars().count() + 1),
+            matches(call, all, "")?
+                .first()
+                .map_or(0, |found| all[0].text()[..found.start].chars().count() + 1),
         ))
     });
-    table.scalar("regexp_replace(text, text, text, text?) text", |all, _| replace(all).map(Value::from));
-    table.scalar("regexp_split_to_array(text, text, text?) _text", |all, _| split(all).map(Value::from));
-    table.set("regexp_split_to_table(text, text, text?) text", |all, _| rows(split(all)?));
+    table.scalar("regexp_replace(text, text, text, text?) text collated", |all, call| {
+        replace(call, all).map(Value::from)
+    });
+    table.scalar("regexp_split_to_array(text, text, text?) _text collated", |all, call| {
+        split(call, all).map(Value::from)
+    });
+    table.set("regexp_split_to_table(text, text, text?) text collated", |all, call| rows(split(call, all)?));
+}
+
+fn like_in_any_case(sides: &[Value], call: &Call) -> Result<bool> {
+    match call.collation().letters() {
+        Letters::Ascii => like(sides, true),
+        Letters::Unicode if sides.iter().all(|side| side.text().is_ascii()) => like(sides, true),
+        letters => like(&[0, 1].map(|side| letters.lower(sides[side].text()).into()), false),
+    }
+}
+
+/// The pattern in the second argument, for the text in the first. Unicode's classes make large automata, and change
+/// nothing where every character that is not ASCII is no letter, digit or space to them either.
+fn compile_for(call: &Call, arguments: &[Value], flags: &str) -> Result<Rc<Compiled>> {
+    let (text, pattern) = (arguments[0].text(), arguments[1].text());
+    let is_plain =
+        |text: &str| text.chars().all(|it| it.is_ascii() || !it.is_alphanumeric() && !it.is_whitespace());
+    let letters = match call.collation().letters() {
+        Letters::Unicode if text.is_ascii() && pattern.is_ascii() => &Letters::Ascii,
+        _ if !pattern.contains("[:") && is_plain(text) && is_plain(pattern) => &Letters::Ascii,
+        letters => letters,
+    };
+    compile(pattern, flags, letters)
 }
 
 /// Only the latest `%` ever needs to take more, so there is no recursion.
@@ -138,13 +184,13 @@ fn single(flags: &str) -> Result<&str> {
     Some(flags).filter(|flags| !flags.contains('g')).ok_or_else(global)
 }
 
-fn is_match(arguments: &[Value], flags: &str) -> Result<bool> {
-    compile(arguments[1].text(), flags)?.is_match(arguments[0].text())
+fn is_match(call: &Call, arguments: &[Value], flags: &str) -> Result<bool> {
+    compile_for(call, arguments, flags)?.is_match(arguments[0].text())
 }
 
 /// The first match, or with the flag `g` all of them.
-fn matches(arguments: &[Value], flags: &str) -> Result<Vec<Range<usize>>> {
-    let (text, compiled) = (arguments[0].text(), compile(arguments[1].text(), flags)?);
+fn matches(call: &Call, arguments: &[Value], flags: &str) -> Result<Vec<Range<usize>>> {
+    let (text, compiled) = (arguments[0].text(), compile_for(call, arguments, flags)?);
     let (mut all, mut from) = (Vec::new(), Some(0));
     while let Some(found) = from.map_or(Ok(None), |from| compiled.find(text, from))? {
         let step =
@@ -156,20 +202,20 @@ fn matches(arguments: &[Value], flags: &str) -> Result<Vec<Range<usize>>> {
 }
 
 /// For each match its groups, or the whole of it if there are none.
-fn groups(arguments: &[Value], flags: &str) -> Result<Vec<Value>> {
-    let (text, compiled) = (arguments[0].text(), compile(arguments[1].text(), flags)?);
+fn groups(call: &Call, arguments: &[Value], flags: &str) -> Result<Vec<Value>> {
+    let (text, compiled) = (arguments[0].text(), compile_for(call, arguments, flags)?);
     let groups = |found| {
         let spans = compiled.groups(text, found)?;
         let shown = &spans[usize::from(spans.len() > 1)..];
         Ok(shown.iter().map(|span| span.clone().map(|span| &text[span])).collect())
     };
-    matches(arguments, flags)?.into_iter().map(groups).collect()
+    matches(call, arguments, flags)?.into_iter().map(groups).collect()
 }
 
-fn replace(arguments: &[Value]) -> Result<String> {
+fn replace(call: &Call, arguments: &[Value]) -> Result<String> {
     let (text, mut out, mut copied) = (arguments[0].text(), String::new(), 0);
-    let compiled = compile(arguments[1].text(), flags(arguments, 3))?;
-    for found in matches(arguments, flags(arguments, 3))? {
+    let compiled = compile_for(call, arguments, flags(arguments, 3))?;
+    for found in matches(call, arguments, flags(arguments, 3))? {
         out += &text[copied..found.start];
         copied = found.end;
         let mut spans = Vec::new();
@@ -194,9 +240,9 @@ fn replace(arguments: &[Value]) -> Result<String> {
 }
 
 /// An empty match at either end, or just after another match, does not split.
-fn split(arguments: &[Value]) -> Result<Vec<Value>> {
+fn split(call: &Call, arguments: &[Value]) -> Result<Vec<Value>> {
     let (text, mut parts, mut start) = (arguments[0].text(), Vec::new(), 0);
-    for found in governor::paced(matches(arguments, &format!("{}g", single(flags(arguments, 2))?))?) {
+    for found in governor::paced(matches(call, arguments, &format!("{}g", single(flags(arguments, 2))?))?) {
         if found.end > start && found.start < text.len() {
             parts.push(text[start..found.start].into());
             start = found.end;

@@ -8,14 +8,17 @@ use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use regex_syntax::ast;
+use regex_syntax::hir::{ClassUnicode, ClassUnicodeRange};
 
 use super::automaton::{Automaton, Search};
 use super::groups::{Part, Spans};
+use crate::collation::Letters;
 use crate::{Error, Result, code};
 
 pub struct Compiled {
     pattern: String,
     flags: String,
+    letters: &'static Letters,
     /// Finds where one of the matches that start first ends.
     leftmost: Automaton,
     /// Finds where that starts.
@@ -39,19 +42,21 @@ const MAX_PATTERN_BYTES: usize = 128 << 10;
 /// A shorter pattern compiles within a few milliseconds, unless its counted repetitions multiply.
 const OFFLOADED_PATTERN_BYTES: usize = 256;
 
-pub fn compile(pattern: &str, flags: &str) -> Result<Rc<Compiled>> {
-    let is_same = |known: &&Rc<Compiled>| known.pattern == pattern && known.flags == flags;
+pub fn compile(pattern: &str, flags: &str, letters: &'static Letters) -> Result<Rc<Compiled>> {
+    let is_same =
+        |known: &&Rc<Compiled>| known.pattern == pattern && known.flags == flags && known.letters == letters;
     if let Some(known) = COMPILED.with_borrow(|kept| kept.iter().rfind(is_same).cloned()) {
         return Ok(known);
     }
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err(too_complex());
     }
-    let compiled = Rc::new(if pattern.len() < OFFLOADED_PATTERN_BYTES && pattern.matches('{').count() < 2 {
-        Compiled::new(pattern, flags)?
+    let is_quick = pattern.len() < OFFLOADED_PATTERN_BYTES && pattern.matches('{').count() < 2;
+    let compiled = Rc::new(if is_quick && *letters == Letters::Ascii {
+        Compiled::new(pattern, flags, letters)?
     } else {
         let (pattern, flags) = (pattern.to_owned(), flags.to_owned());
-        governor::offload(0, move || Compiled::new(&pattern, &flags))?
+        governor::offload(0, move || Compiled::new(&pattern, &flags, letters))?
     });
     COMPILED.with_borrow_mut(|kept| {
         let bytes = |kept: &[Rc<Compiled>]| kept.iter().map(|known| known.size_bytes()).sum::<usize>();
@@ -79,15 +84,19 @@ pub fn refused(what: &str) -> Error {
 }
 
 impl Compiled {
-    fn new(pattern: &str, flags: &str) -> Result<Compiled> {
-        let translator = Translator::new(pattern, flags)?;
+    fn new(pattern: &str, flags: &str, letters: &'static Letters) -> Result<Compiled> {
+        let translator = Translator { letters, ..Translator::new(pattern, flags)? };
         let mode = if translator.has_lines { "(?m)" } else { "(?s)" };
         let translated = translator.translate()?;
+        if *letters != Letters::Ascii && translated.contains("(?-u:") {
+            return Err(refused("a word's boundary, where there are letters beyond ASCII,"));
+        }
         let parts = Part::new(&ast::parse::Parser::new().parse(&translated).map_err(|_| invalid())?)?;
         let build = |search| Automaton::new(&format!("{mode}{translated}"), search);
         Ok(Compiled {
             pattern: pattern.into(),
             flags: flags.into(),
+            letters,
             leftmost: build(Search::Leftmost)?,
             backwards: build(Search::Backwards)?,
             forwards: build(Search::Forwards)?,
@@ -133,6 +142,7 @@ impl Compiled {
 
 struct Translator<'a> {
     rest: &'a str,
+    letters: &'static Letters,
     ignores_case: bool,
     /// A newline ends a line, and is matched by neither `.` nor `[^a]`.
     has_lines: bool,
@@ -152,7 +162,13 @@ impl Translator<'_> {
         let embedded = pattern.strip_prefix("(?").and_then(|rest| rest.split_once(')'));
         let embedded = embedded.filter(|(flags, _)| flags.chars().all(char::is_alphabetic));
         let (more, rest) = embedded.unwrap_or(("", pattern));
-        let mut this = Translator { rest, ignores_case: false, has_lines: false, ignores_spaces: false };
+        let mut this = Translator {
+            rest,
+            letters: &Letters::Ascii,
+            ignores_case: false,
+            has_lines: false,
+            ignores_spaces: false,
+        };
         for flag in flags.chars().chain(more.chars()) {
             match flag {
                 'g' => {}
@@ -210,13 +226,57 @@ impl Translator<'_> {
         Ok(out)
     }
 
-    /// Under the C collation, only ASCII letters have another case.
+    /// These characters, and their other cases if those count.
     fn members(&self, range: RangeInclusive<char>) -> String {
+        let mut class = ClassUnicode::new([ClassUnicodeRange::new(*range.start(), *range.end())]);
+        if self.ignores_case && *self.letters == Letters::Ascii {
+            let letters = ('A'..='Z').chain('a'..='z').filter(|letter| range.contains(letter));
+            letters
+                .map(|letter| char::from(letter as u8 ^ 0x20))
+                .for_each(|it| class.push(ClassUnicodeRange::new(it, it)));
+        } else if self.ignores_case {
+            class.case_fold_simple();
+        }
         let spell = |one: char| format!("\\x{{{:x}}}", u32::from(one));
-        let letters =
-            ('A'..='Z').chain('a'..='z').filter(|letter| self.ignores_case && range.contains(letter));
-        let others: String = letters.map(|letter| spell((letter as u8 ^ 0x20).into())).collect();
-        format!("{}-{}{others}", spell(*range.start()), spell(*range.end()))
+        // A class would put the ends of a range in order, and the engine must refuse one that is backwards.
+        let others = class.iter().filter(|_| self.ignores_case).map(|it| it.start()..=it.end());
+        [range.clone()]
+            .into_iter()
+            .chain(others)
+            .map(|it| format!("{}-{}", spell(*it.start()), spell(*it.end())))
+            .collect()
+    }
+
+    /// A class such as `alpha`, as a member of another.
+    fn named_class(&self, name: &str, is_negated: bool) -> Atom {
+        let members = match (self.letters, name) {
+            (Letters::Ascii, _) | (_, "ascii" | "blank" | "xdigit") | (Letters::Unicode, "digit") => {
+                &format!("[:{name}:]")
+            }
+            (_, "cntrl") => r"\p{Cc}",
+            (_, "digit") => r"\p{Nd}",
+            (Letters::Unicode, "alpha") => r"[\p{Alphabetic}\p{Nd}--0-9]",
+            (Letters::Unicode, "alnum") => r"\p{Alphabetic}\p{Nd}",
+            (Letters::Unicode, "word") => r"\p{Alphabetic}\p{Nd}_",
+            (Letters::Unicode, "lower") => r"\p{Lowercase}",
+            (Letters::Unicode, "upper") => r"\p{Uppercase}\p{Lt}",
+            (Letters::Unicode, "space") => r"[\p{White_Space}--\x{85}\x{a0}\x{2007}\x{202f}]",
+            (Letters::Unicode, "punct") => {
+                r"[^\p{Alphabetic}\p{Nd}\p{Cc}\p{Cn}\p{White_Space}]\x{a0}\x{2007}\x{202f}"
+            }
+            (Letters::Unicode, "graph") => r"[^\p{Cc}\p{Cn}\p{White_Space}]\x{a0}\x{2007}\x{202f}",
+            (Letters::Unicode, _) => r"[^\p{Cc}\p{Cn}\p{Zl}\p{Zp}]",
+            (_, "alpha") => r"\p{L}",
+            (_, "alnum") => r"\p{L}\p{Nd}",
+            (_, "word") => r"\p{L}\p{Nd}_",
+            (_, "lower") => r"\p{Ll}",
+            (_, "upper") => r"\p{Lu}",
+            (_, "space") => r"\p{White_Space}\x{1c}-\x{1f}",
+            (_, "punct") => r"\p{P}",
+            (_, "graph") => r"[^\p{Cc}\p{Cf}\p{Cn}\p{Z}]",
+            _ => r"\P{C}",
+        };
+        Atom::Class(format!("[{}{members}]", if is_negated { "^" } else { "" }))
     }
 
     /// Reads on from an opening bracket.
@@ -251,7 +311,7 @@ impl Translator<'_> {
         let (name, rest) = named.ok_or_else(invalid)?;
         self.rest = rest;
         let name = if self.ignores_case && matches!(name, "lower" | "upper") { "alpha" } else { name };
-        Ok(Atom::Class(format!("[:{name}:]")))
+        Ok(self.named_class(name, false))
     }
 
     fn atom(&mut self, character: char) -> Result<Atom> {
@@ -259,8 +319,7 @@ impl Translator<'_> {
             return Ok(Atom::Character(character));
         }
         let escaped = self.next().ok_or_else(invalid)?;
-        let class =
-            |name| Atom::Class(format!("[:{}{name}:]", if escaped.is_uppercase() { "^" } else { "" }));
+        let class = |name| self.named_class(name, escaped.is_uppercase());
         Ok(match escaped {
             'd' | 'D' => class("digit"),
             's' | 'S' => class("space"),

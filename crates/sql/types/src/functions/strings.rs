@@ -256,16 +256,14 @@ fn split(arguments: &[Value]) -> Vec<Value> {
 }
 
 fn changing(table: &mut Table) {
-    table.scalar("lower(text) text", |text, _| Ok(text[0].text().to_ascii_lowercase().into()));
-    table.scalar("upper(text) text", |text, _| Ok(text[0].text().to_ascii_uppercase().into()));
-    table.scalar("initcap(text) text", |text, _| {
-        let mut text = text[0].text().to_ascii_lowercase();
-        let mut in_word = false;
-        text = String::from_iter(text.chars().map(|character| {
-            let follows = std::mem::replace(&mut in_word, character.is_ascii_alphanumeric());
-            if follows { character } else { character.to_ascii_uppercase() }
-        }));
-        Ok(text.into())
+    table.scalar("lower(text) text collated", |text, call| {
+        Ok(call.collation().letters().lower(text[0].text()).into())
+    });
+    table.scalar("upper(text) text collated", |text, call| {
+        Ok(call.collation().letters().upper(text[0].text()).into())
+    });
+    table.scalar("initcap(text) text collated", |text, call| {
+        Ok(call.collation().letters().capitalize(text[0].text())?.into())
     });
     table.scalar("reverse(text) text", |text, _| Ok(text[0].text().chars().rev().collect::<String>().into()));
     table.scalar("replace(text, text, text) text", |arguments, _| {

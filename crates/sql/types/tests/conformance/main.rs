@@ -95,6 +95,10 @@ async fn every_answer_is_postgresqls_or_a_refusal() {
     let url = std::env::var("POSTGRES_URL").unwrap().parse().unwrap();
     let mut postgres = client::Connection::open(&url).await.unwrap();
     postgres.run(&format!("SET timezone = '{}'; SET statement_timeout = 200", calls::ZONE)).await.unwrap();
+    postgres
+        .run("CREATE EXTENSION IF NOT EXISTS pgcrypto; CREATE EXTENSION IF NOT EXISTS \"uuid-ossp\"")
+        .await
+        .unwrap();
     let mut tally = BTreeMap::<_, u32>::new();
     for Case { sql, answer } in
         [calls::inputs_and_casts(), calls::resolutions(), calls::functions()].into_iter().flatten()

@@ -178,6 +178,18 @@ impl<'a, 'e> Evaluator<'a, 'e> {
                 value?
             }
             Op::Operand => self.operand.clone(),
+            Op::Collate(_) => self.value(&arguments[0])?,
+            Op::SortKey(collation) => collation.sort_key(&self.value(&arguments[0])?)?,
+            Op::CollatedExtreme(wanted, collation) => {
+                let present = self.values(arguments)?.into_iter().filter(|value| !value.is_null());
+                let keyed = present
+                    .map(|value| Ok((collation.sort_key(&value)?, value)))
+                    .collect::<Result<Vec<_>>>()?;
+                let best = keyed
+                    .into_iter()
+                    .reduce(|best, next| if next.0.cmp(&best.0) == *wanted { next } else { best });
+                best.map(|(_, value)| value).into()
+            }
             Op::Inline(inline) => match self.values(arguments)? {
                 values if inline.routine.strict && values.iter().any(Value::is_null) => Value::Null,
                 values => inline.body.compute(&values, self.environment)?,
