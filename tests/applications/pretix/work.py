@@ -1,34 +1,30 @@
-"""usage: work.py URL...
+"""usage: work.py [--fault COMMAND] URL...
 
-Migrates pretix into a new database. Then eight buyers, spread over the URLs, go through its shop's own pages until the
+Migrates pretix into an empty database. Then eight buyers, spread over the URLs, go through its shop's own pages until the
 event is sold out, and each order is paid through its API. Fails on any error, oversold ticket or missing invoice.
+
+With --fault, the command is run once a third of the tickets are paid for. A page may then fail, and its visitor loads it again.
+All tickets must still be sold, and every paid order must have its invoice.
 """
+import argparse
 import logging
-import multiprocessing
 import os
-import sys
+import subprocess
 import tempfile
+import threading
 import time
 from collections import Counter
-from contextlib import closing, redirect_stdout
+from contextlib import redirect_stdout
 from datetime import timedelta
 from io import StringIO
 
-import psycopg2
+from clients import LoggedErrors, run_clients
 from psycopg2.extensions import parse_dsn
 
-BUYERS = 8
 TICKETS = int(os.environ.get("TICKETS", 200))
-DATABASE = "pretix"
 SHOP = "/pennant/final/"
-
-
-def create_database(url):
-    with closing(psycopg2.connect(url)) as connection:
-        connection.autocommit = True
-        cursor = connection.cursor()
-        cursor.execute(f"CREATE DATABASE {DATABASE}")
-        cursor.execute(f"ALTER DATABASE {DATABASE} SET ledgerline.read_committed = 'postgresql'")
+# How often a visitor asks for a page that fails, if there is a fault.
+TRIES = 5
 
 
 def start_pretix(url):
@@ -38,7 +34,7 @@ def start_pretix(url):
         DJANGO_SETTINGS_MODULE="pretix.settings",
         PRETIX_PRETIX_URL="http://localhost",
         PRETIX_DATABASE_BACKEND="postgresql",
-        PRETIX_DATABASE_NAME=DATABASE,
+        PRETIX_DATABASE_NAME=address["dbname"],
         **{f"PRETIX_DATABASE_{name.upper()}": address.get(name, "") for name in ("user", "password", "host", "port")},
     )
     import django
@@ -71,55 +67,67 @@ def open_shop():
         return ticket.pk, team.tokens.create(name="Cashier").token
 
 
-class Errors(logging.Handler):
-    """pretix logs many failures and carries on."""
-
-    def __init__(self):
-        super().__init__(logging.ERROR)
-        self.seen = []
-
-    def emit(self, record):
-        self.seen.append(f"{record.getMessage()} {record.exc_info[1]!r}" if record.exc_info else record.getMessage())
-
-
-def buy_one(ticket, token):
+def buy_one(ticket, token, tries):
     """Returns what became of one visitor."""
     from django.test import Client
 
     browser = Client(raise_request_exception=False, headers={"host": "localhost"})
 
+    def ask(request):
+        for _ in range(tries):
+            if (page := request()).status_code < 500:
+                break
+        return page
+
     def visit(path, **form):
-        page = browser.post(SHOP + path, form, follow=True) if form else browser.get(SHOP + path, follow=True)
+        page = ask(lambda: browser.post(SHOP + path, form, follow=True) if form else browser.get(SHOP + path, follow=True))
         assert page.status_code == 200, f"{path} gave HTTP {page.status_code}"
         return page
 
+    def submit(path, has_succeeded, **form):
+        """pretix answers a task that has failed with the form again."""
+        for _ in range(tries):
+            if has_succeeded(page := visit(path, **form)):
+                return page
+        raise AssertionError(f"{path} failed, and led to {page.request['PATH_INFO']}")
+
+    def is_sold_out(page):
+        return b"alert-danger" in page.content and b"no longer available" in page.content
+
     visit("")
-    page = visit("cart/add", **{f"item_{ticket}": 1})
-    if b"alert-danger" in page.content:
-        assert b"no longer available" in page.content, "the cart failed"
+    page = submit("cart/add", lambda page: is_sold_out(page) or b"alert-danger" not in page.content, **{f"item_{ticket}": 1})
+    if is_sold_out(page):
         return "sold out"
     visit("checkout/start")
     visit("checkout/questions/", email="fan@example.org", transmission_type="email")
     visit("checkout/payment/", payment="manual")
-    path = visit("checkout/confirm/", confirm="yes").request["PATH_INFO"]
-    assert "/order/" in path, f"the checkout ended at {path}"
-    order = f"/api/v1/organizers/pennant/events/final/orders/{path.split('/')[4]}/"
-    paid = browser.post(order + "mark_paid/", headers={"authorization": f"Token {token}"})
-    assert paid.status_code == 200, f"the payment gave HTTP {paid.status_code}"
+    path = submit("checkout/confirm/", lambda page: "/order/" in page.request["PATH_INFO"], confirm="yes").request["PATH_INFO"]
+    order, cashier = f"/api/v1/organizers/pennant/events/final/orders/{path.split('/')[4]}/", {"authorization": f"Token {token}"}
+    paid = ask(lambda: browser.post(order + "mark_paid/", headers=cashier))
+    # A request that failed may have got as far as the payment.
+    is_paid = paid.status_code == 200 or tries > 1 and browser.get(order, headers=cashier).json()["status"] == "p"
+    assert is_paid, f"the payment gave HTTP {paid.status_code}"
     return "paid"
 
 
-def buyer(url, ticket, token, start, results):
+def buyer(await_start, _number, url, ticket, token, tries):
     start_pretix(url)
-    errors, outcomes = Errors(), Counter()
-    logging.getLogger().addHandler(errors)
-    start.wait()
-    while not outcomes["sold out"] and len(errors.seen) < 10:
-        try:
-            outcomes[buy_one(ticket, token)] += 1
-        except Exception as error:
-            errors.seen.append(repr(error))
-    results.put(outcomes + Counter(errors.seen))
+    errors, outcomes = LoggedErrors(), Counter()
+    await_start()
+    while not outcomes["sold out"]:
+        outcomes[buy_one(ticket, token, tries)] += 1
+    return outcomes + errors.seen
+
+
+def cause_fault(command):
+    from django_scopes import scopes_disabled
+    from pretix.base.models import Order
+
+    with scopes_disabled():
+        while (paid := Order.objects.filter(status=Order.STATUS_PAID).count()) < TICKETS / 3:
+            time.sleep(0.2)
+    subprocess.run(["bash", "-c", command], check=True)
+    print(f"pretix: the fault came after {paid} paid orders", flush=True)
 
 
 def audit(paid):
@@ -135,8 +143,7 @@ def audit(paid):
         assert numbers == list(range(1, paid + 1)), "the invoices are not numbered consecutively"
 
 
-def main(urls):
-    create_database(urls[0])
+def main(urls, fault):
     start_pretix(urls[0])
     from django.core.management import call_command
 
@@ -145,19 +152,19 @@ def main(urls):
         call_command("migrate")
     print(f"pretix: migrated in {time.monotonic() - began:.0f} s", flush=True)
 
-    processes = multiprocessing.get_context("spawn")
-    shop, start, results = open_shop(), processes.Barrier(BUYERS + 1), processes.Queue()
-    for number in range(BUYERS):
-        processes.Process(target=buyer, args=(urls[number % len(urls)], *shop, start, results), daemon=True).start()
-    start.wait(timeout=300)
-    began = time.monotonic()
-    outcomes = sum((results.get(timeout=1800) for _ in range(BUYERS)), Counter())
-    print(f"pretix: {outcomes['paid'] / (time.monotonic() - began):.2f} paid orders a second, {dict(outcomes)}")
-    assert set(outcomes) == {"paid", "sold out"}, "there were errors"
+    shop = open_shop()
+    if fault:
+        threading.Thread(target=cause_fault, args=[fault], daemon=True).start()
+    outcomes, seconds = run_clients(buyer, urls, *shop, TRIES if fault else 1)
+    print(f"pretix: {outcomes['paid'] / seconds:.2f} paid orders a second, {dict(outcomes)}")
+    assert fault or set(outcomes) == {"paid", "sold out"}, "there were errors"
     audit(outcomes["paid"])
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("--fault")
+    parser.add_argument("urls", nargs="+")
     with tempfile.TemporaryDirectory() as directory:
         os.environ["PRETIX_PRETIX_DATADIR"] = directory
-        main(sys.argv[1:])
+        main(**vars(parser.parse_args()))
