@@ -2,6 +2,7 @@
 import logging
 import multiprocessing
 import time
+import traceback
 from collections import Counter
 
 CLIENTS = 8
@@ -27,7 +28,7 @@ def _client(work, arguments, start, results):
     except Exception as error:
         start.abort()
         results.put(Counter([repr(error)]))
-        raise
+        traceback.print_exc()
 
 
 def run_clients(work, urls, *arguments):

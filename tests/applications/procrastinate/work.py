@@ -44,7 +44,7 @@ async def defer_and_work(await_start, number, url):
         ended = "SELECT count(*) FROM procrastinate_jobs WHERE status IN ('succeeded', 'failed')"
         while not worker.done() and (await app.connector.execute_query_one_async(ended))["count"] < CLIENTS * JOBS:
             await asyncio.sleep(0.2)
-        assert not worker.done(), f"the worker stopped: {worker.exception()!r}"
+        assert not worker.done(), f"the worker stopped: {worker.exception().__cause__!r}"
         worker.cancel()
         await asyncio.gather(worker, return_exceptions=True)
 

@@ -62,9 +62,8 @@ pub fn restore_table(
 /// Its columns and its primary key. Defaults, constraints, triggers and rights would act on the living data.
 fn definition(schema: &Schema, table: &Table, name: &str) -> String {
     let type_name = |column: &Column| {
-        let enumeration =
-            column.ty.element_or_self().enumeration_id().and_then(|oid| schema.catalog.get(oid));
-        let Some(Object::Enum(found)) = enumeration else { return column.ty.format(column.modifier) };
+        let definer = column.ty.element_or_self().user_id().and_then(|oid| schema.catalog.get(oid));
+        let Some(Object::Type(found)) = definer else { return column.ty.format(column.modifier) };
         let names = [schema.catalog.schema_name(found.schema), &found.name].map(quote_identifier);
         names.join(".") + if column.ty.element().is_some() { "[]" } else { "" }
     };

@@ -68,7 +68,7 @@ impl Environment for Schema {
     }
 
     fn enumeration(&self, ty: Type) -> Option<Rc<Enumeration>> {
-        let Object::Enum(found) = self.catalog.get(ty.enumeration_id()?)? else { return None };
-        Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels.clone() }))
+        let found = self.catalog.user_type(ty.enumeration_id()?)?;
+        Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels().to_vec() }))
     }
 }

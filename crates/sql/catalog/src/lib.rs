@@ -48,6 +48,8 @@ pub(crate) const DATABASES: Oid = 2;
 pub const FIRST_DATABASE: Oid = 5;
 pub const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
 pub const PUBLIC_SCHEMA: Oid = 2200;
+/// What a session calls its own temporary schema. The stored name has a number after this.
+pub const TEMPORARY_SCHEMA: &str = "pg_temp";
 /// The columns that PostgreSQL gives every table. Ours have none of them, but the names stay reserved.
 pub const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"];
 
@@ -63,6 +65,8 @@ pub struct Catalog {
     pub oids: Oids,
     /// It shows changes that its transaction has yet to commit.
     pub is_private: bool,
+    /// Present in the copy that a session with temporary objects keeps for itself. It sees no other session's.
+    pub temporary_schema: Option<Oid>,
     /// By oid: a table's bound expressions or a routine's parsed body, whose types only higher layers know.
     derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
 }
@@ -92,7 +96,16 @@ impl Clone for Catalog {
 impl Catalog {
     pub fn empty(database: Oid) -> Catalog {
         let (objects, names, elsewhere, oids, derived) = Default::default();
-        Catalog { database, objects, names, elsewhere, oids, is_private: false, derived }
+        Catalog {
+            database,
+            objects,
+            names,
+            elsewhere,
+            oids,
+            is_private: false,
+            temporary_schema: None,
+            derived,
+        }
     }
 
     /// In this database or any other.
@@ -157,12 +170,26 @@ impl Catalog {
 
     /// What has this name in a schema, or for an index, its table. Schemas themselves are in schema zero.
     pub fn named(&self, schema: Oid, name: &str) -> Option<&Object> {
+        if schema == 0 && name == TEMPORARY_SCHEMA {
+            return self.get(self.temporary_schema?);
+        }
         self.get(*self.names.get(&schema)?.get(name)?)
+    }
+
+    /// Whether this is some session's temporary schema. No statement can give a schema such a name.
+    pub fn is_temporary(&self, schema: Oid) -> bool {
+        matches!(self.get(schema), Some(Object::Schema(it)) if it.name.starts_with(TEMPORARY_SCHEMA))
+    }
+
+    /// The schema with this name, unless it is another session's temporary one.
+    fn reachable_schema(&self, name: &str) -> Option<Oid> {
+        let oid = self.named(0, name)?.oid();
+        (!name.starts_with(TEMPORARY_SCHEMA) || self.temporary_schema == Some(oid)).then_some(oid)
     }
 
     pub fn schema_oid(&self, name: &str) -> Result<Oid> {
         let missing = || Error::new(code::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"));
-        self.named(0, name).map(Object::oid).ok_or_else(missing)
+        self.reachable_schema(name).ok_or_else(missing)
     }
 
     /// Each extension of this database, with its schema.
@@ -186,15 +213,22 @@ impl Catalog {
 
     /// Where the names in stored text are looked up, since it must mean the same in every session.
     pub fn path_for_stored(&self, schema: Oid) -> Rc<[String]> {
-        Rc::new([self.schema_name(schema).to_owned(), "public".to_owned()])
+        // The reader's temporary schema would come first if it were not listed.
+        let own = self.schema_name(schema);
+        Rc::new([own, "public", TEMPORARY_SCHEMA].map(str::to_owned))
     }
 
-    /// As [`Self::named`], in the name's own schema or else along `path`.
+    /// As [`Self::named`], in the name's own schema or else along `path`. The temporary schema comes first, unless
+    /// the path gives it a place.
     pub fn find(&self, name: Name, path: &[String]) -> Option<&Object> {
-        let within = |schema: &str| self.named(self.named(0, schema)?.oid(), name.name);
+        let within = |schema: &str| self.named(self.reachable_schema(schema)?, name.name);
+        let temporary =
+            self.temporary_schema.filter(|_| path.iter().all(|schema| schema != TEMPORARY_SCHEMA));
         match name.schema {
             Some(schema) => within(schema).filter(|_| self.is_home_of(name)),
-            None => path.iter().find_map(|schema| within(schema)),
+            None => temporary
+                .and_then(|schema| self.named(schema, name.name))
+                .or_else(|| path.iter().find_map(|schema| within(schema))),
         }
     }
 

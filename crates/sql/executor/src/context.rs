@@ -3,6 +3,7 @@
 mod activity;
 mod circumstances;
 mod rights;
+mod temporary;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use types::{Error, Result, Value, code};
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
 pub use self::circumstances::Circumstances;
 pub use self::rights::Rights;
+pub use self::temporary::{OnCommit, TemporarySchema};
 use crate::failure::Outcome;
 use crate::notifications::Channels;
 use crate::services::Services;
@@ -46,6 +48,7 @@ pub struct Context {
     pub state: RefCell<Revocable>,
     /// Settings such as `app.tenant` that have ever been set. Once that is undone they are empty, not unknown.
     own_settings: RefCell<BTreeSet<String>>,
+    temporary_schema_number: RefCell<Option<u64>>,
     pub transaction_time: Cell<i64>,
     pub statement_time: Cell<i64>,
     /// The level as the client named it.
@@ -89,6 +92,7 @@ pub struct Revocable {
     pub staged: Staged,
     /// As they will be once the transaction commits.
     pub channels: Channels,
+    pub temporary: Option<Rc<TemporarySchema>>,
 }
 
 /// What a transaction has done to storage, beside its writes.
@@ -152,6 +156,7 @@ impl Context {
             constraint_modes,
             staged: Staged::default(),
             channels: None,
+            temporary: None,
         };
         Ok(Context {
             locks: Locks::new(services.host.random()),
@@ -168,6 +173,7 @@ impl Context {
             initial_settings: settings,
             state: RefCell::new(state),
             own_settings: RefCell::default(),
+            temporary_schema_number: RefCell::default(),
             transaction_time: Cell::new(0),
             statement_time: Cell::new(0),
             has_snapshot: Cell::new(false),

@@ -21,6 +21,8 @@ mod routine;
 mod sequence;
 mod table;
 mod task;
+mod template;
+mod temporary;
 mod text;
 mod trigger;
 mod user_type;
@@ -28,7 +30,7 @@ mod user_type;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Object, Oid, Privileges, Table, undefined_relation};
+use catalog::{Catalog, Object, Oid, Privileges, TEMPORARY_SCHEMA, Table, undefined_relation};
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;
 use protocol::{HashSet, Key};
@@ -37,9 +39,10 @@ use types::{Error, Result, code};
 
 pub use self::table::create_table_as;
 pub use self::task::Task;
+pub use self::temporary::prepare_commit;
 
 use self::difference::Difference;
-use crate::context::Context;
+use crate::context::{Context, OnCommit};
 use crate::failure::{Failure, Outcome};
 use crate::services::leases::{Lease, Part};
 use crate::settings::READ_COMMITTED;
@@ -63,6 +66,8 @@ struct Editor<'a> {
     online: bool,
     /// The routine that the statement has defined, until its body has been checked.
     unchecked_routine: Option<Oid>,
+    /// The temporary table that the statement has made, if it does not simply keep its rows.
+    on_commit: Option<(Oid, OnCommit)>,
 }
 
 /// What a statement has still to do after its commit.
@@ -117,7 +122,7 @@ pub async fn run(
         Syntax::CreatePublicationStmt(create) => editor.create_publication(create)?,
         Syntax::AlterPublicationStmt(alter) => editor.alter_publication(alter)?,
         Syntax::CommentStmt(comment) => editor.comment(comment)?,
-        Syntax::CreatedbStmt(create) => editor.create_database(create, is_alone)?,
+        Syntax::CreatedbStmt(create) => Box::pin(editor.create_database(create, is_alone)).await?,
         Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,
         Syntax::CreateExtensionStmt(create) => editor.create_extension(create)?,
         Syntax::CreateRoleStmt(create) => editor.create_role(create)?,
@@ -160,7 +165,11 @@ pub(crate) async fn adopt_loaded_table(
 }
 
 /// Removes an index or a constraint from the `catalog` of the transaction's snapshot, if its build did not finish.
+/// A temporary schema is never finished.
 pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog, part: Part) -> Outcome<()> {
+    if catalog.is_temporary(part.oid) {
+        return temporary::remove_schema(transaction, catalog, part.oid);
+    }
     let Some(Object::Table(table)) = catalog.get(part.table) else { return Ok(()) };
     let mut table = Table::clone(table);
     task::mark_done(&mut table, part.oid);
@@ -211,6 +220,7 @@ impl<'a> Editor<'a> {
             tasks: Vec::new(),
             online: false,
             unchecked_routine: None,
+            on_commit: None,
         }
     }
 
@@ -230,6 +240,7 @@ impl<'a> Editor<'a> {
         self.authorize()?;
         self.settle_texts(&before)?;
         self.check_stored_calls(&before)?;
+        self.keep_temporary_objects_apart(&before)?;
         if let Some(needed) = self.catalog.oids.shortage() {
             self.context.services.reserve_oids(needed).await?;
             // To start the whole of a routine again would use the new oids up before it came back to here.
@@ -239,6 +250,7 @@ impl<'a> Editor<'a> {
             return Err(self.transaction.restart_statement().into());
         }
         self.save(&before).await?;
+        self.keep_temporary_schema(&before).await?;
         make_current(self.context, self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {
             task.run(self.context, self.transaction).await?;
@@ -288,27 +300,26 @@ impl<'a> Editor<'a> {
         absent
     }
 
-    fn schema_for(&self, name: Name) -> Result<Oid> {
+    /// The schema in which to create an object. The temporary one is made when it is first needed.
+    fn schema_for(&mut self, name: Name) -> Result<Oid> {
         refuse([(!self.catalog.is_home_of(name), "a reference to another database")])?;
-        if let Some(schema) = name.schema {
-            return self.catalog.schema_oid(schema);
+        match name.schema.map_or_else(|| self.current_schema(), |schema| Ok(schema.to_owned()))?.as_str() {
+            TEMPORARY_SCHEMA => Ok(self.temporary_schema()),
+            schema => self.catalog.schema_oid(schema),
         }
-        let first = self
-            .context
-            .settings()
-            .search_path()
-            .iter()
-            .find_map(|schema| self.catalog.schema_oid(schema).ok());
+    }
+
+    /// The first of the search path in which something could be created.
+    fn current_schema(&self) -> Result<String> {
+        let is_there =
+            |schema: &&String| *schema == TEMPORARY_SCHEMA || self.catalog.schema_oid(schema).is_ok();
+        let first = self.context.settings().search_path().iter().find(is_there).cloned();
         first.ok_or_else(|| Error::new(code::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))
     }
 
     /// The schema to create a relation in, or `None` if it is there and the statement allows that.
-    fn place_for(&self, relation: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
-        refuse([(
-            relation.relpersistence == "t" || relation.schemaname == "pg_temp",
-            "a temporary relation",
-        )])?;
-        let schema = self.schema_for(Name::of(relation))?;
+    fn place_for(&mut self, relation: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
+        let schema = self.schema_for_relation(relation)?;
         self.require(Privileges::CREATE, schema)?;
         Ok(self.is_free(schema, &relation.relname, if_not_exists)?.then_some(schema))
     }

@@ -17,6 +17,7 @@ mod hash_join;
 mod join;
 mod lock;
 mod memory;
+mod merge;
 mod nesting;
 mod operators;
 mod pushdown;
@@ -54,6 +55,7 @@ pub use foreign::{Validation, check_deferred, verify};
 pub use memory::Reservation;
 pub use reader::TableReader;
 pub use routine::check_body;
+pub(crate) use sequence::key as sequence_key;
 
 use crate::context::Context;
 use crate::failure::Outcome;

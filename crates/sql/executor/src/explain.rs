@@ -258,6 +258,7 @@ fn describe_write(write: &Write, details: &mut Vec<(&str, String)>) -> String {
         Action::Insert { .. } => "Insert",
         Action::Update(_) => "Update",
         Action::Delete => "Delete",
+        Action::Merge(_) => "Merge",
     };
     format!("{verb} on {}", table.name)
 }

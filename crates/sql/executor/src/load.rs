@@ -176,7 +176,11 @@ impl<'a> Load<'a> {
 }
 
 /// The key of some row in `storage`, unless it is empty.
-async fn first_key(transaction: &Transaction, storage: TableId, reading: Reading) -> Outcome<Option<Key>> {
+pub(crate) async fn first_key(
+    transaction: &Transaction,
+    storage: TableId,
+    reading: Reading,
+) -> Outcome<Option<Key>> {
     let mut ranges: Vec<_> =
         (0..=u8::MAX).map(|bucket| KeyRange::with_prefix(Key::new(bucket, storage, &[]))).collect();
     // Pages grow, since the transaction itself may have deleted many rows.

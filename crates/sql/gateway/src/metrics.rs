@@ -83,7 +83,7 @@ impl Timings {
         let verb = text.split([' ', ';']).next().unwrap_or_default().to_ascii_uppercase();
         let kind = match &verb[..] {
             "SELECT" => Kind::Read,
-            "INSERT" | "UPDATE" | "DELETE" => Kind::Write,
+            "INSERT" | "UPDATE" | "DELETE" | "MERGE" => Kind::Write,
             "COMMIT" | "END" => Kind::Commit,
             _ => Kind::Other,
         };

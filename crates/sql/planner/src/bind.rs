@@ -11,6 +11,7 @@ mod expression;
 mod from;
 mod inline;
 mod lock;
+mod merge;
 mod operator;
 mod query;
 mod routine;
@@ -145,7 +146,7 @@ pub struct Output {
     pub value: Expr,
 }
 
-/// Binds and optimizes a SELECT, INSERT, UPDATE, DELETE, CALL or DO.
+/// Binds and optimizes a SELECT, INSERT, UPDATE, DELETE, MERGE, CALL or DO.
 pub fn compile(statement: &Syntax, parameters: &[Type], context: &dyn BindContext) -> Result<Program> {
     Ok(compile_with(statement, parameters, None, context)?.0)
 }
@@ -167,6 +168,7 @@ fn compile_with(
             Syntax::InsertStmt(_) => "INSERT 0",
             Syntax::UpdateStmt(_) => "UPDATE",
             Syntax::DeleteStmt(_) => "DELETE",
+            Syntax::MergeStmt(_) => "MERGE",
             Syntax::CallStmt(_) => "CALL",
             Syntax::DoStmt(_) => "DO",
             _ => "SELECT",
@@ -236,6 +238,7 @@ impl<'a> Binder<'a> {
             Syntax::InsertStmt(insert) => self.with(&insert.with_clause, |binder| binder.insert(insert)),
             Syntax::UpdateStmt(update) => self.with(&update.with_clause, |binder| binder.update(update)),
             Syntax::DeleteStmt(delete) => self.with(&delete.with_clause, |binder| binder.delete(delete)),
+            Syntax::MergeStmt(merge) => self.with(&merge.with_clause, |binder| binder.merge(merge)),
             Syntax::CallStmt(call) => self.call_statement(call),
             Syntax::DoStmt(block) => self.do_statement(block),
             other => Err(unsupported(other)),

@@ -417,6 +417,18 @@ pub enum Action {
     },
     Update(Update),
     Delete,
+    /// Its input is the source, joined to the table. Each row takes the first clause that fits it.
+    Merge(Vec<MergeClause>),
+}
+
+/// One `WHEN` of a MERGE.
+#[derive(Clone, Debug)]
+pub struct MergeClause {
+    /// It is for the rows of the source that have found one in the table.
+    pub is_for_matches: bool,
+    pub condition: Vec<Expr>,
+    /// `None` for DO NOTHING.
+    pub write: Option<Write>,
 }
 
 impl Action {
@@ -428,7 +440,7 @@ impl Action {
                 let update = on_conflict.as_ref().and_then(|clause| clause.update.as_ref());
                 update.is_some_and(|update| !update.counters.is_empty())
             }
-            Action::Delete => false,
+            Action::Delete | Action::Merge(_) => false,
         }
     }
 }
@@ -588,19 +600,30 @@ impl Scan {
 }
 
 impl Write {
-    /// The kinds of trigger that it fires. An upsert has two.
-    pub fn events(&self) -> impl Iterator<Item = Event> {
-        let first = match self.action {
-            Action::Insert { .. } => Some(Event::Insert),
-            Action::Update(_) => None,
-            Action::Delete => Some(Event::Delete),
-        };
-        first.into_iter().chain(self.update().map(|_| Event::Update))
+    /// Itself, or for a MERGE the writes of its clauses.
+    fn simple_writes(&self) -> Vec<&Write> {
+        match &self.action {
+            Action::Merge(clauses) => clauses.iter().flat_map(|clause| &clause.write).collect(),
+            _ => vec![self],
+        }
     }
 
-    /// The places of the columns that its update sets, with the generated columns that follow from those.
+    /// The kinds of trigger that it fires, in the order of those that fire before the statement.
+    pub fn events(&self) -> impl Iterator<Item = Event> {
+        let writes = self.simple_writes();
+        [Event::Insert, Event::Update, Event::Delete].into_iter().filter(move |event| {
+            writes.iter().any(|write| match event {
+                Event::Insert => matches!(write.action, Action::Insert { .. }),
+                Event::Update => write.update().is_some(),
+                Event::Delete => matches!(write.action, Action::Delete),
+            })
+        })
+    }
+
+    /// The places of the columns that its updates set, with the generated columns that follow from those.
     pub fn assigned(&self) -> Vec<usize> {
-        let mut places: Vec<_> = self.update().iter().flat_map(|it| &it.assignments).map(|it| it.0).collect();
+        let updates = self.simple_writes().into_iter().filter_map(Write::update);
+        let mut places: Vec<_> = updates.flat_map(|it| &it.assignments).map(|it| it.0).collect();
         for (place, value) in &self.layout.generated {
             places.extend(value.reads(|slot| places.contains(&slot)).then_some(*place));
         }
@@ -611,7 +634,7 @@ impl Write {
         match &self.action {
             Action::Update(update) => Some(update),
             Action::Insert { on_conflict, .. } => on_conflict.as_ref()?.update.as_ref(),
-            Action::Delete => None,
+            Action::Delete | Action::Merge(_) => None,
         }
     }
 }

@@ -81,7 +81,7 @@ impl<'a> Decoder<'a> {
     fn load_catalog(&mut self) -> Result<()> {
         let catalog = Rc::new(self.past.catalog(self.context.database)?);
         self.storages.clear();
-        for table in catalog.tables() {
+        for table in catalog.tables().filter(|table| !catalog.is_temporary(table.schema)) {
             let unique = table.indexes.iter().skip(1).filter(|index| index.is_unique());
             self.storages.extend(unique.map(|index| (TableId(index.storage), Contents::UniqueIndex)));
             self.storages.insert(TableId(table.indexes[0].storage), Contents::Rows(table.clone()));
@@ -140,7 +140,8 @@ impl<'a> Decoder<'a> {
                 |other: &RowChange| other.key.table() == Some(TableId(storage)) && other.before.is_some();
             new.loaded_over != Some(storage) || governor::paced(all).any(is_deleted)
         };
-        (storage != new.indexes[0].storage && had_rows()).then(|| new.clone())
+        (storage != new.indexes[0].storage && !after.is_temporary(new.schema) && had_rows())
+            .then(|| new.clone())
     }
 
     /// The commit that removes a load's lease has either put its storage into the catalog, or abandoned it.

@@ -182,12 +182,13 @@ impl Session {
         self.status
     }
 
-    /// Whether it has advisory locks, cursors or slots, which may outlast a transaction and would end with it.
+    /// Whether it has advisory locks, cursors, slots or temporary tables, which may outlast a transaction and would end with it.
     pub fn holds_locks_or_cursors(&self) -> bool {
         !self.context.locks.are_none()
             || !self.portals.is_empty()
             || self.is_for_replication
             || self.context.uses_slots()
+            || self.context.state.borrow().temporary.is_some()
     }
 
     /// How long the client may now stay silent.

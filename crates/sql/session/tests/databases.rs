@@ -1,8 +1,11 @@
-//! What a database is created with: its locale, and a template.
+//! What a database is created with, which is a locale and a template, and its sessions' temporary schemas.
 
 mod support;
 
+use std::time::Duration;
+
 use support::World;
+use support::story::tell;
 
 #[test]
 fn a_databases_locale_orders_its_text_and_its_indexes() {
@@ -38,4 +41,90 @@ fn sort_keys_stay_as_they_were_stored() {
     let key = types::Collation::named("de-x-icu").unwrap().sort_key(&"Äb1".into()).unwrap();
     assert_eq!(key.text(), "-/\u{16}\u{3}G\u{98}\u{8}\u{3}Þ\t\u{1}Äb1");
     assert_eq!(types::Collation::from_sort_key(&key), "Äb1".into());
+}
+
+#[test]
+fn a_copy_of_a_template_has_its_rows_and_rules_and_then_goes_its_own_way() {
+    let mut world = World::new();
+    let mut founder = world.set_up("CREATE USER clerk; CREATE USER stranger CREATEDB");
+    world.ask(&mut founder, "CREATE DATABASE model");
+    let mut model = world.connect_to("model", "ledgerline").unwrap();
+    let contents = "
+        CREATE TYPE mood AS ENUM ('calm', 'loud'); CREATE DOMAIN price AS int CHECK (VALUE > 0);
+        CREATE TABLE shows (id serial PRIMARY KEY, name text UNIQUE, moods mood[], cost price);
+        CREATE TABLE seats (show int REFERENCES shows, number int); CREATE INDEX ON seats (number);
+        CREATE FUNCTION shout(mood) RETURNS text LANGUAGE sql AS 'SELECT upper($1::text)';
+        CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO seats SELECT NEW.id, generate_series(1, 300); RETURN NULL; END';
+        CREATE TRIGGER fill AFTER INSERT ON shows FOR EACH ROW EXECUTE FUNCTION fill();
+        CREATE VIEW bill AS SELECT name, shout(moods[1]) FROM shows; GRANT SELECT ON bill TO clerk;
+        CREATE TEMPORARY TABLE scratch (); INSERT INTO shows (name, moods, cost) VALUES ('first', '{loud}', 5)";
+    assert!(world.ask(&mut model, contents).ends_with("INSERT 0 1"));
+    let mut stranger = world.connect_as("stranger");
+    assert_eq!(world.ask(&mut stranger, "CREATE DATABASE stolen TEMPLATE model"), "ERROR 42501");
+    assert_eq!(world.ask(&mut founder, "CREATE DATABASE copy TEMPLATE model"), "CREATE DATABASE");
+    world.ask(&mut model, "DELETE FROM seats");
+    assert_eq!(world.ask(&mut founder, "DROP DATABASE model"), "DROP DATABASE");
+
+    let mut copy = world.connect_to("copy", "ledgerline").unwrap();
+    for (statement, answer) in [
+        ("INSERT INTO shows (name) VALUES ('second') RETURNING id", "2"),
+        ("INSERT INTO shows (name) VALUES ('first')", "ERROR 23505"),
+        ("UPDATE shows SET cost = 0", "ERROR 23514"),
+        ("DELETE FROM shows WHERE id = 1", "ERROR 23503"),
+        ("SELECT sum(show) FROM seats WHERE number = 300", "3"),
+        ("SELECT count(*) FROM seats", "600"),
+        ("SELECT count(*) FROM pg_class WHERE relname = 'scratch'", "0"),
+    ] {
+        assert_eq!(world.ask(&mut copy, statement), answer, "{statement}");
+    }
+    let mut clerk = world.connect_to("copy", "clerk").unwrap();
+    assert_eq!(world.ask(&mut clerk, "SELECT shout FROM bill WHERE name = 'first'"), "LOUD");
+    assert_eq!(world.ask(&mut clerk, "TABLE shows"), "ERROR 42501");
+}
+
+#[test]
+fn each_session_has_temporary_tables_of_its_own() {
+    tell(
+        "CREATE TABLE t AS SELECT 'shared' AS whose; CREATE USER guest; CREATE USER other",
+        "a     BEGIN
+         guest BEGIN
+         a     CREATE TEMPORARY TABLE t AS SELECT 'a' AS whose
+         guest CREATE TEMPORARY TABLE t AS SELECT 'guest' AS whose
+         a     COMMIT
+         guest COMMIT
+         a     TABLE t => a
+         guest TABLE t => guest
+         b     TABLE t => shared
+         b     SELECT count(*) FROM information_schema.tables WHERE table_name = 't' => 1
+         b     DO $$ DECLARE name text; begin SELECT max(oid::regclass::text) INTO name FROM pg_class WHERE relpersistence = 't'; EXECUTE 'TABLE ' || name; END $$ => ERROR 0A000
+         b     REVOKE TEMPORARY ON DATABASE ledgerline FROM PUBLIC
+         other CREATE TEMPORARY TABLE t () => ERROR 42501",
+    );
+}
+
+#[test]
+fn temporary_tables_last_as_long_as_their_session_and_its_gateway() {
+    const LEFT: &str = "SELECT count(*) FROM pg_class WHERE relpersistence = 't'";
+    let mut world = World::new();
+    world.bulk_sizes.lease = Duration::from_secs(2);
+    let mut observer = world.set_up("CREATE TABLE t AS SELECT 'shared'");
+    let (mut cut_off, mut leaving) = (world.connect(), observer.neighbour());
+    for session in [&mut cut_off, &mut leaving] {
+        world.ask(session, "CREATE TEMPORARY TABLE t AS SELECT 'own'");
+    }
+    world.tidy(&[&observer, &cut_off], 10);
+    assert_eq!(world.ask(&mut observer, LEFT), "2", "leases are renewed");
+    drop(leaving);
+    world.tidy(&[&observer, &cut_off], 1);
+    assert_eq!(world.ask(&mut observer, LEFT), "1");
+    world.tidy(&[&observer], 10);
+    assert_eq!(world.ask(&mut observer, LEFT), "0");
+    assert_eq!(
+        world.ask(&mut cut_off, "TABLE t"),
+        "ERROR 55000",
+        "the name must not change its meaning unasked"
+    );
+    world.ask(&mut cut_off, "DISCARD TEMP");
+    assert_eq!(world.ask(&mut cut_off, "TABLE t"), "shared");
 }

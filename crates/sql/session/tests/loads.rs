@@ -62,12 +62,6 @@ fn gateway_of(world: &mut World, connection: &Connection) -> NodeId {
     transaction.id().gateway
 }
 
-/// Lets the gateways of `connections` do their background work for a while.
-fn tidy(world: &mut World, connections: &[&Connection], seconds: u64) {
-    let tidying = futures_util::future::join_all(connections.iter().map(|it| it.engine.clone().tidy()));
-    world.cluster.block_on(select(pin!(tidying), pin!(connections[0].wait(1000 * seconds))));
-}
-
 #[test]
 fn a_load_is_committed_in_pieces_and_seen_all_at_once() {
     let (mut world, mut loader, mut other) = start();
@@ -75,7 +69,7 @@ fn a_load_is_committed_in_pieces_and_seen_all_at_once() {
     assert!(count_keys(&mut world) > 2000);
     check(&mut world, &mut other, &[(COUNT, "0 | 0")]);
     check(&mut world, &mut loader, &[("COMMIT", "COMMIT")]);
-    tidy(&mut world, &[&loader, &other], 10);
+    world.tidy(&[&loader, &other], 10);
     check(&mut world, &mut other, &[(COUNT, "1000 | 1000")]);
 }
 
@@ -110,7 +104,7 @@ fn a_duplicate_is_found_however_far_from_its_twin() {
     }
     let breaks_check = "INSERT INTO t SELECT n, n, n / 100 FROM generate_series(1, 1000) n";
     check(&mut world, &mut loader, &[(breaks_check, "ERROR 23514"), (COUNT, "0 | 0")]);
-    tidy(&mut world, &[&loader], 1);
+    world.tidy(&[&loader], 1);
     assert!(count_keys(&mut world) < 10);
 }
 
@@ -176,9 +170,9 @@ fn a_load_outlives_the_checkers_and_unrelated_changes_of_schema() {
     let (mut world, mut loader, mut other) = start();
     world.ask(&mut loader, &format!("BEGIN; TRUNCATE t; {LOAD}"));
     check(&mut world, &mut other, &[("CREATE TABLE u AS SELECT generate_series(1, 1000)", "SELECT 1000")]);
-    tidy(&mut world, &[&loader, &other], 10);
+    world.tidy(&[&loader, &other], 10);
     world.cluster.restart(Role::Checker);
-    tidy(&mut world, &[&loader, &other], 3);
+    world.tidy(&[&loader, &other], 3);
     check(&mut world, &mut loader, &[("COMMIT", "COMMIT"), (COUNT, "1000 | 1000")]);
 }
 
@@ -193,9 +187,9 @@ fn so_does_one_at_read_committed_unless_it_has_locked_its_table() {
         world.ask(&mut owner, "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'");
         let mut loader = world.connect();
         world.ask(&mut loader, &format!("BEGIN; {load}"));
-        tidy(&mut world, &[&loader, &other], 10);
+        world.tidy(&[&loader, &other], 10);
         world.cluster.restart(Role::Checker);
-        tidy(&mut world, &[&loader, &other], 3);
+        world.tidy(&[&loader, &other], 3);
         assert_eq!(world.ask(&mut loader, "COMMIT"), outcome, "{load}");
     }
 }
@@ -229,7 +223,7 @@ fn a_reader_of_a_table_that_is_emptied_keeps_its_rows_and_is_not_refreshed() {
             let full = count_keys(&mut world);
             world.ask(&mut reader, &format!("BEGIN ISOLATION LEVEL {level}; {COUNT}"));
             world.ask(&mut other, &format!("{emptying}; UPDATE u SET n = 1"));
-            tidy(&mut world, &[&other], 3);
+            world.tidy(&[&other], 3);
             assert!(count_keys(&mut world) < full - 1000, "the rows have not gone yet");
             check(&mut world, &mut reader, &[(COUNT, "1000 | 1000"), (next, answer)]);
         }
@@ -248,7 +242,7 @@ fn a_load_takes_no_privilege_but_insert() {
 fn the_rows_of_a_load_whose_gateway_fell_silent_are_reclaimed_and_it_cannot_commit() {
     let (mut world, mut loader, other) = start();
     world.ask(&mut loader, &format!("BEGIN; {LOAD}"));
-    tidy(&mut world, &[&other], 20);
+    world.tidy(&[&other], 20);
     assert!(count_keys(&mut world) < 10);
     check(&mut world, &mut loader, &[("COMMIT", "ERROR 40001"), (COUNT, "0 | 0")]);
 }
@@ -265,7 +259,7 @@ fn a_load_that_is_cancelled_or_rolled_back_leaves_nothing() {
     assert_eq!(world.cluster.block_on(join(loader.ask(endless), cancel)).0, "ERROR 57014");
     world.ask(&mut loader, &format!("BEGIN; SAVEPOINT s; {LOAD}; ROLLBACK TO s"));
     check(&mut world, &mut loader, &[(COUNT, "0 | 0"), ("COMMIT", "COMMIT")]);
-    tidy(&mut world, &[&loader], 1);
+    world.tidy(&[&loader], 1);
     assert!(count_keys(&mut world) < 10);
 }
 
@@ -307,7 +301,7 @@ fn a_build_whose_gateway_stops_at_any_moment_is_whole_or_leaves_nothing() {
             world.cluster.world.pause(gateway, true);
             world.cluster.block_on(other.wait(100));
             times_caught_halfway += u32::from(world.ask(&mut other, unfinished) != "0");
-            tidy(&mut world, &[&other], 6);
+            world.tidy(&[&other], 6);
             assert_eq!(world.ask(&mut other, unfinished), "0");
             // The gateway comes back, and must not report a build that has been removed.
             world.cluster.world.pause(gateway, false);

@@ -343,3 +343,21 @@ fn a_key_that_is_shared_is_not_given_back_to_break_a_cycle() {
         b …                                         => ",
     );
 }
+
+#[test]
+fn a_merge_waits_for_a_row_and_then_chooses_its_clause_afresh() {
+    let merge = "MERGE INTO t USING (SELECT 1 AS id) one ON t.id = one.id \
+        WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (1, 0)";
+    tell(&format!(
+        "a BEGIN; UPDATE t SET n = 50 WHERE id = 1
+         b {merge}                       => …
+         a COMMIT
+         b …                             => MERGE 1
+         a SELECT n FROM t WHERE id = 1  => 51
+         a BEGIN; DELETE FROM t WHERE id = 1
+         b {merge}                       => …
+         a COMMIT
+         b …                             => MERGE 1
+         a SELECT n FROM t WHERE id = 1  => 0"
+    ));
+}

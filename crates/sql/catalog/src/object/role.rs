@@ -162,7 +162,7 @@ impl Privileges {
     pub const REFERENCES: Privileges = Privileges(1 << 5);
     pub const USAGE: Privileges = Privileges(1 << 7);
     pub const CREATE: Privileges = Privileges(1 << 8);
-    const TEMPORARY: Privileges = Privileges(1 << 9);
+    pub const TEMPORARY: Privileges = Privileges(1 << 9);
     pub const CONNECT: Privileges = Privileges(1 << 10);
     pub const EXECUTE: Privileges = Privileges(1 << 11);
     /// What everyone has on a new database.
@@ -258,6 +258,17 @@ impl Catalog {
         Ok(())
     }
 
+    /// Takes an object out of what the roles own and may use.
+    pub fn forget_rights(&mut self, object: Oid) {
+        let concerned =
+            self.roles().filter(|role| role.owns.contains(&object) || role.grants.contains_key(&object));
+        for mut role in concerned.cloned().collect::<Vec<_>>() {
+            role.owns.remove(&object);
+            role.grants.remove(&object);
+            self.put(role);
+        }
+    }
+
     fn stored_role(&mut self, oid: Oid) -> types::Result<&mut Role> {
         match self.objects.get_mut(&oid) {
             Some(Object::Role(role)) => Ok(Rc::make_mut(role)),
@@ -303,6 +314,9 @@ impl Catalog {
     /// As [`Self::require`] for an object of this catalog, but by the roles of another.
     pub fn require_under(&self, roles: &Catalog, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
         let Some(object) = self.get(oid) else { return Ok(()) };
+        if self.is_temporary(oid) {
+            return self.require_under(roles, role, Privileges::TEMPORARY, self.database);
+        }
         self.require_under(roles, role, Privileges::USAGE, object.identity().1)?;
         let held = roles.privileges(role, oid).contains(wanted);
         held.then_some(()).ok_or_else(|| denied(format!("permission denied for {}", object.description())))

@@ -225,9 +225,11 @@ impl Catalog {
     /// The routines that a name may mean. One hides those with the same inputs that are later in the `path`.
     pub fn overloads(&self, name: Name, path: &[String]) -> Vec<&Rc<Routine>> {
         let mut found: Vec<&Rc<Routine>> = Vec::new();
-        let path = path.iter().map(String::as_str).filter(|_| name.schema.is_none());
+        // A temporary routine must be called by its full name, so that it cannot stand in for another.
+        let is_searched = |schema: &&str| name.schema.is_none() && *schema != crate::TEMPORARY_SCHEMA;
+        let path = path.iter().map(String::as_str).filter(is_searched);
         let schemas = name.schema.into_iter().filter(|_| self.is_home_of(name)).chain(path);
-        for names in schemas.filter_map(|schema| self.names.get(&self.named(0, schema)?.oid())) {
+        for names in schemas.filter_map(|schema| self.names.get(&self.reachable_schema(schema)?)) {
             let signatures = names.range(format!("{}(", name.name)..format!("{})", name.name));
             for routine in signatures.filter_map(|(_, &oid)| self.routine(oid)) {
                 if routine.name == name.name && found.iter().all(|known| known.signature != routine.signature)

@@ -70,6 +70,11 @@ impl Editor<'_> {
             let ((oid, schema, _), old) = (new.identity(), before.get(new.oid()));
             match new {
                 _ if old.is_some_and(|old| old.identity().1 == schema) => {}
+                Object::Schema(_) if self.catalog.is_temporary(oid) => {
+                    // It stays the founder's, so that nobody else can drop it or open it to others.
+                    before.require(actor, Privileges::TEMPORARY, before.database)?;
+                    continue;
+                }
                 Object::Schema(_) => before.require(actor, Privileges::CREATE, before.database)?,
                 _ => before.require(actor, Privileges::CREATE, schema)?,
             }

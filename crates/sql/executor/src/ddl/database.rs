@@ -11,7 +11,7 @@ use crate::catalog_store;
 use crate::failure::Outcome;
 
 impl Editor<'_> {
-    pub(super) fn create_database(
+    pub(super) async fn create_database(
         &mut self,
         create: &ast::CreatedbStmt,
         is_alone: bool,
@@ -45,12 +45,16 @@ impl Editor<'_> {
                 Error::new(code::DUPLICATE_DATABASE, format!("database \"{name}\" already exists")).into()
             );
         }
-        let (oid, public) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
+        let oid = self.catalog.allocate_oid();
         self.catalog.put(Database { oid, name, ..database });
-        [oid, public].into_iter().for_each(|object| self.give(object, owner));
-        self.edit_role(EVERYONE, |role| {
-            role.grants.extend([(oid, Privileges::OPEN_DATABASE), (public, Privileges::USAGE)])
-        });
+        self.give(oid, owner);
+        self.edit_role(EVERYONE, |role| _ = role.grants.insert(oid, Privileges::OPEN_DATABASE));
+        if let Some(template) = template {
+            return self.copy_database(template.oid, oid).await.map(|()| "CREATE DATABASE");
+        }
+        let public = self.catalog.allocate_oid();
+        self.give(public, owner);
+        self.edit_role(EVERYONE, |role| _ = role.grants.insert(public, Privileges::USAGE));
         let mut contents = Catalog::empty(oid);
         contents.put(Schema::public(public, oid));
         self.elsewhere.add(&Catalog::empty(oid), &contents);
@@ -58,8 +62,11 @@ impl Editor<'_> {
     }
 
     fn template(&self, name: &str) -> Result<Database> {
-        Err(Error::unsupported(format_args!("a database with template = {name}")))
+        let template =
+            self.catalog.database_by_oid(self.catalog.database_oid(name)?).expect("the name led to it");
+        if template.is_template { Ok(template.clone()) } else { self.own_database(name) }
     }
+
     /// A copy to edit, and then to put back. Only its owner may.
     pub(super) fn own_database(&self, name: &str) -> Result<Database> {
         let oid = self.catalog.database_oid(name)?;

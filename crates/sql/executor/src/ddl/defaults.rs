@@ -135,6 +135,9 @@ impl Editor<'_> {
 
     /// Gives a new object the default privileges of its owner.
     pub(super) fn grant_by_default(&mut self, object: &Object) {
+        if self.catalog.is_temporary(object.oid()) {
+            return;
+        }
         let (oid, schema, _) = object.identity();
         let Some(owner) = self.catalog.role(self.catalog.owner(oid)) else { return };
         for (grant, privileges) in owner.default_grants.clone() {

@@ -402,9 +402,7 @@ impl Editor<'_> {
             tables.push(child.oid);
         }
         for oid in tables {
-            let mut table = Table::clone(self.catalog.table(oid));
-            table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
-            self.catalog.put(table);
+            self.give_empty_storage(oid);
             for sequence in self.owned_sequences(oid, None).into_iter().filter(|_| truncate.restart_seqs) {
                 let incarnation = self.context.services.host.random();
                 self.catalog.put(Sequence {
@@ -415,6 +413,12 @@ impl Editor<'_> {
             }
         }
         Ok("TRUNCATE TABLE")
+    }
+
+    pub(super) fn give_empty_storage(&mut self, table: Oid) {
+        let mut table = Table::clone(self.catalog.table(table));
+        table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
+        self.catalog.put(table);
     }
 }
 

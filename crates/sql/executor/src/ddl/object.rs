@@ -10,6 +10,7 @@ use super::Editor;
 use super::difference::may_name_label;
 use super::drop::{missing, object_name};
 use super::routine::is_routine_kind;
+use super::temporary::TEMPORARY;
 
 /// The ranks of an enum's labels start this far apart, so that labels can be added between them.
 const RANK_GAP: i64 = 1 << 32;
@@ -33,7 +34,14 @@ impl Editor<'_> {
                 format!("column \"{}\" specified more than once", columns[place].name),
             ));
         }
-        let schema = self.schema_for(Name::of(relation))?;
+        let mut relation = relation.clone();
+        let is_temporary =
+            |oid| self.catalog.get(oid).is_some_and(|it| self.catalog.is_temporary(it.identity().1));
+        if relation.relpersistence != TEMPORARY && sources.iter().any(|source| is_temporary(source.oid)) {
+            self.context.notice(format!("view \"{}\" will be a temporary view", relation.relname));
+            relation.relpersistence = TEMPORARY.into();
+        }
+        let schema = self.schema_for_relation(&relation)?;
         let oid = match self.catalog.named(schema, &relation.relname) {
             Some(Object::View(old)) if create.replace => {
                 let kept = old.columns.iter().zip(&columns).filter(|(old, new)| {
@@ -53,7 +61,7 @@ impl Editor<'_> {
                 }
                 old.oid
             }
-            _ => self.place_for(relation, false).map(|_| self.catalog.allocate_oid())?,
+            _ => self.place_for(&relation, false).map(|_| self.catalog.allocate_oid())?,
         };
         let (name, query) = (relation.relname.clone(), self.store(&statement_text(query)?, schema)?);
         self.catalog.put(View { oid, schema, name, query, columns, sources, comment: None });

@@ -135,7 +135,7 @@ impl Editor<'_> {
             self.require_superuser("publish the tables of a schema")?;
             members.schemas.insert(match member.pubobjtype() {
                 ast::PublicationObjSpecType::PublicationobjTablesInCurSchema => {
-                    self.schema_for(parser::Name::bare(""))?
+                    self.catalog.schema_oid(&self.current_schema()?)?
                 }
                 _ => self.catalog.schema_oid(&member.name)?,
             });

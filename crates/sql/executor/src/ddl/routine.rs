@@ -46,7 +46,7 @@ impl Editor<'_> {
     pub(super) fn create_routine(&mut self, create: &ast::CreateFunctionStmt) -> Result<&'static str> {
         refuse([(create.sql_body.is_some(), "a routine whose body is not a string")])?;
         let name = Name::from_nodes(&create.funcname)?;
-        refuse([(matches!(name.schema, Some("pg_temp" | "pg_catalog")), "a routine in a system schema")])?;
+        refuse([(name.schema == Some("pg_catalog"), "a routine in a system schema")])?;
         let mut routine = Routine::new(name.name, Language::Sql, String::new());
         (routine.schema, routine.is_procedure) = (self.schema_for(name)?, create.is_procedure);
         self.require(Privileges::CREATE, routine.schema)?;

@@ -20,13 +20,13 @@ impl Editor<'_> {
             (create.partspec.is_some() || create.partbound.is_some(), "partitioning"),
             (!create.inh_relations.is_empty(), "inheritance"),
             (create.of_typename.is_some(), "a typed table"),
-            (create.oncommit() > ast::OnCommitAction::OncommitNoop, "ON COMMIT"),
             (!create.tablespacename.is_empty(), "a tablespace"),
         ])?;
         check_storage_options(&create.options, &[])?;
         let Some(mut table) = self.new_table(required(&create.relation)?, create.if_not_exists)? else {
             return Ok("CREATE TABLE");
         };
+        self.note_on_commit(&table, create.oncommit())?;
         let (mut constraints, mut copied) = (Vec::new(), Vec::new());
         for element in &create.table_elts {
             match required(&element.node)? {
@@ -224,7 +224,6 @@ pub async fn create_table_as(
     let into = required(&create.into)?;
     refuse([
         (create.objtype() != ast::ObjectType::ObjectTable, "a materialized view"),
-        (into.on_commit() > ast::OnCommitAction::OncommitNoop, "ON COMMIT"),
         (query.writes, "CREATE TABLE AS a query that writes or locks"),
     ])?;
     check_storage_options(&into.options, &[])?;
@@ -234,6 +233,7 @@ pub async fn create_table_as(
     let Some(mut table) = editor.new_table(required(&into.rel)?, create.if_not_exists)? else {
         return Ok(without_rows);
     };
+    editor.note_on_commit(&table, into.on_commit())?;
     let mut names = strings(&into.col_names)?.into_iter();
     for column in query.columns.as_deref().unwrap_or_default() {
         let column = Column { name: names.next().unwrap_or(&column.name).into(), ..column.to_column() };

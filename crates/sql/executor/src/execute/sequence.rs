@@ -291,7 +291,8 @@ async fn set(context: &Context, sequence: &Sequence, stock: &Stock, position: Po
     set.await
 }
 
-fn key(sequence: &Sequence) -> Key {
+/// The key of the row that holds its position.
+pub fn key(sequence: &Sequence) -> Key {
     let columns = sequence.incarnation.to_be_bytes();
     Key::new(Key::bucket_for(&columns), SEQUENCES, &columns)
 }

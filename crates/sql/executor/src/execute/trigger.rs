@@ -154,9 +154,10 @@ impl Execution<'_> {
         for ChangedRow { operation, old, new } in self.agenda.rows.take() {
             self.notify(&operation, Timing::After, old.as_deref(), new.as_deref()).await?;
         }
-        // An upsert begins with its insert, and ends with it too.
+        // An upsert begins with its insert, and ends with it too. A MERGE likewise ends in reverse.
         let mut operations = self.agenda.operations.take();
-        operations.sort_by_key(|operation| operation.event == Event::Insert);
+        let is_merge = self.program.tag == "MERGE";
+        operations.sort_by_key(|it| (it.event == Event::Insert, is_merge && it.event == Event::Update));
         for operation in operations {
             self.notify(&operation, Timing::After, None, None).await?;
         }

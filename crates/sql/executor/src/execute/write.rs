@@ -37,6 +37,7 @@ impl Execution<'_> {
             }
             Action::Update(update) => Box::pin(self.change_rows(write, Some(update), input)),
             Action::Delete => Box::pin(self.change_rows(write, None, input)),
+            Action::Merge(clauses) => Box::pin(self.merge_rows(write, clauses, input)),
         }
     }
 
@@ -117,10 +118,9 @@ impl Execution<'_> {
             pace(1);
             rows.restore(place);
             let old = self.frame.borrow()[layout.slots(write.first)].to_vec();
-            let change = match (update, &operation) {
-                (Some(update), _) => self.updated(write, operation.as_ref(), update, key, old).await?,
-                (None, Some(operation)) => Box::pin(self.before_row(operation, Some(old), None)).await?,
-                (None, None) => Some(Change::Row { old: Some(old), new: None }),
+            let change = match update {
+                Some(update) => self.updated(write, operation.as_ref(), update, key, old).await?,
+                None => self.deleted(operation.as_ref(), old).await?,
             };
             if let Some(change) = change {
                 self.record(write, operation.as_ref(), change);
@@ -130,8 +130,16 @@ impl Execution<'_> {
         Ok(())
     }
 
+    /// `None` if a trigger keeps the row.
+    pub(super) async fn deleted(&self, operation: Watched<'_>, old: Vec<Value>) -> Outcome<Option<Change>> {
+        match operation {
+            Some(operation) => Box::pin(self.before_row(operation, Some(old), None)).await,
+            None => Ok(Some(Change::Row { old: Some(old), new: None })),
+        }
+    }
+
     /// What an update does to `old`, which is also in the frame. `None` if its condition fails.
-    async fn updated(
+    pub(super) async fn updated(
         &self,
         write: &Write,
         operation: Watched<'_>,

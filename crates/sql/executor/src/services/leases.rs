@@ -9,7 +9,7 @@
 //! leave an unlisted one.
 //!
 //! A lease may instead name an index or a constraint that is being built beside writers. Whoever reclaims that
-//! lease removes the part, unless it has been finished.
+//! lease removes the part, unless it has been finished. A temporary schema is leased as a part that is never finished.
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
@@ -65,7 +65,7 @@ pub(crate) struct Terms {
     pub part: Option<Part>,
 }
 
-/// An index or a constraint that is being built beside writers.
+/// An index or a constraint that is being built beside writers. For a temporary schema, both oids are its own.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub database: Oid,

@@ -44,6 +44,7 @@ impl Sight<'_> {
     /// Whether the role has any right to an object, other than `these`.
     fn may_use(&self, object: Oid, these: Privileges) -> bool {
         !these.contains(self.catalog.privileges(self.context.role(), object))
+            && !self.catalog.get(object).is_some_and(|it| self.is_hidden(it.identity().1))
     }
 
     /// The standard counts NOT NULL as a check.
@@ -99,6 +100,9 @@ impl Sight<'_> {
                 let is_table = matches!(relation, Relation::Table(_));
                 start(rows, "table");
                 row!(rows + table_type: if is_table { "BASE TABLE" } else { "VIEW" }, is_insertable_into: yes(is_table));
+                if self.catalog.is_temporary(relation.identity().1) {
+                    row!(rows + table_type: "LOCAL TEMPORARY");
+                }
             }
             ("views", Relation::View(view)) => {
                 start(rows, "table");

@@ -40,6 +40,8 @@ impl Sight<'_> {
                 }
                 Value::Null
             }
+            "pg_my_temp_schema" => self.catalog.temporary_schema.unwrap_or(0).into(),
+            "pg_is_other_temp_schema" => self.is_hidden(oid()).into(),
             "pg_backend_pid" => self.context.process_id.into(),
             "pg_listening_channels" => {
                 let channels = self.context.committed_channels.borrow();

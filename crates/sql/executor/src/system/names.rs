@@ -23,6 +23,11 @@ impl Sight<'_> {
         schema == PG_CATALOG || found.is_some_and(|object| object.identity().1 == schema)
     }
 
+    /// Whether this is the temporary schema of another session.
+    pub(super) fn is_hidden(&self, schema: Oid) -> bool {
+        self.catalog.is_temporary(schema) && self.catalog.temporary_schema != Some(schema)
+    }
+
     pub(super) fn full_name(&self, schema: Oid, name: &str) -> String {
         format!("{}.{}", quote_identifier(self.schema_name(schema)), quote_identifier(name))
     }

@@ -177,6 +177,9 @@ impl Sight<'_> {
         let (oid, schema, name) = relation.identity();
         row!(rows; oid: oid, relname: name, relnamespace: schema, relkind: relation.kind(), relacl: self.access_list(oid),
             relowner: self.catalog.owner(oid), relnatts: self.attributes(relation).len() as i64);
+        if self.catalog.is_temporary(schema) {
+            row!(rows + relpersistence: "t");
+        }
         match relation {
             Relation::Table(table) => {
                 // Tools look for foreign keys only where there are triggers, which is how PostgreSQL enforces them.

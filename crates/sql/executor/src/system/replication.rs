@@ -44,7 +44,10 @@ impl Sight<'_> {
     }
 
     fn tables_in<'a>(&'a self, publication: &'a Publication) -> impl Iterator<Item = &'a Table> {
-        self.catalog.tables().map(|table| &**table).filter(|table| publication.includes(table))
+        self.catalog
+            .tables()
+            .map(|table| &**table)
+            .filter(|table| publication.includes(table) && !self.catalog.is_temporary(table.schema))
     }
 
     pub(super) fn inquire_about_replication(&self, function: &str, argument: &Value) -> Result<Value> {

@@ -54,6 +54,7 @@ impl Binder<'_> {
         let writes = !matches!(statement, Syntax::SelectStmt(_));
         refuse([
             (definition.search_clause.is_some() || definition.cycle_clause.is_some(), "SEARCH or CYCLE"),
+            (matches!(statement, Syntax::MergeStmt(_)), "MERGE in a WITH query"),
             (writes && !is_top, "a WITH that writes below the top level"),
         ])?;
         // Two writes to one row are told apart by their old values, which deltas do not keep.

@@ -32,7 +32,11 @@ impl Binder<'_> {
     }
 
     /// Brings the table that is written into this level.
-    fn target(&mut self, purpose: Privileges, written: &Option<ast::RangeVar>) -> Result<(Rc<Layout>, Slot)> {
+    pub(super) fn target(
+        &mut self,
+        purpose: Privileges,
+        written: &Option<ast::RangeVar>,
+    ) -> Result<(Rc<Layout>, Slot)> {
         let written = required(written)?;
         let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
         let relation = aliased(self.table_relation(layout.clone(), &written.relname), &written.alias)?;
@@ -82,7 +86,11 @@ impl Binder<'_> {
     }
 
     /// The rows to insert, and for each of the table's columns an expression over them.
-    fn insert_source(&mut self, insert: &ast::InsertStmt, table: &Table) -> Result<(Plan, Vec<Expr>)> {
+    pub(super) fn insert_source(
+        &mut self,
+        insert: &ast::InsertStmt,
+        table: &Table,
+    ) -> Result<(Plan, Vec<Expr>)> {
         refuse([(insert.r#override() == ast::OverridingKind::OverridingUserValue, "OVERRIDING USER VALUE")])?;
         let overrides = insert.r#override() == ast::OverridingKind::OverridingSystemValue;
         let mut places = Vec::new();
@@ -247,7 +255,7 @@ impl Binder<'_> {
         if unique.is_empty() { Err(Error::new(code::INVALID_COLUMN_REFERENCE, message)) } else { Ok(unique) }
     }
 
-    fn assignments(&mut self, targets: &[ast::Node], table: &Table) -> Result<Vec<(usize, Expr)>> {
+    pub(super) fn assignments(&mut self, targets: &[ast::Node], table: &Table) -> Result<Vec<(usize, Expr)>> {
         let (mut assignments, mut subquery_row) = (Vec::<(usize, Expr)>::new(), Vec::new());
         for target in targets {
             let target = unpack!(target, ResTarget)?;

@@ -99,7 +99,9 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
         }
         Node::Write(write) => match write.action {
             Action::Insert { .. } => {}
-            Action::Update(_) | Action::Delete => below.extend(write.layout.slots(write.first)),
+            Action::Update(_) | Action::Delete | Action::Merge(_) => {
+                below.extend(write.layout.slots(write.first))
+            }
         },
         Node::Join(join) => {
             below.extend(plan.inputs[1].free(&[]));

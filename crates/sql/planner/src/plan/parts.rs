@@ -104,6 +104,18 @@ impl Node {
                 }
                 Action::Update(update) => expressions.extend(update.expressions()),
                 Action::Delete => {}
+                Action::Merge(clauses) => {
+                    // The key tells whether a row has matched.
+                    reads.extend(write.layout.key_slots(write.first));
+                    for clause in clauses {
+                        expressions.extend(&mut clause.condition);
+                        match clause.write.as_mut().map(|write| &mut write.action) {
+                            Some(Action::Insert { values, .. }) => expressions.extend(values),
+                            Some(Action::Update(update)) => expressions.extend(update.expressions()),
+                            _ => {}
+                        }
+                    }
+                }
             },
         }
         parts

@@ -52,7 +52,7 @@ impl<'a> PgOutput<'a> {
         }
         let catalog = self.context.catalog();
         for (_, column) in sent_columns(table) {
-            let Some(Object::Enum(own)) = column.enumeration().and_then(|oid| catalog.get(oid)) else {
+            let Some(Object::Type(own)) = column.ty.user_id().and_then(|oid| catalog.get(oid)) else {
                 continue;
             };
             let prefix = if column.ty.element().is_some() { "_" } else { "" };

@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use executor::context::{Revocable, Staged};
-use executor::execute;
 use executor::failure::Outcome;
 use executor::load;
+use executor::{ddl, execute};
 use parser::{Syntax, ast, literal_text, required, unpack};
 use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
@@ -97,6 +97,9 @@ impl Session {
         if self.portals.iter().any(|portal| portal.held && !portal.committed) {
             Box::pin(self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
         }
+        if self.context.has_work_on_commit() && self.context.has_snapshot.get() {
+            Box::pin(self.settle_temporary_tables()).await.inspect_err(|_| self.rollback())?;
+        }
         let has_checks = !self.context.deferred.borrow().is_empty() || !self.context.locks.are_none();
         if has_checks && self.needs_new_snapshot() {
             Box::pin(self.load_catalog()).await.inspect_err(|_| self.rollback())?;
@@ -137,6 +140,16 @@ impl Session {
             Box::pin(self.await_notifications(seen)).await;
         }
         Ok(())
+    }
+
+    /// Does what temporary tables ask for ON COMMIT, once their deferred constraints have been checked.
+    async fn settle_temporary_tables(&mut self) -> Outcome<()> {
+        let transaction = self.load_catalog().await?;
+        self.interruptible(execute::check_deferred(&self.context, &transaction, |_| false)).await?;
+        self.edit_catalog(async |session, transaction| {
+            ddl::prepare_commit(&session.context, transaction).await
+        })
+        .await
     }
 
     pub(super) fn rollback(&mut self) {

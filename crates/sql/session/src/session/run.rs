@@ -64,6 +64,7 @@ impl Session {
                 | Syntax::InsertStmt(_)
                 | Syntax::UpdateStmt(_)
                 | Syntax::DeleteStmt(_)
+                | Syntax::MergeStmt(_)
                 | Syntax::CallStmt(_)
                 | Syntax::DoStmt(_) => self.query(call, is_alone, sink).await?,
                 _ => Box::pin(self.utility(call, is_alone, sink)).await?,

@@ -156,7 +156,8 @@ impl Session {
         }
         let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
         let committed = transaction.delegate(transaction.without_own_writes(), load).await?;
-        context.state.borrow_mut().catalog = catalog.unwrap_or_else(|| committed.clone());
+        let catalog = context.own_view(catalog.unwrap_or_else(|| committed.clone()))?;
+        context.state.borrow_mut().catalog = catalog;
         // Rights are from now on compared with these.
         open.before.catalog = committed;
         context.rights.start_at(version);
@@ -168,7 +169,8 @@ impl Session {
         if !open.transaction.has_snapshot() {
             count_preparation(self.preparation.take(), &open.transaction, context);
         }
-        let catalog = context.services.catalog(&open.transaction, context.database).await?;
+        let catalog =
+            context.own_view(context.services.catalog(&open.transaction, context.database).await?)?;
         let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
         saved
             .chain([&mut open.before, &mut *context.state.borrow_mut()])

@@ -64,6 +64,7 @@ impl Statement {
             | Syntax::InsertStmt(_)
             | Syntax::UpdateStmt(_)
             | Syntax::DeleteStmt(_)
+            | Syntax::MergeStmt(_)
             | Syntax::CallStmt(_)
             | Syntax::DoStmt(_) => Some(&self.syntax),
             Syntax::ExplainStmt(explain) => explain.query.as_ref()?.node.as_ref(),
@@ -112,7 +113,7 @@ impl Statement {
             .database
             .newest_schema_version()
             .and_then(|version| engine.cached_catalog(version, context.database));
-        self.cached_plan(parameters, &catalog?, context)
+        self.cached_plan(parameters, &context.own_view(catalog?).ok()?, context)
     }
 
     /// The plan of [`Self::query`] under the session's catalog and settings.

@@ -275,6 +275,7 @@ impl Session {
                 self.portals.clear();
                 self.context.sequence_values.take();
                 self.context.locks.unlock_all();
+                self.context.discard_temporary_schema();
                 self.context.state.borrow_mut().channels = None;
                 "DISCARD ALL"
             }
@@ -283,7 +284,10 @@ impl Session {
                 "DISCARD SEQUENCES"
             }
             ast::DiscardMode::DiscardPlans => "DISCARD PLANS",
-            _ => "DISCARD TEMP",
+            _ => {
+                self.context.discard_temporary_schema();
+                "DISCARD TEMP"
+            }
         })
     }
 

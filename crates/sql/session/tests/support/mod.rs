@@ -4,7 +4,9 @@
 
 pub mod story;
 
+use futures_util::future::{join_all, select};
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::task::Poll;
 use std::time::Duration;
@@ -242,6 +244,12 @@ impl World {
     /// The lines of the answer, joined by semicolons, without the header of a query.
     pub fn ask(&mut self, connection: &mut Connection, text: &str) -> String {
         self.cluster.block_on(connection.ask(text))
+    }
+
+    /// Lets the gateways of `connections` do their background work for a while.
+    pub fn tidy(&mut self, connections: &[&Connection], seconds: u64) {
+        let tidying = join_all(connections.iter().map(|it| it.engine.clone().tidy()));
+        self.cluster.block_on(select(pin!(tidying), pin!(connections[0].wait(1000 * seconds))));
     }
 
     /// A connection that has run `script`, which must succeed.

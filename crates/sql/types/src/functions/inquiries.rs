@@ -18,8 +18,6 @@ pub(super) fn define(table: &mut Table) {
         table.scalar(signature, |_, _| Ok(Value::Null));
     }
     table.scalar(ALWAYS_VISIBLE, |_, _| Ok(true.into()));
-    table.scalar("pg_my_temp_schema() oid stable", |_, _| Ok(0.into()));
-    table.scalar("pg_is_other_temp_schema(oid) bool stable", |_, _| Ok(false.into()));
     table.scalar("pg_char_to_encoding(name) int4 stable", |name, _| {
         let is_utf8 =
             ["utf8", "utf-8", "unicode"].iter().any(|known| known.eq_ignore_ascii_case(name[0].text()));
@@ -103,6 +101,8 @@ const INQUIRIES: &[&str] = &[
     "current_setting(text, bool?) text stable",
     "set_config(text, text, bool) text lax volatile",
     "pg_backend_pid() int4 stable",
+    "pg_my_temp_schema() oid stable",
+    "pg_is_other_temp_schema(oid) bool stable",
     "format_type(oid, int4) text lax stable",
     "to_regclass(text) regclass stable",
     "to_regtype(text) regtype stable",

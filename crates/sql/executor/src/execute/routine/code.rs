@@ -110,7 +110,13 @@ pub fn is_planned(statement: &Syntax) -> bool {
     use Syntax::*;
     matches!(
         statement,
-        SelectStmt(_) | InsertStmt(_) | UpdateStmt(_) | DeleteStmt(_) | CallStmt(_) | DoStmt(_)
+        SelectStmt(_)
+            | InsertStmt(_)
+            | UpdateStmt(_)
+            | DeleteStmt(_)
+            | MergeStmt(_)
+            | CallStmt(_)
+            | DoStmt(_)
     )
 }
 

@@ -1,0 +1,84 @@
+//! A session's temporary schema.
+//!
+//! It is an ordinary schema in the shared catalog, under a [lease](crate::services::leases). So it goes when its
+//! session lets go of the lease, or a little after its gateway has died. Only the session's own copy of the catalog
+//! lets names reach it.
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+
+use catalog::{Catalog, Oid};
+use types::{Error, Result, code};
+
+use super::Context;
+use crate::services::leases::Lease;
+
+/// What a session keeps for as long as it has a temporary schema.
+#[derive(Clone)]
+pub struct TemporarySchema {
+    pub(crate) oid: Oid,
+    _lease: Rc<Lease>,
+    /// The tables that do not simply keep their rows.
+    pub(crate) on_commit: Vec<(Oid, OnCommit)>,
+    /// The shared catalog that was last seen, and the session's copy of it.
+    copy: RefCell<Option<(Weak<Catalog>, Rc<Catalog>)>>,
+}
+
+/// What becomes of a temporary table when a transaction commits.
+#[derive(Clone, Copy, PartialEq)]
+pub enum OnCommit {
+    DeleteRows,
+    Drop,
+}
+
+impl TemporarySchema {
+    pub(crate) fn new(oid: Oid, lease: Rc<Lease>) -> TemporarySchema {
+        TemporarySchema { oid, _lease: lease, on_commit: Vec::new(), copy: RefCell::default() }
+    }
+}
+
+impl Context {
+    /// The catalog as this session sees it. Fails if its temporary schema is not there, since a name that meant a
+    /// temporary table might then mean a permanent one.
+    #[inline]
+    pub fn own_view(&self, shared: Rc<Catalog>) -> Result<Rc<Catalog>> {
+        let Some(temporary) = &self.state.borrow().temporary else { return Ok(shared) };
+        if !shared.exists(temporary.oid) {
+            let message = "this session's temporary schema is not there at this snapshot";
+            return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("If it was removed while the gateway was out of touch, use DISCARD TEMP."));
+        }
+        let mut copy = temporary.copy.borrow_mut();
+        copy.take_if(|(source, _)| source.as_ptr() != Rc::as_ptr(&shared));
+        let made = copy.get_or_insert_with(|| {
+            (Rc::downgrade(&shared), with_temporary_schema(&shared, Some(temporary.oid)))
+        });
+        Ok(made.1.clone())
+    }
+
+    /// Tells the name of the session's next temporary schema from that of any other.
+    pub(crate) fn temporary_schema_number(&self) -> u64 {
+        *self.temporary_schema_number.borrow_mut().get_or_insert_with(|| self.services.host.random())
+    }
+
+    /// Whether any temporary table needs something done before a commit.
+    #[inline]
+    pub fn has_work_on_commit(&self) -> bool {
+        self.state.borrow().temporary.as_ref().is_some_and(|temporary| !temporary.on_commit.is_empty())
+    }
+
+    /// Its objects are out of reach at once, and are dropped in the background once no rollback can bring them back.
+    pub fn discard_temporary_schema(&self) {
+        let state = &mut *self.state.borrow_mut();
+        if state.temporary.take().is_some() {
+            self.temporary_schema_number.take();
+            state.catalog = with_temporary_schema(&state.catalog, None);
+        }
+    }
+}
+
+fn with_temporary_schema(catalog: &Catalog, schema: Option<Oid>) -> Rc<Catalog> {
+    let mut copy = catalog.clone();
+    copy.temporary_schema = schema;
+    Rc::new(copy)
+}
