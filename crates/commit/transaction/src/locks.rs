@@ -144,7 +144,7 @@ impl Transaction {
             return Ok((0..want.min(candidates.len())).collect());
         }
         let mut open: Vec<usize> = (0..candidates.len()).collect();
-        let mut taken = Vec::new();
+        let mut taken = self.state().taken_in_earlier_run(candidates, want, mode.claim_mode());
         self.snapshot().await?;
         self.settle_intention_locks(|key| candidates.contains(key));
         while taken.len() < want && !open.is_empty() {

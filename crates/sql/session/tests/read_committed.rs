@@ -361,3 +361,23 @@ fn a_merge_waits_for_a_row_and_then_chooses_its_clause_afresh() {
          a SELECT n FROM t WHERE id = 1  => 0"
     ));
 }
+
+#[test]
+fn workers_that_take_jobs_in_a_routine_never_fail() {
+    let mut world = World::new();
+    world.set_up(SETUP);
+    let mut reader = world.set_up(
+        "CREATE TABLE jobs AS SELECT generate_series(1, 80) AS id, 0 AS runs;
+         CREATE FUNCTION take() RETURNS int LANGUAGE sql AS 'UPDATE jobs SET runs = runs + 1 WHERE id =
+           (SELECT id FROM jobs WHERE runs = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id'",
+    );
+    let mut workers: Vec<_> = (0..8).map(|_| world.connect()).collect();
+    world.cluster.block_on(join_all(workers.iter_mut().map(async |worker| {
+        for _ in 0..10 {
+            for statement in ["BEGIN", "SELECT take()", "COMMIT"] {
+                worker.run(statement).await.unwrap();
+            }
+        }
+    })));
+    assert_eq!(world.ask(&mut reader, "SELECT count(*) FROM jobs WHERE runs = 1"), "80");
+}

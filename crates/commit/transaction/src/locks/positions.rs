@@ -145,7 +145,9 @@ impl Places {
     }
 
     pub fn hold(&mut self, key: &Key, mode: ClaimMode) {
-        if let Some(place) = self.places.get_mut(key) {
+        if !self.holds(key, mode)
+            && let Some(place) = self.places.get_mut(key)
+        {
             self.grants = self.grants.saturating_add(1);
             place.last_grant = self.grants;
             // The checker makes an exclusive lock of two modes together.

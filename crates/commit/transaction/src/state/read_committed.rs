@@ -11,7 +11,7 @@
 use crate::commit::outcome;
 use crate::state::{Savepoint, State};
 use crate::{Error, Isolation, Result, Transaction};
-use protocol::message::check::{Access, Footprint};
+use protocol::message::check::{Access, ClaimMode, Footprint};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, NodeId, Topology};
 use std::time::Duration;
@@ -105,6 +105,23 @@ impl State {
             footprints.extend(self.footprints_since(base, keys, &[], topology));
         }
         footprints
+    }
+
+    /// For `SKIP LOCKED` in a statement that has been started again to [catch up](Transaction::catch_up_with_sharers_of_rows):
+    /// the indexes of `want` candidates that it holds already, or none. To prefer rows that have come free since would
+    /// mean catching up again, and in a busy queue without end.
+    pub(crate) fn taken_in_earlier_run(
+        &self,
+        candidates: &[Key],
+        want: usize,
+        mode: ClaimMode,
+    ) -> Vec<usize> {
+        let is_held = |key| {
+            self.statements.catch_ups > 0 && self.places.holds(key, mode) && self.places.is_of_statement(key)
+        };
+        let held: Vec<usize> =
+            (0..candidates.len()).filter(|&index| is_held(&candidates[index])).take(want).collect();
+        if held.len() == want { held } else { Vec::new() }
     }
 
     /// Checkers forget, and a new one knows only the last second. So bases must not grow old.
