@@ -188,7 +188,12 @@ impl Catalog {
     }
 
     pub fn schema_oid(&self, name: &str) -> Result<Oid> {
-        let missing = || Error::new(code::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"));
+        let missing = || match name {
+            "pg_catalog" | "information_schema" => {
+                Error::unsupported(format_args!("this use of the schema {name}"))
+            }
+            _ => Error::new(code::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist")),
+        };
         self.reachable_schema(name).ok_or_else(missing)
     }
 

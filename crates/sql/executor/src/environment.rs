@@ -28,8 +28,8 @@ impl Environment for Context {
         self.settings().time_zone.clone()
     }
 
-    fn has_iso_intervals(&self) -> bool {
-        self.settings().has_iso_intervals
+    fn styles(&self) -> types::Styles {
+        self.settings().styles
     }
 
     fn random(&self) -> u64 {

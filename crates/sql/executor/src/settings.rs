@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use catalog::{EVERYONE, FOUNDER, FOUNDER_NAME, Oid};
 use parser::{Syntax, ast, literal_text, parse_boolean, refuse, required, split_identifiers};
-use types::{Error, Result, TimeZone, calendar, code};
+use types::{DateOrder, Error, Result, Styles, TimeZone, calendar, code};
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -29,7 +29,7 @@ pub const READ_COMMITTED: &str = "ledgerline.read_committed";
 /// Each with its default.
 const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("application_name", "", Kind::Text),
-    ("bytea_output", "hex", Kind::Only(&[])),
+    ("bytea_output", "hex", Kind::OneOf(&["escape"])),
     ("check_function_bodies", "on", Kind::Boolean),
     ("client_encoding", "UTF8", Kind::Only(&["utf-8", "unicode", "sql_ascii", "'utf-8'", "'utf8'"])),
     ("client_min_messages", "notice", Kind::Text),
@@ -37,14 +37,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("cpu_operator_cost", "0.0025", Kind::Text),
     ("cpu_tuple_cost", "0.01", Kind::Text),
     ("cursor_tuple_fraction", "0.1", Kind::Text),
-    (
-        "DateStyle",
-        "ISO, MDY",
-        Kind::Only(&[
-            "iso", "iso,mdy", "mdy", "iso, us", "iso,us", "us", "us, iso", "us,iso", "mdy, iso", "mdy,iso",
-        ]),
-    ),
-    ("data_directory_mode", "0700", Kind::ReadOnly),
+    ("DateStyle", "ISO, MDY", Kind::Text),
     ("deadlock_timeout", "1s", Kind::Text),
     ("default_statistics_target", "100", Kind::Text),
     ("default_table_access_method", "heap", Kind::Only(&[])),
@@ -53,6 +46,8 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("default_transaction_isolation", "read committed", Kind::Text),
     ("default_transaction_read_only", "off", Kind::Boolean),
     ("default_with_oids", "off", Kind::Only(&["false"])),
+    ("effective_cache_size", "4GB", Kind::Text),
+    ("effective_io_concurrency", "1", Kind::Text),
     ("enable_async_append", "on", Kind::Boolean),
     ("enable_bitmapscan", "on", Kind::Boolean),
     ("enable_gathermerge", "on", Kind::Boolean),
@@ -75,9 +70,11 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("enable_tidscan", "on", Kind::Boolean),
     ("escape_string_warning", "on", Kind::Boolean),
     ("extra_float_digits", "1", Kind::OneOf(&["2", "3"])),
+    ("force_parallel_mode", "off", Kind::OneOf(&["on", "regress", "0", "1"])),
     ("from_collapse_limit", "8", Kind::Text),
     ("geqo", "on", Kind::Boolean),
     ("geqo_threshold", "12", Kind::Text),
+    ("hash_mem_multiplier", "2", Kind::Text),
     ("idle_in_transaction_session_timeout", "0", Kind::Text),
     ("idle_session_timeout", "0", Kind::Only(&[])),
     ("in_hot_standby", "off", Kind::ReadOnly),
@@ -85,6 +82,9 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("IntervalStyle", "postgres", Kind::OneOf(&["iso_8601"])),
     ("is_superuser", "on", Kind::ReadOnly),
     ("jit", "off", Kind::Boolean),
+    ("jit_above_cost", "100000", Kind::Text),
+    ("jit_inline_above_cost", "500000", Kind::Text),
+    ("jit_optimize_above_cost", "500000", Kind::Text),
     ("join_collapse_limit", "8", Kind::Text),
     ("lc_collate", "C.UTF-8", Kind::ReadOnly),
     ("lc_ctype", "C.UTF-8", Kind::ReadOnly),
@@ -105,6 +105,8 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("max_prepared_transactions", "0", Kind::ReadOnly),
     ("max_replication_slots", "64", Kind::ReadOnly),
     ("max_wal_senders", "64", Kind::ReadOnly),
+    ("min_parallel_index_scan_size", "512kB", Kind::Text),
+    ("min_parallel_table_scan_size", "8MB", Kind::Text),
     ("parallel_leader_participation", "on", Kind::Boolean),
     ("parallel_setup_cost", "1000", Kind::Text),
     ("parallel_tuple_cost", "0.1", Kind::Text),
@@ -129,6 +131,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
         "on",
         Kind::OneOf(&["true", "false", "off", "local", "remote_write", "remote_apply"]),
     ),
+    ("temp_buffers", "8MB", Kind::Text),
     ("temp_file_limit", "16GB", Kind::Text),
     ("TimeZone", "UTC", Kind::Text),
     ("transaction_timeout", "0", Kind::Only(&[])),
@@ -181,7 +184,7 @@ pub struct Settings {
     values: BTreeMap<String, String>,
     search_path: Rc<[String]>,
     pub time_zone: TimeZone,
-    pub has_iso_intervals: bool,
+    pub styles: Styles,
     /// Equal for settings under which a statement has the same plan.
     pub for_plans: Rc<str>,
     pub statement_timeout: Option<Duration>,
@@ -211,7 +214,7 @@ impl Settings {
             values: BTreeMap::from([("session_authorization".into(), user.into())]),
             search_path: Rc::new([]),
             time_zone: TimeZone::UTC,
-            has_iso_intervals: false,
+            styles: Styles::default(),
             for_plans: "".into(),
             statement_timeout: None,
             statement_time_limit: None,
@@ -306,6 +309,12 @@ impl Settings {
             && self.values.iter().filter(is_own).eq(other.values.iter().filter(is_own))
     }
 
+    /// Whether a date or a time means the same under both.
+    #[inline]
+    pub fn read_literals_as(&self, other: &Settings) -> bool {
+        self.time_zone == other.time_zone && self.styles.date_order == other.styles.date_order
+    }
+
     pub fn search_path(&self) -> Rc<[String]> {
         self.search_path.clone()
     }
@@ -393,7 +402,12 @@ impl Settings {
                     Err(_) => self.time_zone.iana_name().map_or(value, Into::into),
                 };
             }
-            "intervalstyle" => self.has_iso_intervals = value == "iso_8601",
+            "intervalstyle" => self.styles.has_iso_intervals = value == "iso_8601",
+            "bytea_output" => self.styles.has_escaped_bytes = value == "escape",
+            "datestyle" => {
+                self.styles.date_order = date_order(&value)?.unwrap_or(self.styles.date_order);
+                value = format!("ISO, {}", ["MDY", "DMY", "YMD"][self.styles.date_order as usize]);
+            }
             "default_transaction_read_only" => self.read_only = value == "on",
             "default_transaction_isolation" => {
                 self.isolation = isolation_level(&value)?;
@@ -421,10 +435,10 @@ impl Settings {
         }
         self.values.insert(name, value);
         self.for_plans = format!(
-            "{}\0{}\0{}\0{}",
+            "{}\0{}\0{:?}\0{}",
             self.current_user(),
             self.get("timezone")?,
-            self.has_iso_intervals,
+            self.styles,
             self.search_path.join("\0")
         )
         .into();
@@ -481,6 +495,27 @@ fn quantity(name: &str, text: &mut String, units: &[(&str, u64)]) -> Result<u64>
     let fitting = units.iter().find(|unit| amount > 0 && amount.is_multiple_of(unit.1));
     *text = fitting.map_or("0".into(), |(unit, scale)| format!("{}{unit}", amount / scale));
     Ok(amount)
+}
+
+/// The order that a value of `DateStyle` names, if any. Dates are written only in the ISO style.
+fn date_order(style: &str) -> Result<Option<DateOrder>> {
+    let mut order = None;
+    for word in split_identifiers(style, ',') {
+        let named = match word.to_ascii_lowercase().as_str() {
+            "iso" => continue,
+            "mdy" | "us" | "noneuro" | "noneuropean" | "default" => DateOrder::MonthFirst,
+            "dmy" | "euro" | "european" => DateOrder::DayFirst,
+            "ymd" => DateOrder::YearFirst,
+            "sql" | "postgres" | "german" => {
+                return Err(Error::unsupported(format_args!("DateStyle = {style}")));
+            }
+            _ => return Err(invalid("DateStyle", style)),
+        };
+        if order.replace(named).is_some_and(|earlier| earlier != named) {
+            return Err(invalid("DateStyle", style));
+        }
+    }
+    Ok(order)
 }
 
 pub(crate) fn isolation_level(text: &str) -> Result<&'static str> {

@@ -96,6 +96,23 @@ fn parse_here(text: &str) -> Result<Vec<Syntax>> {
     Ok(statements.into_iter().filter_map(|statement| statement.stmt?.node).collect())
 }
 
+/// `SELECT … INTO` is another way to write `CREATE TABLE AS`. Any other statement is left as it is.
+pub fn without_select_into(mut statement: Syntax) -> Syntax {
+    let Syntax::SelectStmt(select) = &mut statement else { return statement };
+    let mut first = &mut **select;
+    while first.larg.is_some() {
+        first = first.larg.as_deref_mut().expect("it has just been seen");
+    }
+    let Some(into) = first.into_clause.take() else { return statement };
+    Syntax::CreateTableAsStmt(Box::new(ast::CreateTableAsStmt {
+        query: Some(Box::new(node(statement))),
+        into: Some(into),
+        objtype: ast::ObjectType::ObjectTable.into(),
+        is_select_into: true,
+        if_not_exists: false,
+    }))
+}
+
 fn from_parser(error: pg_query::Error) -> Error {
     match error {
         pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => syntax_error(message),

@@ -9,6 +9,7 @@ mod cte;
 mod domain;
 mod expression;
 mod from;
+mod grouping;
 mod inline;
 mod lock;
 mod merge;
@@ -21,6 +22,7 @@ mod trigger;
 mod typing;
 mod variable;
 mod vector;
+mod view;
 mod window;
 mod write;
 
@@ -118,7 +120,7 @@ pub struct Binder<'a> {
     shows_updated_rows: bool,
 }
 
-/// A literal whose meaning depends on the time or its zone, and a form of it that does not.
+/// A literal whose meaning depends on the time, its zone or the order of dates, and a form of it that does not.
 type Moment = (String, String);
 
 #[derive(Clone)]

@@ -336,6 +336,10 @@ pub struct Frame {
     pub unit: FrameUnit,
     pub start: FrameEdge,
     pub end: FrameEdge,
+    /// `EXCLUDE CURRENT ROW`, or `GROUP`.
+    pub excludes_own_row: bool,
+    /// `EXCLUDE TIES`, or `GROUP`.
+    pub excludes_peers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

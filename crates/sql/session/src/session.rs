@@ -85,7 +85,7 @@ pub(crate) struct Prepared {
     statement: Option<Rc<Statement>>,
     parameters: Vec<Type>,
     columns: Option<Rc<[OutputColumn]>>,
-    /// Those under which it was prepared. Its literals are always read in their time zone.
+    /// Those under which it was prepared. Its literals are always read in their time zone and order of dates.
     settings: Rc<Settings>,
     /// It has yet to be planned at a snapshot, and `parameters` are only those that the client declared.
     is_deferred: bool,
@@ -100,7 +100,7 @@ impl Prepared {
         let is_same = |known: &Rc<Prepared>| {
             known.parameters == self.parameters
                 && known.columns == self.columns
-                && known.settings.time_zone == self.settings.time_zone
+                && known.settings.read_literals_as(&self.settings)
         };
         let prepared = statement.prepared.take().upgrade().filter(is_same).unwrap_or_else(|| Rc::new(self));
         statement.prepared.set(Rc::downgrade(&prepared));
@@ -109,11 +109,13 @@ impl Prepared {
 
     /// The plan under the session's catalog and settings, but with literals read as they were at first.
     fn plan(&self, statement: &Statement, context: &Context) -> Result<Rc<Program>> {
-        if self.settings.time_zone == context.settings().time_zone {
+        if self.settings.read_literals_as(&context.settings()) {
             return statement.plan(&self.parameters, context);
         }
         let mut settings = Settings::clone(&context.settings());
-        settings.set("timezone", self.settings.get("timezone")?)?;
+        ["timezone", "datestyle"]
+            .into_iter()
+            .try_for_each(|name| settings.set(name, self.settings.get(name)?))?;
         let current = std::mem::replace(&mut context.state.borrow_mut().settings, Rc::new(settings));
         let program = statement.plan(&self.parameters, context);
         context.state.borrow_mut().settings = current;

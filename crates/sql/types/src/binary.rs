@@ -67,7 +67,7 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::BYTEA => std::mem::take(input).into(),
         Type::BIT | Type::VARBIT => crate::bits::read(input)?,
         _ if ty.composite_id().is_some() => crate::composite::read(ty, input, environment)?,
-        Type::JSONB if take(input)? != [JSONB_VERSION] => return Err(malformed()),
+        Type::JSONB | Type::JSONPATH if take(input)? != [JSONB_VERSION] => return Err(malformed()),
         _ if ty == Type::OID || ty == Type::XID || ty.is_object_name() => (take_i32(input)? as u32).into(),
         _ => match ty.element() {
             Some(element) => read_array(input, element, array::lower_bound(ty), environment)?,
@@ -157,6 +157,7 @@ pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
             out.extend(interval.micros.to_be_bytes());
             write_words(&[interval.days, interval.months], out);
         }
+        Value::Text(path) if ty == Type::JSONPATH => out.extend([&[JSONB_VERSION], path.as_bytes()].concat()),
         Value::Json(_) => {
             out.push(JSONB_VERSION);
             write_text(value, ty, environment, out)?;

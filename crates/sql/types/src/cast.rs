@@ -76,7 +76,7 @@ impl Cast {
             _ if always_depends(from) || always_depends(to) => true,
             // A time of day prints in one way only, although it can be read from 'now'.
             (Type::TIME, _) | (Type::INTERVAL, Type::TIME) => false,
-            (Type::INTERVAL, _) => to.category() == Category::String,
+            (Type::INTERVAL | Type::BYTEA, _) => to.category() == Category::String,
             _ => is_through_text && (text_depends(from) || text_depends(to)),
         };
         if depends { Volatility::Stable } else { Volatility::Immutable }

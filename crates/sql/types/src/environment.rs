@@ -25,9 +25,8 @@ pub trait Environment {
         TimeZone::UTC
     }
 
-    /// Whether `IntervalStyle` is `iso_8601`.
-    fn has_iso_intervals(&self) -> bool {
-        false
+    fn styles(&self) -> Styles {
+        Styles::default()
     }
 
     fn random(&self) -> u64;
@@ -54,6 +53,25 @@ pub trait Environment {
     fn inquire(&self, function: &str, _arguments: &[Value]) -> Result<Value> {
         Err(Error::unsupported(format_args!("{function}() here")))
     }
+}
+
+/// The settings by which values are read from text and written as text.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Styles {
+    /// `IntervalStyle` is `iso_8601`.
+    pub has_iso_intervals: bool,
+    /// `bytea_output` is `escape`.
+    pub has_escaped_bytes: bool,
+    pub date_order: DateOrder,
+}
+
+/// What the numbers mean in a date such as `1/2/03`. It is part of `DateStyle`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DateOrder {
+    #[default]
+    MonthFirst,
+    DayFirst,
+    YearFirst,
 }
 
 /// A user's enum. Its values are ranks: leave gaps, and a label can later go between two others.
@@ -100,6 +118,10 @@ pub enum Volatility {
 }
 
 impl Present for &dyn Environment {
+    fn date_order(&self) -> DateOrder {
+        self.styles().date_order
+    }
+
     fn time_zone(&self) -> TimeZone {
         Environment::time_zone(*self)
     }

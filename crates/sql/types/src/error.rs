@@ -134,6 +134,13 @@ pub mod code {
     pub const SUBSTRING_ERROR: &str = "22011";
     pub const DIVISION_BY_ZERO: &str = "22012";
     pub const INVALID_PRECEDING_OR_FOLLOWING_SIZE: &str = "22013";
+    pub const INVALID_SQL_JSON_SUBSCRIPT: &str = "22033";
+    pub const NON_NUMERIC_SQL_JSON_ITEM: &str = "22036";
+    pub const SINGLETON_SQL_JSON_ITEM_REQUIRED: &str = "22038";
+    pub const SQL_JSON_ARRAY_NOT_FOUND: &str = "22039";
+    pub const SQL_JSON_MEMBER_NOT_FOUND: &str = "2203A";
+    pub const SQL_JSON_NUMBER_NOT_FOUND: &str = "2203B";
+    pub const SQL_JSON_OBJECT_NOT_FOUND: &str = "2203C";
     pub const INVALID_ARGUMENT_FOR_NTILE_FUNCTION: &str = "22014";
     pub const INTERVAL_FIELD_OVERFLOW: &str = "22015";
     pub const INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION: &str = "22016";

@@ -86,7 +86,7 @@ pub(crate) fn offload(
         transaction_time: environment.transaction_time(),
         statement_time: environment.statement_time(),
         time_zone: environment.time_zone(),
-        has_iso_intervals: environment.has_iso_intervals(),
+        styles: environment.styles(),
         has_guessed: Cell::new(false),
     };
     let detached = move || Some(compute(&copy)).filter(|_| !copy.has_guessed.get());
@@ -99,7 +99,7 @@ struct Detached {
     transaction_time: i64,
     statement_time: i64,
     time_zone: TimeZone,
-    has_iso_intervals: bool,
+    styles: crate::Styles,
     /// It has been asked for something else, and so the result is worthless.
     has_guessed: Cell<bool>,
 }
@@ -129,8 +129,8 @@ impl Environment for Detached {
         self.time_zone.clone()
     }
 
-    fn has_iso_intervals(&self) -> bool {
-        self.has_iso_intervals
+    fn styles(&self) -> crate::Styles {
+        self.styles
     }
 
     fn random(&self) -> u64 {

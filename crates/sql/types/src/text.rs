@@ -71,6 +71,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
         Type::INET => Inet::parse(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::JSON => input.parse::<Json>().map(|_| input.into())?,
         Type::JSONB => input.parse::<Json>()?.into(),
+        Type::JSONPATH => input.parse::<crate::json_path::JsonPath>()?.to_string().into(),
         Type::OID => match parse_integer(ty, input)?.int() {
             oid @ -0x8000_0000..=0xffff_ffff => (oid as u32).into(),
             _ => return Err(input_out_of_range(ty, input)),
@@ -197,13 +198,24 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
         Value::Float(number) => display(out, float_text(*number, ty)),
         Value::Numeric(number) => display(out, number),
-        Value::Interval(interval) if environment.has_iso_intervals() => display(out, interval.to_iso()),
+        Value::Interval(interval) if environment.styles().has_iso_intervals => {
+            display(out, interval.to_iso())
+        }
         Value::Interval(interval) => display(out, interval),
         Value::Json(json) => display(out, json),
         Value::Bytes(_) if ty == Type::PG_LSN => display(out, crate::Lsn::of(value)),
         Value::Bytes(_) if ty == Type::INET => display(out, Inet::of(value)),
         Value::Bytes(bytes) if ty == Type::UUID => {
             display(out, [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-"));
+        }
+        Value::Bytes(bytes) if environment.styles().has_escaped_bytes => {
+            for &byte in governor::paced(bytes.iter()) {
+                match byte {
+                    b'\\' => out.extend([byte; 2]),
+                    b' '..=b'~' => out.push(byte),
+                    _ => display(out, format_args!("\\{byte:03o}")),
+                }
+            }
         }
         Value::Bytes(bytes) => {
             out.extend(b"\\x");

@@ -96,9 +96,9 @@ builtins! {
     TIMESTAMP 1114 1115 "timestamp" "timestamp without time zone" 8 DateTime;
     TIMESTAMPTZ 1184 1185 "timestamptz" "timestamp with time zone" 8 DateTime;
     INTERVAL 1186 1187 "interval" "interval" 16 Timespan;
-        BIT 1560 1561 "bit" "bit" -1 BitString;
+    BIT 1560 1561 "bit" "bit" -1 BitString;
     VARBIT 1562 1563 "varbit" "bit varying" -1 BitString;
-NUMERIC 1700 1231 "numeric" "numeric" -1 Number;
+    NUMERIC 1700 1231 "numeric" "numeric" -1 Number;
     REGPROCEDURE 2202 2207 "regprocedure" "regprocedure" 4 Number;
     REGCLASS 2205 2210 "regclass" "regclass" 4 Number;
     REGTYPE 2206 2211 "regtype" "regtype" 4 Number;
@@ -113,6 +113,7 @@ NUMERIC 1700 1231 "numeric" "numeric" -1 Number;
     PG_LSN 3220 3221 "pg_lsn" "pg_lsn" 8 Other;
     ANYENUM 3500 0 "anyenum" "anyenum" 4 Pseudo;
     JSONB 3802 3807 "jsonb" "jsonb" -1 Other;
+    JSONPATH 4072 4073 "jsonpath" "jsonpath" -1 Other;
     REGNAMESPACE 4089 4090 "regnamespace" "regnamespace" 4 Number;
     REGROLE 4096 4097 "regrole" "regrole" 4 Number;
     XID8 5069 271 "xid8" "xid8" 8 Other;
@@ -241,7 +242,7 @@ impl Type {
 
     /// Whether values of this type may be compared, grouped and indexed.
     pub fn is_comparable(self) -> bool {
-        !matches!(self.element_or_self(), Type::JSON | Type::VOID)
+        !matches!(self.element_or_self(), Type::JSON | Type::JSONPATH | Type::VOID)
     }
 
     /// Packs the numbers of `numeric(10, 2)` or `varchar(5)` as PostgreSQL does.

@@ -48,6 +48,9 @@ impl Format {
                 "format" if text()? == "text" => style = Style::Text,
                 "format" if text()? == "csv" => style = Style::Csv,
                 "format" if text()? == "binary" => style = Style::Binary,
+                "header" if parser::text_option(option).is_ok_and(|it| it.eq_ignore_ascii_case("match")) => {
+                    return Err(Error::unsupported("HEADER MATCH"));
+                }
                 "header" => header = boolean_option(option)?,
                 "delimiter" => delimiter = byte()?,
                 "quote" => quote = byte()?,

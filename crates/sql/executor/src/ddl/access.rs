@@ -134,6 +134,7 @@ impl Editor<'_> {
 
     fn role_named(&self, name: &str) -> Result<Oid> {
         let role = self.catalog.role_named(name).map(|role| role.oid).filter(|&oid| oid != EVERYONE);
+        refuse([(role.is_none() && name.starts_with("pg_"), "this predefined role")])?;
         role.ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist")))
     }
 

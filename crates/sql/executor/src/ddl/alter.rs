@@ -29,6 +29,9 @@ impl Editor<'_> {
         is_alone: bool,
     ) -> Outcome<&'static str> {
         let relation = required(&alter.relation)?;
+        if matches!(alter.objtype(), ast::ObjectType::ObjectForeignTable | ast::ObjectType::ObjectMatview) {
+            return Err(unsupported(&alter.objtype()).into());
+        }
         if self.is_absent(Name::of(relation), alter.missing_ok) {
             return Ok("ALTER TABLE");
         }

@@ -12,6 +12,19 @@ use super::routine::is_routine_kind;
 use super::trigger::drop_dependent_triggers;
 use super::{Editor, wrong_kind};
 
+/// Kinds of object that nobody can create here, and of which PostgreSQL has none built in. Each with the tag of its DROP.
+const NEVER_THERE: [(ast::ObjectType, &str); 9] = [
+    (ast::ObjectType::ObjectEventTrigger, "DROP EVENT TRIGGER"),
+    (ast::ObjectType::ObjectFdw, "DROP FOREIGN DATA WRAPPER"),
+    (ast::ObjectType::ObjectForeignServer, "DROP SERVER"),
+    (ast::ObjectType::ObjectForeignTable, "DROP FOREIGN TABLE"),
+    (ast::ObjectType::ObjectMatview, "DROP MATERIALIZED VIEW"),
+    (ast::ObjectType::ObjectPolicy, "DROP POLICY"),
+    (ast::ObjectType::ObjectPublication, "DROP PUBLICATION"),
+    (ast::ObjectType::ObjectRule, "DROP RULE"),
+    (ast::ObjectType::ObjectStatisticExt, "DROP STATISTICS"),
+];
+
 /// The name in a statement that may be about any kind of object.
 pub fn object_name(node: &ast::Node) -> Result<Vec<&str>> {
     match required(&node.node)? {
@@ -86,6 +99,13 @@ impl Editor<'_> {
             ObjectDomain => "DROP DOMAIN",
             ObjectExtension => return self.drop_extensions(drop),
             ObjectSchema => "DROP SCHEMA",
+            // Migrations tidy up what may be there. None of these can be.
+            _ if drop.missing_ok
+                && let Some((_, tag)) = NEVER_THERE.iter().find(|known| known.0 == kind) =>
+            {
+                self.context.notice(format!("no such {} exists, skipping", kind_name(kind)));
+                return Ok(tag);
+            }
             other => {
                 return Err(Error::unsupported(format_args!("DROP {}", kind_name(other).to_uppercase())));
             }

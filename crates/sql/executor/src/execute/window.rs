@@ -76,11 +76,16 @@ impl Execution<'_> {
                 WindowFunction::Aggregate(function) => {
                     let frame = partition.frame(place)?;
                     // A frame that only grows at its end carries on from the last.
-                    let grown =
-                        running.take().filter(|(_, last)| last.start == frame.start && last.end <= frame.end);
+                    let has_gaps = window.frame.excludes_own_row || window.frame.excludes_peers;
+                    let grown = running
+                        .take()
+                        .filter(|(_, last)| !has_gaps && last.start == frame.start && last.end <= frame.end);
                     let (mut accumulator, done) =
                         grown.unwrap_or((function.accumulator(), frame.start..frame.start));
-                    for row in partition.rows[done.end..frame.end].iter().filter(|row| row.passes_filter) {
+                    let added = partition
+                        .without_excluded(place, done.end..frame.end)
+                        .map(|other| &partition.rows[other]);
+                    for row in added.filter(|row| row.passes_filter) {
                         accumulator.add(&row.arguments, self.context)?;
                         pace(1);
                     }
@@ -136,13 +141,30 @@ impl Partition<'_> {
                     other => value_at(other),
                 }
             }
-            (WindowFunction::FirstValue, _) => value_at(self.frame(place)?.next()),
-            (WindowFunction::LastValue, _) => value_at(self.frame(place)?.next_back()),
-            (WindowFunction::NthValue, _) => value_at(self.frame(place)?.nth(
+            (WindowFunction::FirstValue, _) => {
+                value_at(self.without_excluded(place, self.frame(place)?).next())
+            }
+            (WindowFunction::LastValue, _) => {
+                value_at(self.without_excluded(place, self.frame(place)?).next_back())
+            }
+            (WindowFunction::NthValue, _) => value_at(self.without_excluded(place, self.frame(place)?).nth(
                 positive(arguments[1].int(), code::INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION, "nth_value")? - 1,
             )),
             (WindowFunction::Aggregate(_), _) => unreachable!("the caller keeps an aggregate's state"),
         })
+    }
+
+    /// Those of `rows` that the frame of the row at `place` does not exclude.
+    fn without_excluded(
+        &self,
+        place: usize,
+        rows: Range<usize>,
+    ) -> impl DoubleEndedIterator<Item = usize> + use<> {
+        let (frame, group) = (&self.window.frame, self.rows[place].group);
+        let gap =
+            if frame.excludes_peers { self.groups[group]..self.groups[group + 1] } else { place..place + 1 };
+        let own = (!frame.excludes_own_row && rows.contains(&place)).then_some(place);
+        (rows.start..rows.end.min(gap.start)).chain(own).chain(rows.start.max(gap.end)..rows.end)
     }
 
     fn frame(&self, place: usize) -> Result<Range<usize>> {

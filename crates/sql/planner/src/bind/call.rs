@@ -61,6 +61,26 @@ const ADVISORY_LOCKS: &[(&str, Request, Type)] = &[
     ("pg_advisory_unlock_all", Request::UnlockAll, Type::VOID),
 ];
 
+/// The names of a built-in function's parameters, each with its default.
+fn named_parameters(function: &str) -> Option<&'static [(&'static str, Option<&'static str>)]> {
+    const ZERO: Option<&str> = Some("0");
+    match function {
+        "make_interval" => Some(&[
+            ("years", ZERO),
+            ("months", ZERO),
+            ("weeks", ZERO),
+            ("days", ZERO),
+            ("hours", ZERO),
+            ("mins", ZERO),
+            ("secs", ZERO),
+        ]),
+        _ if function.starts_with("jsonb_path_") => {
+            Some(&[("target", None), ("path", None), ("vars", Some("{}")), ("silent", Some("false"))])
+        }
+        _ => None,
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
         let sets_before = self.level().sets.len();
@@ -81,14 +101,17 @@ impl Binder<'_> {
             return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
         }
         if call.over.is_some() {
+            refuse([(call.agg_within_group, "WITHIN GROUP with OVER")])?;
             return self.window_call(name, call);
         }
         let kind = Function::kind_of(name);
-        if kind == Some(Kind::Aggregate) {
+        if kind == Some(Kind::Aggregate) || call.agg_within_group {
             return self.aggregate(name, call);
         }
         if call.agg_star || call.agg_distinct || call.agg_filter.is_some() || !call.agg_order.is_empty() {
-            return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is not an aggregate function")));
+            let code =
+                if Function::is_built_in(name) { code::WRONG_OBJECT_TYPE } else { code::UNDEFINED_FUNCTION };
+            return Err(Error::new(code, format!("there is no aggregate function {name}")));
         }
         let arguments = self.positional_arguments(name, &call.args)?;
         let expr = self.function(name, arguments)?;
@@ -114,28 +137,30 @@ impl Binder<'_> {
         Ok(Expr::slot(slot, ty))
     }
 
-    /// Only `make_interval` is much called with named arguments, and those left out are zero.
-    fn positional_arguments(&mut self, name: &str, written: &[ast::Node]) -> Result<Vec<Expr>> {
-        const FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+    /// Puts named arguments in their places, for the few built-in functions that are much called with them.
+    pub(super) fn positional_arguments(&mut self, name: &str, written: &[ast::Node]) -> Result<Vec<Expr>> {
         let first_named = written.iter().position(|argument| unpack!(argument, NamedArgExpr).is_ok());
-        let Some(first_named) = first_named.filter(|_| name == "make_interval") else {
+        let (Some(first_named), Some(parameters)) = (first_named, named_parameters(name)) else {
             return self.expressions(written);
         };
-        let mut arguments = self.expressions(&written[..first_named])?;
-        arguments.resize(FIELDS.len().max(first_named), Expr::constant(0, Type::INT4));
-        let mut given = [false; FIELDS.len()];
+        let unknown =
+            || Error::new(code::UNDEFINED_FUNCTION, format!("{name} does not take these arguments"));
+        let mut given: Vec<_> = self.expressions(&written[..first_named])?.into_iter().map(Some).collect();
+        given.resize(parameters.len().max(first_named), None);
         for argument in &written[first_named..] {
-            let unknown = || Error::new(code::UNDEFINED_FUNCTION, "make_interval has no such argument");
             let argument = unpack!(argument, NamedArgExpr).map_err(|_| unknown())?;
             let place =
-                FIELDS.iter().position(|field| *field == argument.name).filter(|&place| place >= first_named);
-            let place = place.ok_or_else(unknown)?;
-            if std::mem::replace(&mut given[place], true) {
+                parameters.iter().position(|it| it.0 == argument.name).filter(|&place| place >= first_named);
+            if given[place.ok_or_else(unknown)?].replace(self.operand(&argument.arg)?).is_some() {
                 return Err(syntax_error(format!("argument name \"{}\" used more than once", argument.name)));
             }
-            arguments[place] = self.operand(&argument.arg)?;
         }
-        Ok(arguments)
+        let default = |place: usize| parameters[place].1.map(|text| Expr::constant(text, Type::UNKNOWN));
+        given
+            .into_iter()
+            .enumerate()
+            .map(|(place, it)| it.or_else(|| default(place)).ok_or_else(unknown))
+            .collect()
     }
 
     pub(super) fn function(&mut self, name: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
@@ -189,7 +214,17 @@ impl Binder<'_> {
         }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
             (Ok(function), _) => self.apply(function, arguments),
-            (Err(_), Some(ty)) if arguments.len() == 1 => self.cast(arguments.remove(0), ty, NO_MODIFIER),
+            // `field(row)` is another way to write `(row).field`.
+            _ if let [row] = &arguments[..]
+                && row.ty.is_record()
+                && let Some(field) =
+                    self.fields(row).into_iter().flatten().find(|field| field.name == name) =>
+            {
+                Ok(field.value)
+            }
+            (Err(_), Some(ty)) if arguments.len() == 1 && !arguments[0].ty.is_record() => {
+                self.cast(arguments.remove(0), ty, NO_MODIFIER)
+            }
             (Err(error), _) => Err(error),
         }
     }
@@ -245,8 +280,21 @@ impl Binder<'_> {
     }
 
     pub(super) fn aggregate_call(&mut self, name: &str, call: &ast::FuncCall) -> Result<AggregateCall> {
-        let arguments = self.expressions(&call.args)?;
-        let mut function = Function::resolve(name, &types_of(&arguments))?;
+        let mut arguments = self.expressions(&call.args)?;
+        let mut function = if call.agg_within_group {
+            let first_slot = self.level().first_slot;
+            let varies = |it: &Expr| it.is_volatile() || it.reads(|slot| slot >= first_slot);
+            refuse([(
+                arguments.iter().any(varies),
+                "an argument before WITHIN GROUP that depends on the rows",
+            )])?;
+            for item in &call.agg_order {
+                arguments.push(self.operand(&unpack!(item, SortBy)?.node)?);
+            }
+            Function::resolve_ordered_set(name, &types_of(&arguments))?
+        } else {
+            Function::resolve(name, &types_of(&arguments))?
+        };
         let mut arguments = self.apply(function.clone(), arguments)?.arguments;
         if let ("min" | "max", Some(collation)) = (name, self.ordering_of(&arguments).ok().flatten()) {
             function = function.extreme_under(collation);
@@ -255,6 +303,10 @@ impl Binder<'_> {
         for item in &call.agg_order {
             let item = unpack!(item, SortBy)?;
             let mut key = self.operand(&item.node)?;
+            if let Some(sorted) = arguments.last().filter(|_| call.agg_within_group) {
+                // Its values are those that it sorts, which must not be computed a second time.
+                key = sorted.clone();
+            }
             self.settle(&mut key)?;
             check_comparable(key.ty)?;
             let place = arguments.iter().position(|argument| argument.is_same(&key));
@@ -312,7 +364,7 @@ impl Binder<'_> {
 
     /// The name of the built-in function that a call means.
     pub(super) fn function_name<'c>(&self, call: &'c ast::FuncCall) -> Result<&'c str> {
-        refuse([(call.agg_within_group, "WITHIN GROUP"), (call.func_variadic, "VARIADIC")])?;
+        refuse([(call.func_variadic, "VARIADIC")])?;
         let name = Name::from_nodes(&call.funcname)?;
         let missing = || Error::new(code::UNDEFINED_FUNCTION, format!("function {name} does not exist"));
         self.may_be_built_in(name).then_some(name.name).ok_or_else(missing)

@@ -35,6 +35,7 @@ impl Binder<'_> {
             Syntax::AArrayExpr(array) => self.array(array, None)?,
             Syntax::RowExpr(row) => record(self.row(&row.args)?),
             Syntax::AIndirection(indirection) => self.indirection(indirection)?,
+            Syntax::GroupingFunc(call) => self.grouping_call(call)?,
             Syntax::SubLink(link) => self.sublink(link)?,
             Syntax::SqlvalueFunction(function) => self.keyword_function(function)?,
             Syntax::CollateClause(collate) => {

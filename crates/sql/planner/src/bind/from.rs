@@ -348,7 +348,7 @@ impl Binder<'_> {
             && let name = self.function_name(call)?
             && Function::kind_of(name) == Some(Kind::Set)
         {
-            let arguments = self.expressions(&call.args)?;
+            let arguments = self.positional_arguments(name, &call.args)?;
             if name == "unnest" && !arguments.is_empty() {
                 return arguments.into_iter().map(|array| self.function(name, vec![array])).collect();
             }

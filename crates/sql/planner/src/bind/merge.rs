@@ -18,6 +18,7 @@ impl Binder<'_> {
         ])?;
         self.within_level(|binder| {
             let (layout, first) = binder.target(Privileges::SELECT, &merge.relation)?;
+            refuse([(binder.level().written_view.is_some(), "MERGE into a view")])?;
             let source = binder.merge_source(required(&merge.source_relation)?)?;
             let condition = binder.condition("JOIN/ON", &merge.join_condition)?;
             let mut clauses = Vec::<MergeClause>::new();

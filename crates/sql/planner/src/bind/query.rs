@@ -7,14 +7,14 @@ use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use types::{Error, Result, Text, Type, code};
 
 use super::expression::star_qualifier;
-use super::scope::{Allows, only_match, unqualified};
+use super::scope::{Allows, Level, only_match, unqualified};
 use super::typing::check_comparable;
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{JoinKind, Limit, Node, Plan, Slots, SortKey, Union};
 
 /// What a SELECT computes after grouping.
-struct Selection {
+pub(super) struct Selection {
     outputs: Vec<Output>,
     /// Each key's slot is a place in `keys`.
     order: Vec<SortKey>,
@@ -68,7 +68,10 @@ impl Binder<'_> {
         let having = having.transpose()?;
         let grouped =
             having.is_some() || !select.group_clause.is_empty() || !self.level().aggregates.is_empty();
-        if grouped {
+        let has_sets = select.group_clause.iter().any(|item| unpack!(item, GroupingSet).is_ok());
+        if has_sets || !self.level().groupings.is_empty() {
+            plan = self.group_by_sets(plan, &inputs, select, &mut selection, having)?;
+        } else if grouped {
             plan = self.group(plan, &inputs, select, &mut selection, having)?;
         }
         let (windows, sets) =
@@ -221,6 +224,22 @@ impl Binder<'_> {
         Ok(slot)
     }
 
+    pub(super) fn group_key(
+        &mut self,
+        item: &ast::Node,
+        inputs: &Slots,
+        selection: &mut Selection,
+    ) -> Result<Expr> {
+        let bind = |binder: &mut Self| binder.key("GROUP BY", item, &mut selection.outputs);
+        let key = self.within_clause("GROUP BY", Allows::Scalars, bind)?;
+        let level = self.level();
+        if key.reads(|slot| level.aggregates.iter().any(|call| call.slot == slot)) {
+            return Err(Error::new(code::GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY"));
+        }
+        let is_late = key.reads(|slot| slot >= level.first_slot && !inputs.contains(&slot));
+        refuse([(is_late, "grouping by a window or set-returning function")]).map(|()| key)
+    }
+
     fn group(
         &mut self,
         plan: Plan,
@@ -230,24 +249,8 @@ impl Binder<'_> {
         mut having: Option<Expr>,
     ) -> Result<Plan> {
         let (mut keys, mut projected) = (Vec::new(), Vec::new());
-        let items = select.group_clause.iter().flat_map(|item| match &item.node {
-            Some(Syntax::RowExpr(row)) if row.row_format() == ast::CoercionForm::CoerceImplicitCast => {
-                &row.args[..]
-            }
-            _ => std::slice::from_ref(item),
-        });
-        for item in items {
-            let bind = |binder: &mut Self| binder.key("GROUP BY", item, &mut selection.outputs);
-            let mut key = self.within_clause("GROUP BY", Allows::Scalars, bind)?;
-            let level = self.level();
-            if key.reads(|slot| level.aggregates.iter().any(|call| call.slot == slot)) {
-                return Err(Error::new(
-                    code::GROUPING_ERROR,
-                    "aggregate functions are not allowed in GROUP BY",
-                ));
-            }
-            let is_late = key.reads(|slot| slot >= level.first_slot && !inputs.contains(&slot));
-            refuse([(is_late, "grouping by a window or set-returning function")])?;
+        for item in select.group_clause.iter().flat_map(items_of_list) {
+            let mut key = self.group_key(item, inputs, selection)?;
             keys.push(self.key_slot(&mut key, &mut projected)?);
         }
         let level = self.levels.last_mut().expect("a SELECT has a level");
@@ -263,9 +266,7 @@ impl Binder<'_> {
             return Err(ungrouped(&format!("{}.*", row.name)));
         }
         let mut read = Slots::new();
-        let late = selection.outputs.iter_mut().map(|output| &mut output.value).chain(&mut selection.keys);
-        let late = late.chain(&mut having).chain(level.sets.iter_mut().map(|set| &mut set.call));
-        for expr in late.chain(level.windows.iter_mut().flat_map(|window| window.expressions())) {
+        for expr in selection.late_expressions(level).chain(&mut having) {
             replace_computed(expr, &projected);
             expr.add_slots_to(&mut read);
         }
@@ -421,14 +422,34 @@ impl Binder<'_> {
     }
 }
 
-fn ungrouped(column: &str) -> Error {
+impl Selection {
+    /// All that the query computes from its groups, but for HAVING.
+    pub(super) fn late_expressions<'a>(
+        &'a mut self,
+        level: &'a mut Level,
+    ) -> impl Iterator<Item = &'a mut Expr> {
+        let own = self.outputs.iter_mut().map(|output| &mut output.value).chain(&mut self.keys);
+        let sets = level.sets.iter_mut().map(|set| &mut set.call);
+        own.chain(sets).chain(level.windows.iter_mut().flat_map(|window| window.expressions()))
+    }
+}
+
+/// In GROUP BY, `(a, b)` is a list and not a row.
+pub(super) fn items_of_list(item: &ast::Node) -> &[ast::Node] {
+    match &item.node {
+        Some(Syntax::RowExpr(row)) if row.row_format() == ast::CoercionForm::CoerceImplicitCast => &row.args,
+        _ => std::slice::from_ref(item),
+    }
+}
+
+pub(super) fn ungrouped(column: &str) -> Error {
     let message =
         format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
     Error::new(code::GROUPING_ERROR, message)
 }
 
 /// Replaces each largest part of `expr` that has been computed with the slot that holds it.
-fn replace_computed(expr: &mut Expr, computed: &[(Slot, Expr)]) {
+pub(super) fn replace_computed(expr: &mut Expr, computed: &[(Slot, Expr)]) {
     match computed.iter().find(|(_, value)| value.is_same(expr) && !matches!(value.op, Op::Constant(_))) {
         Some((slot, _)) => *expr = Expr::slot(*slot, expr.ty),
         None => expr.arguments.iter_mut().for_each(|argument| replace_computed(argument, computed)),
@@ -436,8 +457,11 @@ fn replace_computed(expr: &mut Expr, computed: &[(Slot, Expr)]) {
 }
 
 pub fn sort_key(item: &ast::SortBy, slot: Slot) -> Result<SortKey> {
-    refuse([(item.sortby_dir() == ast::SortByDir::SortbyUsing, "ORDER BY with USING")])?;
-    let descending = item.sortby_dir() == ast::SortByDir::SortbyDesc;
+    let descending = match parser::strings(&item.use_op)?[..] {
+        [] | ["<"] => item.sortby_dir() == ast::SortByDir::SortbyDesc,
+        [">"] => true,
+        _ => return Err(Error::unsupported("ORDER BY with USING this operator")),
+    };
     Ok(SortKey {
         slot,
         descending,
@@ -479,6 +503,7 @@ pub fn column_name(node: &ast::Node) -> (&str, bool) {
         Some(Syntax::AExpr(operation)) if operation.kind() == ast::AExprKind::AexprNullif => firm("nullif"),
         Some(Syntax::AArrayExpr(_)) => firm("array"),
         Some(Syntax::RowExpr(_)) => firm("row"),
+        Some(Syntax::GroupingFunc(_)) => firm("grouping"),
         Some(Syntax::CoalesceExpr(_)) => firm("coalesce"),
         Some(Syntax::MinMaxExpr(extreme)) => {
             firm(if extreme.op() == ast::MinMaxOp::IsLeast { "least" } else { "greatest" })

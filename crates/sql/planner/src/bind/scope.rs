@@ -21,6 +21,10 @@ pub struct Level {
     pub windows: Vec<PendingWindow>,
     pub named_windows: Vec<ast::WindowDef>,
     pub sets: Vec<SetCall>,
+    /// Each call of GROUPING, with the slot of its result.
+    pub groupings: Vec<(Slot, Vec<Expr>)>,
+    /// Present if this is a write through a view.
+    pub written_view: Option<super::view::WrittenView>,
     /// The relations whose whole rows are used outside aggregates, after any grouping.
     pub whole_rows: Vec<Relation>,
     /// Its FROM names the last round of a recursive query.

@@ -14,9 +14,10 @@ use crate::plan::expression::{Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
 const MISSING_TYPES: &str = "box cidr circle line lseg macaddr macaddr8 money path point polygon \
-    timetz tsquery tsvector xml jsonpath int4range int8range numrange tsrange tstzrange daterange tid \
+    timetz tsquery tsvector xml int4range int8range numrange tsrange tstzrange daterange tid \
     refcursor anyrange anymultirange anycompatiblerange anycompatiblemultirange anycompatiblenonarray cstring internal \
-    event_trigger";
+    event_trigger int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange aclitem cid \
+    regcollation regconfig regdictionary regoper regoperator pg_snapshot txid_snapshot sql_identifier";
 
 impl Binder<'_> {
     /// The type, and its modifier.
@@ -130,7 +131,10 @@ impl Binder<'_> {
                     ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
                 };
                 let is_moment = cast.to.element_or_self().category() == Category::DateTime;
-                let depends = is_moment && (is_relative() || cast.to.element_or_self() == Type::TIMESTAMPTZ);
+                let starts_with_year = text.bytes().take_while(u8::is_ascii_digit).count() >= 4;
+                let needs_order = cast.to.element_or_self() != Type::TIME && !starts_with_year;
+                let depends = is_moment
+                    && (is_relative() || needs_order || cast.to.element_or_self() == Type::TIMESTAMPTZ);
                 if let (Some(moments), Ok(value), true) = (self.moments, &value, depends) {
                     moments
                         .borrow_mut()

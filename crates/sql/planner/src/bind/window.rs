@@ -16,7 +16,9 @@ mod option {
     pub const GROUPS: i32 = 0x8;
     pub const START_CURRENT_ROW: i32 = 0x200;
     pub const START_OFFSET_PRECEDING: i32 = 0x800;
-    pub const EXCLUDE: i32 = 0x8000 | 0x10000 | 0x20000;
+    pub const EXCLUDE_CURRENT_ROW: i32 = 0x8000;
+    pub const EXCLUDE_GROUP: i32 = 0x10000;
+    pub const EXCLUDE_TIES: i32 = 0x20000;
 }
 
 /// A window whose keys have no slots yet, since they are computed after any grouping.
@@ -167,7 +169,6 @@ impl Binder<'_> {
 
     fn frame(&mut self, definition: &ast::WindowDef, order: &[SortKey], keys: &[Expr]) -> Result<Frame> {
         let options = definition.frame_options;
-        refuse([(options & option::EXCLUDE != 0, "EXCLUDE in a window frame")])?;
         let unit = match () {
             () if options & option::ROWS != 0 => FrameUnit::Rows,
             () if options & option::GROUPS != 0 => FrameUnit::Groups,
@@ -209,6 +210,8 @@ impl Binder<'_> {
             unit,
             start: edge(options, &definition.start_offset)?,
             end: edge(options >> 1, &definition.end_offset)?,
+            excludes_own_row: options & (option::EXCLUDE_CURRENT_ROW | option::EXCLUDE_GROUP) != 0,
+            excludes_peers: options & (option::EXCLUDE_TIES | option::EXCLUDE_GROUP) != 0,
         })
     }
 

@@ -25,7 +25,7 @@ impl Binder<'_> {
             Some(Object::Table(table)) if table.name == name.name => {
                 self.require(purpose, table.oid).and_then(|()| self.layout(table))
             }
-            Some(Object::View(_)) => Err(Error::unsupported("writing through a view")),
+            Some(Object::View(_)) => Err(Error::unsupported("this statement on a view")),
             Some(_) => Err(Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))),
             None => Err(at(written.location)(undefined_relation(name))),
         }
@@ -38,9 +38,14 @@ impl Binder<'_> {
         written: &Option<ast::RangeVar>,
     ) -> Result<(Rc<Layout>, Slot)> {
         let written = required(written)?;
-        let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
-        let relation = aliased(self.table_relation(layout.clone(), &written.relname), &written.alias)?;
-        self.add_relation(relation)?;
+        let (layout, first, relation) = match self.catalog.find(Name::of(written), &self.search_path) {
+            Some(Object::View(view)) => self.view_as_target(purpose, view)?,
+            _ => {
+                let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
+                (layout.clone(), first, self.table_relation(layout, &written.relname))
+            }
+        };
+        self.add_relation(aliased(relation, &written.alias)?)?;
         self.writes = true;
         self.changes_rows = true;
         self.row_uses.push((layout.table.oid, RowUse::Write));
@@ -51,8 +56,14 @@ impl Binder<'_> {
     }
 
     /// A write that can tell its rows apart, or shows them, also reads them.
-    fn require_select_if(&self, looks: bool, layout: &Layout) -> Result<()> {
-        if looks { self.require(Privileges::SELECT, layout.table.oid) } else { Ok(()) }
+    fn require_select_if(&mut self, looks: bool, layout: &Layout) -> Result<()> {
+        let named = self.level().written_view.as_ref().map_or(layout.table.oid, |view| view.oid);
+        if looks { self.require(Privileges::SELECT, named) } else { Ok(()) }
+    }
+
+    /// `conjuncts`, after those of the view that is written through.
+    fn within_view(&mut self, conjuncts: Vec<Expr>) -> Vec<Expr> {
+        self.level().written_view.iter().flat_map(|view| view.filter.clone()).chain(conjuncts).collect()
     }
 
     fn returning(&mut self, clause: &Option<ast::ReturningClause>) -> Result<Vec<Output>> {
@@ -97,12 +108,18 @@ impl Binder<'_> {
         for column in &insert.cols {
             let column = unpack!(column, ResTarget)?;
             refuse([(!column.indirection.is_empty(), "inserting into part of a column")])?;
-            places.push(table.place_of(&column.name).map_err(at(column.location))?);
+            places.push(self.target_place(table, &column.name).map_err(at(column.location))?);
         }
         check_distinct(table, &places)?;
+        let all = self.target_places(table);
         let places_for = |width: usize| match places.len() {
-            0 if width <= table.visible().count() => {
-                Ok(table.visible().take(width).map(|column| column.0).collect())
+            0 if width <= all.len() => {
+                let places: Vec<_> = all[..width]
+                    .iter()
+                    .copied()
+                    .collect::<Option<_>>()
+                    .ok_or_else(super::view::computed_column)?;
+                check_distinct(table, &places).map(|()| places)
             }
             named if named == width => Ok(places.clone()),
             named if named > width => Err(syntax_error("INSERT has more target columns than expressions")),
@@ -182,6 +199,7 @@ impl Binder<'_> {
         layout: &Rc<Layout>,
         first: Slot,
     ) -> Result<OnConflict> {
+        refuse([(self.level().written_view.is_some(), "ON CONFLICT through a view")])?;
         let updates = clause.action() == ast::OnConflictAction::OnconflictUpdate;
         let unique = (0..layout.indexes.len()).filter(|&index| layout.table.indexes[index].is_unique());
         let arbiters = match &clause.infer {
@@ -260,7 +278,7 @@ impl Binder<'_> {
         for target in targets {
             let target = unpack!(target, ResTarget)?;
             refuse([(!target.indirection.is_empty(), "assigning to part of a column")])?;
-            let place = table.place_of(&target.name).map_err(at(target.location))?;
+            let place = self.target_place(table, &target.name).map_err(at(target.location))?;
             if assignments.iter().any(|assignment| assignment.0 == place) {
                 return Err(syntax_error(format!("multiple assignments to same column \"{}\"", target.name)));
             }
@@ -315,7 +333,7 @@ impl Binder<'_> {
         self.within_level(|binder| {
             let (layout, first) = binder.target(Privileges::UPDATE, &statement.relation)?;
             let rows = binder.rows_to_change(&layout, first, &statement.from_clause)?;
-            let mut filter = binder.condition("WHERE", &statement.where_clause)?;
+            let filter = binder.condition("WHERE", &statement.where_clause)?;
             let outputs = binder.returning(&statement.returning_clause)?;
             let assignments = binder.assignments(&statement.target_list, &layout.table)?;
             let reads_row = assignments
@@ -326,7 +344,7 @@ impl Binder<'_> {
                 &layout,
             )?;
             let mut update = Update { assignments, ..Update::default() };
-            let mut rows = rows;
+            let (mut rows, mut filter) = (rows, binder.within_view(filter));
             if rows.read().range(layout.slots(first)).next().is_none() {
                 binder.try_deltas(&mut update, &mut filter, &layout, first, &outputs);
             }
@@ -353,7 +371,8 @@ impl Binder<'_> {
         self.within_level(|binder| {
             let (layout, first) = binder.target(Privileges::DELETE, &delete.relation)?;
             let rows = binder.rows_to_change(&layout, first, &delete.using_clause)?;
-            let rows = rows.filter(binder.condition("WHERE", &delete.where_clause)?);
+            let filter = binder.condition("WHERE", &delete.where_clause)?;
+            let rows = rows.filter(binder.within_view(filter));
             let outputs = binder.returning(&delete.returning_clause)?;
             binder.require_select_if(
                 delete.where_clause.is_some() || !outputs.is_empty() || !delete.using_clause.is_empty(),

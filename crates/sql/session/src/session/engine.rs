@@ -75,8 +75,9 @@ impl Engine {
             let (parsed, bytes) = governor::measured(|| parse(text));
             let parsed = parsed?;
             let share = bytes / parsed.len().max(1);
-            let numbered =
-                |(syntax, place): (_, u64)| Statement::new(syntax, share, of_text.wrapping_add(place));
+            let numbered = |(syntax, place): (_, u64)| {
+                Statement::new(parser::without_select_into(syntax), share, of_text.wrapping_add(place))
+            };
             Ok(governor::paced(parsed).zip(0..).map(numbered).collect())
         };
         let statements = if text.len() <= SHORT_TEXT_BYTES { parse_all()? } else { stoppable(parse_all)? };

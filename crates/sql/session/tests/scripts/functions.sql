@@ -291,3 +291,14 @@ REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM usher;
 --> REVOKE
 DROP ROLE usher;
 --> DROP ROLE
+-- A plain SET outlasts the function's own SET clause, and a field may be written as a call.
+CREATE FUNCTION roomier() RETURNS text LANGUAGE sql SET work_mem = '1MB' AS $$ SELECT set_config('work_mem', '2MB', false) $$;
+--> CREATE FUNCTION
+SELECT roomier(), current_setting('work_mem');
+--> roomier:text | current_setting:text
+--> 2MB | 2MB
+CREATE TABLE acts AS SELECT 'clowns' AS name, 3 AS minutes;
+--> SELECT 1
+SELECT name(acts), minutes(acts) FROM acts;
+--> name:text | minutes:int4
+--> clowns | 3

@@ -1,4 +1,4 @@
-//! Reads dates and times: ISO 8601, month names, and month/day/year, each with an optional zone.
+//! Reads dates and times: ISO 8601, month names, and numbers in the session's order, each with an optional zone.
 //!
 //! Each token fills the fields that are still open, so what a number means depends on what came
 //! before it. No field is filled twice.
@@ -7,11 +7,13 @@ use jiff::tz::{Offset, TimeZone};
 
 use super::tokens::{Clock, Fault, Token, fraction_micros, number, tokens};
 use super::*;
-use crate::Type;
+use crate::{DateOrder, Type};
 
 /// What gives a meaning to `today`, and to a time that names no zone.
 pub(crate) trait Present {
     fn time_zone(&self) -> TimeZone;
+
+    fn date_order(&self) -> DateOrder;
 
     /// Microseconds since 1970.
     fn transaction_time(&self) -> i64;
@@ -30,6 +32,7 @@ struct Year {
 
 #[derive(Default)]
 struct Fields {
+    order: DateOrder,
     year: Option<Year>,
     month: Option<i64>,
     month_is_named: bool,
@@ -55,7 +58,7 @@ pub(crate) fn parse(ty: Type, input: &str, present: impl Present) -> Result<i64>
         "now" | "now()" => now()?,
         _ => {
             let name = if ty == Type::TIMESTAMPTZ { "timestamp with time zone" } else { ty.name() };
-            let fields = Fields::read(&text, ty, || now().map_or(0, timestamp_to_date));
+            let fields = Fields::read(&text, ty, present.date_order(), || now().map_or(0, timestamp_to_date));
             return fields
                 .and_then(|fields| fields.value(ty, zone))
                 .map_err(|fault| fault.error(name, input));
@@ -121,8 +124,8 @@ fn refused(spelling: &str) -> Fault {
 }
 
 impl Fields {
-    fn read(text: &str, ty: Type, today: impl Fn() -> i64) -> Result<Fields, Fault> {
-        let (tokens, mut fields) = (tokens(text, is_keyword)?, Fields::default());
+    fn read(text: &str, ty: Type, order: DateOrder, today: impl Fn() -> i64) -> Result<Fields, Fault> {
+        let (tokens, mut fields) = (tokens(text, is_keyword)?, Fields { order, ..Fields::default() });
         // A time may start with a date, which only matters for being valid.
         let may_have_date = ty != Type::TIME
             || matches!(
@@ -219,15 +222,23 @@ impl Fields {
         set(&mut self.year, Year { written: number::<i32>(digits)?.into(), is_short: digits.len() <= 2 })
     }
 
-    /// The order is month, day, year, unless the number is too long for anything but a year.
+    /// The order is the session's, unless the number is too long for anything but a year.
     fn add_date_part(&mut self, digits: &str, month_is_named: bool) -> Result<(), Fault> {
         let (value, is_long) = (i64::from(number::<i32>(digits)?), digits.len() >= 3);
+        let is_year = is_long || self.order == DateOrder::YearFirst;
         match (self.year, self.month, self.day) {
             (Some(_), None, None) if digits.len() == 3 && (1..=366).contains(&value) => {
                 (self.month, self.day, self.day_is_ordinal) = (Some(1), Some(value), true);
             }
-            (None, None, None) if is_long => self.set_year(digits)?,
-            (None, Some(_), None) if is_long && month_is_named => self.set_year(digits)?,
+            (None, None, None) if is_year => self.set_year(digits)?,
+            (None, None, None) if self.order == DateOrder::DayFirst => self.day = Some(value),
+            (None, None, Some(_)) => self.month = Some(value),
+            (None, Some(_), None) if is_year && month_is_named => self.set_year(digits)?,
+            // In `8 jan 1999`, the first number was taken for the year.
+            (Some(Year { written, is_short: true }), Some(_), None) if is_long && month_is_named => {
+                (self.year, self.day) = (None, Some(written));
+                self.set_year(digits)?
+            }
             (None, Some(_), Some(_)) => self.set_year(digits)?,
             (_, None, None) => self.month = Some(value),
             (_, Some(_), None) => self.day = Some(value),

@@ -58,7 +58,7 @@ enum Body {
 impl Function {
     /// `count(*)` is `count` without arguments.
     pub fn resolve(name: &str, arguments: &[Type]) -> Result<Function> {
-        resolve(name, arguments, false).map_err(|failure| {
+        TABLE.resolve(name, arguments, false).map_err(|failure| {
             let types: Vec<_> = arguments.iter().map(Type::to_string).collect();
             let call = format!("function {name}({})", types.join(", "));
             if functions::is_missing(name) {
@@ -66,6 +66,13 @@ impl Function {
             }
             failure.error(format!("{call} does not exist"), format!("{call} is not unique"))
         })
+    }
+
+    /// An aggregate that is called WITHIN GROUP. Its last argument is the one by which the caller must sort the rows.
+    pub fn resolve_ordered_set(name: &str, arguments: &[Type]) -> Result<Function> {
+        ORDERED_SETS
+            .resolve(name, arguments, false)
+            .map_err(|_| Error::unsupported(format_args!("this use of {name} WITHIN GROUP")))
     }
 
     /// Which of a user's functions a call means, given the types that each would take its arguments as.
@@ -94,7 +101,7 @@ impl Function {
 
     /// Takes one argument for a prefix operator, else two.
     pub fn operator(name: &str, arguments: &[Type]) -> Result<Function> {
-        resolve(name, arguments, true).map_err(|failure| {
+        TABLE.resolve(name, arguments, true).map_err(|failure| {
             let mut words: Vec<_> = arguments.iter().map(Type::to_string).collect();
             words.insert(arguments.len() / 2, name.into());
             let call = words.join(" ");
@@ -236,6 +243,12 @@ static TABLE: LazyLock<Table> = LazyLock::new(|| {
     table
 });
 
+static ORDERED_SETS: LazyLock<Table> = LazyLock::new(|| {
+    let mut table = Table(BTreeMap::new());
+    functions::ordered_sets::define(&mut table);
+    table
+});
+
 /// Every built-in, by name.
 ///
 /// A signature reads `name(type, type) result flags`. It may list several names, as in `ceil,ceiling`.
@@ -276,6 +289,27 @@ impl Table {
     pub fn predicate(&mut self, name: &'static str, pairs: &[[Type; 2]], body: Scalar) {
         let overloads = pairs.iter().map(|pair| Overload::new(pair.to_vec(), Type::BOOL, Body::Scalar(body)));
         self.0.entry(name).or_default().extend(overloads);
+    }
+
+    fn resolve(
+        &'static self,
+        name: &str,
+        arguments: &[Type],
+        is_operator: bool,
+    ) -> Result<Function, Failure> {
+        governor::work(16 + arguments.len());
+        let (name, overloads) = self.0.get_key_value(name).ok_or(Failure::Missing)?;
+        let candidates: Vec<_> =
+            overloads.iter().filter(|overload| overload.takes(arguments.len())).collect();
+        let guess = match *arguments {
+            [Type::UNKNOWN, known] | [known, Type::UNKNOWN] if is_operator => &[known, known][..],
+            _ => arguments,
+        };
+        let chosen = match candidates.iter().find(|overload| overload.matches_exactly(guess)) {
+            Some(exact) => exact,
+            None => best_match(candidates, arguments)?,
+        };
+        chosen.instantiate(name, arguments)
     }
 
     fn add(&mut self, signature: &'static str, body: Body) {
@@ -441,21 +475,6 @@ impl Failure {
             ),
         }
     }
-}
-
-fn resolve(name: &str, arguments: &[Type], is_operator: bool) -> Result<Function, Failure> {
-    governor::work(16 + arguments.len());
-    let (name, overloads) = TABLE.0.get_key_value(name).ok_or(Failure::Missing)?;
-    let candidates: Vec<_> = overloads.iter().filter(|overload| overload.takes(arguments.len())).collect();
-    let guess = match *arguments {
-        [Type::UNKNOWN, known] | [known, Type::UNKNOWN] if is_operator => &[known, known][..],
-        _ => arguments,
-    };
-    let chosen = match candidates.iter().find(|overload| overload.matches_exactly(guess)) {
-        Some(exact) => exact,
-        None => best_match(candidates, arguments)?,
-    };
-    chosen.instantiate(name, arguments)
 }
 
 fn best_match<'a>(mut candidates: Vec<&'a Overload>, arguments: &[Type]) -> Result<&'a Overload, Failure> {

@@ -86,7 +86,12 @@ pub fn refused(what: &str) -> Error {
 impl Compiled {
     fn new(pattern: &str, flags: &str, letters: &'static Letters) -> Result<Compiled> {
         let translator = Translator { letters, ..Translator::new(pattern, flags)? };
-        let mode = if translator.has_lines { "(?m)" } else { "(?s)" };
+        let mode = match (translator.has_lines, translator.stops_at_newlines) {
+            (true, true) => "(?m)",
+            (true, false) => "(?ms)",
+            (false, true) => "",
+            (false, false) => "(?s)",
+        };
         let translated = translator.translate()?;
         if *letters != Letters::Ascii && translated.contains("(?-u:") {
             return Err(refused("a word's boundary, where there are letters beyond ASCII,"));
@@ -145,7 +150,10 @@ struct Translator<'a> {
     letters: &'static Letters,
     ignores_case: bool,
     /// A newline ends a line, and is matched by neither `.` nor `[^a]`.
+    /// `^` and `$` match at each line.
     has_lines: bool,
+    /// Neither `.` nor a negated class matches a newline.
+    stops_at_newlines: bool,
     ignores_spaces: bool,
 }
 
@@ -167,15 +175,18 @@ impl Translator<'_> {
             letters: &Letters::Ascii,
             ignores_case: false,
             has_lines: false,
+            stops_at_newlines: false,
             ignores_spaces: false,
         };
         for flag in flags.chars().chain(more.chars()) {
             match flag {
                 'g' => {}
                 'i' | 'c' => this.ignores_case = flag == 'i',
-                'n' | 'm' | 's' => this.has_lines = flag != 's',
+                'n' | 'm' | 'p' | 's' | 'w' => {
+                    (this.has_lines, this.stops_at_newlines) = ("nmw".contains(flag), "nmp".contains(flag))
+                }
                 'x' | 't' => this.ignores_spaces = flag == 'x',
-                'b' | 'e' | 'p' | 'q' | 'w' => return Err(refused(&format!("the flag \"{flag}\""))),
+                'b' | 'e' | 'q' => return Err(refused(&format!("the flag \"{flag}\""))),
                 _ => {
                     return Err(Error::invalid_parameter(format!(
                         "invalid regular expression option: \"{flag}\""
@@ -293,7 +304,7 @@ impl Translator<'_> {
                 _ => return Err(invalid()),
             };
         }
-        let newline = if self.has_lines { r"\n" } else { "" };
+        let newline = if self.stops_at_newlines { r"\n" } else { "" };
         Ok(if is_negated { format!("[^{members}{newline}]") } else { format!("[{members}]") })
     }
 

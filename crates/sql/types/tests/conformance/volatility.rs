@@ -28,8 +28,8 @@ impl Environment for Tripwire {
         self.trip(TimeZone::UTC)
     }
 
-    fn has_iso_intervals(&self) -> bool {
-        self.trip(false)
+    fn styles(&self) -> Styles {
+        self.trip(Styles::default())
     }
 
     fn random(&self) -> u64 {
@@ -159,7 +159,13 @@ async fn a_function_may_be_indexed_if_postgresql_allows_it() {
             Err(_) => continue,
         };
         compared += 1;
-        if is_immutable_there && !routine.is_immutable() && !STRICTER_HERE.contains(&&*routine.sql()) {
+        // The text of a `bytea` depends on `bytea_output`.
+        let has_bytes = routine.arguments().iter().any(|ty| ty.element_or_self() == Type::BYTEA);
+        if is_immutable_there
+            && !routine.is_immutable()
+            && !has_bytes
+            && !STRICTER_HERE.contains(&&*routine.sql())
+        {
             differences.push(routine.describe());
         }
     }

@@ -17,6 +17,8 @@ pub struct Imposed<'a> {
     context: &'a Context,
     /// What the session has afterwards.
     outer: Rc<Settings>,
+    /// Tells a plain SET within the routine, which outlasts the routine's own SET clause.
+    lasting_before: Rc<Settings>,
 }
 
 impl<'a> Imposed<'a> {
@@ -37,14 +39,22 @@ impl<'a> Imposed<'a> {
         }
         routine.settings.iter().try_for_each(|(name, value)| inner.set(name, value))?;
         context.state.borrow_mut().settings = Rc::new(inner);
-        Ok(Some(Imposed { routine, context, outer }))
+        Ok(Some(Imposed {
+            routine,
+            context,
+            outer,
+            lasting_before: context.state.borrow().lasting_settings.clone(),
+        }))
     }
 
     /// Ends a call that has succeeded. Whatever else the routine has set stays in force.
     pub fn lift(mut self) -> Result<()> {
         let (mut settings, outer) = (Settings::clone(&self.context.settings()), &self.outer);
         for (name, _) in &self.routine.settings {
-            settings.impose(name, outer.get(name).unwrap_or_default())?;
+            let lasting = &self.context.state.borrow().lasting_settings;
+            let source =
+                if lasting.get(name).ok() == self.lasting_before.get(name).ok() { outer } else { lasting };
+            settings.impose(name, source.get(name).unwrap_or_default())?;
         }
         if self.routine.security_definer {
             let is_superuser = outer.get("is_superuser")? == "on";
