@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from pathlib import Path
 
 import psycopg
@@ -51,6 +52,8 @@ def configure(home):
         AIRFLOW__CORE__LOAD_EXAMPLES="False",
         AIRFLOW__CORE__PARALLELISM="4",
         AIRFLOW__CORE__EXECUTION_API_SERVER_URL=f"http://127.0.0.1:{port}/execution/",
+        # On a busy machine its own API server takes longer than the usual five seconds.
+        AIRFLOW__WORKERS__EXECUTION_API_TIMEOUT="120",
         AIRFLOW__API__HOST="127.0.0.1",
         AIRFLOW__API__PORT=str(port),
     )
@@ -69,9 +72,11 @@ def wait_until(is_done, what):
         time.sleep(0.5)
 
 
-def is_listening(port):
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
+def is_serving(port):
+    try:
+        return urllib.request.urlopen(f"http://127.0.0.1:{port}/execution/health/ping", timeout=5).status == 200
+    except OSError:
+        return False
 
 
 def main(urls, home):
@@ -93,7 +98,7 @@ def main(urls, home):
     finish(*[["dags", "trigger", "takings", "--run-id", f"match-{number}"] for number in range(RUNS)])
     servers = [airflow(urls[-1], log, "api-server")]
     try:
-        wait_until(lambda: is_listening(port) or are_runs_over(), "starting")
+        wait_until(lambda: is_serving(port) or are_runs_over(), "starting")
         began = time.monotonic()
         servers += [airflow(url, log, "scheduler", "--skip-serve-logs") for url in (urls[0], urls[-1])]
         wait_until(are_runs_over, "the runs")

@@ -1,9 +1,13 @@
 """usage: work.py [--fault COMMAND] URL...
 
-Migrates pretix into an empty database. Then eight buyers, spread over the URLs, go through its shop's own pages until the
-event is sold out, and each order is paid through its API. Fails on any error, oversold ticket or missing invoice.
+Migrates pretix into an empty database. Then eight buyers, spread over the URLs, go through its shop's own pages until an
+event is sold out, and each order is paid through its API. Fails on any error or missing invoice.
 
-With --fault, the command is run once a third of the tickets are paid for. A page may then fail, and its visitor loads it again.
+There are two events. pretix counts a quota's orders and then its carts, and a checkout between those two queries is in neither.
+So as pretix comes it may oversell, on PostgreSQL too, by one ticket for each other buyer. At the second event carts expire so
+soon that every checkout locks the quota, and then not one ticket too many may be sold.
+
+With --fault, the command is run once a third of the first event's tickets are paid for. A page may then fail, and its visitor loads it again.
 All tickets must still be sold, and every paid order must have its invoice.
 """
 import argparse
@@ -13,16 +17,18 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections import Counter
+from collections import Counter, namedtuple
 from contextlib import redirect_stdout
 from datetime import timedelta
 from io import StringIO
 
-from clients import LoggedErrors, run_clients
+from clients import CLIENTS, LoggedErrors, run_clients
 from psycopg2.extensions import parse_dsn
 
+
+Sale = namedtuple("Sale", "slug tickets cart_minutes most_oversold")
 TICKETS = int(os.environ.get("TICKETS", 200))
-SHOP = "/pennant/final/"
+SALES = [Sale("final", TICKETS, 30, CLIENTS - 1), Sale("replay", TICKETS // 5, 1, 0)]
 # How often a visitor asks for a page that fails, if there is a fault.
 TRIES = 5
 
@@ -42,32 +48,33 @@ def start_pretix(url):
 
     settings.EMAIL_BACKEND = "django.core.mail.backends.dummy.EmailBackend"
     django.setup()
-    logging.disable(logging.INFO)
+    logging.disable(logging.WARNING)
 
 
-def open_shop():
+def open_shop(sale):
     """Returns the id of the ticket, and a token for the API."""
     from django.utils.timezone import now
     from django_scopes import scopes_disabled
     from pretix.base.models import Event, Organizer, Team
 
     with scopes_disabled():
-        organizer = Organizer.objects.create(name="Pennant", slug="pennant")
+        organizer = Organizer.objects.get_or_create(name="Pennant", slug="pennant")[0]
         event = Event.objects.create(
-            organizer=organizer, name="The final", slug="final", currency="EUR", live=True,
+            organizer=organizer, name=sale.slug, slug=sale.slug, currency="EUR", live=True,
             date_from=now() + timedelta(days=60), plugins="pretix.plugins.manualpayment",
         )
         event.settings.payment_manual__enabled = True
         event.settings.invoice_generate = "paid"
+        event.settings.reservation_time = sale.cart_minutes
         event.settings.invoice_address_asked = False
         event.settings.attendee_names_asked = False
         ticket = event.items.create(name="Standing", default_price=23, admission=True)
-        event.quotas.create(name="Terrace", size=TICKETS).items.add(ticket)
+        event.quotas.create(name="Terrace", size=sale.tickets).items.add(ticket)
         team = Team.objects.create(organizer=organizer, all_events=True, all_event_permissions=True)
         return ticket.pk, team.tokens.create(name="Cashier").token
 
 
-def buy_one(ticket, token, tries):
+def buy_one(sale, ticket, token, tries):
     """Returns what became of one visitor."""
     from django.test import Client
 
@@ -80,7 +87,8 @@ def buy_one(ticket, token, tries):
         return page
 
     def visit(path, **form):
-        page = ask(lambda: browser.post(SHOP + path, form, follow=True) if form else browser.get(SHOP + path, follow=True))
+        path = f"/pennant/{sale.slug}/{path}"
+        page = ask(lambda: browser.post(path, form, follow=True) if form else browser.get(path, follow=True))
         assert page.status_code == 200, f"{path} gave HTTP {page.status_code}"
         return page
 
@@ -102,7 +110,7 @@ def buy_one(ticket, token, tries):
     visit("checkout/questions/", email="fan@example.org", transmission_type="email")
     visit("checkout/payment/", payment="manual")
     path = submit("checkout/confirm/", lambda page: "/order/" in page.request["PATH_INFO"], confirm="yes").request["PATH_INFO"]
-    order, cashier = f"/api/v1/organizers/pennant/events/final/orders/{path.split('/')[4]}/", {"authorization": f"Token {token}"}
+    order, cashier = f"/api/v1/organizers/pennant/events/{sale.slug}/orders/{path.split('/')[4]}/", {"authorization": f"Token {token}"}
     paid = ask(lambda: browser.post(order + "mark_paid/", headers=cashier))
     # A request that failed may have got as far as the payment.
     is_paid = paid.status_code == 200 or tries > 1 and browser.get(order, headers=cashier).json()["status"] == "p"
@@ -110,12 +118,12 @@ def buy_one(ticket, token, tries):
     return "paid"
 
 
-def buyer(await_start, _number, url, ticket, token, tries):
+def buyer(await_start, _number, url, sale, ticket, token, tries):
     start_pretix(url)
     errors, outcomes = LoggedErrors(), Counter()
     await_start()
     while not outcomes["sold out"]:
-        outcomes[buy_one(ticket, token, tries)] += 1
+        outcomes[buy_one(sale, ticket, token, tries)] += 1
     return outcomes + errors.seen
 
 
@@ -130,16 +138,17 @@ def cause_fault(command):
     print(f"pretix: the fault came after {paid} paid orders", flush=True)
 
 
-def audit(paid):
+def audit(sale, paid):
     from django_scopes import scopes_disabled
     from pretix.base.models import Invoice, Order, OrderPosition
 
     with scopes_disabled():
-        sold = OrderPosition.objects.count()
-        assert sold == TICKETS == paid, f"{sold} of {TICKETS} tickets were sold, and {paid} paid for"
-        assert Order.objects.filter(status=Order.STATUS_PAID).count() == paid, "an order is not marked as paid"
-        assert not Order.objects.filter(invoices__isnull=True).exists(), "a paid order has no invoice"
-        numbers = sorted(int(number) for number in Invoice.objects.values_list("invoice_no", flat=True))
+        orders = Order.objects.filter(event__slug=sale.slug)
+        sold = OrderPosition.objects.filter(order__in=orders).count()
+        assert 0 <= sold - sale.tickets <= sale.most_oversold, f"{sold} of {sale.tickets} tickets were sold"
+        assert orders.filter(status=Order.STATUS_PAID).count() == paid == sold, f"of {sold} tickets, {paid} were paid for"
+        assert not orders.filter(invoices__isnull=True).exists(), "a paid order has no invoice"
+        numbers = sorted(int(number) for number in Invoice.objects.filter(order__in=orders).values_list("invoice_no", flat=True))
         assert numbers == list(range(1, paid + 1)), "the invoices are not numbered consecutively"
 
 
@@ -152,13 +161,13 @@ def main(urls, fault):
         call_command("migrate")
     print(f"pretix: migrated in {time.monotonic() - began:.0f} s", flush=True)
 
-    shop = open_shop()
     if fault:
         threading.Thread(target=cause_fault, args=[fault], daemon=True).start()
-    outcomes, seconds = run_clients(buyer, urls, *shop, TRIES if fault else 1)
-    print(f"pretix: {outcomes['paid'] / seconds:.2f} paid orders a second, {dict(outcomes)}")
-    assert fault or set(outcomes) == {"paid", "sold out"}, "there were errors"
-    audit(outcomes["paid"])
+    for sale in SALES:
+        outcomes, seconds = run_clients(buyer, urls, sale, *open_shop(sale), TRIES if fault else 1)
+        print(f"pretix: {outcomes['paid'] / seconds:.2f} paid orders a second, for {sale.tickets} tickets: {dict(outcomes)}", flush=True)
+        assert fault or set(outcomes) == {"paid", "sold out"}, "there were errors"
+        audit(sale, outcomes["paid"])
 
 
 if __name__ == "__main__":
