@@ -48,6 +48,10 @@ pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Valu
         "pg_stat_progress_copy" | "pg_stat_progress_create_index" => {
             context.sessions(None).await.into_iter().for_each(|it| sight.pg_stat_progress(it, &mut rows));
         }
+        // They count work that is never done here.
+        "pg_stat_archiver" | "pg_stat_bgwriter" => rows.start(),
+        "pg_stat_database_conflicts" => sight.pg_stat_database(None, &mut rows),
+        "pg_stat_database" => sight.pg_stat_database(Some(&context.sessions(None).await), &mut rows),
         "pg_stat_statements" => {
             for ((runner, query), costs) in context.statement_costs().await {
                 sight.pg_stat_statements(runner, query, costs, &mut rows);

@@ -104,6 +104,11 @@ impl Sight<'_> {
         let Some(Syntax::TypeCast(cast)) = parse_expression(&format!("NULL::{text}"))?.node else {
             return Err(syntax_error(format!("invalid type name \"{text}\"")));
         };
+        let name = Name::from_nodes(&required(&cast.type_name)?.names)?;
+        let pseudo = Type::from_name(name.name).filter(|ty| ty.array().is_none());
+        if let (Some(ty), None | Some("pg_catalog")) = (pseudo, name.schema) {
+            return Ok(ty.oid());
+        }
         let declared =
             Binder::new(self.context, &self.catalog).declared_column("", required(&cast.type_name)?)?;
         Ok(declared.domain.unwrap_or(declared.ty.oid()))

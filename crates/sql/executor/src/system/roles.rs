@@ -38,6 +38,20 @@ impl Sight<'_> {
         }
     }
 
+    /// Of its figures only the number of sessions is kept by database. The others are NULL.
+    pub(super) fn pg_stat_database(
+        &self,
+        sessions: Option<&[crate::survey::SessionReport]>,
+        rows: &mut Rows,
+    ) {
+        for &Database { oid, .. } in self.databases() {
+            row!(rows; datid: oid, datname: self.database_name(oid));
+            if let Some(sessions) = sessions {
+                row!(rows + numbackends: sessions.iter().filter(|session| session.database == oid).count() as i64);
+            }
+        }
+    }
+
     pub(super) fn roles(&self, rows: &mut Rows) {
         for role in self.catalog.roles().filter(|role| role.oid != EVERYONE) {
             let (name, defaults) = (self.role_name(role.oid), role.defaults.get(&EVERYWHERE).map(config));
