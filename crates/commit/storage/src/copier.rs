@@ -190,7 +190,8 @@ impl Copier {
             (Want::Changes(gap), Some(Delivery::Finding(Finding::Changed(changed)))) => {
                 let sizes =
                     changed.rows.iter().map(|(key, row)| key.len() + row.as_ref().map_or(0, |it| it.len()));
-                self.caught_up_bytes += self.throttle(sizes, sent);
+                let emptied_bytes: usize = changed.emptied.iter().map(|keys| keys.start.len()).sum();
+                self.caught_up_bytes += self.throttle(sizes, sent) + emptied_bytes as u64;
                 store.narrow_gap(gap, changed, &missed)
             }
             (Want::Changes(gap), Some(Delivery::Finding(Finding::Forgotten(keys)))) => {
