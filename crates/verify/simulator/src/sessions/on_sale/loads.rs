@@ -157,7 +157,8 @@ impl Buyer {
                     RETIRED => listed.extend(numbers),
                     LEASES => {
                         has_leases = true;
-                        listed.extend(numbers.skip(1));
+                        // The epochs at which it began and expires come first.
+                        listed.extend(numbers.skip(2));
                     }
                     table => filled.extend(Some(table.0).filter(|&id| id >= FIRST_OID)),
                 }
