@@ -32,8 +32,23 @@ impl Merged {
         (2 * size_of::<Merged>() + self.changes.as_bytes().len() + size_of_val(&self.offsets[..])) as u64
     }
 
-    fn seek(&self, key: &[u8]) -> usize {
-        self.offset(self.offsets.partition_point(|offset| self.changes.key_at(*offset) < key))
+    /// The index of the first change, from the index `from` on, whose key is not before `key`.
+    fn seek(&self, from: usize, key: &[u8]) -> usize {
+        from + self.offsets[from..].partition_point(|offset| self.changes.key_at(*offset) < key)
+    }
+
+    /// The offsets between which the changes to each of `ranges` lie. A subscription may have thousands of
+    /// ranges, so those that lie between two changes are skipped together.
+    fn stretches<'a>(&'a self, mut ranges: &'a [KeyRange]) -> impl Iterator<Item = (usize, usize)> {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let key = self.changes.key_at(*self.offsets.get(next)?);
+            ranges = &ranges[ranges.partition_point(|range| &range.end[..] <= key)..];
+            let range = ranges.split_off_first()?;
+            let first = self.seek(next, &range.start);
+            next = self.seek(first, &range.end);
+            Some((self.offset(first), self.offset(next)))
+        })
     }
 
     /// The first place at or after `offset` that is between two changes.
@@ -49,8 +64,7 @@ impl Merged {
     /// `limit` more. Also says whether that is all of them.
     fn within(&self, ranges: &[KeyRange], mut skip: usize, mut limit: usize) -> (Changes, bool) {
         let mut is_all = true;
-        let parts = ranges.iter().filter_map(|range| {
-            let (first, last) = (self.seek(&range.start), self.seek(&range.end));
+        let parts = self.stretches(ranges).filter_map(|(first, last)| {
             // The subscriber names the place, and a wrong one must not split a change.
             let start = if skip == 0 { first } else { self.boundary(first.saturating_add(skip)) }.min(last);
             let end = if last - start <= limit { last } else { self.boundary(start + limit) };

@@ -61,6 +61,7 @@ impl Transaction {
             return Err(Error::TooLarge("reads too many separate rows to be serializable"));
         }
         self.learn(&mut self.state(), true);
+        self.database.cache(|cache| self.state().writes.iter().for_each(|(key, _)| cache.count_write(key)));
         let mut machine = Machine::new(self.state().validation(), knows_all_reads, config);
         let (lane, mut give_up) = (self.lane(), None);
         loop {

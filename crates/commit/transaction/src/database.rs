@@ -11,6 +11,7 @@ use crate::locks::checkers::Checkers;
 use crate::locks::intention::Contested;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
+use crate::read::cached::Cached;
 use crate::read::holds::{Holds, InUse};
 use crate::read::lookups::Reads;
 use crate::slots::Questions;
@@ -46,6 +47,10 @@ pub struct Config {
     pub proxy: Option<NodeId>,
     /// What has been learned of the application's transactions. Clones of a `Config` share it.
     pub shapes: Shapes,
+    /// The rows that this process keeps at hand, if something feeds them.
+    pub cache: Option<cache::Cache>,
+    /// How long a read waits for a cache that is behind, before it goes to storage.
+    pub cache_patience: Duration,
     pub subscriber: subscriber::Config,
     /// How often the gateway's own subscription is sent a batch, while nobody waits for it.
     pub stream_stride: Stride,
@@ -84,6 +89,8 @@ impl Default for Config {
             machine: None,
             proxy: None,
             shapes: Shapes::default(),
+            cache: None,
+            cache_patience: Duration::from_millis(10),
             subscriber: subscriber::Config::default(),
             stream_stride: Stride(32),
             admission: admission::Config::default(),
@@ -118,6 +125,7 @@ struct Parts {
     admission: Admission,
     stream: Stream,
     reads: Reads,
+    cached: Option<Cached>,
     holds: Holds,
     questions: Questions,
     checkers: Checkers,
@@ -180,6 +188,7 @@ impl Database {
             admission: Admission::default(),
             stream: Stream::new(me, seed, &config),
             reads: Reads::default(),
+            cached: config.cache.clone().map(Cached::new),
             holds: Holds::default(),
             questions: Questions::default(),
             checkers: Checkers::default(),
@@ -326,6 +335,19 @@ impl Database {
 
     pub(crate) fn questions(&self, change: impl FnOnce(&mut Questions)) {
         change(&mut self.parts_to_send().questions);
+    }
+
+    /// `None` if the gateway has no cache.
+    pub(crate) fn cache<T>(&self, read: impl FnOnce(&mut cache::Reader) -> T) -> Option<T> {
+        self.parts().cached.as_mut().map(|cached| read(&mut cached.reader))
+    }
+
+    /// Gives the cache a moment to reach `epoch`, unless it has lately been too slow.
+    pub(crate) async fn await_cache(&self, epoch: Epoch) {
+        let is_due = |cached: &Cached| !cached.reader.has_reached(epoch) && cached.is_worth_waiting_for();
+        if self.parts().cached.as_ref().is_some_and(is_due) {
+            self.request(|parts, sender| parts.cached.as_mut().expect("seen above").wait(epoch, sender)).await
+        }
     }
 
     pub(crate) fn use_snapshot(&self, snapshot: Epoch) -> InUse {
@@ -482,6 +504,7 @@ impl Node for Database {
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.questions.tick(context),
+            parts.cached.as_mut().map_or(Time::NEVER, |cached| cached.tick(config, context)),
             parts.wake_sleepers(),
             parts.stream.tick(&parts.attempts, config, context),
             parts.scout.tick(parts.stream.topology(), context),
@@ -518,6 +541,7 @@ impl Node for Database {
         let metrics = own
             .into_iter()
             .chain(parts.reads.metrics())
+            .chain(parts.cached.iter().flat_map(Cached::metrics))
             .chain(parts.attempts.metrics())
             .chain(parts.admission.metrics());
         let stages = [

@@ -1,5 +1,6 @@
 //! Getting rows from storage: choosing a replica, and fetching rows before they are needed.
 
+pub(crate) mod cached;
 pub(crate) mod holds;
 mod homes;
 pub(crate) mod lookups;

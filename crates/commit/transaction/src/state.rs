@@ -31,6 +31,7 @@ use crate::state::staged::Staged;
 use crate::state::tentative::Tentative;
 use crate::{Database, Error, Reading, Result, Trace};
 use bytes::Bytes;
+use cache::{Budget, Found};
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
 use protocol::row::{Columns, Filter};
@@ -41,6 +42,11 @@ use std::time::Duration;
 
 /// The most lookups that one transaction has in flight.
 const LOOKUPS_AT_ONCE: usize = 2048;
+
+/// One for each item that was looked up. `None` if it needed no lookup, or has no answer yet.
+type Answers = SmallVec<[Option<Answer>; 2]>;
+/// Lookups, each with the place of its item.
+type Unanswered = SmallVec<[(usize, Lookup); 1]>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -376,7 +382,8 @@ impl Transaction {
     /// Starts to fetch a row that a later statement may [`Self::get`]. It does not count as a read.
     pub fn read_ahead(&self, key: Key) {
         let mut state = self.state();
-        let is_known = state.nearby.contains(&key) || state.writes.overwrites(&key);
+        let is_cached = || self.database.cache(|cache| cache.has(&key)) == Some(true);
+        let is_known = state.nearby.contains(&key) || state.writes.overwrites(&key) || is_cached();
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
             let lookup = Lookup::Key(key.clone());
             let answer = self.database.read(state.staged.epoch_for(&lookup, snapshot), lookup, state.waited);
@@ -435,14 +442,14 @@ impl Transaction {
         Ok(total)
     }
 
-    /// Asks storage about all the items at once, but for those that need no lookup.
+    /// Asks the cache, and then storage, about all the items at once, but for those that need no lookup.
     async fn look_up<T>(
         &self,
         items: &[T],
         lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
-    ) -> Result<SmallVec<[Option<Answer>; 2]>> {
+    ) -> Result<Answers> {
         self.state().schema.check_current()?;
-        let mut give_up = None;
+        let (mut give_up, mut may_await_cache) = (None, true);
         'lookups: loop {
             if self.is_tentative() {
                 let lookups: SmallVec<[_; 2]> = {
@@ -454,8 +461,16 @@ impl Transaction {
                 }
             }
             let snapshot = self.working_snapshot().await?;
-            let (pending, mark): (SmallVec<[_; 2]>, _) = {
-                let State { nearby, writes, waited, staged, .. } = &mut *self.state();
+            let mark = self.state().writes.mark();
+            let Some((mut answers, missing)) = self.look_in_cache(items, &lookup, snapshot, may_await_cache)
+            else {
+                may_await_cache = false;
+                self.database.await_cache(snapshot).await;
+                continue;
+            };
+            let asked = missing.len();
+            let pending: SmallVec<[_; 2]> = {
+                let State { nearby, waited, staged, .. } = &mut *self.state();
                 let mut read = |lookup| {
                     let known = match &lookup {
                         Lookup::Key(key) if items.len() <= prefetch::MOST_ROWS => nearby.take(key),
@@ -465,28 +480,49 @@ impl Transaction {
                         self.database.read(staged.epoch_for(&lookup, snapshot), lookup, *waited)
                     })
                 };
-                (items.iter().map(|item| lookup(writes, item).map(&mut read)).collect(), writes.mark())
+                missing.into_iter().map(|(place, lookup)| (place, read(lookup))).collect()
             };
-            let mut answers = SmallVec::with_capacity(items.len());
-            for answer in pending {
-                let Some(answer) = answer else {
-                    answers.push(None);
-                    continue;
-                };
+            for (place, answer) in pending {
                 match answer.await {
                     Err(error) if error == STORAGE_IS_SLOW && self.may_wait_longer(&mut give_up) => {
                         continue 'lookups;
                     }
-                    answer => answers.push(Some(answer?)),
+                    answer => answers[place] = Some(answer?),
                 }
             }
             // A cursor may have been left waiting here while later statements ran.
             let state = self.state();
-            state.trace.note(format_args!("storage has answered {} lookups at {snapshot}", items.len()));
+            let source = if asked == 0 { "the gateway" } else { "storage" };
+            state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", items.len()));
             if state.snapshot == Some(snapshot) && state.writes.mark() == mark {
                 return Ok(answers);
             }
         }
+    }
+
+    /// `None` if the cache would answer once it has caught up, and the caller `may_wait` for that.
+    fn look_in_cache<T>(
+        &self,
+        items: &[T],
+        lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
+        snapshot: Epoch,
+        may_wait: bool,
+    ) -> Option<(Answers, Unanswered)> {
+        let (state, mut budget) = (self.state(), Budget::default());
+        let (mut answers, mut missing) = (Answers::with_capacity(items.len()), Unanswered::new());
+        for (place, item) in items.iter().enumerate() {
+            answers.push(None);
+            let Some(lookup) = lookup(&state.writes, item) else { continue };
+            let is_staged = state.staged.epoch_for(&lookup, snapshot) != snapshot;
+            let is_at_hand = |lookup: &_| matches!(lookup, Lookup::Key(key) if state.nearby.contains(key));
+            let look = |cache: &mut cache::Reader| cache.look_up(snapshot, &lookup, &mut budget);
+            match if is_staged { None } else { self.database.cache(look) } {
+                Some(Found::Answer(answer)) => answers[place] = Some(answer),
+                Some(Found::Behind) if may_wait && !is_at_hand(&lookup) => return None,
+                _ => missing.push((place, lookup)),
+            }
+        }
+        Some((answers, missing))
     }
 
     /// Whether lookups that have timed out are to be made again. The first call sets the time to `give_up`.

@@ -1,11 +1,12 @@
 //! The gateway process: PostgreSQL's wire protocol on several threads.
 //!
-//! Workers share nothing. Each has its own sessions, plans and connections to the cluster, which sees
+//! Workers share little more than a cache of rows. Each has its own sessions, plans and connections to the cluster, which sees
 //! it as a visitor of its own, so a statement runs from socket to socket without a lock. The first
 //! thread only hands each new client to the worker with the fewest, and answers for the process.
 
 mod backend;
 mod balancing;
+mod caching;
 mod connections;
 mod conversation;
 mod frontend;
@@ -80,6 +81,11 @@ impl Guard {
 pub fn run(mut config: Config) -> Fatal {
     governor::set_process_limit(config.memory_bytes);
     governor::allow_helper_threads(HELPER_THREADS);
+    let cache_report = caching::Published::default();
+    let cache_failure = match caching::start(&mut config, cache_report.clone()) {
+        Ok(failure) => failure,
+        Err(error) => return error.into(),
+    };
     runtime::block_on(async {
         let (surveys, survey_events) = survey::channel();
         let (crew, mut failures) = match Crew::start(&mut config, conversation::spawn, surveys) {
@@ -92,6 +98,7 @@ pub fn run(mut config: Config) -> Fatal {
             crew: crew.clone(),
             surveyor: Surveyor::new(crew.clone(), survey_events),
             proxy: Proxy::new(config.seed.clone(), router::Config::default()),
+            cache_report,
             review_at: Time::ZERO,
         };
         tokio::select! {
@@ -100,6 +107,7 @@ pub fn run(mut config: Config) -> Fatal {
             Err(error) = accept_local(config.local_listener, &crew) => error.into(),
             Err(error) = balancing::serve(config.balancer_listener, &crew, weight) => error.into(),
             Some(fatal) = failures.recv() => fatal,
+            fatal = cache_failure => fatal.unwrap_or_else(|_| Fatal("the cache's thread has ended".into())),
         }
     })
 }
@@ -141,6 +149,7 @@ struct Member {
     surveyor: Surveyor,
     proxy: Proxy,
     weight: Rc<RefCell<Weight>>,
+    cache_report: caching::Published,
     /// When to look for a newer topology among the workers.
     review_at: Time,
 }
@@ -193,6 +202,7 @@ impl Node for Member {
         metrics.extend(self.weight.borrow().metrics());
         metrics.extend(self.crew.rankings().metrics());
         metrics.extend(self.proxy.report().metrics);
+        metrics.extend(self.cache_report.lock().iter().flat_map(|report| report.metrics.clone()));
         for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
             *metrics.entry(name.clone()).or_default() += value;
         }

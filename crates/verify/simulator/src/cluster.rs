@@ -245,7 +245,12 @@ impl Cluster {
         self.visitors_machines.extend(machine.map(|machine| (id, machine.to_owned())));
         let topology = self.topology();
         let proxy = topology.nodes_in(Role::Gateway).find(|id| Some(&*topology.nodes[id].machine) == machine);
+        let cache = self.plan.settings.cache.clone().map(cache::Cache::new);
+        if let Some(cache) = cache.clone() {
+            self.world.start(feeder_of(id), Box::new(cache::Feeder::new(cache, self.seed())), None);
+        }
         let config = transaction::Config {
+            cache,
             proxy,
             shapes: Default::default(),
             machine: machine.map(str::to_owned),
@@ -265,6 +270,9 @@ impl Cluster {
     /// Ends a process, and loses what it had not synced.
     pub(crate) fn crash(&mut self, id: NodeId, machine_lives: bool) {
         self.world.kill(id, machine_lives);
+        if id.is_visitor() {
+            self.world.kill(feeder_of(id), machine_lives);
+        }
         self.planners.remove(&id).into_iter().for_each(|planner| self.world.kill(planner, machine_lives));
         self.disks.get(&id).iter().for_each(|disk| disk.lose_power(&mut self.dice));
     }
@@ -283,6 +291,11 @@ impl Cluster {
 /// The same in every life, so that a partition of the host outlasts a restart.
 pub fn planner_of(host: NodeId) -> NodeId {
     NodeId::visitor(1 << 32 | host.0)
+}
+
+/// The thread that feeds a gateway's cache.
+pub fn feeder_of(gateway: NodeId) -> NodeId {
+    NodeId(gateway.0 | 1 << 33)
 }
 
 pub fn metric(report: &Report, name: &str) -> u64 {

@@ -6,7 +6,7 @@
 
 mod ambush;
 
-use crate::cluster::{metric, planner_of};
+use crate::cluster::{feeder_of, metric, planner_of};
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::network::{Disturbance, Effect};
@@ -288,7 +288,9 @@ impl Run {
         let sequencers: Vec<_> = self.supervised.nodes_in(Role::Sequencer).collect();
         let [from, to] = [from, to].map(|side| {
             let planners = side.iter().filter(|id| sequencers.contains(id)).map(|host| planner_of(*host));
-            planners.chain(side.iter().copied()).collect()
+            // A cache's feeder has connections of its own, which may share its gateway's fate or not.
+            let feeders = side.iter().filter(|id| id.is_visitor() && id.0 % 4 != 0).map(|id| feeder_of(*id));
+            planners.chain(feeders).chain(side.iter().copied()).collect()
         });
         self.cluster.world.network.disturb(Disturbance { from, to, effect, until });
     }

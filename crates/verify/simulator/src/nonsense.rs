@@ -29,7 +29,7 @@ impl Run {
         let samples = self.record_a_storm();
         // Visitors are believed about their own writes, so from here on there is no truth to hold to.
         for id in std::mem::take(&mut self.gateways).into_keys() {
-            self.cluster.world.kill(id, true);
+            self.cluster.crash(id, true);
         }
         self.cluster.world.wiretap = Box::new(|_, _, _| {});
         let members: Vec<NodeId> = self.cluster.topology().nodes.keys().copied().collect();

@@ -31,6 +31,8 @@ pub struct Settings {
     pub checker: checker::Config,
     pub storage: storage::Config,
     pub gateway: transaction::Config,
+    /// `None` for gateways that read everything from storage.
+    pub cache: Option<cache::Config>,
     /// `None` for a cluster that keeps its shape.
     pub placement: Option<placement::Config>,
 }
@@ -246,6 +248,7 @@ impl Shrinker {
             checker: self.checker(),
             storage: self.storage(),
             gateway: self.gateway(),
+            cache: None,
             placement: self.dice.percent(35).then(|| self.placement()),
         };
         // Newer settings are drawn last, so that the seeds that once failed keep the older ones.
@@ -258,7 +261,23 @@ impl Shrinker {
             row_log_retention: millis 1_000..=8_000,
             row_log_bytes: count 4_096..=262_144,
         };
+        settings.cache = self.dice.percent(50).then(|| self.cache());
         settings
+    }
+
+    fn cache(&mut self) -> cache::Config {
+        // As shipped, a run's few clients would never fill it.
+        let brisk = cache::Config {
+            subscriber: self.subscriber(),
+            review_interval: self.dice.millis(10..=300),
+            least_lookups: self.dice.between(1..=4),
+            fill_rows: self.dice.spread(1..=64) as u32,
+            ..Default::default()
+        };
+        shrink! { self, brisk;
+            capacity_bytes: count 512..=16_384,
+            retention: millis 1..=50,
+        }
     }
 
     fn timing(&mut self, usual: Timing) -> Timing {

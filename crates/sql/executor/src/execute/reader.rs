@@ -218,6 +218,10 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             Box::pin(try_join(transaction.get(keys, reading), transaction.scan(scans, reading))).await?
         }
     };
+    // Pages from the gateway's cache come without a wait, and may have passed over many rows.
+    super::pace(
+        PAGE_ROWS * usize::from(pages.iter().any(|page| page.rest.is_some() && page.rows.is_empty())),
+    );
     let (mut rows, mut pages) = (keys.into_iter().zip(rows), pages.into_iter());
     for (reader, (points, scans)) in readers.iter_mut().zip(shares) {
         reader.waiting.extend(rows.by_ref().take(points).filter_map(|(key, row)| Some((key, row?))));

@@ -1,0 +1,212 @@
+//! What is cached of one table in one bucket.
+//!
+//! Invariant: within the `covered` keys it has every version of every row from the epoch `since` on. So it knows
+//! which keys are absent too, and can answer a scan.
+
+use crate::Budget;
+use bytes::Bytes;
+use protocol::message::read::{Page, Scan};
+use protocol::reduce::{Fate, Reducer};
+use protocol::row::Filter;
+use protocol::{Epoch, Key, KeyRange, KeySet, Operation};
+use smallvec::{SmallVec, smallvec};
+use std::collections::BTreeMap;
+
+/// A scan that begins with this many rows that fail its filters is left to storage, which remembers such stretches.
+const MOST_LEADING_FAILURES: usize = 1024;
+
+/// What a version takes besides its row's bytes, with its share of the tree.
+const OVERHEAD_BYTES: usize = 160;
+
+#[derive(Default)]
+pub struct Part {
+    covered: KeySet,
+    since: Epoch,
+    rows: BTreeMap<Key, Versions>,
+    pub size_bytes: usize,
+}
+
+/// Oldest first, and never empty. Before the first there was no row. A key that was only locked gets a version
+/// too, since that conflicts as a write does.
+struct Versions(SmallVec<[(Epoch, Option<Bytes>); 1]>);
+
+impl Versions {
+    fn at(&self, snapshot: Epoch) -> Option<&Bytes> {
+        let later = self.0.partition_point(|(epoch, _)| *epoch <= snapshot);
+        self.0[..later].last()?.1.as_ref()
+    }
+
+    fn changed_between(&self, from: Epoch, to: Epoch) -> bool {
+        let later = self.0.partition_point(|(epoch, _)| *epoch <= from);
+        self.0.get(later).is_some_and(|(epoch, _)| *epoch <= to)
+    }
+}
+
+/// Why a part gives no answer.
+pub enum Lack {
+    /// It does not cover the keys on one side of this place.
+    Rows(Key),
+    /// More rows would not help.
+    Unsuitable,
+}
+
+fn size_of_version(row: &Option<Bytes>) -> usize {
+    OVERHEAD_BYTES + row.as_ref().map_or(0, Bytes::len)
+}
+
+impl Part {
+    pub fn covers(&self, key: &[u8]) -> bool {
+        self.covered.around(key).is_some()
+    }
+
+    pub fn get(&self, key: &Key, snapshot: Epoch) -> Result<Option<Bytes>, Lack> {
+        self.covered.around(key).ok_or_else(|| Lack::Rows(key.clone()))?;
+        self.check_remembers(snapshot)?;
+        Ok(self.rows.get(key).and_then(|versions| versions.at(snapshot)).cloned())
+    }
+
+    /// The page ends at the scan's limit, or with the budget. One that would end at a gap is not made, since storage
+    /// would have to be asked for the rest anyway.
+    pub fn scan(&self, scan: &Scan, snapshot: Epoch, budget: &mut Budget) -> Result<Page, Lack> {
+        let KeyRange { start, end } = &scan.range;
+        let run = if scan.reverse { self.covered.leading_to(end) } else { self.covered.around(start) };
+        let run = run.ok_or_else(|| Lack::Rows(if scan.reverse { end } else { start }.clone()))?;
+        self.check_remembers(snapshot)?;
+        let rows = self.rows.range::<Key, _>(start.max(&run.start)..end.min(&run.end));
+        let (mut page, last) = match scan.reverse {
+            true => fill_page(rows.rev(), scan, snapshot, budget)?,
+            false => fill_page(rows, scan, snapshot, budget)?,
+        };
+        let rest = match last {
+            Some(last) if scan.reverse => KeyRange { start: start.clone(), end: last.clone() },
+            Some(last) => KeyRange { start: last.successor(), end: end.clone() },
+            None if run.covers(&scan.range) => return Ok(page),
+            None => return Err(Lack::Rows(if scan.reverse { &run.start } else { &run.end }.clone())),
+        };
+        page.rest = Some(rest).filter(|rest| !rest.is_empty());
+        Ok(page)
+    }
+
+    /// Whether it knows of every change to `keys` after `from` and up to `to`, and `is_harmless` passes each key that
+    /// has one, given its row at those two epochs.
+    pub fn all_changes_pass(
+        &self,
+        keys: &KeyRange,
+        (from, to): (Epoch, Epoch),
+        budget: &mut Budget,
+        mut is_harmless: impl FnMut(Option<&Bytes>, Option<&Bytes>) -> bool,
+    ) -> bool {
+        self.covered.covers(keys)
+            && self.check_remembers(from).is_ok()
+            && self.rows.range::<Key, _>(&keys.start..&keys.end).all(|(_, versions)| {
+                budget.spend(0)
+                    && (!versions.changed_between(from, to)
+                        || is_harmless(versions.at(from), versions.at(to)))
+            })
+    }
+
+    fn check_remembers(&self, snapshot: Epoch) -> Result<(), Lack> {
+        if snapshot >= self.since { Ok(()) } else { Err(Lack::Unsuitable) }
+    }
+
+    /// The keys of `whole` that are not covered.
+    pub fn gaps(&self, whole: KeyRange) -> KeySet {
+        KeySet::from_iter([whole]).without(&self.covered)
+    }
+
+    /// Takes in `keys`, of which it has none, given all their rows at `epoch`. The changes after that must follow.
+    pub fn cover(&mut self, keys: KeyRange, rows: Vec<(Key, Bytes)>, epoch: Epoch) {
+        assert!(!self.covered.overlaps(&keys), "{keys:?} overlaps {:?}", self.covered);
+        for (key, row) in rows.into_iter().filter(|(key, _)| keys.contains(key)) {
+            let row = Some(row);
+            self.size_bytes += size_of_version(&row);
+            self.rows.insert(key, Versions(smallvec![(Epoch(0), row)]));
+        }
+        self.covered = self.covered.with(keys);
+        self.since = self.since.max(epoch);
+    }
+
+    /// Returns whether that leaves something for [`Self::trim`] to free.
+    pub fn apply(&mut self, epoch: Epoch, key: &[u8], operation: Operation) -> bool {
+        if !self.covers(key) {
+            return false;
+        }
+        let versions = self.rows.get_mut(key);
+        let old = versions.as_ref().and_then(|versions| versions.at(epoch));
+        let row = match operation {
+            Operation::Mark => return false,
+            Operation::Put(row) => Some(Bytes::copy_from_slice(row)),
+            Operation::Delete => None,
+            Operation::Touch | Operation::SharedTouch => old.cloned(),
+            Operation::Add(delta) if let Some(Ok(sum)) = old.map(|old| delta.apply(old)) => Some(sum.into()),
+            // A row that comes in pieces is too long to be worth keeping. Storage raises the alarm over a bad delta.
+            Operation::Extend(_) | Operation::Add(_) => {
+                *self = Part::default();
+                return false;
+            }
+        };
+        self.size_bytes += size_of_version(&row);
+        let Some(Versions(versions)) = versions else {
+            let is_absent = row.is_none();
+            self.rows.insert(key.into(), Versions(smallvec![(epoch, row)]));
+            return is_absent;
+        };
+        if versions.last().is_some_and(|(last, _)| *last == epoch) {
+            self.size_bytes -= versions.pop().map_or(0, |(_, replaced)| size_of_version(&replaced));
+        }
+        versions.push((epoch, row));
+        true
+    }
+
+    /// Forgets what `key` held before `epoch`.
+    pub fn trim(&mut self, key: &Key, epoch: Epoch) {
+        let Some(Versions(versions)) = self.rows.get_mut(key) else { return };
+        let later = versions.partition_point(|(since, _)| *since <= epoch);
+        let has_row = versions[..later].last().is_some_and(|(_, row)| row.is_some());
+        let forgotten = versions.drain(..later - usize::from(has_row));
+        self.size_bytes -= forgotten.map(|(_, row)| size_of_version(&row)).sum::<usize>();
+        match versions.len() {
+            0 => _ = self.rows.remove(key),
+            1 => versions.shrink_to_fit(),
+            _ => {}
+        }
+        self.since = self.since.max(epoch);
+    }
+}
+
+/// Also returns the last key that it looked at, if it stopped before the end of `rows`.
+fn fill_page<'a>(
+    rows: impl Iterator<Item = (&'a Key, &'a Versions)>,
+    scan: &Scan,
+    snapshot: Epoch,
+    budget: &mut Budget,
+) -> Result<(Page, Option<&'a Key>), Lack> {
+    let (mut page, mut last) = (Page::default(), None);
+    let mut reducer = scan.reduction.as_ref().map(|reduction| (Reducer::default(), reduction));
+    let (mut room, mut leading_failures) = (scan.limit.max(1), Some(0));
+    for (key, versions) in rows {
+        let row = versions.at(snapshot).filter(|row| Filter::all_may_pass(&scan.filters, row));
+        match (row, &mut reducer) {
+            (None, _) => {}
+            (Some(row), Some((reducer, reduction))) => {
+                room -= u32::from(reducer.add(reduction, key, row) == Fate::Added);
+            }
+            (Some(row), None) => {
+                page.rows.push((key.clone(), row.clone()));
+                room -= 1;
+            }
+        }
+        leading_failures = leading_failures.filter(|_| row.is_none()).map(|count| count + 1);
+        if leading_failures == Some(MOST_LEADING_FAILURES) && !scan.filters.is_empty() {
+            return Err(Lack::Unsuitable);
+        }
+        if !budget.spend(row.map_or(0, Bytes::len)) || room == 0 {
+            last = Some(key);
+            break;
+        }
+    }
+    if let Some((reducer, _)) = reducer {
+        (page.rows, page.groups) = reducer.finish();
+    }
+    Ok((page, last))
+}

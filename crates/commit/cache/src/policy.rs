@@ -1,0 +1,213 @@
+//! Which tables are worth following. An index counts as a table of its own.
+//!
+//! Following a table costs its whole stream of changes, at the routers and here, and the rows that are brought in.
+//! It saves a lookup at storage for each hit. No answer depends on this choice.
+
+use crate::{Config, Usage};
+use protocol::{TableId, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Applying this many changes costs about as much processor time as one lookup at storage.
+const CHANGES_PER_LOOKUP: u64 = 4;
+/// A table with no more changes than this is followed however seldom it is read, for the sake of the round trips.
+const NEGLIGIBLE_CHANGES: u64 = 2_000;
+/// The most changes that the routers stream to all gateways' caches together.
+const MOST_STREAMED_CHANGES: u64 = 250_000;
+/// Each is 256 ranges in a subscription.
+const MOST_TABLES: usize = 128;
+/// Each miss pays for bringing in this much, which costs about as much again. So rows that turn out to be of no use
+/// at worst double the cost of a table's lookups.
+const BYTES_PER_MISS: i64 = 4 << 10;
+/// A table that was not worth following is left alone for this many reviews, and each further time for twice as long.
+const FIRST_BAN_REVIEWS: u32 = 32;
+const MOST_BAN_DOUBLINGS: u32 = 6;
+
+#[derive(Default)]
+pub struct Policy {
+    /// Those that have lately been used, or are banned.
+    tables: BTreeMap<TableId, Table>,
+}
+
+/// Its counts are of about the last second: each review takes an eighth off them.
+#[derive(Default)]
+struct Table {
+    usage: Usage,
+    /// Those in the stream, while it is followed.
+    changes: u64,
+    is_followed: bool,
+    /// How much may still be brought in.
+    credit_bytes: i64,
+    bans: u32,
+    banned_until: Time,
+}
+
+impl Table {
+    /// Before it is followed, other gateways are taken to write it as often as this one.
+    fn changes(&self, gateways: u64) -> u64 {
+        if self.is_followed { self.changes } else { self.usage.writes * gateways }
+    }
+
+    fn is_read_enough(&self, gateways: u64) -> bool {
+        self.changes(gateways) <= NEGLIGIBLE_CHANGES + CHANGES_PER_LOOKUP * self.usage.lookups()
+    }
+
+    /// How much memory it would take for every lookup to hit, if hits go on growing with size as they have so far.
+    /// A few are taken for granted, or a table would be judged before it had a chance.
+    fn working_set_bytes(&self, size_bytes: usize) -> u128 {
+        size_bytes as u128 * u128::from(self.usage.lookups()) / u128::from(self.usage.hits + 8)
+    }
+
+    fn ban(&mut self, table: TableId, reason: &str, config: &Config, now: Time) {
+        let length: Duration =
+            config.review_interval * (FIRST_BAN_REVIEWS << self.bans.min(MOST_BAN_DOUBLINGS));
+        tracing::debug!(table = table.0, ?length, "no longer caching a table: {reason}");
+        *self = Table { bans: self.bans + 1, banned_until: now + length, ..Table::default() };
+    }
+
+    fn fade(&mut self) {
+        let Usage { hits, misses, writes } = &mut self.usage;
+        for count in [hits, misses, writes, &mut self.changes] {
+            *count -= count.div_ceil(8);
+        }
+        self.credit_bytes -= self.credit_bytes / 8;
+    }
+}
+
+impl Policy {
+    pub fn is_idle(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    pub fn followed(&self) -> impl Iterator<Item = TableId> {
+        self.tables.iter().filter(|(_, table)| table.is_followed).map(|(id, _)| *id)
+    }
+
+    pub fn count_usage(&mut self, table: TableId, usage: Usage) {
+        let table = self.tables.entry(table).or_default();
+        table.usage.add(usage);
+        table.credit_bytes += usage.misses as i64 * BYTES_PER_MISS;
+    }
+
+    pub fn count_change(&mut self, table: TableId) {
+        self.tables.get_mut(&table).into_iter().for_each(|table| table.changes += 1);
+    }
+
+    pub fn may_fill(&self, table: TableId) -> bool {
+        self.tables.get(&table).is_some_and(|table| table.is_followed && table.credit_bytes > 0)
+    }
+
+    /// Counts what has been brought in. A request costs as much as a miss, even if it brings nothing.
+    pub fn charge_for_fill(&mut self, table: TableId, size_bytes: usize) {
+        if let Some(table) = self.tables.get_mut(&table) {
+            table.credit_bytes -= size_bytes as i64 + BYTES_PER_MISS / 2;
+        }
+    }
+
+    /// Starts again with no table.
+    pub fn clear(&mut self) {
+        self.tables.clear();
+    }
+
+    pub fn review(&mut self, sizes: &BTreeMap<TableId, usize>, gateways: u64, config: &Config, now: Time) {
+        let size_of = |table: &TableId| sizes.get(table).copied().unwrap_or(0);
+        for (id, table) in self.tables.iter_mut().filter(|(_, table)| table.is_followed) {
+            if table.usage.lookups() == 0 {
+                *table = Table::default();
+            } else if !table.is_read_enough(gateways) {
+                table.ban(*id, "it changes much more often than it is read", config, now);
+            } else if table.working_set_bytes(size_of(id)) > config.capacity_bytes as u128 {
+                table.ban(*id, "its lookups are too scattered", config, now);
+            }
+        }
+        let most_changes = MOST_STREAMED_CHANGES / gateways;
+        self.shed(config.capacity_bytes as u64, |id, _| size_of(id) as u64, "memory is short", config, now);
+        let changes =
+            self.shed(most_changes, |_, table| table.changes, "the stream is too wide", config, now);
+        self.admit(most_changes - changes, gateways, config, now);
+
+        self.tables.values_mut().for_each(Table::fade);
+        self.tables.retain(|_, table| {
+            table.is_followed || table.usage.lookups() + table.usage.writes > 0 || now < table.banned_until
+        });
+    }
+
+    /// Bans the tables that cost most for each hit, until all together cost no more than `limit`. Returns what they cost then.
+    fn shed(
+        &mut self,
+        limit: u64,
+        cost: impl Fn(&TableId, &Table) -> u64,
+        reason: &str,
+        config: &Config,
+        now: Time,
+    ) -> u64 {
+        let mut followed: Vec<_> = self.tables.iter_mut().filter(|(_, table)| table.is_followed).collect();
+        let mut total: u64 = followed.iter().map(|(id, table)| cost(id, table)).sum();
+        followed.sort_by_key(|(id, table)| {
+            (u128::from(cost(id, table)) << 32) / u128::from(table.usage.hits + 1)
+        });
+        while total > limit
+            && let Some((id, table)) = followed.pop()
+        {
+            total -= cost(id, table);
+            table.ban(*id, reason, config, now);
+        }
+        total
+    }
+
+    /// Follows further tables, the most read first, as long as their changes fit in `room`. Half of it is kept
+    /// back, since they are only guessed.
+    fn admit(&mut self, room: u64, gateways: u64, config: &Config, now: Time) {
+        let (mut room, vacancies) = (room / 2, MOST_TABLES - self.followed().count());
+        let is_candidate = |table: &Table| {
+            !table.is_followed
+                && now >= table.banned_until
+                && table.usage.lookups() >= config.least_lookups
+                && table.is_read_enough(gateways)
+        };
+        let mut candidates: Vec<_> = self.tables.values_mut().filter(|table| is_candidate(table)).collect();
+        candidates.sort_by_key(|table| std::cmp::Reverse(table.usage.lookups()));
+        for table in candidates.into_iter().take(vacancies) {
+            let changes = table.changes(gateways);
+            if changes <= room {
+                room -= changes;
+                (table.is_followed, table.changes) = (true, changes);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TABLE: TableId = TableId(100);
+
+    /// For how many of a hundred reviews a table is followed, if each review finds it like this.
+    fn reviews_followed(usage: Usage, size_bytes: usize, gateways: u64) -> usize {
+        let (mut policy, config, mut now) = (Policy::default(), Config::default(), Time::ZERO);
+        let is_followed = |_: &_| {
+            now = now + config.review_interval;
+            policy.count_usage(TABLE, usage);
+            (0..usage.writes * gateways).for_each(|_| policy.count_change(TABLE));
+            policy.review(&[(TABLE, size_bytes)].into(), gateways, &config, now);
+            policy.followed().count() == 1
+        };
+        (0..100).filter(is_followed).count()
+    }
+
+    #[test]
+    fn a_small_table_that_is_read_often_is_followed() {
+        assert_eq!(reviews_followed(Usage { hits: 1000, misses: 10, writes: 500 }, 1 << 20, 1), 100);
+    }
+
+    #[test]
+    fn a_table_that_many_gateways_write_is_never_followed() {
+        assert_eq!(reviews_followed(Usage { hits: 0, misses: 3000, writes: 300 }, 0, 45), 0);
+    }
+
+    #[test]
+    fn a_huge_table_that_is_read_at_random_is_tried_ever_more_seldom() {
+        assert_eq!(reviews_followed(Usage { hits: 1, misses: 3000, writes: 0 }, 4 << 20, 1), 3);
+    }
+}
