@@ -87,22 +87,24 @@ impl Part {
         Ok(page)
     }
 
-    /// Whether it knows of every change to `keys` after `from` and up to `to`, and `is_harmless` passes each key that
-    /// has one, given its row at those two epochs.
+    /// Whether `is_harmless` passes each of `keys` that has a change after `from` and up to `to`, given its row at
+    /// those two epochs.
     pub fn all_changes_pass(
         &self,
         keys: &KeyRange,
         (from, to): (Epoch, Epoch),
         budget: &mut Budget,
         mut is_harmless: impl FnMut(Option<&Bytes>, Option<&Bytes>) -> bool,
-    ) -> bool {
-        self.covered.covers(keys)
-            && self.check_remembers(from).is_ok()
-            && self.rows.range::<Key, _>(&keys.start..&keys.end).all(|(_, versions)| {
-                budget.spend(0)
-                    && (!versions.changed_between(from, to)
-                        || is_harmless(versions.at(from), versions.at(to)))
-            })
+    ) -> Result<bool, Lack> {
+        let run = self.covered.around(&keys.start).ok_or_else(|| Lack::Rows(keys.start.clone()))?;
+        if !run.covers(keys) {
+            return Err(Lack::Rows(run.end.clone()));
+        }
+        self.check_remembers(from)?;
+        Ok(self.rows.range::<Key, _>(&keys.start..(&keys.end).max(&keys.start)).all(|(_, versions)| {
+            let is_unchanged = !versions.changed_between(from, to);
+            budget.spend(0) && (is_unchanged || is_harmless(versions.at(from), versions.at(to)))
+        }))
     }
 
     fn check_remembers(&self, snapshot: Epoch) -> Result<(), Lack> {

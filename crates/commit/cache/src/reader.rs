@@ -12,8 +12,8 @@ use std::time::Duration;
 const MISS_DELAY: Duration = Duration::from_millis(2);
 
 /// What the cache has to say about a lookup.
-pub enum Found {
-    Answer(Answer),
+pub enum Found<T = Answer> {
+    Answer(T),
     /// It has the keys, but has yet to reach the snapshot.
     Behind,
     /// Ask storage.
@@ -68,16 +68,38 @@ impl Reader {
             }
             _ => return Found::Nothing,
         };
-        let Some(table) = table_of(first) else { return Found::Nothing };
-        self.newest = self.newest.max(snapshot);
-        let usage = self.usage.entry(table).or_default();
-        let is_behind = self.cache.position() < snapshot;
-        let found = self.cache.bucket(first.bucket()).get(&table).map(|part| match lookup {
+        self.ask_part(first, snapshot, |part, is_behind| match lookup {
             // An answer from a cache that is behind is of no use, so a scan is only tried at its first key.
             Lookup::Scan(scan) if !is_behind => part.scan(scan, snapshot, budget).map(Answer::Page),
             _ => part.get(first, snapshot).map(Answer::Row),
-        });
-        match found {
+        })
+    }
+
+    /// Whether the cache knows of every change to `keys` after the first epoch and up to the second, and
+    /// `is_harmless` passes each key that has one, given its row at those two epochs. A lock counts as a change.
+    pub fn all_changes_pass(
+        &mut self,
+        keys: &KeyRange,
+        (from, to): (Epoch, Epoch),
+        budget: &mut Budget,
+        is_harmless: impl FnMut(Option<&Bytes>, Option<&Bytes>) -> bool,
+    ) -> bool {
+        let test = |part: &Part, _| part.all_changes_pass(keys, (from, to), budget, is_harmless);
+        matches!(self.ask_part(&keys.start, to, test), Found::Answer(true))
+    }
+
+    /// Puts a question about `snapshot` to the part of `key`, telling it whether the cache is behind. Counts the outcome.
+    fn ask_part<T>(
+        &mut self,
+        key: &Key,
+        snapshot: Epoch,
+        question: impl FnOnce(&Part, bool) -> Result<T, Lack>,
+    ) -> Found<T> {
+        let Some(table) = table_of(key) else { return Found::Nothing };
+        self.newest = self.newest.max(snapshot);
+        let usage = self.usage.entry(table).or_default();
+        let is_behind = self.cache.position() < snapshot;
+        match self.cache.bucket(key.bucket()).get(&table).map(|part| question(part, is_behind)) {
             Some(Ok(_)) if is_behind => return Found::Behind,
             Some(Ok(answer)) => {
                 usage.hits += 1;
@@ -86,26 +108,12 @@ impl Reader {
             }
             Some(Err(Lack::Unsuitable)) => return Found::Nothing,
             Some(Err(Lack::Rows(place))) if self.misses.len() < MOST_MISSES => {
-                self.misses.push(Miss { table, bucket: first.bucket(), place });
+                self.misses.push(Miss { table, bucket: key.bucket(), place });
             }
             _ => {}
         }
         usage.misses += 1;
         Found::Nothing
-    }
-
-    /// Whether the cache knows of every change to `keys` after the first epoch and up to the second, and
-    /// `is_harmless` passes each key that has one, given its row at those two epochs. A lock counts as a change.
-    pub fn all_changes_pass(
-        &self,
-        keys: &KeyRange,
-        (from, to): (Epoch, Epoch),
-        budget: &mut Budget,
-        is_harmless: impl FnMut(Option<&Bytes>, Option<&Bytes>) -> bool,
-    ) -> bool {
-        let Some(table) = table_of(&keys.start).filter(|_| self.has_reached(to)) else { return false };
-        let passes = |part: &Part| part.all_changes_pass(keys, (from, to), budget, is_harmless);
-        self.cache.bucket(keys.start.bucket()).get(&table).is_some_and(passes)
     }
 
     /// Whether the cache knows about `key`, and so is likely to answer a lookup of it.

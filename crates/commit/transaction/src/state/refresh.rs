@@ -3,10 +3,13 @@
 //! Invariant: the snapshot moves only if all that the transaction has done would have gone just the
 //! same there. Checkers vouch for the keys that have not changed. They do not know what a row was before,
 //! so where they object, the row is read at both epochs: often it changed only in columns that do not matter.
+//! If the gateway's cache has all the keys, it knows as much as both, and nobody is asked.
 
 use crate::state::State;
 use crate::state::buffer::{Read, Target, Write};
 use crate::{Error, Result, Transaction};
+use bytes::Bytes;
+use cache::Budget;
 use futures_util::future::try_join_all;
 use protocol::message::check::{Counter, Footprint, Question, RangeRead, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
@@ -17,6 +20,8 @@ use std::time::Duration;
 
 /// Each costs two round trips. With more changed rows than this, the transaction fails.
 const MOST_COMPARED: usize = 16;
+/// More reads and writes than this would keep the gateway's thread busy for too long.
+const MOST_CONFIRMED_IN_CACHE: usize = 2048;
 
 /// The rows that have changed harmlessly, each with its counters as of the new snapshot.
 type Compared = BTreeMap<Key, Vec<Counter>>;
@@ -32,7 +37,8 @@ impl Transaction {
         self.check_guards(from, to)?;
         let mut compared = Compared::new();
         let give_up = self.database.now() + self.database.config().read_patience;
-        while let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
+        let is_confirmed = self.is_unchanged_in_cache(from, to).await;
+        while !is_confirmed && let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
             match refusal {
                 Refusal::Changed(key) => {
                     let counters =
@@ -50,6 +56,30 @@ impl Transaction {
         state.trace.note(format_args!("the snapshot is refreshed to {to}"));
         self.database.count(|counters| counters.refreshes += 1);
         Ok(())
+    }
+
+    /// False also if the cache cannot tell.
+    async fn is_unchanged_in_cache(&self, from: Epoch, to: Epoch) -> bool {
+        let first = self.state().reads.iter().next().map(|read| read.target.start().clone());
+        if first.is_some_and(|key| self.database.cache(|cache| cache.has(&key)) == Some(true)) {
+            self.database.await_cache(to).await;
+        }
+        let (state, budget) = (self.state(), &mut Budget::default());
+        let is_small = state.reads.mark() + state.writes.iter().len() <= MOST_CONFIRMED_IN_CACHE;
+        let confirm = |cache: &mut cache::Reader| {
+            // All are looked at, so that the cache hears of every key that it lacks.
+            let mut is_unchanged = true;
+            for (key, _) in state.writes.iter() {
+                is_unchanged &= cache.all_changes_pass(&KeyRange::only(key.clone()), (from, to), budget, |_, _| false);
+            }
+            for read in state.reads.iter() {
+                let is_harmless = |old: Option<&Bytes>, new: Option<&Bytes>| read.ignores_change(old, new);
+                is_unchanged &= cache.all_changes_pass(&read.target.range(), (from, to), budget, is_harmless);
+            }
+            is_unchanged
+        };
+        // Only a checker knows whether the outcome that goes with an id has been declared.
+        is_small && state.public_id.is_none() && self.database.cache(confirm) == Some(true)
     }
 
     async fn confirm_unchanged(
@@ -116,10 +146,7 @@ impl Transaction {
                 }
                 _ => None,
             };
-        let is_same = reads.iter().all(|read| match (read.selects(&old), read.selects(&new)) {
-            (false, false) => true,
-            _ => seen(&old, read.columns).eq(seen(&new, read.columns)),
-        });
+        let is_same = reads.iter().all(|read| read.ignores_change(Some(&old), Some(&new)));
         Ok(counters.into_iter().map(rebased).collect::<Option<_>>().filter(|_| is_same))
     }
 }
@@ -133,12 +160,25 @@ impl State {
             Some(_) => return None,
         };
         let reads: Vec<Read> = self.reads.iter().filter(|read| read.target.contains(key)).cloned().collect();
-        // These are how keys are guarded that conflict on being touched, whatever they hold.
-        let is_strict = |read: &Read| {
-            read.columns == Columns::ALL && read.selection.is_none()
-                || read.required && matches!(read.target, Target::Range(_))
-        };
-        (!reads.iter().any(is_strict)).then_some((reads, counters))
+        (!reads.iter().any(Read::is_strict)).then_some((reads, counters))
+    }
+}
+
+impl Read {
+    /// This is how keys are guarded that conflict on being touched, whatever they hold.
+    fn is_strict(&self) -> bool {
+        self.columns == Columns::ALL && self.selection.is_none()
+            || self.required && matches!(self.target, Target::Range(_))
+    }
+
+    /// Whether it would have gone the same, had one of its keys held the `new` row in place of the `old`.
+    fn ignores_change(&self, old: Option<&Bytes>, new: Option<&Bytes>) -> bool {
+        match [old, new].map(|row| row.filter(|row| self.selects(row))) {
+            _ if self.is_strict() => false,
+            [None, None] => self.selection.is_some(),
+            [Some(old), Some(new)] => seen(old, self.columns).eq(seen(new, self.columns)),
+            _ => false,
+        }
     }
 }
 
