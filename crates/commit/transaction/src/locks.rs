@@ -139,6 +139,9 @@ impl Transaction {
 
     /// `SKIP LOCKED`: locks the first `want` candidates that nobody has claimed or changed since the
     /// snapshot, and returns their indexes in order. Read the candidates [`Reading::Untracked`].
+    ///
+    /// If a rival takes one of them in the very moment of this call, its substitute is the next that the same
+    /// checker has, and so perhaps not the next of all.
     pub async fn lock_some(&self, candidates: &[Key], want: usize, mode: LockMode) -> Result<Vec<usize>> {
         if candidates.iter().all(|key| self.state().staged.contains(key)) {
             return Ok((0..want.min(candidates.len())).collect());
@@ -147,12 +150,14 @@ impl Transaction {
         let mut taken = self.state().taken_in_earlier_run(candidates, want, mode.claim_mode());
         self.snapshot().await?;
         self.settle_intention_locks(|key| candidates.contains(key));
+        let mut seem_free = false;
         while taken.len() < want && !open.is_empty() {
-            let picks = self.pick(candidates, &open, want - taken.len(), mode.claim_mode()).await?;
+            let wanted = want - taken.len();
+            let picks = self.pick(candidates, &open, wanted, seem_free, mode.claim_mode()).await?;
             let with =
                 |wanted| picks.iter().filter(move |(_, pick)| **pick == wanted).map(|(index, _)| *index);
             taken.extend(with(Pick::Taken));
-            open = with(Pick::Free).collect();
+            (open, seem_free) = (with(Pick::Free).collect(), true);
         }
         taken.sort_unstable();
         for key in taken.iter().map(|&index| &candidates[index]) {
@@ -162,13 +167,16 @@ impl Transaction {
         Ok(taken)
     }
 
-    /// One exchange. It takes only keys that are sure to be among the first `want` free ones, and
-    /// learns about the others.
+    /// One exchange. The first takes only keys that are sure to be among the first `want` free ones, and
+    /// learns about the others. Once the `open` ones `seem_free`, each checker is asked for as many as it has of
+    /// the first `want`, and may substitute. Otherwise all rivals would ask for the same key, and only one
+    /// would be served in each round trip.
     async fn pick(
         &self,
         candidates: &[Key],
         open: &[usize],
         want: usize,
+        seem_free: bool,
         mode: ClaimMode,
     ) -> Result<BTreeMap<usize, Pick>> {
         let mut groups = BTreeMap::<NodeId, Vec<usize>>::new();
@@ -177,12 +185,17 @@ impl Transaction {
         }
         let first = groups.values().find(|group| group[0] == open[0]).expect("every key is in a group");
         let leading_run = first.iter().zip(open).take_while(|(a, b)| a == b).count();
-        let last_eligible = open[want.max(leading_run).min(open.len()) - 1];
+        let last_eligible = open[if seem_free { want } else { want.max(leading_run) }.min(open.len()) - 1];
         let asks = groups.iter().map(async |(&checker, indexes)| {
+            let share = indexes.partition_point(|&index| index <= last_eligible);
+            let (eligible, want) = if seem_free { (indexes.len(), share) } else { (share, want) };
+            if want == 0 {
+                return Ok(indexes.iter().copied().zip(vec![Pick::Free; indexes.len()]));
+            }
             let keys = indexes.iter().map(|&index| candidates[index].clone()).collect();
             let claim = Claim { keys, ..self.enter_queues(checker, &[], mode) };
-            let eligible = indexes.partition_point(|&index| index <= last_eligible) as u32;
-            let question = Question::Pick { claim, eligible, want: want.try_into().unwrap_or(u32::MAX) };
+            let [eligible, want] = [eligible, want].map(|count| count.try_into().unwrap_or(u32::MAX));
+            let question = Question::Pick { claim, eligible, want };
             // Asked twice, it could take twice as many.
             let mut inquiry = Inquiry::default();
             inquiry.ask(&self.database, checker, question);

@@ -4,6 +4,7 @@
 pub mod advisory;
 pub mod leases;
 mod oids;
+mod queues;
 pub mod sequence_block;
 pub mod serials;
 pub mod statistics;
@@ -39,6 +40,7 @@ pub struct Services {
     pub host: Rc<dyn Host>,
     pub(crate) sequences: SequenceBlocks,
     pub(crate) sequels: RefCell<serials::Sequels>,
+    pub(crate) queues: queues::Queues,
     pub(crate) bulk: BulkSizes,
     pub(crate) leases: Leases,
     pub samples: statistics::Samples,
@@ -74,6 +76,7 @@ impl Services {
             host,
             sequences: SequenceBlocks::default(),
             sequels: RefCell::default(),
+            queues: Default::default(),
             samples: Default::default(),
             planned_bytes: Cell::new(0),
             unused_oids: Cell::default(),

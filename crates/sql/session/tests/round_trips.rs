@@ -175,3 +175,43 @@ fn a_right_that_has_just_been_revoked_causes_no_effect() {
     assert_eq!(world.ask(&mut laggard, &restart(500)), "ERROR 42501");
     assert_eq!(world.ask(&mut laggard, "SELECT nextval('numbers')"), "8");
 }
+
+#[test]
+fn rows_that_are_read_often_come_from_the_cache_and_are_as_fresh_as_any() {
+    let mut world = World::new();
+    world.cluster = simulator::Cluster::start_adjusted(|settings| settings.cache = Some(Default::default()));
+    let (mut fan, mut clerk) = (world.set_up(SHOP), world.connect());
+    let free = "SELECT count(*) FROM seats WHERE event = 7 AND sold_to IS NULL";
+    for _ in 0..100 {
+        assert_eq!(world.ask(&mut fan, free), "100");
+        world.cluster.block_on(fan.wait(5));
+    }
+    let lookups = count(&fan, "lookups");
+    for seat in 100..150 {
+        world.ask(&mut clerk, &format!("UPDATE seats SET sold_to = 1 WHERE event = 7 AND number = {seat}"));
+        assert_eq!(world.ask(&mut fan, free), (199 - seat).to_string());
+    }
+    assert_eq!(count(&fan, "lookups"), lookups);
+}
+
+#[test]
+fn workers_that_share_a_queue_do_not_take_turns_at_its_head() {
+    let mut world = World::new();
+    let owner = world
+        .set_up("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 200)");
+    let mut workers: Vec<_> = (0..40).map(|_| owner.neighbour()).collect();
+    let questions = || {
+        let metrics = owner.database.report().metrics;
+        metrics
+            .into_iter()
+            .find(|(name, _)| name.contains("waits_total") && name.contains("claim"))
+            .unwrap()
+            .1
+    };
+    let before = questions();
+    let take = "BEGIN; SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    let taken = futures_util::future::join_all(workers.iter_mut().map(|worker| worker.ask(take)));
+    let taken: std::collections::BTreeSet<_> = world.cluster.block_on(taken).into_iter().collect();
+    assert_eq!(taken.len(), 40, "{taken:?}");
+    assert!(questions() - before < 40 * 8, "{} questions to checkers", questions() - before);
+}

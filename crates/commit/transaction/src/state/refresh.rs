@@ -70,7 +70,8 @@ impl Transaction {
             // All are looked at, so that the cache hears of every key that it lacks.
             let mut is_unchanged = true;
             for (key, _) in state.writes.iter() {
-                is_unchanged &= cache.all_changes_pass(&KeyRange::only(key.clone()), (from, to), budget, |_, _| false);
+                is_unchanged &=
+                    cache.all_changes_pass(&KeyRange::only(key.clone()), (from, to), budget, |_, _| false);
             }
             for read in state.reads.iter() {
                 let is_harmless = |old: Option<&Bytes>, new: Option<&Bytes>| read.ignores_change(old, new);

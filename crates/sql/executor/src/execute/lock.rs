@@ -8,11 +8,6 @@ use types::Error;
 use super::Execution;
 use crate::failure::Outcome;
 
-/// How many rows SKIP LOCKED first offers, since rivals may hold many of the best.
-pub fn candidates_for(wanted: usize) -> usize {
-    wanted.saturating_add(126)
-}
-
 impl Execution<'_> {
     pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
         let mode = lock.mode;
@@ -26,7 +21,11 @@ impl Execution<'_> {
             );
         }
         let mut wanted = self.rows_wanted(&lock.limit).await?;
-        let mut batch = if lock.wait == LockWait::Skip { candidates_for(wanted) } else { wanted };
+        let (queues, table) =
+            (&self.context.services.queues, lock.tables.first().map_or(0, |it| it.0.table.oid));
+        let mut batch =
+            if lock.wait == LockWait::Skip { queues.candidates_for(table, wanted) } else { wanted };
+        let mut skipped = 0;
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
         while wanted > 0 {
             let mut keys = Vec::new();
@@ -36,7 +35,13 @@ impl Execution<'_> {
             }
             let Some(last) = rows.len().checked_sub(1) else { break };
             let taken = match lock.wait {
-                LockWait::Skip => self.lock_available(&keys, wanted, mode).await?,
+                LockWait::Skip => {
+                    let taken = self.lock_available(&keys, wanted, mode).await?;
+                    let reached = taken.last().filter(|_| taken.len() == wanted).unwrap_or(&last);
+                    skipped += reached + 1 - taken.len();
+                    queues.note_skipped(table, skipped);
+                    taken
+                }
                 wait => {
                     let wait = if wait == LockWait::Fail { Wait::No } else { self.context.lock_wait() };
                     self.transaction.lock(&self.in_scope(keys.concat(), lock.scope), mode, wait).await?;

@@ -28,6 +28,8 @@ const FIRST_WAVE_ROWS: usize = 8192;
 const PAGE_ROWS: usize = 4096;
 /// A statement that will lock no more rows than this claims them while it reads them.
 pub const MOST_CLAIMED_AHEAD: usize = 16;
+/// A scan of this many ranges is as a rule of every bucket.
+pub const WIDE_RANGES: usize = 64;
 /// A wave after the first that asks for this many rows yields to short reads at storage.
 const BULK_WAVE_ROWS: usize = 16_384;
 
@@ -52,6 +54,10 @@ pub struct Reader {
     pub locks: Option<LockMode>,
     /// How many rows to ask each range for next.
     page: usize,
+    /// How many index entries to follow to their rows next, when they are wanted in order.
+    follow: usize,
+    /// In order, a range sits a wave out if this many rows are waiting that come before all of its own.
+    lookahead: usize,
     /// Rows that have been read, but may have to wait for earlier ones.
     waiting: Vec<(Key, Bytes)>,
     ready: VecDeque<(Key, Bytes)>,
@@ -73,6 +79,8 @@ impl Reader {
             reading,
             locks: None,
             page: 1,
+            follow: 1,
+            lookahead: usize::MAX,
             waiting,
             ready,
             waves: 0,
@@ -87,6 +95,11 @@ impl Reader {
     pub fn expect(&mut self, wanted: usize, sharing: usize) {
         let share = FIRST_WAVE_ROWS / sharing / self.ranges.len().max(1);
         self.page = share.clamp(32, PAGE_ROWS).min(wanted).max(1);
+        (self.follow, self.lookahead) = (self.page, wanted);
+        if self.order.is_some() && self.ranges.len() >= WIDE_RANGES {
+            // The first rows in order are spread over the buckets by their hash, so none is likely to have many.
+            self.page = self.page.min((wanted / self.ranges.len()).saturating_mul(2).saturating_add(6));
+        }
     }
 
     #[inline]
@@ -144,8 +157,10 @@ impl Reader {
         let mut settled = self.waiting.partition_point(is_settled);
         if self.indirect && self.covering.is_none() {
             // Each costs a lookup, so take only as many as seem to be wanted.
-            settled = settled.min(self.page);
-            self.page = (self.page * 2).min(PAGE_ROWS);
+            settled = settled.min(self.follow);
+            if settled > 0 {
+                self.follow = (self.follow * 2).min(PAGE_ROWS);
+            }
         }
         if settled == self.waiting.len() {
             self.ready = std::mem::take(&mut self.waiting).into();
@@ -157,7 +172,7 @@ impl Reader {
     /// The scans of the next wave. A range that is far ahead of the others sits it out.
     fn take_scans(&mut self) -> impl Iterator<Item = Scan> {
         let reverse = self.order == Some(true);
-        let horizon = self.waiting.get(WAVE_ROWS / 4).map(|row| row.0.columns());
+        let horizon = self.waiting.get(self.lookahead.min(WAVE_ROWS / 4)).map(|row| row.0.columns());
         let limit = self.page.min(WAVE_ROWS / self.ranges.len().max(1)).max(1) as u32;
         let is_due = move |range: &mut KeyRange| {
             horizon.is_none_or(|far| directed(edge(range, reverse), far, reverse).is_le())
@@ -179,6 +194,7 @@ impl Reader {
 
     fn after_wave(&mut self, sources: usize) {
         self.waves += 1;
+        self.lookahead = self.lookahead.saturating_mul(2);
         if !self.ranges.is_empty() {
             self.page = (self.page * 4).min(PAGE_ROWS);
         }

@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use planner::expression::Comparison;
+use planner::expression::{Comparison, Expr};
 use planner::plan::{IndexLayout, KeyBounds, KeyValues, Layout, Pushed, Scan};
 use protocol::reduce::Reduction;
 use protocol::row::{Filter, Test};
@@ -15,7 +15,7 @@ use types::Value;
 
 use super::Execution;
 use super::pace;
-use super::reader::{MOST_CLAIMED_AHEAD, Reader, claim_beside_read};
+use super::reader::{MOST_CLAIMED_AHEAD, Reader, WIDE_RANGES, claim_beside_read};
 use crate::failure::Outcome;
 
 /// A range of a first column that holds no more integers than this is read value by value, since
@@ -23,8 +23,6 @@ use crate::failure::Outcome;
 const MOST_ENUMERATED: i64 = 512;
 /// Lists for further columns are left to the filter once they would multiply to more keys than this.
 const MOST_PREFIXES: usize = 65_536;
-/// A scan of this many ranges is as a rule of every bucket.
-const WIDE_RANGES: usize = 64;
 
 /// Keys that so far have the same columns.
 struct Prefixes<'a> {
@@ -152,7 +150,8 @@ impl Execution<'_> {
         }
         let wanted = self.rows_wanted(&scan.limit).await?;
         let is_candidates = matches!(scan.reading, transaction::Reading::Untracked);
-        reader.expect(if is_candidates { super::lock::candidates_for(wanted) } else { wanted }, sharing);
+        let candidates = || self.context.services.queues.candidates_for(scan.layout.table.oid, wanted);
+        reader.expect(if is_candidates { candidates() } else { wanted }, sharing);
         Ok(reader)
     }
 
@@ -218,6 +217,13 @@ impl Execution<'_> {
             (lower, upper) = (Bound::Unbounded, Bound::Unbounded);
         } else if prefixes.columns == 0 {
             prefixes.keys.extend((0..=u8::MAX).map(|bucket| Key::new(bucket, index.storage, &[])));
+        }
+        let next_column = index.keys.get(prefixes.columns).and_then(Expr::as_slot);
+        let excludes_nulls = |(column, pushed): &(u16, Pushed)| {
+            next_column == Some(usize::from(*column)) && matches!(pushed, Pushed::IsNull(false))
+        };
+        if upper == Bound::Unbounded && scan.pushed.iter().any(excludes_nulls) {
+            upper = Bound::Excluded(Value::Null);
         }
         if unique && prefixes.columns == index.keys.len() {
             reader.points.append(&mut prefixes.keys);
