@@ -152,3 +152,20 @@ fn an_aggregate_depends_on_every_row_that_it_counted() {
         a SELECT sold FROM events WHERE id = 1 FOR UPDATE => ERROR 40001",
     );
 }
+
+#[test]
+fn a_counter_in_coalesce_gets_deltas_once_it_is_not_null() {
+    let mut world = World::new();
+    let mut first =
+        world.set_up("CREATE TABLE users (id int PRIMARY KEY, orders int); INSERT INTO users VALUES (1)");
+    let mut second = world.connect();
+    let add = "UPDATE users SET orders = COALESCE(orders, 10) + 1 WHERE id = 1";
+    assert_eq!(world.ask(&mut first, add), "UPDATE 1");
+    for connection in [&mut first, &mut second] {
+        world.ask(connection, "BEGIN");
+        assert_eq!(world.ask(connection, add), "UPDATE 1");
+    }
+    assert_eq!(world.ask(&mut second, "COMMIT"), "COMMIT");
+    assert_eq!(world.ask(&mut first, "COMMIT"), "COMMIT");
+    assert_eq!(world.ask(&mut first, "SELECT orders FROM users"), "13");
+}

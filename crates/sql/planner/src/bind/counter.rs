@@ -77,6 +77,8 @@ fn offsets(sum: &Expr, counter: Slot, counters: &[Slot]) -> Option<Vec<(bool, Ex
     }
     let (inner, term) = match (&sum.op, &sum.arguments[..]) {
         (Op::Slot(slot), _) if *slot == counter => return Some(Vec::new()),
+        // Rails writes `COALESCE(n, 0) + 1`. A counter that is found to be NULL gets an ordinary update.
+        (Op::Coalesce, [first, ..]) if first.as_slot() == Some(counter) => return Some(Vec::new()),
         (Op::Call(call), [left, right])
             if matches!(call.name, "+" | "-") && is_independent(right, counters) =>
         {
