@@ -202,6 +202,7 @@ impl Feeder {
     }
 
     fn finish_fill(&mut self, Fill { table, mut keys, reverse, epoch, .. }: Fill, page: Page) {
+        self.policy.count_fill(table, page.rest.is_none());
         match page.rest {
             Some(rest) if reverse => keys.start = keys.start.max(rest.end),
             Some(rest) => keys.end = keys.end.min(rest.start),

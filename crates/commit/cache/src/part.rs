@@ -4,6 +4,7 @@
 //! which keys are absent too, and can answer a scan.
 
 use crate::Budget;
+use crate::reader::Copier;
 use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
 use protocol::reduce::{Fate, Reducer};
@@ -28,12 +29,15 @@ pub struct Part {
 
 /// Oldest first, and never empty. Before the first there was no row. A key that was only locked gets a version
 /// too, since that conflicts as a write does.
-struct Versions(SmallVec<[(Epoch, Option<Bytes>); 1]>);
+struct Versions(SmallVec<[(Epoch, Option<Row>); 1]>);
+
+/// An index entry is as a rule short enough to lie in the tree itself.
+type Row = SmallVec<[u8; 24]>;
 
 impl Versions {
-    fn at(&self, snapshot: Epoch) -> Option<&Bytes> {
-        let later = self.0.partition_point(|(epoch, _)| *epoch <= snapshot);
-        self.0[..later].last()?.1.as_ref()
+    fn at(&self, snapshot: Epoch) -> Option<&[u8]> {
+        // Nearly every snapshot is recent.
+        self.0.iter().rfind(|(epoch, _)| *epoch <= snapshot)?.1.as_deref()
     }
 
     fn changed_between(&self, from: Epoch, to: Epoch) -> bool {
@@ -50,8 +54,8 @@ pub enum Lack {
     Unsuitable,
 }
 
-fn size_of_version(row: &Option<Bytes>) -> usize {
-    OVERHEAD_BYTES + row.as_ref().map_or(0, Bytes::len)
+fn size_of_version(row: &Option<Row>) -> usize {
+    OVERHEAD_BYTES + row.as_ref().map_or(0, Row::len)
 }
 
 impl Part {
@@ -59,23 +63,29 @@ impl Part {
         self.covered.around(key).is_some()
     }
 
-    pub fn get(&self, key: &Key, snapshot: Epoch) -> Result<Option<Bytes>, Lack> {
+    pub fn get(&self, key: &Key, snapshot: Epoch) -> Result<Option<&[u8]>, Lack> {
         self.covered.around(key).ok_or_else(|| Lack::Rows(key.clone()))?;
         self.check_remembers(snapshot)?;
-        Ok(self.rows.get(key).and_then(|versions| versions.at(snapshot)).cloned())
+        Ok(self.rows.get(key).and_then(|versions| versions.at(snapshot)))
     }
 
     /// The page ends at the scan's limit, or with the budget. One that would end at a gap is not made, since storage
     /// would have to be asked for the rest anyway.
-    pub fn scan(&self, scan: &Scan, snapshot: Epoch, budget: &mut Budget) -> Result<Page, Lack> {
+    pub fn scan(
+        &self,
+        scan: &Scan,
+        snapshot: Epoch,
+        budget: &mut Budget,
+        copier: &mut Copier,
+    ) -> Result<Page, Lack> {
         let KeyRange { start, end } = &scan.range;
         let run = if scan.reverse { self.covered.leading_to(end) } else { self.covered.around(start) };
         let run = run.ok_or_else(|| Lack::Rows(if scan.reverse { end } else { start }.clone()))?;
         self.check_remembers(snapshot)?;
         let rows = self.rows.range::<Key, _>(start.max(&run.start)..end.min(&run.end));
         let (mut page, last) = match scan.reverse {
-            true => fill_page(rows.rev(), scan, snapshot, budget)?,
-            false => fill_page(rows, scan, snapshot, budget)?,
+            true => fill_page(rows.rev(), scan, snapshot, budget, copier)?,
+            false => fill_page(rows, scan, snapshot, budget, copier)?,
         };
         let rest = match last {
             Some(last) if scan.reverse => KeyRange { start: start.clone(), end: last.clone() },
@@ -94,7 +104,7 @@ impl Part {
         keys: &KeyRange,
         (from, to): (Epoch, Epoch),
         budget: &mut Budget,
-        mut is_harmless: impl FnMut(Option<&Bytes>, Option<&Bytes>) -> bool,
+        mut is_harmless: impl FnMut(Option<&[u8]>, Option<&[u8]>) -> bool,
     ) -> Result<bool, Lack> {
         let run = self.covered.around(&keys.start).ok_or_else(|| Lack::Rows(keys.start.clone()))?;
         if !run.covers(keys) {
@@ -120,7 +130,7 @@ impl Part {
     pub fn cover(&mut self, keys: KeyRange, rows: Vec<(Key, Bytes)>, epoch: Epoch) {
         assert!(!self.covered.overlaps(&keys), "{keys:?} overlaps {:?}", self.covered);
         for (key, row) in rows.into_iter().filter(|(key, _)| keys.contains(key)) {
-            let row = Some(row);
+            let row = Some(Row::from_slice(&row));
             self.size_bytes += size_of_version(&row);
             self.rows.insert(key, Versions(smallvec![(Epoch(0), row)]));
         }
@@ -137,10 +147,12 @@ impl Part {
         let old = versions.as_ref().and_then(|versions| versions.at(epoch));
         let row = match operation {
             Operation::Mark => return false,
-            Operation::Put(row) => Some(Bytes::copy_from_slice(row)),
+            Operation::Put(row) => Some(Row::from_slice(row)),
             Operation::Delete => None,
-            Operation::Touch | Operation::SharedTouch => old.cloned(),
-            Operation::Add(delta) if let Some(Ok(sum)) = old.map(|old| delta.apply(old)) => Some(sum.into()),
+            Operation::Touch | Operation::SharedTouch => old.map(Row::from_slice),
+            Operation::Add(delta) if let Some(Ok(sum)) = old.map(|old| delta.apply(old)) => {
+                Some(Row::from_slice(&sum))
+            }
             // A row that comes in pieces is too long to be worth keeping. Storage raises the alarm over a bad delta.
             Operation::Extend(_) | Operation::Add(_) => {
                 *self = Part::default();
@@ -182,6 +194,7 @@ fn fill_page<'a>(
     scan: &Scan,
     snapshot: Epoch,
     budget: &mut Budget,
+    copier: &mut Copier,
 ) -> Result<(Page, Option<&'a Key>), Lack> {
     let (mut page, mut last) = (Page::default(), None);
     let mut reducer = scan.reduction.as_ref().map(|reduction| (Reducer::default(), reduction));
@@ -194,7 +207,7 @@ fn fill_page<'a>(
                 room -= u32::from(reducer.add(reduction, key, row) == Fate::Added);
             }
             (Some(row), None) => {
-                page.rows.push((key.clone(), row.clone()));
+                page.rows.push((key.clone(), copier.copy(row)));
                 room -= 1;
             }
         }
@@ -202,7 +215,7 @@ fn fill_page<'a>(
         if leading_failures == Some(MOST_LEADING_FAILURES) && !scan.filters.is_empty() {
             return Err(Lack::Unsuitable);
         }
-        if !budget.spend(row.map_or(0, Bytes::len)) || room == 0 {
+        if !budget.spend(row.map_or(0, <[u8]>::len)) || room == 0 {
             last = Some(key);
             break;
         }

@@ -19,6 +19,8 @@ const MOST_TABLES: usize = 128;
 /// Each miss pays for bringing in this much, which costs about as much again. So rows that turn out to be of no use
 /// at worst double the cost of a table's lookups.
 const BYTES_PER_MISS: i64 = 4 << 10;
+/// So many hits are taken for granted, or a table would be judged before it had a chance.
+const ASSUMED_SUCCESSES: u64 = 8;
 /// A table that was not worth following is left alone for this many reviews, and each further time for twice as long.
 const FIRST_BAN_REVIEWS: u32 = 32;
 const MOST_BAN_DOUBLINGS: u32 = 6;
@@ -29,12 +31,15 @@ pub struct Policy {
     tables: BTreeMap<TableId, Table>,
 }
 
-/// Its counts are of about the last second: each review takes an eighth off them.
+/// Its counts of lookups and changes are of about the last second: each review takes an eighth off them.
 #[derive(Default)]
 struct Table {
     usage: Usage,
     /// Those in the stream, while it is followed.
     changes: u64,
+    /// Finished fills, and those of them that left no gap beyond their rows.
+    fills: u64,
+    closing_fills: u64,
     is_followed: bool,
     /// How much may still be brought in.
     credit_bytes: i64,
@@ -52,10 +57,14 @@ impl Table {
         self.changes(gateways) <= NEGLIGIBLE_CHANGES + CHANGES_PER_LOOKUP * self.usage.lookups()
     }
 
-    /// How much memory it would take for every lookup to hit, if hits go on growing with size as they have so far.
-    /// A few are taken for granted, or a table would be judged before it had a chance.
+    /// How much memory it would take for every lookup to hit, by the more hopeful of two extrapolations. Hits show
+    /// whether few rows are wanted, but one statement may miss thousands of times in a small table. So it also counts
+    /// how often a fill runs into the end of the table, or into rows that are cached already.
     fn working_set_bytes(&self, size_bytes: usize) -> u128 {
-        size_bytes as u128 * u128::from(self.usage.lookups()) / u128::from(self.usage.hits + 8)
+        let extrapolate = |successes: u64, tries: u64| {
+            size_bytes as u128 * u128::from(tries) / u128::from(successes + ASSUMED_SUCCESSES)
+        };
+        extrapolate(self.usage.hits, self.usage.lookups()).min(extrapolate(self.closing_fills, self.fills))
     }
 
     fn ban(&mut self, table: TableId, reason: &str, config: &Config, now: Time) {
@@ -101,6 +110,14 @@ impl Policy {
     pub fn charge_for_fill(&mut self, table: TableId, size_bytes: usize) {
         if let Some(table) = self.tables.get_mut(&table) {
             table.credit_bytes -= size_bytes as i64 + BYTES_PER_MISS / 2;
+        }
+    }
+
+    /// Counts a fill that has finished, and whether it `has_closed` its gap.
+    pub fn count_fill(&mut self, table: TableId, has_closed: bool) {
+        if let Some(table) = self.tables.get_mut(&table) {
+            table.fills += 1;
+            table.closing_fills += u64::from(has_closed);
         }
     }
 
@@ -185,10 +202,16 @@ mod tests {
 
     /// For how many of a hundred reviews a table is followed, if each review finds it like this.
     fn reviews_followed(usage: Usage, size_bytes: usize, gateways: u64) -> usize {
+        reviews_followed_with_fills(usage, size_bytes, gateways, 0)
+    }
+
+    /// Each miss leads to a fill, of which `closing` close their gaps.
+    fn reviews_followed_with_fills(usage: Usage, size_bytes: usize, gateways: u64, closing: u64) -> usize {
         let (mut policy, config, mut now) = (Policy::default(), Config::default(), Time::ZERO);
         let is_followed = |_: &_| {
             now = now + config.review_interval;
             policy.count_usage(TABLE, usage);
+            (0..usage.misses).for_each(|fill| policy.count_fill(TABLE, fill < closing));
             (0..usage.writes * gateways).for_each(|_| policy.count_change(TABLE));
             policy.review(&[(TABLE, size_bytes)].into(), gateways, &config, now);
             policy.followed().count() == 1
@@ -204,6 +227,12 @@ mod tests {
     #[test]
     fn a_table_that_many_gateways_write_is_never_followed() {
         assert_eq!(reviews_followed(Usage { hits: 0, misses: 3000, writes: 300 }, 0, 45), 0);
+    }
+
+    #[test]
+    fn a_small_table_is_not_given_up_for_a_burst_of_misses() {
+        let usage = Usage { hits: 1, misses: 3000, writes: 0 };
+        assert_eq!(reviews_followed_with_fills(usage, 4 << 20, 1, 1000), 100);
     }
 
     #[test]

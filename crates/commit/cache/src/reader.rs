@@ -2,7 +2,7 @@
 
 use crate::part::{Lack, Part};
 use crate::{Cache, MOST_MISSES, Miss, Usage, table_of};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use protocol::message::read::{Answer, Lookup};
 use protocol::{Epoch, HashMap, Key, KeyRange, TableId, Time};
 use std::task::Waker;
@@ -43,9 +43,27 @@ impl Default for Budget {
     }
 }
 
+/// Copies rows out of the cache. To share them would have all threads write to the reference counts of the same hot rows.
+#[derive(Default)]
+pub struct Copier(BytesMut);
+
+impl Copier {
+    /// Rows share an allocation of this size, all of which lives for as long as one of them does.
+    const CHUNK_BYTES: usize = 4 << 10;
+
+    pub fn copy(&mut self, row: &[u8]) -> Bytes {
+        if self.0.capacity() < row.len() {
+            self.0 = BytesMut::with_capacity(row.len().max(Copier::CHUNK_BYTES));
+        }
+        self.0.extend_from_slice(row);
+        self.0.split().freeze()
+    }
+}
+
 /// Looks rows up in a [`Cache`], for one thread.
 pub struct Reader {
     cache: Cache,
+    copier: Copier,
     usage: HashMap<TableId, Usage>,
     misses: Vec<Miss>,
     newest: Epoch,
@@ -55,8 +73,8 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(cache: Cache) -> Reader {
-        let (usage, misses, newest, reported_at) = Default::default();
-        Reader { cache, usage, misses, newest, reported_at, hits: 0 }
+        let (copier, usage, misses, newest, reported_at) = Default::default();
+        Reader { cache, copier, usage, misses, newest, reported_at, hits: 0 }
     }
 
     /// `snapshot` must be a committed epoch.
@@ -68,10 +86,10 @@ impl Reader {
             }
             _ => return Found::Nothing,
         };
-        self.ask_part(first, snapshot, |part, is_behind| match lookup {
+        self.ask_part(first, snapshot, |part, is_behind, copier| match lookup {
             // An answer from a cache that is behind is of no use, so a scan is only tried at its first key.
-            Lookup::Scan(scan) if !is_behind => part.scan(scan, snapshot, budget).map(Answer::Page),
-            _ => part.get(first, snapshot).map(Answer::Row),
+            Lookup::Scan(scan) if !is_behind => part.scan(scan, snapshot, budget, copier).map(Answer::Page),
+            _ => part.get(first, snapshot).map(|row| Answer::Row(row.map(|row| copier.copy(row)))),
         })
     }
 
@@ -82,9 +100,10 @@ impl Reader {
         keys: &KeyRange,
         (from, to): (Epoch, Epoch),
         budget: &mut Budget,
-        is_harmless: impl FnMut(Option<&Bytes>, Option<&Bytes>) -> bool,
+        is_harmless: impl FnMut(Option<&[u8]>, Option<&[u8]>) -> bool,
     ) -> bool {
-        let test = |part: &Part, _| part.all_changes_pass(keys, (from, to), budget, is_harmless);
+        let test =
+            |part: &Part, _, _: &mut Copier| part.all_changes_pass(keys, (from, to), budget, is_harmless);
         matches!(self.ask_part(&keys.start, to, test), Found::Answer(true))
     }
 
@@ -93,13 +112,18 @@ impl Reader {
         &mut self,
         key: &Key,
         snapshot: Epoch,
-        question: impl FnOnce(&Part, bool) -> Result<T, Lack>,
+        question: impl FnOnce(&Part, bool, &mut Copier) -> Result<T, Lack>,
     ) -> Found<T> {
         let Some(table) = table_of(key) else { return Found::Nothing };
         self.newest = self.newest.max(snapshot);
         let usage = self.usage.entry(table).or_default();
         let is_behind = self.cache.position() < snapshot;
-        match self.cache.bucket(key.bucket()).get(&table).map(|part| question(part, is_behind)) {
+        match self
+            .cache
+            .bucket(key.bucket())
+            .get(&table)
+            .map(|part| question(part, is_behind, &mut self.copier))
+        {
             Some(Ok(_)) if is_behind => return Found::Behind,
             Some(Ok(answer)) => {
                 usage.hits += 1;

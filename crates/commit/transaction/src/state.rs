@@ -379,11 +379,15 @@ impl Transaction {
         Ok(rows)
     }
 
+    /// Whether a lookup at `key` is likely to be answered by the gateway's cache, with no round trip.
+    pub fn is_cached(&self, key: &Key) -> bool {
+        self.database.cache(|cache| cache.has(key)) == Some(true)
+    }
+
     /// Starts to fetch a row that a later statement may [`Self::get`]. It does not count as a read.
     pub fn read_ahead(&self, key: Key) {
         let mut state = self.state();
-        let is_cached = || self.database.cache(|cache| cache.has(&key)) == Some(true);
-        let is_known = state.nearby.contains(&key) || state.writes.overwrites(&key) || is_cached();
+        let is_known = state.nearby.contains(&key) || state.writes.overwrites(&key) || self.is_cached(&key);
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
             let lookup = Lookup::Key(key.clone());
             let answer = self.database.read(state.staged.epoch_for(&lookup, snapshot), lookup, state.waited);

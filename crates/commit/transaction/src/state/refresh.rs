@@ -8,7 +8,6 @@
 use crate::state::State;
 use crate::state::buffer::{Read, Target, Write};
 use crate::{Error, Result, Transaction};
-use bytes::Bytes;
 use cache::Budget;
 use futures_util::future::try_join_all;
 use protocol::message::check::{Counter, Footprint, Question, RangeRead, Refusal, Reply};
@@ -61,7 +60,7 @@ impl Transaction {
     /// False also if the cache cannot tell.
     async fn is_unchanged_in_cache(&self, from: Epoch, to: Epoch) -> bool {
         let first = self.state().reads.iter().next().map(|read| read.target.start().clone());
-        if first.is_some_and(|key| self.database.cache(|cache| cache.has(&key)) == Some(true)) {
+        if first.is_some_and(|key| self.is_cached(&key)) {
             self.database.await_cache(to).await;
         }
         let (state, budget) = (self.state(), &mut Budget::default());
@@ -74,7 +73,7 @@ impl Transaction {
                     cache.all_changes_pass(&KeyRange::only(key.clone()), (from, to), budget, |_, _| false);
             }
             for read in state.reads.iter() {
-                let is_harmless = |old: Option<&Bytes>, new: Option<&Bytes>| read.ignores_change(old, new);
+                let is_harmless = |old: Option<&[u8]>, new: Option<&[u8]>| read.ignores_change(old, new);
                 is_unchanged &= cache.all_changes_pass(&read.target.range(), (from, to), budget, is_harmless);
             }
             is_unchanged
@@ -173,7 +172,7 @@ impl Read {
     }
 
     /// Whether it would have gone the same, had one of its keys held the `new` row in place of the `old`.
-    fn ignores_change(&self, old: Option<&Bytes>, new: Option<&Bytes>) -> bool {
+    fn ignores_change(&self, old: Option<&[u8]>, new: Option<&[u8]>) -> bool {
         match [old, new].map(|row| row.filter(|row| self.selects(row))) {
             _ if self.is_strict() => false,
             [None, None] => self.selection.is_some(),

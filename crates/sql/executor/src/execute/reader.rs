@@ -92,13 +92,15 @@ impl Reader {
     }
 
     /// Sizes the first wave, for one of `sharing` readers of which at most `wanted` rows are needed.
-    pub fn expect(&mut self, wanted: usize, sharing: usize) {
+    pub fn expect(&mut self, wanted: usize, sharing: usize, transaction: &Transaction) {
         let share = FIRST_WAVE_ROWS / sharing / self.ranges.len().max(1);
         self.page = share.clamp(32, PAGE_ROWS).min(wanted).max(1);
         (self.follow, self.lookahead) = (self.page, wanted);
         if self.order.is_some() && self.ranges.len() >= WIDE_RANGES {
             // The first rows in order are spread over the buckets by their hash, so none is likely to have many.
-            self.page = self.page.min((wanted / self.ranges.len()).saturating_mul(2).saturating_add(6));
+            // A margin makes a second wave rare, which is worth its rows only if a wave is a round trip.
+            let margin = if transaction.is_cached(&self.ranges[0].start) { 1 } else { 6 };
+            self.page = self.page.min((wanted / self.ranges.len()).saturating_mul(2).saturating_add(margin));
         }
     }
 
@@ -325,7 +327,7 @@ impl TableReader {
         if self.0.ranges.is_empty() {
             return Ok(None);
         }
-        self.0.expect(usize::MAX, 1);
+        self.0.expect(usize::MAX, 1, transaction);
         fetch(transaction, std::slice::from_mut(&mut self.0)).await?;
         Ok(Some(std::mem::take(&mut self.0.waiting)))
     }

@@ -59,7 +59,7 @@ impl Execution<'_> {
         let (mut reader, mut table) = (self.reader(scan, 1).await?, Table::default());
         let (mut bytes, most_bytes) = (0, self.context.settings().statement_memory_bytes / MEMORY_SHARE);
         reader.filters.clear();
-        reader.expect(usize::MAX, 1);
+        reader.expect(usize::MAX, 1, self.transaction);
         while reader.advance(self.transaction).await? {
             while let Some(stored) = reader.take_ready() {
                 pace(1);

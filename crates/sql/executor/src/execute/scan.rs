@@ -151,7 +151,7 @@ impl Execution<'_> {
         let wanted = self.rows_wanted(&scan.limit).await?;
         let is_candidates = matches!(scan.reading, transaction::Reading::Untracked);
         let candidates = || self.context.services.queues.candidates_for(scan.layout.table.oid, wanted);
-        reader.expect(if is_candidates { candidates() } else { wanted }, sharing);
+        reader.expect(if is_candidates { candidates() } else { wanted }, sharing, self.transaction);
         Ok(reader)
     }
 
