@@ -39,6 +39,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 ## Storage
 
+- [A cache at the gateway](a-cache-at-the-gateway.md): the most read tables, kept current by the stream
 - [Old versions](versions-as-snapshots.md): RocksDB's snapshots, behind an ordered cache
 - [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
 - [The change log](the-change-log.md): a replica that was away fetches only what changed, and a table is emptied by one commit
