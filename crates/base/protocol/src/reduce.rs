@@ -116,6 +116,8 @@ pub struct Reducer {
     /// The place of each group's first partial.
     groups: crate::HashMap<Vec<u8>, usize>,
     partials: Vec<Partial>,
+    /// The group of the latest row, and its place. Rows of one group often come together.
+    latest: Option<(Vec<u8>, usize)>,
     scratch: Vec<u8>,
 }
 
@@ -204,7 +206,9 @@ impl Reducer {
     /// A row goes into all of its group's partials or into none.
     fn fold(&mut self, keys: Columns, measures: &[Measure], cells: &[Cell]) -> Option<Fate> {
         let key = project(cells, keys, &mut self.scratch);
-        let (known, empty) = (self.groups.get(key).copied(), Partial::default());
+        let latest =
+            self.latest.as_ref().filter(|(latest, _)| latest.iter().eq(key)).map(|(_, first)| *first);
+        let (known, empty) = (latest.or_else(|| self.groups.get(key).copied()), Partial::default());
         let mut steps = SmallVec::<[(bool, Cell); 8]>::new();
         for (place, measure) in measures.iter().enumerate() {
             let cell = measure.term.evaluate(cells)?;
@@ -212,6 +216,11 @@ impl Reducer {
             steps.push((cell != Cell::Null, partial.next(measure.fold, cell)?));
         }
         let first = known.unwrap_or(self.partials.len());
+        if latest.is_none() {
+            let latest = self.latest.get_or_insert_default();
+            key.clone_into(&mut latest.0);
+            latest.1 = first;
+        }
         if known.is_none() {
             self.groups.insert(key.to_vec(), first);
             self.partials.resize(first + measures.len(), empty);

@@ -50,7 +50,7 @@ impl Want {
     fn message(&self, id: u64, snapshot: Epoch) -> Message {
         let question = match self {
             Want::Rows(keys) => {
-                let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, ..Scan::whole(keys.clone()) });
+                let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, bulk: true, ..Scan::whole(keys.clone()) });
                 return Read { id, snapshot, lookup }.into();
             }
             Want::Changes(Gap { keys, from, through }) => {

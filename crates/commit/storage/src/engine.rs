@@ -51,7 +51,7 @@ pub struct Space {
 pub type Result<T> = std::result::Result<T, Error>;
 
 pub trait Engine: Sized + 'static {
-    type Snapshot: Snapshot + Send + Sync;
+    type Snapshot: Snapshot + Send + Sync + 'static;
 
     /// Like the other writes, it takes effect at the next [`Self::commit`].
     fn put(&mut self, key: &[u8], value: &[u8]);
@@ -71,6 +71,16 @@ pub trait Engine: Sized + 'static {
 
     /// A hint that these are about to be read, one after another.
     fn prefetch<'a>(&self, _lookups: impl Iterator<Item = &'a Lookup>) {}
+
+    /// Runs `job` beside the node's own thread, and at a lower priority. It may read snapshots, and wait for the disk.
+    fn run_in_background(&self, job: impl FnOnce() + Send + 'static) {
+        job();
+    }
+
+    /// How many such jobs can run at once.
+    fn background_threads(&self) -> usize {
+        1
+    }
 
     /// About how much disk these keys take.
     fn size_bytes(&self, keys: &KeyRange) -> u64;

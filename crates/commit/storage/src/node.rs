@@ -143,6 +143,7 @@ impl<E: Engine> Storage<E> {
     fn mend(&mut self, complaint: &str) -> Result<()> {
         tracing::error!(complaint, "throwing away damaged rows, to get them again from others");
         self.corruptions += 1;
+        self.reader.background.abandon_all();
         match self.store.salvage(complaint) {
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!(%error, "erasing this replica altogether");
@@ -219,6 +220,7 @@ impl<E: Engine> Storage<E> {
             }
             // A store that has applied nothing has no rows worth keeping.
             Event::Trimmed { .. } if self.store.applied() == Epoch(0) => {
+                self.reader.background.abandon_all();
                 self.store.erase()?;
                 self.start_over();
                 self.subscribe();

@@ -1,10 +1,12 @@
 //! Answers reads and probes.
 //!
 //! Invariant: an answer comes from the version of the request's own snapshot, and covers only keys
-//! that version holds. Each turn answers all that is short, and then one slice of what is long, so an
-//! audit or a copy delays a point read by a slice at most. Long rows are rationed to each reader likewise.
+//! that version holds. Each turn answers all that is short, and then one slice of what is long, so a long
+//! scan delays a point read by a slice at most. Long rows are rationed to each reader likewise. What is known to be bulk
+//! work is left to the [`Background`].
 
 use crate::Config;
+use crate::background::{Background, PageWork};
 use crate::engine::{Engine, Result, Snapshot};
 use crate::load;
 use crate::scan::{Cursor, Sink};
@@ -100,6 +102,9 @@ pub struct Reader {
     waiting_count: usize,
     /// When there are too many, more are answered with their short beginning.
     long_scans: VecDeque<LongScan>,
+    /// Those that wait for a thread in the background. They count as long scans.
+    bulk_scans: VecDeque<LongScan>,
+    pub background: Background,
     /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
     rations_used: BTreeMap<(NodeId, Epoch), usize>,
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
@@ -116,6 +121,8 @@ impl Reader {
             waiting,
             waiting_count: 0,
             long_scans,
+            bulk_scans: VecDeque::new(),
+            background: Background::default(),
             rations_used,
             huge_answers,
             counters,
@@ -152,6 +159,7 @@ impl Reader {
         self.arrived = due;
         self.rations_used.clear();
         self.continue_long_scan(store, context)?;
+        self.tend_bulk_scans(store, context)?;
         let expiry = self.waiting.first_key_value().map_or(Time::NEVER, |(_, first)| first.until);
         Ok(if self.long_scans.is_empty() { expiry } else { now })
     }
@@ -246,6 +254,13 @@ impl Reader {
         }
     }
 
+    fn refuse_scan(&mut self, asker: Asker, cursor: &Cursor, applied: Epoch, context: &mut Context) {
+        match cursor.sink {
+            Sink::Rows(_) | Sink::Reduced(_) => self.refuse(asker, applied, context),
+            Sink::Checksum(_) => asker.tell(None, context),
+        }
+    }
+
     fn start_scan<E: Engine>(
         &mut self,
         asker: Asker,
@@ -254,23 +269,22 @@ impl Reader {
         context: &mut Context,
     ) -> Result<()> {
         // A scan that is slow gets asked for again. Doing it twice would make the next one slower still.
-        if self.long_scans.iter().any(|other| other.asker == asker) {
+        let queued = self.long_scans.iter().chain(&self.bulk_scans).map(|scan| &scan.asker);
+        if queued.chain(self.background.running()).any(|other| *other == asker) {
             return Ok(());
         }
         let is_held =
             store.at(asker.snapshot).is_some_and(|version| cursor.next_keys(&version.held).is_some());
-        let has_room = self.long_scans.len() < self.config.most_long_scans;
-        let skips_beginning = has_room && cursor.is_bulk();
+        let has_room = self.long_scans.len() + self.bulk_scans.len() < self.config.most_long_scans;
+        let due = context.now + LONG_SCAN_WAIT;
         if !is_held && cursor.rest().is_some() {
-            match cursor.sink {
-                Sink::Rows(_) | Sink::Reduced(_) => self.refuse(asker, store.applied(), context),
-                Sink::Checksum(_) => asker.tell(None, context),
-            }
-        } else if (skips_beginning || self.advance(asker, &mut cursor, self.config.short_scan_rows, store)?)
-            && has_room
-        {
+            self.refuse_scan(asker, &cursor, store.applied(), context);
+        } else if is_held && has_room && cursor.is_bulk() {
             self.counters.long_scans += 1;
-            self.long_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });
+            self.bulk_scans.push_back(LongScan { asker, cursor, due });
+        } else if self.advance(asker, &mut cursor, self.config.short_scan_rows, store)? && has_room {
+            self.counters.long_scans += 1;
+            self.long_scans.push_back(LongScan { asker, cursor, due });
         } else {
             self.charge(asker, cursor.seen_bytes, context.now);
             asker.finish(cursor, context);
@@ -283,11 +297,46 @@ impl Reader {
         let (asker, is_due) = (scan.asker, context.now >= scan.due);
         if self.advance(asker, &mut scan.cursor, self.config.long_scan_rows_per_turn, store)? && !is_due {
             self.long_scans.push_front(scan);
-        } else if scan.cursor.has_moved() {
-            asker.finish(scan.cursor, context);
         } else {
-            // Its version or its keys went away while it waited.
-            self.refuse(asker, store.applied(), context);
+            asker.finish(scan.cursor, context);
+        }
+        Ok(())
+    }
+
+    /// Sends the pages that are done, and starts more.
+    fn tend_bulk_scans<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+        self.send_bulk_pages(store, context)?;
+        // One more for each thread, so that none stands idle until our next turn.
+        while !self.bulk_scans.is_empty()
+            && self.background.running().len() < 2 * store.engine.background_threads()
+        {
+            let LongScan { asker, cursor, due } = self.bulk_scans.pop_front().expect("it is not empty");
+            let version = store.at(asker.snapshot);
+            let Some((version, keys)) =
+                version.and_then(|it| Some((it.clone(), cursor.next_keys(&it.held)?)))
+            else {
+                // Its version or its keys went away while it waited.
+                self.refuse_scan(asker, &cursor, store.applied(), context);
+                continue;
+            };
+            let Config { page_rows, page_bytes: most_bytes, long_scan_rows_per_turn, .. } = self.config;
+            let most_rows =
+                if context.now < due { page_rows } else { page_rows.min(long_scan_rows_per_turn) };
+            let work = PageWork { asker, cursor, version, keys, most_rows, most_bytes };
+            store.engine.run_in_background(self.background.job(work, context.waker.clone()));
+            self.send_bulk_pages(store, context)?;
+        }
+        Ok(())
+    }
+
+    fn send_bulk_pages<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+        while let Some((asker, outcome)) = self.background.poll() {
+            match outcome {
+                Ok(cursor) => asker.finish(cursor, context),
+                // The files of a saved snapshot have been removed under it. Its reader will ask again.
+                Err(_) if store.at(asker.snapshot).is_none() => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
@@ -311,12 +360,10 @@ impl Reader {
                 &keys,
                 most_rows,
                 page_bytes,
-                &store.barren,
+                Some(&store.barren),
             )?,
             // It is the disk that is to be checked.
-            Sink::Checksum(_) => {
-                cursor.advance(&version.rows, &keys, most_rows, page_bytes, &store.barren)?
-            }
+            Sink::Checksum(_) => cursor.advance(&version.rows, &keys, most_rows, page_bytes, None)?,
         }
         let has_room = cursor.seen_rows < page_rows && cursor.seen_bytes < page_bytes;
         Ok(has_room && cursor.next_keys(&version.held).is_some())

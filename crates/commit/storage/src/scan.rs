@@ -29,7 +29,6 @@ pub struct Cursor {
     pub sink: Sink,
     pub seen_rows: usize,
     pub seen_bytes: usize,
-    has_moved: bool,
     failures: usize,
     /// Rows that passed the filters, and failed the reduction's condition.
     rejections: usize,
@@ -51,20 +50,14 @@ impl Cursor {
             sink,
             seen_rows: 0,
             seen_bytes: 0,
-            has_moved: false,
             failures: 0,
             rejections: 0,
             failures_before_pass: None,
         }
     }
 
-    /// Whether any part of its range has been dealt with, as it must be before a page is sent.
-    pub fn has_moved(&self) -> bool {
-        self.has_moved
-    }
-
     pub fn is_bulk(&self) -> bool {
-        self.scan.bulk
+        self.scan.bulk || matches!(self.sink, Sink::Checksum(_))
     }
 
     pub fn rest(&self) -> Option<KeyRange> {
@@ -90,7 +83,6 @@ impl Cursor {
             .flatten()
         {
             self.scan.range.start = end.clone();
-            self.has_moved = true;
         }
     }
 
@@ -101,9 +93,9 @@ impl Cursor {
         keys: &KeyRange,
         most_rows: usize,
         most_bytes: usize,
-        barren: &Barren,
+        barren: Option<&Barren>,
     ) -> Result<()> {
-        let walk = Walk { reverse: self.scan.reverse, bulk: self.scan.bulk || self.seen_rows > 0 };
+        let walk = Walk { reverse: self.scan.reverse, bulk: self.is_bulk() || self.seen_rows > 0 };
         let (mut last, failures_before) = (None, self.failures);
         self.failures_before_pass = None;
         rows.scan(keys, walk, |key, row| {
@@ -114,11 +106,10 @@ impl Cursor {
             last = Some(Key::from(key));
             ControlFlow::Break(())
         })?;
-        if self.can_jump() {
+        if let Some(barren) = barren.filter(|_| self.can_jump()) {
             let failures = self.failures_before_pass.unwrap_or(self.failures) - failures_before;
             barren.sight(keys, &self.scan.filters, failures);
         }
-        self.has_moved = true;
         if self.scan.reverse {
             self.scan.range.end = last.unwrap_or_else(|| keys.start.clone());
         } else {
