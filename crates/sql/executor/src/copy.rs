@@ -184,7 +184,10 @@ async fn copy_in(
         while decoder.next_row(&mut fields, context).map_err(on_line(count))? {
             pace(1);
             let mut row = Vec::with_capacity(layout.width());
-            defaults.output(&mut row).await?;
+            if places.len() < layout.width() {
+                defaults.output(&mut row).await?;
+            }
+            row.resize(layout.width(), Value::Null);
             places.iter().zip(fields.drain(..)).for_each(|(&place, value)| row[place] = value);
             if let Some(operation) = &operation {
                 memory.add_row(&row)?;

@@ -22,6 +22,7 @@ impl<'a> Entry<'a> {
         put_bytes(out, self.row.unwrap_or_default());
     }
 
+    #[inline]
     fn take(input: &mut &'a [u8]) -> Option<Entry<'a>> {
         let (key, stamp, row) = (take_bytes(input).ok()?, take_varint(input).ok()?, take_bytes(input).ok()?);
         Some(Entry { key, since: Epoch(stamp >> 1), row: (stamp & 1 == 1).then_some(row) })
@@ -84,7 +85,12 @@ impl Block {
         if self.bytes.len() - place.len() + scratch.len() > self.bytes.capacity() {
             self.bytes.reserve_exact(scratch.len() + self.bytes.len() / 8 + 32);
         }
-        self.bytes.splice(place, scratch.iter().copied());
+        let (length, end) = (self.bytes.len(), place.start + scratch.len());
+        let new_length = length - place.end + end;
+        self.bytes.resize(length.max(new_length), 0);
+        self.bytes.copy_within(place.end..length, end);
+        self.bytes[place.start..end].copy_from_slice(scratch);
+        self.bytes.truncate(new_length);
     }
 
     /// Forgets that `key` had a row before `epoch`, unless it has been written again.

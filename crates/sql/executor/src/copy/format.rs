@@ -27,6 +27,8 @@ pub struct Format {
     header: bool,
     quote: u8,
     escape: u8,
+    /// Which bytes may mean something other than themselves, in a field that is read or written.
+    is_special: [bool; 256],
 }
 
 impl Format {
@@ -87,7 +89,13 @@ impl Format {
             null.contains(&delimiter) || style == Style::Csv && null.contains(&quote),
             "a COPY null string that contains the delimiter or the quote",
         )])?;
-        Ok(Format { style, delimiter, null, header, quote, escape: escape.unwrap_or(quote) })
+        let escape = escape.unwrap_or(quote);
+        let marks = if style == Style::Csv { [quote, escape] } else { [b'\\'; 2] };
+        let mut is_special = [false; 256];
+        for byte in ESCAPES.iter().map(|escape| escape.0).chain(marks).chain([delimiter]) {
+            is_special[usize::from(byte)] = true;
+        }
+        Ok(Format { style, delimiter, null, header, quote, escape, is_special })
     }
 
     pub fn is_binary(&self) -> bool {
@@ -147,8 +155,15 @@ impl Format {
         Ok(())
     }
 
+    /// How many bytes `text` begins with that stand for themselves. `None` if they all do.
+    fn plain_length(&self, text: &[u8]) -> Option<usize> {
+        text.iter().position(|&byte| self.is_special[usize::from(byte)])
+    }
+
     fn write_escaped(&self, text: &[u8], out: &mut Vec<u8>) {
-        for &byte in text {
+        let (plain, rest) = text.split_at(self.plain_length(text).unwrap_or(text.len()));
+        out.extend_from_slice(plain);
+        for &byte in rest {
             match ESCAPES.iter().find(|escape| escape.0 == byte) {
                 Some(&(_, letter)) => out.extend([b'\\', letter]),
                 None if byte == b'\\' || byte == self.delimiter => out.extend([b'\\', byte]),
@@ -175,9 +190,8 @@ impl Format {
     fn take_field(&self, input: &mut &[u8], field: &mut Vec<u8>) -> Option<(bool, bool)> {
         let (start, mut quoted) = (*input, false);
         field.clear();
-        let marks = [b'\n', b'\r', b'\\', self.delimiter, self.quote, self.escape];
         loop {
-            let plain = input.iter().position(|byte| marks.iter().any(|mark| mark == byte))?;
+            let plain = self.plain_length(input)?;
             field.extend_from_slice(input.split_off(..plain)?);
             let raw = &start[..start.len() - input.len()];
             let byte = *input.split_off_first()?;
@@ -361,7 +375,7 @@ fn take_framed<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
 }
 
 fn fit(value: Value, column: &Column, environment: &dyn Environment) -> Result<Value> {
-    match Cast::find(column.ty, column.ty, Coercion::Assignment).filter(|_| column.modifier >= 0) {
+    match (column.modifier >= 0).then(|| Cast::find(column.ty, column.ty, Coercion::Assignment)).flatten() {
         Some(cast) => cast.with_modifier(column.modifier).apply(value, environment),
         None => Ok(value),
     }
