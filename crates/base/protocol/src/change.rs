@@ -13,6 +13,9 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation<'a> {
     Put(&'a [u8]),
+    /// A `Put` that checkers neither judge nor remember. It is for bulk work, whose other checks must ensure that
+    /// no transaction depends on the key meanwhile.
+    Load(&'a [u8]),
     /// More of the row that the change just before this one began. A change is never divided, so a long
     /// row travels as a `Put` and many of these, and no message or turn of a node grows with it.
     Extend(&'a [u8]),
@@ -31,6 +34,11 @@ impl<'a> Operation<'a> {
     /// Whether it changes what storage keeps.
     pub fn is_stored(self) -> bool {
         !matches!(self, Operation::Touch | Operation::Mark)
+    }
+
+    /// Whether it needs a checker's grant, and conflicts with later attempts.
+    pub fn is_checked(self) -> bool {
+        !matches!(self, Operation::Load(_) | Operation::Mark)
     }
 
     /// The operations that put `row` in place, none of which carries more than `piece_bytes` of it.
@@ -68,6 +76,7 @@ impl<'a> Change<'a> {
             Operation::Mark => (4, None),
             Operation::Extend(piece) => (5, Some(piece)),
             Operation::SharedTouch => (6, None),
+            Operation::Load(row) => (7, Some(row)),
         };
         out.push(tag);
         if let Some(payload) = payload {
@@ -75,6 +84,7 @@ impl<'a> Change<'a> {
         }
     }
 
+    #[inline]
     fn take(input: &mut &'a [u8]) -> Result<Change<'a>, Malformed> {
         let key = take_bytes(input)?;
         let (gateway, rest) = input.split_first_chunk().ok_or(Malformed)?;
@@ -89,6 +99,7 @@ impl<'a> Change<'a> {
             Some(4) => Operation::Mark,
             Some(5) => Operation::Extend(take_bytes(input)?),
             Some(6) => Operation::SharedTouch,
+            Some(7) => Operation::Load(take_bytes(input)?),
             _ => return Err(Malformed),
         };
         Ok(Change { key, attempt, operation })

@@ -24,7 +24,7 @@ use keys::{Footprint, Keys};
 use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, ToChecker};
 use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
-    NodeId, Operation, Report, Time, Topology,
+    NodeId, Report, Time, Topology,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -161,7 +161,7 @@ impl Checker {
     fn apply(&mut self, epoch: Epoch, changes: &Changes) {
         let start = self.history.recent.push(changes);
         for (offset, change) in changes.with_offsets() {
-            if change.operation != Operation::Mark {
+            if change.operation.is_checked() {
                 let slot = self.keys.slot(change.key);
                 self.history.record(epoch, &slot, change.operation, start + offset as u64);
                 self.claims.stir(&slot);

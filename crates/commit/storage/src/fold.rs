@@ -35,7 +35,7 @@ pub fn fold<'a>(
     stored: impl Fn() -> Result<Option<Bytes>>,
 ) -> Result<Outcome<'a>> {
     operations.into_iter().try_fold(Outcome::Unchanged, |outcome, operation| match operation {
-        Operation::Put(row) => Ok(Outcome::Row(row.into())),
+        Operation::Put(row) | Operation::Load(row) => Ok(Outcome::Row(row.into())),
         Operation::Extend(piece) => match outcome {
             Outcome::Row(mut row) => {
                 row.to_mut().extend_from_slice(piece);

@@ -25,7 +25,7 @@ use crate::row_log::RowLog;
 use crate::version::Version;
 use bytes::Bytes;
 use gaps::Gaps;
-use protocol::{Changes, Epoch, Key, KeyRange, KeySet, NodeId, TableId, Time, Topology, codec};
+use protocol::{Changes, Epoch, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Topology, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
@@ -337,8 +337,14 @@ impl<E: Engine> Store<E> {
         if self.row_log.is_wanted() {
             self.log_rows(epoch, changes)?;
         }
-        let mut written = 0;
+        let (mut written, caches_loads, mut uncached) = (0, self.cache.has_room_for_loads(), &[][..]);
         for (key, operations) in by_key(changes) {
+            if let ([Operation::Load(_)], Some(table)) = (&operations[..], key.get(..Key::PREFIX_LENGTH))
+                && !caches_loads
+                && std::mem::replace(&mut uncached, table) != table
+            {
+                self.cache.forget(&KeyRange::with_prefix(table.into()));
+            }
             if let Some(table) = emptied(key, &operations) {
                 let stored = self.held.union(self.gaps.keys()).within(Some(table));
                 stored.ranges().iter().try_for_each(|keys| self.empty(keys, epoch))?;

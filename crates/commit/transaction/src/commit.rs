@@ -45,7 +45,7 @@ impl Transaction {
         self.state().schema.check_current()?;
         self.record_outcome();
         self.account_for_intention_locks();
-        if !self.state().writes.changes_anything() {
+        if !self.state().changes_anything() {
             if self.state().places.promised().next().is_some() {
                 Box::pin(self.confirm_locks_without_writes()).await?;
             }
@@ -106,12 +106,14 @@ impl Transaction {
     /// miss their deadlines and be made again, whereas a claim can wait for any time at no cost.
     fn lane(&self) -> Option<Key> {
         let state = self.state();
-        if state.writes.bytes() <= self.database.config().large_commit_bytes {
+        if state.writes.bytes() + state.loaded.as_bytes().len() <= self.database.config().large_commit_bytes {
             return None;
         }
         // The seat of a key taken at random, so that seats are queued for as much as they are used.
         let chance = foldhash::fast::FixedState::default().hash_one(state.id);
-        let (key, _) = state.writes.iter().nth(chance as usize % state.writes.iter().len())?;
+        let mut keys = state.writes.iter().map(|(key, _)| &key[..]);
+        let written = keys.nth(chance as usize % keys.len().max(1));
+        let key = written.or(state.loaded.iter().next().map(|change| change.key))?;
         let bucket = self.database.topology().checkers.get(key).0.start.bucket();
         Some(Key::new(bucket, TableId::LANES, &[((chance >> 32) % LANES_OF_A_SEAT) as u8]))
     }
@@ -179,6 +181,10 @@ impl Transaction {
 }
 
 impl State {
+    fn changes_anything(&self) -> bool {
+        self.writes.changes_anything() || !self.loaded.is_empty()
+    }
+
     /// What a first attempt would ask for, were it made now.
     pub(crate) fn validation(&self) -> Validation {
         Validation::first(self.isolation, self.reads.is_complete() && self.writes.has_deltas())

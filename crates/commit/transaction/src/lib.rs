@@ -84,3 +84,8 @@ pub enum Error {
     #[error("the outcome of the commit is unknown")]
     OutcomeUnknown,
 }
+
+impl Error {
+    /// The write set would not fit in one entry of a journal.
+    pub const TOO_MANY_WRITES: Error = Error::TooLarge("writes more than 255 MiB");
+}

@@ -35,7 +35,7 @@ use cache::{Budget, Found};
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
 use protocol::row::{Columns, Filter};
-use protocol::{AttemptId, Epoch, Key, KeyRange, Time, TransactionId};
+use protocol::{AttemptId, Changes, Epoch, Key, KeyRange, Time, TransactionId};
 use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
@@ -95,6 +95,8 @@ pub(crate) struct State {
     row_sizes: RowSizes,
     pub reads: ReadSet,
     pub writes: Writes,
+    /// See [`Transaction::load`].
+    pub loaded: Changes,
     pub nearby: Nearby,
     pub predictor: Predictor,
     pub trace: Trace,
@@ -156,7 +158,7 @@ impl State {
     pub fn check_size(&self) -> Result<()> {
         // Leaves room for the receipt, the marks and the outcome.
         if self.writes.bytes() > MAX_WRITE_SET_BYTES - (1 << 20) {
-            return Err(Error::TooLarge("writes more than 255 MiB"));
+            return Err(Error::TOO_MANY_WRITES);
         }
         Ok(())
     }

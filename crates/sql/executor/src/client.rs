@@ -52,6 +52,8 @@ pub struct BulkSizes {
     pub buffer_bytes: usize,
     /// A load of a table that others may be writing too is an ordinary write, unless it is larger than this.
     pub shared_table_bytes: usize,
+    /// An UPDATE or a DELETE whose rows take more memory than this rewrites its table, if it can.
+    pub changed_bytes: usize,
     /// The size of the filter that spares a load from looking up its unique keys.
     pub filter_bytes: usize,
     /// For how long a load's gateway may be out of touch before its rows are reclaimed.
@@ -65,6 +67,7 @@ impl Default for BulkSizes {
             batches_in_flight: 12,
             buffer_bytes: 32 << 20,
             shared_table_bytes: 200 << 20,
+            changed_bytes: 255 << 20,
             filter_bytes: 32 << 20,
             lease: Duration::from_secs(300),
         }

@@ -40,6 +40,7 @@ use types::{Error, Result, code};
 pub use self::table::create_table_as;
 pub use self::task::Task;
 pub use self::temporary::prepare_commit;
+pub(crate) use self::task::check_loaded_rows;
 
 use self::difference::Difference;
 use crate::context::{Context, OnCommit};
@@ -149,19 +150,18 @@ pub async fn run(
     Ok((tag, Some(Unfinished { task, _lease: lease })))
 }
 
-/// Publishes a `catalog` in which `table` has the storage that a load has just filled, and checks its foreign keys.
-/// That takes no privilege beyond the load's. Nor does it lock, since a COPY could not be run again after waiting.
-pub(crate) async fn adopt_loaded_table(
+/// Publishes a `catalog` in which a table has the storage that a statement has just filled. That takes no privilege
+/// beyond the statement's. Nor does it lock, since a COPY could not be run again after waiting.
+pub(crate) fn adopt_new_storage(
     context: &Context,
     transaction: &Transaction,
     catalog: Catalog,
-    table: Oid,
 ) -> Outcome<()> {
     let mut difference = Difference::default();
     difference.add(&context.catalog(), &catalog);
     difference.write(transaction)?;
     make_current(context, catalog);
-    task::check_loaded_rows(context, transaction, table).await
+    Ok(())
 }
 
 /// Removes an index or a constraint from the `catalog` of the transaction's snapshot, if its build did not finish.

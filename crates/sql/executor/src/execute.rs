@@ -95,6 +95,8 @@ pub struct Execution<'a> {
     /// Is shown the first row that any scan finds.
     pub lookout: Option<Lookout<'a>>,
     has_found_a_row: Cell<bool>,
+    /// Whoever runs it is ready for [`crate::failure::Failure::TooManyRows`].
+    pub may_rewrite: bool,
     /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
     pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
     /// False if its input cannot be read twice.
@@ -163,6 +165,7 @@ impl<'a> Execution<'a> {
             lock_tally: RefCell::default(),
             lookout: None,
             has_found_a_row: Cell::new(false),
+            may_rewrite: false,
             counts: None,
             can_start_again: true,
             has_missed_sharers: Cell::new(false),

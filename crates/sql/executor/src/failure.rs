@@ -18,6 +18,8 @@ pub enum Failure {
     CounterMatters,
     /// A routine's change of schema has had to wait for oids. Undo that change alone, and make it again.
     OidsReserved,
+    /// An UPDATE or a DELETE would not fit in one commit, and has changed nothing yet. Run it as a rewrite of its table.
+    TooManyRows,
 }
 
 impl From<Error> for Failure {

@@ -7,10 +7,11 @@
 //! is lost with it.
 
 mod commit;
+mod rewrite;
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Table};
+use catalog::{Catalog, Oid, Table};
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
 use protocol::message::read::Scan;
@@ -19,6 +20,7 @@ use transaction::{Reading, Transaction, Wait};
 use types::Value;
 
 pub use self::commit::commit;
+pub use self::rewrite::rewrite_table;
 use crate::context::Context;
 use crate::ddl;
 use crate::execute::{Change, Changes, Execution, Reservation, apply};
@@ -138,19 +140,14 @@ impl<'a> Load<'a> {
 
     async fn choose_route(&mut self) -> Outcome<Route<'a>> {
         let (context, transaction) = (self.context, self.transaction);
-        let mut table = Table::clone(&self.layout.table);
-        let (oid, old_storage) = (table.oid, table.indexes[0].storage);
+        let (oid, old_storage) = (self.layout.table.oid, self.layout.table.indexes[0].storage);
         transaction.guard_schema(TableId(oid));
         // This only chooses the route, so it does not count as a read. The commit looks again.
         if first_key(transaction, TableId(old_storage), Reading::Schema).await?.is_some() {
             return Ok(Route::Ordinary);
         }
-        let storages = context.services.draw_oids(table.indexes.len()).await?;
-        table.indexes.iter_mut().zip(storages).for_each(|(index, storage)| index.storage = storage);
-        table.loaded_over = Some(old_storage);
-        let mut catalog = Catalog::clone(&context.catalog());
-        catalog.put(table);
-        let layout = Binder::new(context, &catalog).layout(catalog.table(oid))?;
+        let (mut catalog, layout) = with_new_storage(context, oid).await?;
+        catalog.put(Table { loaded_over: Some(old_storage), ..Table::clone(catalog.table(oid)) });
 
         // Replacing storage fails the table's other writers. So where there can be any, as when several
         // connections load one table, it is done only for a load that an ordinary transaction could not hold.
@@ -171,8 +168,20 @@ impl<'a> Load<'a> {
     async fn replace_storage(&self, stage: Stage<'_>, catalog: Catalog) -> Outcome<()> {
         stage.finish().await?;
         self.context.state.borrow_mut().staged.replaced.push(self.layout.indexes[0].storage);
-        ddl::adopt_loaded_table(self.context, self.transaction, catalog, self.layout.table.oid).await
+        ddl::adopt_new_storage(self.context, self.transaction, catalog)?;
+        ddl::check_loaded_rows(self.context, self.transaction, self.layout.table.oid).await
     }
+}
+
+/// A copy of the catalog in which a table and its indexes have new, empty storage, and the table's layout there.
+async fn with_new_storage(context: &Context, oid: Oid) -> Outcome<(Catalog, Rc<Layout>)> {
+    let mut table = Table::clone(context.catalog().table(oid));
+    let storages = context.services.draw_oids(table.indexes.len()).await?;
+    table.indexes.iter_mut().zip(storages).for_each(|(index, storage)| index.storage = storage);
+    let mut catalog = Catalog::clone(&context.catalog());
+    catalog.put(table);
+    let layout = Binder::new(context, &catalog).layout(catalog.table(oid))?;
+    Ok((catalog, layout))
 }
 
 /// The key of some row in `storage`, unless it is empty.

@@ -16,6 +16,7 @@ impl Failure {
             Failure::Sql(error) => return error,
             Failure::Transaction(cause) => *cause,
             Failure::OidsReserved => unreachable!("whoever runs a routine's change of schema runs it again"),
+            Failure::TooManyRows => Cause::TOO_MANY_WRITES,
             Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
         };
         let (code, key) = match &cause {
@@ -35,6 +36,12 @@ impl Failure {
                 "Retry the transaction. READ COMMITTED runs as snapshot isolation here, unless the database's \
                  owner runs ALTER DATABASE ... SET {READ_COMMITTED} = 'postgresql'."
             ));
+        }
+        if cause == Cause::TOO_MANY_WRITES {
+            error = error.with_hint(
+                "Divide it into several transactions. A COPY into an empty table may be of any size, and so may a \
+                 plain UPDATE or DELETE of a table that nobody else is writing.",
+            );
         }
         let catalog = context.catalog();
         if let Cause::LockNotAvailable(key) = &cause

@@ -17,14 +17,13 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 
-use bytes::Bytes;
 use catalog::IndexKind;
 use planner::plan::Layout;
 use protocol::{Key, TableId};
 use transaction::Transaction;
 use types::Value;
 
-use self::buffer::{Buffer, Record};
+pub use self::buffer::{Buffer, Record};
 use self::pipeline::{Fault, Pipeline};
 use crate::context::Context;
 use crate::execute::{duplicate_in_new_index, duplicate_key, pace};
@@ -42,6 +41,8 @@ pub struct Stage<'a> {
     /// Present once anything is staged.
     pipeline: Option<Pipeline<'a>>,
     scratch: Vec<u8>,
+    /// The key of the latest row, as its index entries hold it.
+    pointer: Vec<u8>,
 }
 
 impl<'a> Stage<'a> {
@@ -58,9 +59,10 @@ impl<'a> Stage<'a> {
             layout,
             indexes,
             threshold_bytes: context.services.bulk.batch_bytes,
-            buffer: Buffer::new(),
+            buffer: Buffer::default(),
             pipeline: None,
             scratch: Vec::new(),
+            pointer: Vec::new(),
         }
     }
 
@@ -78,16 +80,14 @@ impl<'a> Stage<'a> {
     pub async fn push(&mut self, row: &[Value]) -> Outcome<()> {
         pace(1);
         let layout = &*self.layout;
-        let pointer =
-            (self.indexes.end > 1).then(|| Layout::encode_entry(&layout.row_key(row, &mut self.scratch)));
+        if self.indexes.end > 1 {
+            Layout::write_entry(&layout.row_key(row, &mut self.scratch), &mut self.pointer);
+        }
         for index in self.indexes.clone() {
             let Some(entry) = layout.entry(index, row, self.context, &mut self.scratch)? else { continue };
-            let value = match &pointer {
-                Some(pointer) if index > 0 => pointer.clone(),
-                _ => layout.encode(row, &mut self.scratch),
-            };
+            let value = if index == 0 { Layout::write_row(row, &mut self.scratch) } else { &self.pointer };
             let is_unique = entry.unique && layout.table.indexes[index].kind != IndexKind::RowId;
-            self.buffer.push(Record { key: entry.key, value, is_unique });
+            self.buffer.push(Record { key: &entry.key, value, is_unique });
         }
         let room = self.context.services.bulk.buffer_bytes;
         if self.buffer.bytes() > room && self.is_large() {
@@ -109,9 +109,8 @@ impl<'a> Stage<'a> {
     /// Afterwards the transaction sees every row, and its commit makes them visible.
     pub async fn finish(mut self) -> Outcome<()> {
         if !self.is_large() {
-            let mut records = self.buffer.take_batch(usize::MAX);
-            pipeline::sort(&mut records).map_err(|fault| self.explain(fault))?;
-            return Ok(records.into_iter().try_for_each(|it| self.transaction.put(it.key, it.value))?);
+            let batch = self.buffer.take_batch(usize::MAX).map_err(|key| self.duplicate(&key))?;
+            return Ok(batch.put_into(self.transaction)?);
         }
         self.send_all_but(0).await?;
         let mut pipeline = self.pipeline.take().expect("something has been staged");
@@ -128,13 +127,10 @@ impl<'a> Stage<'a> {
     }
 
     /// Gives back the encoded rows, of which none may have been staged.
-    pub fn into_rows(self) -> impl Iterator<Item = Bytes> + use<> {
+    pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> + use<> {
         assert!(self.pipeline.is_none(), "rows of {} have been staged already", self.layout.table.name);
         let storage = self.layout.indexes[0].storage;
-        self.buffer
-            .into_records()
-            .filter(move |record| record.key.table() == Some(storage))
-            .map(|row| row.value)
+        self.buffer.into_values(move |key| Key::from(key).table() == Some(storage))
     }
 
     /// Starts to commit batches, until no more than `kept_bytes` are left in the buffer.
@@ -145,8 +141,11 @@ impl<'a> Stage<'a> {
             self.pipeline = Some(Pipeline::new(services, services.lease(storages.collect()).await?));
         }
         while let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.buffer.bytes() > kept_bytes) {
-            let batch = self.buffer.take_batch(services.bulk.batch_bytes);
-            pipeline.send(batch).await.map_err(|fault| self.explain(fault))?;
+            let sent = match self.buffer.take_batch(services.bulk.batch_bytes) {
+                Ok(batch) => pipeline.send(batch).await,
+                Err(key) => Err(Fault::Duplicate(key)),
+            };
+            sent.map_err(|fault| self.explain(fault))?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ mod lock;
 mod merge;
 mod operator;
 mod query;
+mod rewrite;
 mod routine;
 mod scope;
 mod stored;
@@ -36,6 +37,7 @@ use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
 pub use self::collation::collation_named;
 pub use self::query::{column_name, nulls_first};
+pub use self::rewrite::compile_rewrite;
 pub use self::routine::{language_named, result_columns, row_type};
 pub use self::variable::{Reference, Scope, Variable, compile_in};
 pub use self::write::check_distinct;
@@ -251,7 +253,7 @@ impl<'a> Binder<'a> {
         self.settle_outputs(&mut query)?;
 
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
-        let calls_volatile = self.calls_volatile();
+        let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             calls_volatile,
             is_interleaved: calls_volatile || self.has_before_triggers,
@@ -275,6 +277,7 @@ impl<'a> Binder<'a> {
             row_uses: self.row_uses,
             needs_literals: self.needs_literals,
             without_deltas: None,
+            may_rewrite,
             nesting,
             assumptions: Vec::new(),
         };

@@ -85,6 +85,8 @@ pub struct Program {
     pub needs_literals: bool,
     /// The same statement without deltas, for when a counter's value turns out to matter.
     pub without_deltas: Option<Box<Program>>,
+    /// It is an UPDATE or a DELETE that could be done by writing its whole table afresh.
+    pub may_rewrite: bool,
     pub nesting: Nesting,
     /// Empty if keys alone decide the plan, which then never changes.
     pub assumptions: Vec<Assumption>,
@@ -504,6 +506,7 @@ impl Program {
             row_uses: Vec::new(),
             needs_literals: false,
             without_deltas,
+            may_rewrite: false,
             nesting: Nesting::default(),
             assumptions: Vec::new(),
         }

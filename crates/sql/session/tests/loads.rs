@@ -17,6 +17,7 @@ const SIZES: BulkSizes = BulkSizes {
     batches_in_flight: 3,
     buffer_bytes: 8 << 10,
     shared_table_bytes: 32 << 10,
+    changed_bytes: 16 << 10,
     filter_bytes: 256,
     lease: Duration::from_secs(2),
 };
@@ -392,4 +393,55 @@ fn others_see_the_progress_of_a_copy_and_of_an_index() {
         assert!(done.is_ok() && was_seen, "{statement}: {done:?}");
         assert_eq!(world.ask(&mut other, &query), "");
     }
+}
+
+#[test]
+fn a_large_update_or_delete_rewrites_its_table() {
+    let (mut world, mut writer, mut other) = start();
+    world.ask(
+        &mut writer,
+        &format!("{LOAD}; ALTER TABLE t ADD twice int GENERATED ALWAYS AS (2 * sold) STORED"),
+    );
+    world.ask(&mut writer, "ALTER TABLE t ADD late int DEFAULT 5");
+    let sums = "SELECT count(*), sum(sold), sum(twice), sum(late), (SELECT id FROM t WHERE code = 7) FROM t";
+    let steps = [
+        ("UPDATE t SET code = 1 WHERE id > 100", "ERROR 23505"),
+        ("UPDATE t SET sold = id", "ERROR 23514"),
+        ("BEGIN; UPDATE t SET sold = 2 WHERE id = 1000", "BEGIN; UPDATE 1"),
+        ("UPDATE t SET sold = sold + 1, code = -code WHERE nullif(id, 1) <> 2", "UPDATE 998"),
+        ("SAVEPOINT s; DELETE FROM t; ROLLBACK TO s", "SAVEPOINT; DELETE 1000; ROLLBACK"),
+        ("DELETE FROM t WHERE id IN (SELECT id FROM t WHERE id BETWEEN 101 AND 900)", "DELETE 800"),
+        (sums, "200 | 200 | 400 | 1000 | 7"),
+    ];
+    check(&mut world, &mut writer, &steps);
+    assert!(count_keys(&mut world) > 4000, "the rows are not staged");
+    check(&mut world, &mut other, &[(sums, "1000 | 0 | 0 | 5000 | NULL")]);
+    check(&mut world, &mut writer, &[("COMMIT", "COMMIT")]);
+    tidy(&mut world, &[&writer], 1);
+    check(&mut world, &mut other, &[(sums, "200 | 200 | 400 | 1000 | 7")]);
+    assert!(count_keys(&mut world) < 420);
+}
+
+#[test]
+fn a_rewriting_update_loses_no_other_write() {
+    let (mut world, mut writer, mut other) = start();
+    world.ask(&mut writer, LOAD);
+    check(&mut world, &mut writer, &[("BEGIN; UPDATE t SET sold = 1 WHERE id > 1", "BEGIN; UPDATE 999")]);
+    check(&mut world, &mut other, &[("UPDATE t SET sold = 2 WHERE id = 1", "UPDATE 1")]);
+    check(&mut world, &mut writer, &[("COMMIT", "ERROR 40001"), ("SELECT sum(sold) FROM t", "2")]);
+}
+
+#[test]
+fn changes_that_foreign_keys_must_see_are_never_a_rewrite() {
+    let (mut world, mut writer, _) = start();
+    let children = "CREATE TABLE c (id int PRIMARY KEY, t int REFERENCES t ON DELETE CASCADE);
+        INSERT INTO c SELECT id, id FROM t";
+    world.ask(&mut writer, &format!("{LOAD}; {children}"));
+    let steps = [
+        ("UPDATE c SET t = t + 1", "ERROR 23503"),
+        ("UPDATE t SET id = -id", "ERROR 23503"),
+        ("DELETE FROM t WHERE id > 10", "DELETE 990"),
+        ("SELECT count(*) FROM c", "10"),
+    ];
+    check(&mut world, &mut writer, &steps);
 }

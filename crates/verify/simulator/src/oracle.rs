@@ -161,13 +161,8 @@ impl Oracle {
     /// Of a transaction that SQL or the gateway itself made, we know only the snapshot and the entry.
     fn check_stranger(&self, snapshot: Epoch, changes: &Changes) -> Result<(), String> {
         for change in changes.iter().filter(|change| change.operation != Operation::Mark) {
-            let is_delta = matches!(change.operation, Operation::Add(_) | Operation::SharedTouch);
-            if self
-                .history
-                .versions_after(change.key, snapshot)
-                .iter()
-                .any(|lost| !(is_delta && lost.is_delta))
-            {
+            let unseen = self.history.versions_after(change.key, snapshot);
+            if !unseen.iter().all(|version| version.may_be_passed_by(change.operation)) {
                 return Err(format!("lost update: {:?} was written after {snapshot}", Key::from(change.key)));
             }
         }

@@ -51,6 +51,25 @@ impl State {
             builder.push(Change { key, attempt, operation });
         }
         marks.for_each(|mark| builder.push(mark));
-        builder.finish()
+        if self.loaded.is_empty() {
+            builder.finish()
+        } else {
+            merge(&builder.finish(), &self.loaded, attempt)
+        }
     }
+}
+
+/// The changes of both, in the order of their keys, as those of `attempt`.
+fn merge(few: &Changes, many: &Changes, attempt: AttemptId) -> Changes {
+    // The attempt's number takes more room than the placeholder does.
+    let mut builder = ChangesBuilder::with_capacity(few.as_bytes().len() + many.as_bytes().len() * 9 / 8);
+    let mut few = few.iter().peekable();
+    for change in many.iter() {
+        while let Some(earlier) = few.next_if(|earlier| earlier.key < change.key) {
+            builder.push(earlier);
+        }
+        builder.push(Change { attempt, ..change });
+    }
+    few.for_each(|later| builder.push(later));
+    builder.finish()
 }

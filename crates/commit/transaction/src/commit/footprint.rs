@@ -127,6 +127,11 @@ impl State {
         }
         // The id outlives the statement that asked for it, so no refresh may pass over its outcome.
         divider.keys.extend(self.public_id.map(|id| (outcome::key_of(id), Access::reading(Columns::ALL))));
+        if let Some(change) = self.loaded.iter().next() {
+            // It may have no other key, and its guards must be checked all the same.
+            let guard = |table| (guard_key(change.key[0], table), Access::reading(Columns::NONE));
+            divider.keys.extend(self.guarded_tables(validated).map(guard));
+        }
         self.guarded_tables(validated)
             .chain(expected.guarded.iter().copied())
             .for_each(|table| divider.guard(table));

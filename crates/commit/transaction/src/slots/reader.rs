@@ -211,7 +211,9 @@ fn resolve(parts: &[Changes]) -> Vec<RowChange> {
         for of_attempt in of_key.chunk_by(|(_, left), (_, right)| left.attempt == right.attempt) {
             let (part, Change { key, attempt, operation }) = of_attempt[0];
             let after = match operation {
-                Operation::Put(whole) if of_attempt.len() == 1 => Some(part.as_bytes().slice_ref(whole)),
+                Operation::Put(whole) | Operation::Load(whole) if of_attempt.len() == 1 => {
+                    Some(part.as_bytes().slice_ref(whole))
+                }
                 Operation::Put(_) => Some(join_pieces(of_attempt.iter().map(|(_, change)| change.operation))),
                 Operation::Add(delta) => {
                     let sum = row.as_ref().and_then(|row| delta.apply(row).ok());

@@ -11,7 +11,7 @@ use crate::{Error, Isolation, Reading, Result, Transaction};
 use protocol::message::check::{Counter, Footprint, RangeRead, Refusal};
 use protocol::message::read::Lookup;
 use protocol::row::Columns;
-use protocol::{Epoch, Key, KeyRange, TableId};
+use protocol::{Change, Changes, Epoch, Key, KeyRange, Operation, TableId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The staged tables of one transaction.
@@ -80,6 +80,29 @@ impl KnownChanges {
 }
 
 impl Transaction {
+    /// Has the commit store `rows`, each an [`Operation::Load`], of which checkers learn nothing. Nor do the
+    /// transaction's own reads, or its savepoints.
+    ///
+    /// The caller must [require](Self::require_existence) something that keeps rivals away from these keys: a lease
+    /// on their storage, or that the rows from which they are derived do not change.
+    pub fn load(&self, rows: &Changes) -> Result<()> {
+        let piece_bytes = self.database.config().row_piece_bytes;
+        for Change { key, operation, .. } in rows.iter() {
+            let Operation::Load(row) = operation else { panic!("{operation:?} among the rows of a load") };
+            // Only a put can travel in pieces.
+            if row.len() > piece_bytes {
+                self.put(key.into(), rows.as_bytes().slice_ref(row))?;
+            }
+        }
+        let state = &mut *self.state();
+        assert!(state.loaded.is_empty(), "a transaction loads one batch");
+        state.loaded = match state.writes.mark() {
+            0 => rows.clone(),
+            _ => rows.iter().filter(|change| state.writes.get(&change.key.into()).is_none()).collect(),
+        };
+        Ok(())
+    }
+
     /// From now on, reads of `table` find what was committed to it by `epoch`. Nobody else may know its id.
     pub fn adopt(&self, table: TableId, epoch: Epoch) {
         let adoption = Adoption { epoch, _reader: self.database.begin_reading_at(epoch) };

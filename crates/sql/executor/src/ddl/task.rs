@@ -26,11 +26,13 @@ use crate::execute::{
 };
 use crate::failure::{Failure, Outcome};
 use crate::services::leases::Part;
-use crate::stage::Stage;
+use crate::stage::{Buffer, Record, Stage};
 use crate::survey::Work;
 
 /// How many parts of a table an online task scans at once.
 const PARALLEL_SCANS: usize = 8;
+/// After a batch has met a writer, so many protect their entries one by one.
+const BATCHES_AFTER_CONFLICT: u32 = 16;
 
 pub enum Task {
     /// Give every row its entry in a new index.
@@ -92,6 +94,15 @@ struct Progress {
     rows: usize,
 }
 
+/// How a batch of an online index build is kept from adding the entry of a row that has changed meanwhile.
+#[derive(Clone, Copy, PartialEq)]
+enum Protection {
+    /// Checkers judge each entry, which the row's writer deletes. It disturbs nobody else, and costs more than all the rest.
+    Entries,
+    /// The batch requires all the keys that it has scanned to stay unchanged, and checkers never see its entries.
+    Scan,
+}
+
 impl Task {
     fn table(&self) -> Oid {
         match self {
@@ -115,6 +126,24 @@ impl Task {
         Some(Part { database, table: self.table(), oid })
     }
 
+    /// A reader of the columns that the task looks at.
+    fn reader(&self, layout: &Layout, reading: Reading) -> TableReader {
+        let mut places = layout.key.clone();
+        match *self {
+            Task::Fill { index, .. } => {
+                let index = &layout.indexes[place_of_index(&layout.table, index)];
+                index.keys.iter().chain(&index.predicate).for_each(|part| part.add_slots_to(&mut places));
+            }
+            Task::Validate { .. } => {
+                layout.checks.iter().for_each(|check| check.add_slots_to(&mut places));
+                places.extend(layout.table.foreign_keys.iter().flat_map(|key| &key.columns));
+            }
+            Task::NotNull { column, .. } => places.push(column),
+            Task::Rewrite { .. } => places.extend(0..layout.width()),
+        }
+        TableReader::new(layout, reading).wanting(places.into_iter().map(|place| place as u16).collect())
+    }
+
     /// Lists the task in `pg_stat_progress_create_index`, if it belongs there.
     fn show<'a>(&self, context: &'a Context, is_online: bool) -> Option<ShownProgress<'a>> {
         let Task::Fill { table, index } = *self else { return None };
@@ -136,14 +165,17 @@ impl Task {
         let (layout, _shown) = (layout_of(context, self.table())?, self.show(context, false));
         transaction.require_table(layout.indexes[0].storage);
         match self {
-            Task::Fill { index, .. } => stage_index(context, transaction, &layout, index).await,
+            Task::Fill { index, .. } => {
+                stage_index(context, transaction, &layout, index, self.reader(&layout, Reading::Untracked))
+                    .await
+            }
             Task::Validate { constraint, .. }
                 if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
             {
                 validate_keys(context, transaction, &layout, vec![Validation::new(key, false)]).await
             }
             _ => {
-                let mut reader = TableReader::new(&layout, Reading::Untracked);
+                let mut reader = self.reader(&layout, Reading::Untracked);
                 while let Some(rows) = reader.next(transaction, &layout).await? {
                     self.batch(context, transaction, &layout, &rows).await?;
                 }
@@ -157,7 +189,7 @@ impl Task {
     pub async fn run_online(&self, context: &Context) -> Outcome<()> {
         let _shown = self.show(context, true);
         loop {
-            let first = self.commit_batch(context, None).await?;
+            let first = self.commit_batch(context, None, &mut 0).await?;
             let buckets_each = first.unscanned.len().div_ceil(PARALLEL_SCANS).max(1);
             let parts = first
                 .unscanned
@@ -171,9 +203,9 @@ impl Task {
 
     /// Returns false if the whole scan has to start over.
     async fn scan_part(&self, context: &Context, mut progress: Progress) -> Outcome<bool> {
-        let premise = progress.premise;
+        let (premise, mut wariness) = (progress.premise, 0);
         while !progress.unscanned.is_empty() {
-            progress = self.commit_batch(context, Some(&progress)).await?;
+            progress = self.commit_batch(context, Some(&progress), &mut wariness).await?;
             if progress.premise != premise && !progress.unscanned.is_empty() {
                 return Ok(false);
             }
@@ -181,8 +213,22 @@ impl Task {
         Ok(true)
     }
 
-    async fn commit_batch(&self, context: &Context, so_far: Option<&Progress>) -> Outcome<Progress> {
-        let batch = async |transaction: &Transaction| self.advance(context, transaction, so_far).await;
+    /// `wariness` is for how many more batches writers are expected among the scanned rows.
+    async fn commit_batch(
+        &self,
+        context: &Context,
+        so_far: Option<&Progress>,
+        wariness: &mut u32,
+    ) -> Outcome<Progress> {
+        *wariness = wariness.saturating_sub(1);
+        let mut is_repeated = false;
+        let batch = async |transaction: &Transaction| {
+            if std::mem::replace(&mut is_repeated, true) {
+                *wariness = BATCHES_AFTER_CONFLICT;
+            }
+            let protection = if *wariness == 0 { Protection::Scan } else { Protection::Entries };
+            self.advance(context, transaction, so_far, protection).await
+        };
         context.services.patiently(batch).await.inspect(|progress| context.count_progress(progress.rows, 0))
     }
 
@@ -192,19 +238,32 @@ impl Task {
         context: &Context,
         transaction: &Transaction,
         so_far: Option<&Progress>,
+        protection: Protection,
     ) -> Outcome<Progress> {
         let catalog = context.services.catalog(transaction, context.database).await?;
         let premise = self.premise(&catalog).ok_or_else(given_up)?;
         context.state.borrow_mut().catalog = catalog.clone();
         let layout = layout_of(context, self.table())?;
-        let mut reader = TableReader::new(&layout, Reading::Untracked);
+        // Writers read and write the entries of a unique index on account of other rows than their own.
+        let loaded_index = match *self {
+            Task::Fill { index, .. } if protection == Protection::Scan => {
+                Some(place_of_index(&layout.table, index)).filter(|&it| !layout.table.indexes[it].is_unique())
+            }
+            _ => None,
+        };
+        let reading =
+            if loaded_index.is_some() { Reading::Required(Columns::ALL) } else { Reading::Untracked };
+        let mut reader = self.reader(&layout, reading);
         if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
-            reader.position().clone_from(&so_far.unscanned);
+            reader.resume(&so_far.unscanned);
         }
         let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
         // Another part of the scan may have put its own there meanwhile.
         context.state.borrow_mut().catalog = catalog;
-        self.batch(context, transaction, &layout, &rows).await?;
+        match loaded_index {
+            Some(index) => load_entries(context, transaction, &layout, index, &rows)?,
+            None => self.batch(context, transaction, &layout, &rows).await?,
+        }
         Ok(Progress { premise, unscanned: std::mem::take(reader.position()), rows: rows.len() })
     }
 
@@ -307,6 +366,7 @@ async fn fill(
 ) -> Outcome<()> {
     let (mut scratch, mut entries) = (Vec::new(), Vec::new());
     for row in rows {
+        pace(1);
         let stored = Layout::encode_entry(&layout.row_key(row, &mut scratch));
         entries.extend(layout.entry(index, row, context, &mut scratch)?.map(|entry| (entry, stored, row)));
     }
@@ -321,7 +381,26 @@ async fn fill(
         }
     }
     transaction.guard_schema(TableId(layout.table.oid));
-    Ok(entries.into_iter().try_for_each(|(entry, stored, _)| transaction.put(entry.key, stored))?)
+    Ok(governor::paced(entries).try_for_each(|(entry, stored, _)| transaction.put(entry.key, stored))?)
+}
+
+/// Adds entries to an index that is not unique, for `rows` that the transaction requires to stay unchanged.
+fn load_entries(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    index: usize,
+    rows: &[Vec<Value>],
+) -> Outcome<()> {
+    let (mut scratch, mut pointer, mut entries) = (Vec::new(), Vec::new(), Buffer::default());
+    for row in rows {
+        pace(1);
+        let Some(entry) = layout.entry(index, row, context, &mut scratch)? else { continue };
+        Layout::write_entry(&layout.row_key(row, &mut scratch), &mut pointer);
+        entries.push(Record { key: &entry.key, value: &pointer, is_unique: false });
+    }
+    transaction.guard_schema(TableId(layout.table.oid));
+    Ok(transaction.load(&entries.take_batch(usize::MAX).expect("none is unique").rows)?)
 }
 
 /// Writes a query's rows into an empty table. If they are a column short, that is the row id.
@@ -357,10 +436,10 @@ async fn stage_index(
     transaction: &Transaction,
     layout: &Rc<Layout>,
     index: Oid,
+    mut reader: TableReader,
 ) -> Outcome<()> {
     let place = place_of_index(&layout.table, index);
     let mut stage = Stage::new(context, transaction, layout.clone(), place..place + 1);
-    let mut reader = TableReader::new(layout, Reading::Untracked);
     while let Some(rows) = stage.alongside(reader.next(transaction, layout)).await? {
         for row in &rows {
             stage.push(row).await?;
@@ -371,7 +450,7 @@ async fn stage_index(
 }
 
 /// Checks the foreign keys of a table whose rows have all just been staged.
-pub(super) async fn check_loaded_rows(
+pub(crate) async fn check_loaded_rows(
     context: &Context,
     transaction: &Transaction,
     table: Oid,

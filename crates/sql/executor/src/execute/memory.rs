@@ -95,6 +95,11 @@ impl Spool<'_> {
         self.memory.is_full()
     }
 
+    /// Whether these rows are too many to be changed by ordinary writes, for which each is held in three forms.
+    pub fn outgrows(&self, most_bytes: usize) -> bool {
+        self.memory.bytes > most_bytes.min(self.memory.limit / 3)
+    }
+
     /// Keeps the row that is in the frame.
     pub fn push(&mut self) -> Result<()> {
         self.execution.save(self.slots, &mut self.values);

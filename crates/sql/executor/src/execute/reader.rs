@@ -13,8 +13,9 @@ use catalog::corrupt;
 use futures_util::future::try_join;
 use planner::plan::Layout;
 use protocol::message::read::Scan;
-use protocol::reduce::{Group, Reduction};
+use protocol::reduce::{Goal, Group, Reduction};
 use protocol::row::{Columns, Filter};
+use protocol::term::Term;
 use protocol::{Key, KeyRange};
 use smallvec::SmallVec;
 use transaction::{LockMode, Reading, Transaction};
@@ -62,6 +63,8 @@ pub struct Reader {
     waiting: Vec<(Key, Bytes)>,
     ready: VecDeque<(Key, Bytes)>,
     waves: usize,
+    /// It is known to be a part of long work, however small its waves.
+    is_bulk: bool,
 }
 
 impl Reader {
@@ -84,6 +87,7 @@ impl Reader {
             waiting,
             ready,
             waves: 0,
+            is_bulk: false,
         }
     }
 
@@ -181,7 +185,7 @@ impl Reader {
         };
         let filters = if self.indirect { &[][..] } else { &self.filters };
         // Whoever keeps coming back for full pages of many ranges is in no hurry over one of them.
-        let bulk = self.waves > 0 && self.ranges.len() * limit as usize >= BULK_WAVE_ROWS;
+        let bulk = self.is_bulk || self.waves > 0 && self.ranges.len() * limit as usize >= BULK_WAVE_ROWS;
         // A reduced page counts as read whole. If filters leave few rows, it is better to have them and depend on no others.
         let reduction = self.reduction.as_ref().filter(|_| self.waves > 0 || filters.is_empty());
         self.ranges.extract_if(.., is_due).map(move |range| Scan {
@@ -318,9 +322,20 @@ impl TableReader {
         TableReader(reader)
     }
 
+    /// Lets the cells of all other columns come back as anything.
+    pub fn wanting(mut self, columns: Columns) -> TableReader {
+        self.0.reduction = Some(Reduction::new(Term::And(Vec::new()), columns, Goal::Rows));
+        self
+    }
+
     /// Where it has got to, to go back to if a batch's transaction fails.
     pub fn position(&mut self) -> &mut Vec<KeyRange> {
         &mut self.0.ranges
+    }
+
+    /// Goes on from the [position](Self::position) of an earlier reader.
+    pub fn resume(&mut self, position: &[KeyRange]) {
+        (self.0.ranges, self.0.is_bulk) = (position.to_vec(), true);
     }
 
     pub async fn next_stored(&mut self, transaction: &Transaction) -> Outcome<Option<Vec<(Key, Bytes)>>> {
@@ -329,6 +344,7 @@ impl TableReader {
         }
         self.0.expect(usize::MAX, 1, transaction);
         fetch(transaction, std::slice::from_mut(&mut self.0)).await?;
+        self.0.is_bulk = true;
         Ok(Some(std::mem::take(&mut self.0.waiting)))
     }
 
@@ -338,6 +354,10 @@ impl TableReader {
         layout: &Layout,
     ) -> Outcome<Option<Vec<Vec<Value>>>> {
         let Some(rows) = self.next_stored(transaction).await? else { return Ok(None) };
-        Ok(Some(rows.iter().map(|(_, stored)| layout.decode_all(stored)).collect::<Result<_, _>>()?))
+        let decode = |(_, stored): (Key, Bytes)| {
+            super::pace(1);
+            layout.decode_all(&stored)
+        };
+        Ok(Some(rows.into_iter().map(decode).collect::<Result<_, _>>()?))
     }
 }

@@ -105,6 +105,9 @@ impl Execution<'_> {
                 keys.push(key);
                 rows.push()?;
             }
+            if self.may_rewrite && rows.outgrows(self.context.services.bulk.changed_bytes) {
+                return Err(Failure::TooManyRows);
+            }
         }
         let wait = self.context.lock_wait();
         if update.is_none() && self.context.locks_keys() && !keys.is_empty() {

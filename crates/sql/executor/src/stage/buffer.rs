@@ -1,68 +1,165 @@
 //! Gathers a load's records by bucket, so that each batch covers a narrow part of the key space.
 //!
 //! In the order of their arrival, a batch's records would lie all over it. Each would then cost storage a search
-//! through cold memory, and every batch would involve every checker and every range.
+//! through cold memory, and every batch would involve every range.
 
-use std::collections::VecDeque;
-
-use bytes::Bytes;
-use protocol::BUCKETS;
-use protocol::Key;
+use protocol::codec::{put_bytes, take_bytes};
+use protocol::{AttemptId, BUCKETS, Change, Changes, ChangesBuilder, Key, Operation};
 
 /// What a transaction counts for a write, beside its key and its value.
 const RECORD_OVERHEAD_BYTES: usize = 32;
 
 /// A row or an index entry.
-pub struct Record {
-    pub key: Key,
-    pub value: Bytes,
+#[derive(Clone, Copy)]
+pub struct Record<'a> {
+    pub key: &'a [u8],
+    pub value: &'a [u8],
     pub is_unique: bool,
 }
 
+impl<'a> Record<'a> {
+    fn bytes(&self) -> usize {
+        RECORD_OVERHEAD_BYTES + self.key.len() + self.value.len()
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        out.push(self.is_unique.into());
+        put_bytes(out, self.key);
+        put_bytes(out, self.value);
+    }
+
+    fn take(input: &mut &'a [u8]) -> Option<Record<'a>> {
+        let is_unique = *input.split_off_first()? != 0;
+        Some(Record { key: take_bytes(input).ok()?, value: take_bytes(input).ok()?, is_unique })
+    }
+
+    /// Orders nearly all records without a look at their keys.
+    fn abbreviated_key(&self) -> u128 {
+        let mut prefix = [0; 16];
+        prefix.iter_mut().zip(self.key).for_each(|(place, byte)| *place = *byte);
+        u128::from_be_bytes(prefix)
+    }
+}
+
+/// The records of one commit, in the order of their keys.
+#[derive(Default)]
+pub struct Batch {
+    pub rows: Changes,
+    /// Where the unique ones start.
+    unique_offsets: Vec<usize>,
+}
+
+impl Batch {
+    /// Fails with a unique key that is there twice.
+    fn of(records: &[Record], bytes: usize) -> Result<Batch, Key> {
+        let mut order: Vec<_> = records.iter().map(|record| (record.abbreviated_key(), record)).collect();
+        order.sort_unstable_by(|left, right| {
+            governor::work(1);
+            left.0.cmp(&right.0).then_with(|| left.1.key.cmp(right.1.key))
+        });
+        let (mut builder, mut unique_offsets) = (ChangesBuilder::with_capacity(bytes), Vec::new());
+        let mut last_unique = None;
+        for (_, &Record { key, value, is_unique }) in governor::paced(order) {
+            if is_unique {
+                if last_unique.replace(key) == Some(key) {
+                    return Err(key.into());
+                }
+                unique_offsets.push(builder.offset());
+            }
+            builder.push(Change { key, attempt: AttemptId::default(), operation: Operation::Load(value) });
+        }
+        Ok(Batch { rows: builder.finish(), unique_offsets })
+    }
+
+    pub fn unique_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.unique_offsets.iter().map(|&offset| self.rows.key_at(offset))
+    }
+
+    pub fn has_unique(&self, key: &[u8]) -> bool {
+        self.unique_offsets.binary_search_by(|&offset| self.rows.key_at(offset).cmp(key)).is_ok()
+    }
+
+    /// Makes the records ordinary writes of `transaction`.
+    pub fn put_into(&self, transaction: &transaction::Transaction) -> transaction::Result<()> {
+        governor::paced(self.rows.iter()).try_for_each(|change| {
+            let Operation::Load(value) = change.operation else { unreachable!("a batch has only rows") };
+            transaction.put(change.key.into(), self.rows.as_bytes().slice_ref(value))
+        })
+    }
+}
+
+#[derive(Default)]
+struct Bucket {
+    /// Records in the order of arrival.
+    packed: Vec<u8>,
+    /// How much of that has gone into batches.
+    taken: usize,
+}
+
 pub struct Buffer {
-    /// Each in the order of arrival.
-    buckets: Vec<VecDeque<Record>>,
+    buckets: Vec<Bucket>,
     /// The bucket from which the next batch starts. It goes round.
     hand: usize,
     bytes: usize,
 }
 
-impl Record {
-    fn bytes(&self) -> usize {
-        RECORD_OVERHEAD_BYTES + self.key.len() + self.value.len()
+impl Default for Buffer {
+    fn default() -> Buffer {
+        Buffer { buckets: (0..BUCKETS).map(|_| Bucket::default()).collect(), hand: 0, bytes: 0 }
     }
 }
 
 impl Buffer {
-    pub fn new() -> Buffer {
-        Buffer { buckets: (0..BUCKETS).map(|_| VecDeque::new()).collect(), hand: 0, bytes: 0 }
-    }
-
+    /// What the records would count for as ordinary writes.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
     pub fn push(&mut self, record: Record) {
         self.bytes += record.bytes();
-        self.buckets[usize::from(record.key.bucket())].push_back(record);
+        record.write(&mut self.buckets[usize::from(record.key[0])].packed);
     }
 
-    /// Takes out records of about `bytes` in all, or as many as there are.
-    pub fn take_batch(&mut self, bytes: usize) -> Vec<Record> {
-        let (left, mut batch) = (self.bytes.saturating_sub(bytes), Vec::new());
-        while self.bytes > left {
-            let Some(record) = self.buckets[self.hand].pop_front() else {
-                self.buckets[self.hand] = VecDeque::new();
-                self.hand = (self.hand + 1) % BUCKETS;
-                continue;
-            };
-            self.bytes -= record.bytes();
-            batch.push(record);
+    /// Takes out records of about `bytes` in all, or as many as there are. Fails with a unique key that is among them twice.
+    pub fn take_batch(&mut self, bytes: usize) -> Result<Batch, Key> {
+        let (wanted, mut gathered) = (bytes.min(self.bytes), 0);
+        let (mut records, mut lengths) = (Vec::new(), Vec::new());
+        for bucket in self.buckets.iter().cycle().skip(self.hand) {
+            let mut rest = &bucket.packed[bucket.taken..];
+            while gathered < wanted
+                && let Some(record) = Record::take(&mut rest)
+            {
+                governor::work(1);
+                gathered += record.bytes();
+                records.push(record);
+            }
+            lengths.push(bucket.packed.len() - rest.len());
+            if gathered >= wanted {
+                break;
+            }
         }
-        batch
+        let batch = Batch::of(&records, gathered)?;
+        self.bytes -= gathered;
+        for (place, taken) in (self.hand..).zip(lengths) {
+            self.hand = place % BUCKETS;
+            let bucket = &mut self.buckets[self.hand];
+            bucket.taken = taken;
+            if 2 * taken >= bucket.packed.len() {
+                *bucket = Bucket { packed: bucket.packed[taken..].to_vec(), taken: 0 };
+            }
+        }
+        Ok(batch)
     }
 
-    pub fn into_records(self) -> impl Iterator<Item = Record> {
-        self.buckets.into_iter().flatten()
+    /// Gives up the values of the records whose keys are `wanted`, freeing each bucket as it goes.
+    pub fn into_values(self, wanted: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = Vec<u8>> {
+        self.buckets.into_iter().flat_map(move |bucket| {
+            let mut rest = &bucket.packed[bucket.taken..];
+            let records = std::iter::from_fn(|| Record::take(&mut rest));
+            records
+                .filter(|record| wanted(record.key))
+                .map(|record| record.value.to_vec())
+                .collect::<Vec<_>>()
+        })
     }
 }

@@ -1,6 +1,7 @@
 //! Commits batches of records to hidden storage, several at a time, each as a transaction of its own.
 //!
-//! A batch only puts, and always the same values, so it can be repeated after any failure.
+//! A batch only puts, and always the same values, so it can be repeated after any failure. Nobody else knows its
+//! storage, so checkers are asked only whether the lease still stands.
 //!
 //! Invariant: no unique key is committed by two batches. An earlier batch that has the key is either still
 //! in flight, and is searched here, or it has committed, and storage is asked before this batch is written.
@@ -16,7 +17,7 @@ use futures_util::stream::FuturesUnordered;
 use protocol::Key;
 use transaction::{Reading, Transaction};
 
-use super::buffer::Record;
+use super::buffer::Batch;
 use super::seen::Seen;
 use crate::failure::Failure;
 use crate::services::Services;
@@ -32,19 +33,10 @@ pub struct Pipeline<'a> {
     services: &'a Services,
     pub lease: Rc<Lease>,
     seen: Seen,
-    /// By number. Each is in the order of its keys.
-    in_flight: BTreeMap<u64, Rc<Vec<Record>>>,
+    /// By number.
+    in_flight: BTreeMap<u64, Rc<Batch>>,
     commits: FuturesUnordered<LocalBoxFuture<'a, Result<u64, Fault>>>,
     sent: u64,
-}
-
-/// Puts `batch` in the order of its keys, and fails if a unique one is there twice.
-pub fn sort(batch: &mut [Record]) -> Result<(), Fault> {
-    batch.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-    match batch.windows(2).find(|pair| pair[0].is_unique && pair[0].key == pair[1].key) {
-        Some(pair) => Err(Fault::Duplicate(pair[0].key.clone())),
-        None => Ok(()),
-    }
 }
 
 impl<'a> Pipeline<'a> {
@@ -54,14 +46,11 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Starts to commit `batch`, once there is room for it.
-    pub async fn send(&mut self, mut batch: Vec<Record>) -> Result<(), Fault> {
-        sort(&mut batch)?;
+    pub async fn send(&mut self, batch: Batch) -> Result<(), Fault> {
         self.drain_to(self.services.bulk.batches_in_flight - 1).await?;
-        let unique = governor::paced(&batch).filter(|record| record.is_unique).map(|record| &record.key);
-        let suspects: Vec<Key> = unique.filter(|key| self.seen.insert(key)).cloned().collect();
-        let is_in_flight = |key: &&Key| {
-            self.in_flight.values().any(|batch| batch.binary_search_by(|it| it.key.cmp(key)).is_ok())
-        };
+        let unique = governor::paced(batch.unique_keys()).map(Key::from);
+        let suspects: Vec<Key> = unique.filter(|key| self.seen.insert(key)).collect();
+        let is_in_flight = |key: &&Key| self.in_flight.values().any(|batch| batch.has_unique(key));
         if let Some(key) = governor::paced(&suspects).find(is_in_flight) {
             return Err(Fault::Duplicate(key.clone()));
         }
@@ -95,7 +84,7 @@ impl<'a> Pipeline<'a> {
 async fn commit(
     services: &Services,
     lease: &Lease,
-    batch: &[Record],
+    batch: &Batch,
     mut suspects: Vec<Key>,
 ) -> Result<(), Fault> {
     let write = async |transaction: &Transaction| {
@@ -111,7 +100,7 @@ async fn commit(
         }
         // After a commit whose outcome is unknown, the next try could find this batch's own keys.
         suspects.clear();
-        batch.iter().try_for_each(|record| transaction.put(record.key.clone(), record.value.clone()))?;
+        transaction.load(&batch.rows)?;
         Ok(None)
     };
     match services.patiently(write).await.map_err(Fault::Other)? {

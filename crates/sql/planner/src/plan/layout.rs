@@ -124,12 +124,20 @@ impl Layout {
                 return Ok(None);
             }
         }
-        let values = layout.keys.iter().map(|key| key.compute(row, environment));
-        let values = values.collect::<Result<smallvec::SmallVec<[Value; 4]>>>()?;
-        let unique =
-            definition.is_unique() && !(definition.nulls_distinct && values.iter().any(Value::is_null));
-        let suffix = self.key.iter().filter(|_| !unique).map(|&place| &row[place]);
-        let key = layout.key(values.iter().chain(suffix), scratch);
+        let (mut bucket, mut has_null) = (None, false);
+        scratch.clear();
+        for part in &layout.keys {
+            let value = match part.as_slot() {
+                Some(place) => &row[place],
+                None => &part.compute(row, environment)?,
+            };
+            has_null |= value.is_null();
+            types::key::encode(value, scratch);
+            bucket.get_or_insert_with(|| Key::bucket_for(scratch));
+        }
+        let unique = definition.is_unique() && !(definition.nulls_distinct && has_null);
+        self.key.iter().filter(|_| !unique).for_each(|&place| types::key::encode(&row[place], scratch));
+        let key = Key::new(bucket.expect("a key has a column"), layout.storage, scratch);
         if key.len() > MAX_KEY_BYTES {
             let (size, name) = (key.len(), &definition.name);
             let message =
@@ -141,6 +149,12 @@ impl Layout {
 
     pub fn encode_entry(row_key: &Key) -> Bytes {
         protocol::row::from_cells([Cell::Bytes(row_key)])
+    }
+
+    /// As [`Self::encode_entry`], in place of what `out` had.
+    pub fn write_entry(row_key: &Key, out: &mut Vec<u8>) {
+        out.clear();
+        Cell::Bytes(row_key).write(out);
     }
 
     pub fn decode_entry(mut entry: &[u8]) -> Result<Key> {
@@ -196,10 +210,15 @@ impl Layout {
     }
 
     pub fn encode(&self, row: &[Value], scratch: &mut Vec<u8>) -> Bytes {
-        scratch.clear();
+        Bytes::copy_from_slice(Layout::write_row(row, scratch))
+    }
+
+    /// As [`Self::encode`], in place of what `out` had.
+    pub fn write_row<'a>(row: &[Value], out: &'a mut Vec<u8>) -> &'a [u8] {
+        out.clear();
         let mut cell = Vec::new();
-        row.iter().for_each(|value| value.to_cell(&mut cell).write(scratch));
-        Bytes::copy_from_slice(scratch)
+        row.iter().for_each(|value| value.to_cell(&mut cell).write(out));
+        out
     }
 
     /// Fills the places in `row` that are `wanted`.

@@ -194,7 +194,15 @@ impl Session {
                 let lookout = |row: &[Value]| super::predict::predict_from_row(row, &transaction);
                 self.as_statement(&transaction, &program, async |program| {
                     sink.retract();
-                    stream(&self.context, &transaction, program, call.parameters, &lookout, sink).await
+                    let (context, Call { statement, parameters, .. }) = (&self.context, call);
+                    match stream(context, &transaction, program, parameters, &lookout, sink).await {
+                        Err(Failure::TooManyRows) => {
+                            let syntax = &statement.syntax;
+                            Box::pin(load::rewrite_table(context, &transaction, syntax, program, parameters))
+                                .await
+                        }
+                        done => done,
+                    }
                 })
                 .await?
             }
@@ -354,7 +362,7 @@ pub(super) async fn stream(
         return Box::pin(load::insert_rows_of_query(context, transaction, program, parameters)).await;
     }
     let mut execution = Execution::new(context, transaction, program, parameters);
-    execution.lookout = Some(lookout);
+    (execution.lookout, execution.may_rewrite) = (Some(lookout), program.may_rewrite);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
     // The rows of a write stay unsent, since it may yet fail or be run again.
     let (holds_rows, mut memory) = (program.writes || sink.kept.is_some(), execution.reservation());

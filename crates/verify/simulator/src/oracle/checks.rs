@@ -66,7 +66,10 @@ impl Checks {
             part.footprint.generation == generation
                 && part.grants.iter().any(|grant| grant.snapshot <= snapshot && epoch <= grant.deadline)
         };
-        for change in changes.iter().filter(|change| change.operation != Operation::Mark) {
+        if !self.parts.values().any(|part| is_in_force(&part)) {
+            return Err("unchecked commit: no grant in force".into());
+        }
+        for change in changes.iter().filter(|change| change.operation.is_checked()) {
             let (key, is_delta) = (
                 Key::from(change.key),
                 matches!(change.operation, Operation::Add(_) | Operation::SharedTouch),

@@ -13,7 +13,22 @@ pub const NOW: Epoch = Epoch(u64::MAX);
 pub struct Version {
     pub epoch: Epoch,
     pub is_delta: bool,
+    is_load: bool,
     row: Option<Bytes>,
+}
+
+impl Version {
+    /// Whether `later` may be ordered after this version without having seen it. Checkers know nothing of loads,
+    /// so one may meet an unseen write, but only of the same row. Or it is an index entry that its row's writer deletes.
+    pub fn may_be_passed_by(&self, later: Operation) -> bool {
+        match later {
+            Operation::Add(_) | Operation::SharedTouch => self.is_delta,
+            Operation::Load(row) => self.row.as_deref() == Some(row),
+            Operation::Put(row) => self.is_load && self.row.as_deref() == Some(row),
+            Operation::Delete => self.is_load,
+            _ => false,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -26,13 +41,13 @@ impl History {
         for change in changes.iter() {
             if let (Operation::Delete, Some(table)) = (change.operation, KeyRange::emptied_by(change.key)) {
                 for (_, versions) in self.keys.range_mut(table.start..table.end) {
-                    versions.push(Version { epoch, is_delta: false, row: None });
+                    versions.push(Version { epoch, is_delta: false, is_load: false, row: None });
                 }
             }
             let before = self.row(change.key, NOW);
             let row = match change.operation {
                 Operation::Mark => continue,
-                Operation::Put(row) => Some(Bytes::copy_from_slice(row)),
+                Operation::Put(row) | Operation::Load(row) => Some(Bytes::copy_from_slice(row)),
                 Operation::Extend(piece) => {
                     Some([before.expect("half a transaction: a row has no beginning"), piece].concat().into())
                 }
@@ -44,7 +59,8 @@ impl History {
                 },
             };
             let is_delta = matches!(change.operation, Operation::Add(_) | Operation::SharedTouch);
-            self.keys.entry(change.key.into()).or_default().push(Version { epoch, is_delta, row });
+            let is_load = matches!(change.operation, Operation::Load(_));
+            self.keys.entry(change.key.into()).or_default().push(Version { epoch, is_delta, is_load, row });
         }
     }
 
@@ -76,7 +92,7 @@ impl History {
                     *begun = [begun, piece].concat().into();
                     continue;
                 }
-                Operation::Put(row) => Some(Bytes::copy_from_slice(row)),
+                Operation::Put(row) | Operation::Load(row) => Some(Bytes::copy_from_slice(row)),
                 Operation::Add(delta) => {
                     before.as_ref().and_then(|row| delta.apply(row).ok()).map(Bytes::from)
                 }

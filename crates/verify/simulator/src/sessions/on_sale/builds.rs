@@ -50,6 +50,19 @@ const BUILDS: &[Build] = &[
     },
     Build {
         setup: "",
+        statement: "CREATE INDEX ON @ (code)",
+        rivalry: &[
+            &[MOVE],
+            &["UPDATE @ SET code = 41 WHERE block = 0 AND id IN (1, 40)"],
+            &["BEGIN; UPDATE @ SET code = 42 WHERE block = 0 AND id IN (1, 40)"],
+            &["DELETE FROM @ WHERE block = 0 AND id IN (1, 40)"],
+            &["DROP INDEX IF EXISTS @_code_idx"],
+        ],
+        audit: "SELECT 'index', 0 WHERE (SELECT count(*) FROM @ WHERE code IN (1, 41, 42))
+            <> (SELECT count(*) FROM @ WHERE block = 0 AND code + 0 IN (1, 41, 42))",
+    },
+    Build {
+        setup: "",
         statement: "ALTER TABLE @ ADD FOREIGN KEY (event) REFERENCES venues",
         rivalry: &[&[MOVE], &[REWRITE]],
         audit: ORPHANS,

@@ -46,6 +46,8 @@ const REWRITES: &[&[&str]] = &[
     &["BEGIN; CREATE UNIQUE INDEX ON @ (id, code); COMMIT"],
     &["CREATE INDEX ON @ (code, sold)"],
     &["ALTER TABLE @ ALTER sold SET NOT NULL"],
+    &["UPDATE @ SET sold = 7 + id - id"],
+    &["BEGIN", "UPDATE @ SET sold = 7 WHERE id <= 16", "CREATE INDEX ON @ (hall)", "COMMIT"],
 ];
 
 /// Something that a rival does, and a query that finds a row if it has been done. `NEW` stands for an unused number.
@@ -57,6 +59,7 @@ const RIVALRY: &[(&str, &str)] = &[
 
 const AUDIT: &str = "
     SELECT 'part of a load', count(*) FROM @ WHERE id <= 16 HAVING count(*) NOT IN (0, 16) UNION ALL
+    SELECT 'part of an update', count(*) FROM @ WHERE id <= 16 AND sold = 7 HAVING count(*) NOT IN (0, 16) UNION ALL
     SELECT 'twice', code FROM @ GROUP BY code HAVING count(*) > 1 UNION ALL
     SELECT 'orphan', id FROM @ WHERE hall = 1 AND NOT EXISTS (SELECT FROM @_halls WHERE id = 1) UNION ALL
     SELECT 'index', id FROM @ t WHERE NOT EXISTS (SELECT FROM @ WHERE code = t.code AND id + 0 = t.id)";
@@ -67,6 +70,7 @@ pub fn sizes(dice: &mut Dice) -> BulkSizes {
         batches_in_flight: dice.between(1..=4),
         buffer_bytes: dice.between(100..=500),
         shared_table_bytes: dice.between(0..=1000),
+        changed_bytes: dice.between(1000..=2500),
         filter_bytes: dice.pick(&[8, 1024]),
         lease: LEASE,
     }

@@ -1,0 +1,73 @@
+//! An UPDATE or a DELETE of more rows than one commit can hold.
+//!
+//! The table gets new storage, where every row that remains is [staged](crate::stage), changed or not. So the
+//! statement is atomic at any size, and needs little memory. The price is that it copies the whole table.
+//!
+//! Invariant: the old storage is not written between the statement's snapshot and its commit, or the commit fails.
+
+use parser::Syntax;
+use planner::bind;
+use planner::plan::{Action, Node, Program};
+use protocol::{Key, KeyRange, TableId};
+use transaction::{Error, Transaction};
+use types::Value;
+
+use super::with_new_storage;
+use crate::context::Context;
+use crate::ddl;
+use crate::execute::{Execution, complete_row};
+use crate::failure::Outcome;
+use crate::stage::Stage;
+use crate::table_locks::{self, Mode};
+
+/// A statement with a condition rewrites no larger table than this, since it may be about a small part of it.
+const LARGEST_TABLE_BYTES: u64 = 16 << 30;
+
+/// Runs `statement`, whose `program` has failed with [`crate::failure::Failure::TooManyRows`]. Returns how many rows it changed.
+pub async fn rewrite_table(
+    context: &Context,
+    transaction: &Transaction,
+    statement: &Syntax,
+    program: &Program,
+    parameters: &[Value],
+) -> Outcome<u64> {
+    let Node::Write(write) = &program.plan.node else { unreachable!("the program may be a rewrite") };
+    let (table, old_storage) = (write.layout.table.oid, write.layout.indexes[0].storage);
+    let has_condition = match statement {
+        Syntax::UpdateStmt(update) => update.where_clause.is_some(),
+        Syntax::DeleteStmt(delete) => delete.where_clause.is_some(),
+        _ => unreachable!("the program may be a rewrite"),
+    };
+    let in_bucket = |bucket| KeyRange::with_prefix(Key::new(bucket, old_storage, &[]));
+    if has_condition
+        && transaction.size_bytes((0..=u8::MAX).map(in_bucket).collect()).await? > LARGEST_TABLE_BYTES
+    {
+        return Err(Error::TOO_MANY_WRITES.into());
+    }
+    if context.locks_keys() {
+        table_locks::lock(context, transaction, table, Mode::ExclusiveLock, context.lock_wait()).await?;
+    }
+    transaction.snapshot().await?;
+    transaction.guard_schema(TableId(table));
+    transaction.require_table(old_storage);
+
+    let query = bind::compile_rewrite(statement, &program.parameters, context)?;
+    let (catalog, layout) = with_new_storage(context, table).await?;
+    let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
+    let execution = Execution::new(context, transaction, &query, parameters);
+    let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
+    while stage.alongside(cursor.next()).await? {
+        stage.alongside(execution.output(&mut row)).await?;
+        if row.pop() == Some(Value::Bool(true)) {
+            count += 1;
+            if matches!(write.action, Action::Delete) {
+                continue;
+            }
+            complete_row(&layout, &mut row, context)?;
+        }
+        stage.push(&row).await?;
+    }
+    stage.finish().await?;
+    execution.finish().await?;
+    ddl::adopt_new_storage(context, transaction, catalog).map(|()| count)
+}
