@@ -89,6 +89,12 @@ def seconds_by_role(roots):
     return seconds
 
 
+def copy(client, path, table="past_orders"):
+    with path.open("rb") as file, client.cursor().copy(f"COPY {table} FROM STDIN") as stream:
+        while data := file.read(1 << 16):
+            stream.write(data)
+
+
 def timed(work):
     began = time.monotonic()
     work()
@@ -99,11 +105,6 @@ def main(url, roots, rows="1000000", *steps):
     client, roots, rows = psycopg.connect(url, autocommit=True), roots.split(","), int(rows)
     path, cents = orders_file(rows)
     megabytes = path.stat().st_size / 1e6
-
-    def copy():
-        with path.open("rb") as file, client.cursor().copy("COPY past_orders FROM STDIN") as stream:
-            while data := file.read(1 << 16):
-                stream.write(data)
 
     def ask(step):
         (answer,) = client.execute(QUERIES[step], prepare=False).fetchone()
@@ -116,7 +117,7 @@ def main(url, roots, rows="1000000", *steps):
         if step in QUERIES:
             times = [timed(lambda: ask(step)) for _ in range(3)]
         else:
-            times = [timed(copy if step == "copy" else lambda: client.execute(CHANGES[step]))]
+            times = [timed(lambda: copy(client, path) if step == "copy" else client.execute(CHANGES[step]))]
             time.sleep(AFTERMATH_SECONDS)
         used = collections.Counter({role: it / len(times) for role, it in (seconds_by_role(roots) - before).items()})
         shares = ", ".join(f"{role} {seconds:.1f}" for role, seconds in used.most_common() if seconds >= 0.05)

@@ -15,11 +15,11 @@ from pathlib import Path
 
 
 class Cluster(contextlib.AbstractContextManager):
-    def __init__(self, options):
+    def __init__(self, options, *flags):
         self.options = options
         self.directory = tempfile.mkdtemp(prefix="resilience-", dir=options.scratch)
         sizes = [f"--{name}={getattr(options, name)}" for name in ("port", "gateways", "journals", "subscribers")]
-        self.up = subprocess.Popen(self.command("up", *sizes), stdout=subprocess.PIPE, text=True)
+        self.up = subprocess.Popen(self.command("up", *sizes, *flags), stdout=subprocess.PIPE, text=True)
         try:
             ready, *self.urls = self.up.stdout.readline().split()
             assert ready == "ready", "the cluster did not start"
