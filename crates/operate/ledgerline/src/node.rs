@@ -116,6 +116,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 ..Default::default()
             };
             let engine = storage::rocks::Rocks::open(&data, memory_bytes - config.cache_bytes)?;
+            let engine = engine.with_scanners(share.storage_scanners)?;
             drive(storage::Storage::new(me, seed, engine, config), endpoint)
         }
     })
@@ -162,6 +163,7 @@ struct Share {
     gateway_workers: usize,
     gateway_memory_bytes: usize,
     storage_memory_bytes: usize,
+    storage_scanners: usize,
 }
 
 impl Share {
@@ -176,6 +178,8 @@ impl Share {
             gateway_workers: (gateway_cores / count(Role::Gateway)).max(1),
             gateway_memory_bytes: (memory_bytes() / 2 / count(Role::Gateway)).max(512 << 20),
             storage_memory_bytes: (memory_bytes() / 3 / count(Role::Storage)).max(32 << 20),
+            // Two even on one core, since one may be waiting for the disk.
+            storage_scanners: (cores() / count(Role::Storage)).clamp(2, 8),
         }
     }
 }

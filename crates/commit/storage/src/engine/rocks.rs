@@ -16,7 +16,6 @@ use rocksdb::{
     FlushOptions, LiveFile, LogLevel, Options, ReadOptions, WriteBatch, WriteOptions, properties,
 };
 use saved::Saved;
-use std::cell::OnceCell;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,8 +28,7 @@ const CONGESTED_FILES: i32 = 16;
 const CONGESTED_BYTES: u64 = 16 << 30;
 /// How many reads may wait for the disk at once.
 const PREFETCHERS: usize = 16;
-/// Long scans have up to this many threads, whose niceness gives them a third of the share of any other.
-const MOST_SCANNERS: usize = 8;
+/// On a busy core, this gives a thread for bulk scans a third of the share of any other.
 const SCANNERS_NICENESS: i32 = 5;
 const PREFETCHED_ROWS: usize = 16;
 /// Scans have to step over deleted rows, so a file is compacted out of turn if nearly all of this many
@@ -50,8 +48,8 @@ pub struct Rocks {
     memory_bytes: u64,
     /// Started once the store has outgrown its memory.
     prefetchers: Option<ThreadPool>,
-    /// Started by the first long scan.
-    scanners: OnceCell<ThreadPool>,
+    /// Without them, jobs for the background are run at once.
+    scanners: Option<ThreadPool>,
     saved: Saved,
 }
 
@@ -70,6 +68,15 @@ impl Rocks {
         Ok(rocks)
     }
 
+    /// Gives it `threads` for bulk scans.
+    pub fn with_scanners(self, threads: usize) -> Result<Rocks> {
+        // On Linux this changes only the calling thread.
+        let be_nice = |_| _ = rustix::process::nice(SCANNERS_NICENESS);
+        let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "scanner".into());
+        let pool = pool.start_handler(be_nice).build().map_err(|error| Error::Failed(error.to_string()))?;
+        Ok(Rocks { scanners: Some(pool), ..self })
+    }
+
     fn closed(directory: PathBuf, options: Options, memory_bytes: usize) -> Rocks {
         let mut unlogged = WriteOptions::new();
         unlogged.disable_wal(true);
@@ -83,7 +90,7 @@ impl Rocks {
             is_congested: false,
             memory_bytes: memory_bytes as u64,
             prefetchers: None,
-            scanners: OnceCell::new(),
+            scanners: None,
         }
     }
 
@@ -121,19 +128,6 @@ impl Rocks {
             self.prefetchers = pool.build().ok();
         }
         Ok(())
-    }
-
-    fn scanners(&self) -> &ThreadPool {
-        self.scanners.get_or_init(|| {
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            // On Linux this changes only the calling thread.
-            let be_nice = |_| _ = rustix::process::nice(SCANNERS_NICENESS);
-            let pool = ThreadPoolBuilder::new().num_threads(cores.div_ceil(2).clamp(2, MOST_SCANNERS));
-            pool.thread_name(|_| "scanner".into())
-                .start_handler(be_nice)
-                .build()
-                .expect("threads can be started")
-        })
     }
 
     fn level_zero_files(&self) -> Result<i32> {
@@ -261,11 +255,14 @@ impl Engine for Rocks {
     }
 
     fn run_in_background(&self, job: impl FnOnce() + Send + 'static) {
-        self.scanners().spawn_fifo(job);
+        match &self.scanners {
+            Some(scanners) => scanners.spawn_fifo(job),
+            None => job(),
+        }
     }
 
     fn background_threads(&self) -> usize {
-        self.scanners().current_num_threads()
+        self.scanners.as_ref().map_or(1, ThreadPool::current_num_threads)
     }
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {
