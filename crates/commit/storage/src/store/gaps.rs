@@ -151,7 +151,7 @@ impl<E: Engine> Store<E> {
                 }
                 changed.emptied.push(table.clone());
             }
-            if keys.around(&position.key).is_some() {
+            if keys.around(&position.key).is_some() && KeyRange::emptied_by(&position.key).is_none() {
                 let row = version.rows.get(&position.key)?;
                 bytes += position.key.len() + row.as_ref().map_or(0, |row| row.len());
                 changed.rows.push((position.key, row));
