@@ -49,6 +49,9 @@ impl Services {
             }
             let stored = transaction.get(&key, Columns::ALL).await?.remove(0);
             transaction.lock(&key, LockMode::Write, Wait::Forever).await?;
+            // After a long wait the commit would fail as too old, and the next try would queue at the back.
+            transaction.advance_schema();
+            transaction.catch_up_with_schema().await?;
             let first = match stored.as_deref().map(|mut row| Cell::take(&mut row).map(counter_value)) {
                 None => FIRST_OID,
                 Some(Ok(Some(next))) => next,
