@@ -45,9 +45,9 @@ pub trait Host {
 /// How work that is too large for one commit is divided.
 #[derive(Clone, Copy, Debug)]
 pub struct BulkSizes {
-    /// The size of each of a load's commits.
-    pub batch_bytes: usize,
-    pub batches_in_flight: usize,
+    pub stride: Stride,
+    /// While other sessions are busy.
+    pub gentle_stride: Stride,
     /// How much a load gathers, in order to make each batch of keys that lie close together.
     pub buffer_bytes: usize,
     /// A load of a table that others may be writing too is an ordinary write, unless it is larger than this.
@@ -60,11 +60,19 @@ pub struct BulkSizes {
     pub lease: Duration,
 }
 
+/// How fast a load goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Stride {
+    /// The size of each of its commits.
+    pub batch_bytes: usize,
+    pub batches_in_flight: usize,
+}
+
 impl Default for BulkSizes {
     fn default() -> BulkSizes {
         BulkSizes {
-            batch_bytes: 512 << 10,
-            batches_in_flight: 12,
+            stride: Stride { batch_bytes: 512 << 10, batches_in_flight: 12 },
+            gentle_stride: Stride { batch_bytes: 64 << 10, batches_in_flight: 3 },
             buffer_bytes: 32 << 20,
             shared_table_bytes: 200 << 20,
             changed_bytes: 255 << 20,

@@ -82,8 +82,8 @@ impl<'a> Load<'a> {
             return replacement.0.push(&row).await;
         }
         self.keep(row)?;
-        let is_many =
-            self.rows.len() >= BATCH_ROWS || self.memory.bytes() >= self.context.services.bulk.batch_bytes;
+        let is_many = self.rows.len() >= BATCH_ROWS
+            || self.memory.bytes() >= self.context.services.bulk.stride.batch_bytes;
         if is_many && matches!(self.route, Route::Undecided) {
             self.route = Box::pin(self.choose_route()).await?;
         }

@@ -8,6 +8,7 @@ mod queues;
 pub mod sequence_block;
 pub mod serials;
 pub mod statistics;
+mod traffic;
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -23,7 +24,7 @@ use types::Value;
 use self::leases::Leases;
 use self::sequence_block::SequenceBlocks;
 use crate::catalog_store;
-use crate::client::{BulkSizes, Host, Signal};
+use crate::client::{BulkSizes, Host, Signal, Stride};
 use crate::failure::Outcome;
 use crate::settings::Settings;
 
@@ -43,6 +44,7 @@ pub struct Services {
     pub(crate) queues: queues::Queues,
     pub(crate) bulk: BulkSizes,
     pub(crate) leases: Leases,
+    pub traffic: traffic::Traffic,
     pub samples: statistics::Samples,
     /// The size of the plans made since the cache of statements was last emptied.
     pub planned_bytes: Cell<usize>,
@@ -73,6 +75,7 @@ impl Services {
             row_id: Cell::new((0, host.random())),
             bulk: host.bulk_sizes(),
             leases: Leases::default(),
+            traffic: Default::default(),
             host,
             sequences: SequenceBlocks::default(),
             sequels: RefCell::default(),
@@ -89,6 +92,16 @@ impl Services {
             loading: Default::default(),
             last_settings: RefCell::default(),
         })
+    }
+
+    /// Whether bulk work should go in small steps, for the sake of other sessions.
+    pub(crate) fn must_be_gentle(&self) -> bool {
+        self.traffic.is_busy(self.database.now())
+    }
+
+    /// The size of a load's next commit, and how many may be under way.
+    pub(crate) fn stride(&self) -> Stride {
+        if self.must_be_gentle() { self.bulk.gentle_stride } else { self.bulk.stride }
     }
 
     /// The row that has `key`, in words for an operator.

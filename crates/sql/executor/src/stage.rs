@@ -58,7 +58,7 @@ impl<'a> Stage<'a> {
             transaction,
             layout,
             indexes,
-            threshold_bytes: context.services.bulk.batch_bytes,
+            threshold_bytes: context.services.bulk.stride.batch_bytes,
             buffer: Buffer::default(),
             pipeline: None,
             scratch: Vec::new(),
@@ -141,7 +141,7 @@ impl<'a> Stage<'a> {
             self.pipeline = Some(Pipeline::new(services, services.lease(storages.collect()).await?));
         }
         while let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.buffer.bytes() > kept_bytes) {
-            let sent = match self.buffer.take_batch(services.bulk.batch_bytes) {
+            let sent = match self.buffer.take_batch(services.stride().batch_bytes) {
                 Ok(batch) => pipeline.send(batch).await,
                 Err(key) => Err(Fault::Duplicate(key)),
             };

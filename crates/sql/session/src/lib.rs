@@ -12,7 +12,7 @@
 mod session;
 
 pub use catalog::Verifier;
-pub use executor::client::{BulkSizes, Canceller, Client, Completion, Formats, Host};
+pub use executor::client::{BulkSizes, Canceller, Client, Completion, Formats, Host, Stride};
 pub use executor::context::Termination;
 pub use executor::survey::{
     Answer, CancelKey, Costs, Question, Runner, StatementReport, Status, Stop, Survey,

@@ -8,13 +8,13 @@ use std::time::Duration;
 use futures_util::future::{Either, join, select};
 use protocol::message::read::Scan;
 use protocol::{KeyRange, NodeId, Role};
-use session::BulkSizes;
+use session::{BulkSizes, Stride};
 use support::{Connection, Transcript, World};
 use transaction::{Database, Reading};
 
 const SIZES: BulkSizes = BulkSizes {
-    batch_bytes: 4 << 10,
-    batches_in_flight: 3,
+    stride: Stride { batch_bytes: 4 << 10, batches_in_flight: 3 },
+    gentle_stride: Stride { batch_bytes: 1 << 10, batches_in_flight: 1 },
     buffer_bytes: 8 << 10,
     shared_table_bytes: 32 << 10,
     changed_bytes: 16 << 10,

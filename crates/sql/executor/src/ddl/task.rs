@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Table, Validity};
 use futures_util::future::try_join_all;
+use futures_util::lock::Mutex;
 use planner::bind::Binder;
 use planner::expression::Expr;
 use planner::optimize;
@@ -31,6 +32,8 @@ use crate::survey::Work;
 
 /// How many parts of a table an online task scans at once.
 const PARALLEL_SCANS: usize = 8;
+/// How many of them go on at once while other sessions are busy.
+const GENTLE_SCANS: usize = 2;
 /// After a batch has met a writer, so many protect their entries one by one.
 const BATCHES_AFTER_CONFLICT: u32 = 16;
 
@@ -195,16 +198,20 @@ impl Task {
                 .unscanned
                 .chunks(buckets_each)
                 .map(|part| Progress { unscanned: part.to_vec(), ..first });
-            if !try_join_all(parts.map(|part| self.scan_part(context, part))).await?.contains(&false) {
+            let turns: [Mutex<()>; GENTLE_SCANS] = Default::default();
+            let scans =
+                parts.zip(turns.iter().cycle()).map(|(part, turn)| self.scan_part(context, part, turn));
+            if !try_join_all(scans).await?.contains(&false) {
                 return Ok(());
             }
         }
     }
 
     /// Returns false if the whole scan has to start over.
-    async fn scan_part(&self, context: &Context, mut progress: Progress) -> Outcome<bool> {
+    async fn scan_part(&self, context: &Context, mut progress: Progress, turn: &Mutex<()>) -> Outcome<bool> {
         let (premise, mut wariness) = (progress.premise, 0);
         while !progress.unscanned.is_empty() {
+            let _turn = if context.services.must_be_gentle() { Some(turn.lock().await) } else { None };
             progress = self.commit_batch(context, Some(&progress), &mut wariness).await?;
             if progress.premise != premise && !progress.unscanned.is_empty() {
                 return Ok(false);
@@ -255,7 +262,7 @@ impl Task {
             if loaded_index.is_some() { Reading::Required(Columns::ALL) } else { Reading::Untracked };
         let mut reader = self.reader(&layout, reading);
         if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
-            reader.resume(&so_far.unscanned);
+            reader.resume(&so_far.unscanned, context.services.must_be_gentle());
         }
         let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
         // Another part of the scan may have put its own there meanwhile.

@@ -26,6 +26,8 @@ use crate::failure::Outcome;
 /// The most rows that one wave asks for, over all its ranges.
 const WAVE_ROWS: usize = 65_536;
 const FIRST_WAVE_ROWS: usize = 8192;
+/// A gentle batch is this part of a first wave.
+const GENTLE_SHARE: usize = 8;
 const PAGE_ROWS: usize = 4096;
 /// A statement that will lock no more rows than this claims them while it reads them.
 pub const MOST_CLAIMED_AHEAD: usize = 16;
@@ -308,7 +310,10 @@ async fn follow(
 
 /// Every row of a table, in batches, for work that is no query. Batches may be read in different
 /// transactions.
-pub struct TableReader(Reader);
+pub struct TableReader {
+    reader: Reader,
+    is_gentle: bool,
+}
 
 impl TableReader {
     pub fn new(layout: &Layout, reading: Reading) -> TableReader {
@@ -319,33 +324,33 @@ impl TableReader {
         let mut reader = Reader::new(reading);
         reader.ranges =
             (0..=u8::MAX).map(|bucket| KeyRange::with_prefix(Key::new(bucket, storage, &[]))).collect();
-        TableReader(reader)
+        TableReader { reader, is_gentle: false }
     }
 
     /// Lets the cells of all other columns come back as anything.
     pub fn wanting(mut self, columns: Columns) -> TableReader {
-        self.0.reduction = Some(Reduction::new(Term::And(Vec::new()), columns, Goal::Rows));
+        self.reader.reduction = Some(Reduction::new(Term::And(Vec::new()), columns, Goal::Rows));
         self
     }
 
     /// Where it has got to, to go back to if a batch's transaction fails.
     pub fn position(&mut self) -> &mut Vec<KeyRange> {
-        &mut self.0.ranges
+        &mut self.reader.ranges
     }
 
-    /// Goes on from the [position](Self::position) of an earlier reader.
-    pub fn resume(&mut self, position: &[KeyRange]) {
-        (self.0.ranges, self.0.is_bulk) = (position.to_vec(), true);
+    /// Goes on from the [position](Self::position) of an earlier reader, if `is_gentle` in small batches.
+    pub fn resume(&mut self, position: &[KeyRange], is_gentle: bool) {
+        (self.reader.ranges, self.reader.is_bulk, self.is_gentle) = (position.to_vec(), true, is_gentle);
     }
 
     pub async fn next_stored(&mut self, transaction: &Transaction) -> Outcome<Option<Vec<(Key, Bytes)>>> {
-        if self.0.ranges.is_empty() {
+        if self.reader.ranges.is_empty() {
             return Ok(None);
         }
-        self.0.expect(usize::MAX, 1, transaction);
-        fetch(transaction, std::slice::from_mut(&mut self.0)).await?;
-        self.0.is_bulk = true;
-        Ok(Some(std::mem::take(&mut self.0.waiting)))
+        self.reader.expect(usize::MAX, if self.is_gentle { GENTLE_SHARE } else { 1 }, transaction);
+        fetch(transaction, std::slice::from_mut(&mut self.reader)).await?;
+        self.reader.is_bulk = true;
+        Ok(Some(std::mem::take(&mut self.reader.waiting)))
     }
 
     pub async fn next(

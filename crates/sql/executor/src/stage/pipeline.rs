@@ -47,7 +47,7 @@ impl<'a> Pipeline<'a> {
 
     /// Starts to commit `batch`, once there is room for it.
     pub async fn send(&mut self, batch: Batch) -> Result<(), Fault> {
-        self.drain_to(self.services.bulk.batches_in_flight - 1).await?;
+        self.drain_to(self.services.stride().batches_in_flight - 1).await?;
         let unique = governor::paced(batch.unique_keys()).map(Key::from);
         let suspects: Vec<Key> = unique.filter(|key| self.seen.insert(key)).collect();
         let is_in_flight = |key: &&Key| self.in_flight.values().any(|batch| batch.has_unique(key));
@@ -87,14 +87,18 @@ async fn commit(
     batch: &Batch,
     mut suspects: Vec<Key>,
 ) -> Result<(), Fault> {
+    // To read it is to wait until its storage has applied all earlier commits, so a load never runs ahead of storage.
+    let first_key = batch.rows.iter().next().map(|change| Key::from(change.key));
     let write = async |transaction: &Transaction| {
         transaction.expect_writes();
-        let (leased, found) = futures_util::future::join(
+        let (leased, found, caught_up) = futures_util::future::join3(
             lease.require(transaction),
             transaction.get(&suspects, Reading::Untracked),
+            transaction.get(first_key.as_slice(), Reading::Untracked),
         )
         .await;
         leased?;
+        caught_up?;
         if let Some(place) = found?.iter().position(Option::is_some) {
             return Ok(Some(suspects[place].clone()));
         }

@@ -43,6 +43,7 @@ impl Session {
                 context.isolation.set(state.settings.isolation);
             }
             context.locks.have_changed.set(false);
+            context.services.traffic.count_transaction();
             context.transaction_time.set(context.services.host.now_micros());
             Open {
                 transaction: Rc::new(context.services.database.begin(Isolation::Snapshot)),

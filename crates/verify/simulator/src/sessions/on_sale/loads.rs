@@ -11,7 +11,7 @@ use futures_util::future::{join, maybe_done};
 use protocol::KeyRange;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
-use session::BulkSizes;
+use session::{BulkSizes, Stride};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
@@ -65,9 +65,11 @@ const AUDIT: &str = "
     SELECT 'index', id FROM @ t WHERE NOT EXISTS (SELECT FROM @ WHERE code = t.code AND id + 0 = t.id)";
 
 pub fn sizes(dice: &mut Dice) -> BulkSizes {
+    let mut stride =
+        || Stride { batch_bytes: dice.between(100..=500), batches_in_flight: dice.between(1..=4) };
     BulkSizes {
-        batch_bytes: dice.between(100..=500),
-        batches_in_flight: dice.between(1..=4),
+        stride: stride(),
+        gentle_stride: stride(),
         buffer_bytes: dice.between(100..=500),
         shared_table_bytes: dice.between(0..=1000),
         changed_bytes: dice.between(1000..=2500),
