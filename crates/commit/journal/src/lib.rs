@@ -24,6 +24,9 @@ use report::Reporter;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// How often a journal that is short of room repeats its request that storage flush.
+const FLUSH_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Its cluster and node are filled in by [`Journal::open`].
@@ -96,6 +99,7 @@ pub struct Journal {
     reporter: Reporter,
     detours: Detours,
     trim: Trim,
+    next_flush_request: Time,
 }
 
 impl Journal {
@@ -122,6 +126,7 @@ impl Journal {
             reporter: Reporter::default(),
             detours: Detours::default(),
             trim: Trim::default(),
+            next_flush_request: Time::ZERO,
             config,
         };
         journal.adopt(me, seed);
@@ -195,6 +200,18 @@ impl Journal {
         let index = if self.is_over_budget() { self.trim.unneeded } else { self.trim.unwanted };
         self.group.trim(index.min(self.group.applied().index), Bytes::new());
     }
+
+    /// Log can go only once storage has flushed its rows. Were that left to storage's own timer, a bulk load could
+    /// write no more than one budget in each interval.
+    fn ask_for_flush_if_short_of_room(&mut self, context: &mut Context) {
+        if self.leading.is_some()
+            && context.now >= self.next_flush_request
+            && self.group.bytes_after(self.trim.unneeded) > self.config.disk_budget_bytes / 2
+        {
+            self.next_flush_request = context.now + FLUSH_REQUEST_INTERVAL;
+            self.topology.nodes_in(Role::Storage).for_each(|node| context.send(node, Admin::Flush));
+        }
+    }
 }
 
 impl Node for Journal {
@@ -225,6 +242,7 @@ impl Node for Journal {
         }
         self.follow_leadership(context);
         self.trim();
+        self.ask_for_flush_if_short_of_room(context);
         let next_batch = self.intake.propose(self.batch_spacing, &mut self.group, context);
         let mut next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {

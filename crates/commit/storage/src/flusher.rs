@@ -36,6 +36,8 @@ pub struct Flusher {
     haste: f64,
     next_poll: Time,
     urgent: bool,
+    /// A journal has asked for a flush since the last one began.
+    is_hurried: bool,
     closed: BTreeSet<JournalId>,
     /// A flush is due once this has been applied.
     awaited: Epoch,
@@ -53,6 +55,7 @@ impl Flusher {
             haste: 1.0,
             next_poll,
             urgent: false,
+            is_hurried: false,
             closed: BTreeSet::new(),
             awaited: Epoch(0),
             flushes: 0,
@@ -85,6 +88,11 @@ impl Flusher {
         }
     }
 
+    /// A journal is running out of room.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
     pub fn tick<E: Engine>(&mut self, store: &mut Store<E>, context: &mut Context) -> Result<Time> {
         if self.flushing.is_some() && context.now >= self.next_poll {
             self.next_poll = context.now + POLL;
@@ -102,6 +110,7 @@ impl Flusher {
         }
         store.start_flush()?;
         (self.flushing, self.quiet_since, self.urgent) = (Some(Mark::of(store)), None, false);
+        self.is_hurried = false;
         Ok(context.now + POLL)
     }
 
@@ -115,8 +124,8 @@ impl Flusher {
             || (self.durable.epoch < self.awaited && self.awaited <= store.applied())
         {
             context.now
-        } else if self.urgent {
-            // A flush for each of many small ranges would set off one compaction after another.
+        } else if self.urgent || self.is_hurried {
+            // A flush for each of many small ranges, or for each journal that asks, would set off one compaction after another.
             since + self.config.flush_interval / 10
         } else if store.commits() > self.durable.commits {
             since + self.config.flush_interval.mul_f64(self.haste)

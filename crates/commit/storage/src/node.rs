@@ -8,6 +8,7 @@ use crate::load;
 use crate::reader::{Asker, Reader, Subject};
 use crate::store::{Owner, Store};
 use protocol::codec::FORMAT_VERSION;
+use protocol::message::admin::Admin;
 use protocol::message::load::{GetLoad, KeptRange, Load};
 use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
@@ -346,6 +347,7 @@ impl<E: Engine> Node for Storage<E> {
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology().version => {
                 context.send(from, FromRouter::Topology(self.topology().update_from(known)));
             }
+            Message::Admin(Admin::Flush) => self.flusher.hurry(),
             Message::GetLoad(question) => context.send(from, self.load(question, context.now)),
             Message::Probe(probe) => {
                 let asker = Asker { node: from, id: probe.id, snapshot: probe.snapshot };

@@ -29,4 +29,6 @@ pub enum Admin {
         known: u64,
     },
     Update(TopologyUpdate),
+    /// From a journal that is running out of room. Storage is to make what it has applied durable soon.
+    Flush,
 }
