@@ -1,17 +1,17 @@
-//! COPY and INSERT … SELECT, which may be of any size if their table is empty.
+//! COPY and INSERT … SELECT, which may be of any size.
 //!
-//! A large load gives its table new storage, as TRUNCATE would, and [stages](crate::stage) the rows there. Any
-//! other is an ordinary write.
+//! A large load gives its table new storage, as TRUNCATE would, and [stages](crate::stage) the rows there. If the
+//! table has rows already, they are copied there too. Any other load is an ordinary write.
 //!
-//! Invariant: the storage that a load replaces is empty when the load commits, so no row of another transaction
-//! is lost with it.
+//! Invariant: the storage that a load replaces is either empty when the load commits, or has been copied and not
+//! written since. So no row of another transaction is lost with it.
 
 mod commit;
 mod rewrite;
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Oid, Table};
+use catalog::{Catalog, Oid, Table, Validity};
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
 use protocol::message::read::Scan;
@@ -23,7 +23,7 @@ pub use self::commit::commit;
 pub use self::rewrite::rewrite_table;
 use crate::context::Context;
 use crate::ddl;
-use crate::execute::{Change, Changes, Execution, Reservation, apply};
+use crate::execute::{Change, Changes, Execution, Reservation, TableReader, apply};
 use crate::failure::Outcome;
 use crate::stage::Stage;
 
@@ -57,8 +57,27 @@ enum Route<'a> {
     /// There are too few rows yet to be worth a look at the table.
     Undecided,
     Ordinary,
-    /// With the catalog in which the table has its new storage.
-    Replacing(Box<(Stage<'a>, Catalog)>),
+    Replacing(Box<Replacement<'a>>),
+}
+
+/// New storage for the table, which is used only if the rows turn out to be many.
+struct Replacement<'a> {
+    stage: Stage<'a>,
+    /// The one in which the table has that storage.
+    catalog: Catalog,
+    /// The stage holds back its rows until they take this much.
+    held_bytes: usize,
+    /// `None` while it holds them back.
+    old_rows: Option<OldRows>,
+}
+
+/// What the storage that is to be replaced holds.
+#[derive(Clone, Copy, PartialEq)]
+enum OldRows {
+    None,
+    ToBeCopied,
+    /// So the load stays an ordinary write, and fails if it is too large for one.
+    NotToBeCopied,
 }
 
 impl<'a> Load<'a> {
@@ -79,7 +98,11 @@ impl<'a> Load<'a> {
     /// Adds a row that has passed its checks.
     pub async fn push(&mut self, row: Vec<Value>) -> Outcome<()> {
         if let Route::Replacing(replacement) = &mut self.route {
-            return replacement.0.push(&row).await;
+            replacement.stage.push(&row).await?;
+            if replacement.old_rows.is_none() && replacement.stage.unsent_bytes() >= replacement.held_bytes {
+                Box::pin(self.stop_holding_back()).await?;
+            }
+            return Ok(());
         }
         self.keep(row)?;
         let is_many = self.rows.len() >= BATCH_ROWS
@@ -93,23 +116,56 @@ impl<'a> Load<'a> {
     /// Waits for `work`, such as the next rows, without holding up those that are being staged.
     pub async fn alongside<T>(&mut self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
         match &mut self.route {
-            Route::Replacing(replacement) => replacement.0.alongside(work).await,
+            Route::Replacing(replacement) => replacement.stage.alongside(work).await,
             _ => work.await,
         }
     }
 
     pub async fn finish(mut self) -> Outcome<()> {
         if let Route::Replacing(replacement) = std::mem::replace(&mut self.route, Route::Ordinary) {
-            let (stage, catalog) = *replacement;
-            if stage.is_large() {
-                return Box::pin(self.replace_storage(stage, catalog)).await;
+            if replacement.old_rows.is_some() {
+                return Box::pin(self.replace_storage(*replacement)).await;
             }
-            for stored in stage.into_rows() {
-                self.keep(self.layout.decode_all(&stored)?)?;
-                self.write_if_due().await?;
-            }
+            Box::pin(self.take_back(replacement.stage)).await?;
         }
         self.write().await
+    }
+
+    /// Lets the stage begin, or else gives it up.
+    async fn stop_holding_back(&mut self) -> Outcome<()> {
+        let Route::Replacing(mut replacement) = std::mem::replace(&mut self.route, Route::Ordinary) else {
+            unreachable!("only a replacement holds rows back")
+        };
+        match self.look_at_old_rows().await? {
+            OldRows::NotToBeCopied => self.take_back(replacement.stage).await?,
+            old_rows => {
+                replacement.old_rows = Some(old_rows);
+                replacement.stage.is_holding_back = false;
+                self.route = Route::Replacing(replacement);
+            }
+        }
+        Ok(())
+    }
+
+    async fn look_at_old_rows(&self) -> Outcome<OldRows> {
+        let (table, storage) = (&self.layout.table, self.layout.indexes[0].storage);
+        if is_empty(self.transaction, storage).await? {
+            return Ok(OldRows::None);
+        }
+        // The foreign keys are checked for all rows of the new storage, which old rows need not pass.
+        let may_copy = table.foreign_keys.iter().all(|key| key.validity == Validity::Valid)
+            && !self.context.catalog().is_published(table)
+            && rewrite::is_worth_copying(self.transaction, storage).await?;
+        Ok(if may_copy { OldRows::ToBeCopied } else { OldRows::NotToBeCopied })
+    }
+
+    /// Makes ordinary writes of the rows that `stage` has held back.
+    async fn take_back(&mut self, stage: Stage<'_>) -> Outcome<()> {
+        for stored in stage.into_rows() {
+            self.keep(self.layout.decode_all(&stored)?)?;
+            self.write_if_due().await?;
+        }
+        Ok(())
     }
 
     fn keep(&mut self, row: Vec<Value>) -> Outcome<()> {
@@ -142,35 +198,53 @@ impl<'a> Load<'a> {
         let (context, transaction) = (self.context, self.transaction);
         let (oid, old_storage) = (self.layout.table.oid, self.layout.table.indexes[0].storage);
         transaction.guard_schema(TableId(oid));
-        // This only chooses the route, so it does not count as a read. The commit looks again.
-        if first_key(transaction, TableId(old_storage), Reading::Schema).await?.is_some() {
-            return Ok(Route::Ordinary);
-        }
-        let (mut catalog, layout) = with_new_storage(context, oid).await?;
-        catalog.put(Table { loaded_over: Some(old_storage), ..Table::clone(catalog.table(oid)) });
+        let (catalog, layout) = with_new_storage(context, oid).await?;
 
-        // Replacing storage fails the table's other writers. So where there can be any, as when several
-        // connections load one table, it is done only for a load that an ordinary transaction could not hold.
-        let held_bytes = if context.state.borrow().staged.own_storage.contains(&old_storage) {
+        // Replacing storage fails the table's other writers, and copies its rows. So where there can be any of
+        // either, it is done only for a load that an ordinary transaction could not hold.
+        let is_own = context.state.borrow().staged.own_storage.contains(&old_storage);
+        let held_bytes = if is_own && is_empty(transaction, TableId(old_storage)).await? {
             0
         } else {
             context.services.bulk.shared_table_bytes.min(governor::memory_left() / HELD_SHARE_OF_MEMORY)
         };
         let indexes = 0..layout.indexes.len();
-        let mut stage = Stage::new(context, transaction, layout, indexes).holding_back(held_bytes);
+        let mut stage = Stage::new(context, transaction, layout, indexes);
+        stage.is_holding_back = true;
         for row in std::mem::take(&mut self.rows) {
             stage.push(&row).await?;
         }
         self.memory.clear();
-        Ok(Route::Replacing(Box::new((stage, catalog))))
+        let held_bytes = held_bytes.max(context.services.bulk.stride.batch_bytes);
+        Ok(Route::Replacing(Box::new(Replacement { stage, catalog, held_bytes, old_rows: None })))
     }
 
-    async fn replace_storage(&self, stage: Stage<'_>, catalog: Catalog) -> Outcome<()> {
+    async fn replace_storage(&self, replacement: Replacement<'_>) -> Outcome<()> {
+        let Load { context, transaction, layout, .. } = self;
+        let (Replacement { mut stage, mut catalog, old_rows, .. }, old_storage) =
+            (replacement, layout.indexes[0].storage);
+        if old_rows == Some(OldRows::ToBeCopied) {
+            transaction.require_table(old_storage);
+            let mut reader = TableReader::new(layout, Reading::Untracked);
+            while let Some(rows) = stage.alongside(reader.next(transaction, layout)).await? {
+                for row in &rows {
+                    stage.push(row).await?;
+                }
+            }
+        } else {
+            context.state.borrow_mut().staged.replaced.push(old_storage);
+            let table = Table::clone(catalog.table(layout.table.oid));
+            catalog.put(Table { loaded_over: Some(old_storage.0), ..table });
+        }
         stage.finish().await?;
-        self.context.state.borrow_mut().staged.replaced.push(self.layout.indexes[0].storage);
-        ddl::adopt_new_storage(self.context, self.transaction, catalog)?;
-        ddl::check_loaded_rows(self.context, self.transaction, self.layout.table.oid).await
+        ddl::adopt_new_storage(context, transaction, catalog)?;
+        ddl::check_loaded_rows(context, transaction, layout.table.oid).await
     }
+}
+
+/// This does not count as a read. A commit that relies on it looks again.
+async fn is_empty(transaction: &Transaction, storage: TableId) -> Outcome<bool> {
+    Ok(first_key(transaction, storage, Reading::Schema).await?.is_none())
 }
 
 /// A copy of the catalog in which a table and its indexes have new, empty storage, and the table's layout there.

@@ -39,8 +39,8 @@ impl Failure {
         }
         if cause == Cause::TOO_MANY_WRITES {
             error = error.with_hint(
-                "Divide it into several transactions. A COPY into an empty table may be of any size, and so may a \
-                 plain UPDATE or DELETE of a table that nobody else is writing.",
+                "Divide it into several transactions. One COPY, INSERT ... SELECT, UPDATE or DELETE may be of any \
+                 size if its table is under 16 GB and nobody else is writing it.",
             );
         }
         let catalog = context.catalog();

@@ -35,8 +35,8 @@ pub struct Stage<'a> {
     transaction: &'a Transaction,
     layout: Rc<Layout>,
     indexes: Range<usize>,
-    /// Nothing is staged until this many bytes have been pushed.
-    threshold_bytes: usize,
+    /// Nothing is staged while this is set, however many rows are pushed.
+    pub is_holding_back: bool,
     buffer: Buffer,
     /// Present once anything is staged.
     pipeline: Option<Pipeline<'a>>,
@@ -58,7 +58,7 @@ impl<'a> Stage<'a> {
             transaction,
             layout,
             indexes,
-            threshold_bytes: context.services.bulk.stride.batch_bytes,
+            is_holding_back: false,
             buffer: Buffer::default(),
             pipeline: None,
             scratch: Vec::new(),
@@ -66,14 +66,14 @@ impl<'a> Stage<'a> {
         }
     }
 
-    /// Stages nothing unless there turn out to be more than `bytes`.
-    pub fn holding_back(self, bytes: usize) -> Stage<'a> {
-        Stage { threshold_bytes: bytes.max(self.threshold_bytes), ..self }
+    /// What the rows that are not on their way yet would count for as ordinary writes.
+    pub fn unsent_bytes(&self) -> usize {
+        self.buffer.bytes()
     }
 
     /// Whether the rows so far are too many to become ordinary writes.
-    pub fn is_large(&self) -> bool {
-        self.pipeline.is_some() || self.buffer.bytes() >= self.threshold_bytes
+    fn is_large(&self) -> bool {
+        self.pipeline.is_some() || self.buffer.bytes() >= self.context.services.bulk.stride.batch_bytes
     }
 
     /// Adds a row that has passed its checks. A duplicate key may be reported by any later call.
@@ -90,7 +90,7 @@ impl<'a> Stage<'a> {
             self.buffer.push(Record { key: &entry.key, value, is_unique });
         }
         let room = self.context.services.bulk.buffer_bytes;
-        if self.buffer.bytes() > room && self.is_large() {
+        if self.buffer.bytes() > room && self.is_large() && !self.is_holding_back {
             Box::pin(self.send_all_but(room)).await?;
         }
         self.alongside(async { Ok(()) }).await

@@ -445,3 +445,36 @@ fn changes_that_foreign_keys_must_see_are_never_a_rewrite() {
     ];
     check(&mut world, &mut writer, &steps);
 }
+
+#[test]
+fn a_large_load_into_a_table_with_rows_keeps_them() {
+    let (mut world, mut loader, mut other) = start();
+    world.ask(&mut other, "INSERT INTO t VALUES (2000, -2000), (2001, -2001), (7, -7000)");
+    let steps = [
+        (LOAD, "ERROR 23505"),
+        ("BEGIN; DELETE FROM t WHERE id = 7; UPDATE t SET sold = sold + 3", "BEGIN; DELETE 1; UPDATE 2"),
+        (LOAD, "INSERT 0 1000"),
+        ("INSERT INTO t SELECT id + 3000, code - 3000, sold FROM t", "INSERT 0 1002"),
+    ];
+    check(&mut world, &mut loader, &steps);
+    assert!(count_keys(&mut world) > 6000, "the rows are not staged");
+    check(&mut world, &mut other, &[(COUNT, "3 | 3")]);
+    check(&mut world, &mut loader, &[("COMMIT", "COMMIT")]);
+    check(&mut world, &mut other, &[(COUNT, "2004 | 2004"), ("SELECT sum(sold) FROM t", "12")]);
+}
+
+#[test]
+fn a_large_load_into_a_table_with_rows_loses_no_other_write() {
+    for level in ["snapshot", "postgresql"] {
+        let (mut world, mut owner, _) = start();
+        if level == "postgresql" {
+            world.ask(&mut owner, "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'");
+        }
+        let (mut loader, mut other) = (world.connect(), world.connect());
+        world.ask(&mut other, "INSERT INTO t VALUES (0, 0)");
+        check(&mut world, &mut loader, &[(&format!("BEGIN; {LOAD}"), "BEGIN; INSERT 0 1000")]);
+        check(&mut world, &mut other, &[("UPDATE t SET sold = 2", "UPDATE 1")]);
+        world.ask(&mut loader, COUNT);
+        check(&mut world, &mut loader, &[("COMMIT", "ERROR 40001"), ("SELECT sum(sold) FROM t", "2")]);
+    }
+}

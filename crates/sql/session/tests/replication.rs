@@ -7,7 +7,7 @@ use std::time::Duration;
 use executor::replication::{epoch_before, lsn_after};
 use futures_util::future::{join, select};
 use protocol::{Epoch, Role};
-use session::BulkSizes;
+use session::{BulkSizes, Stride};
 use simulator::Cluster;
 use support::{Connection, Transcript, World};
 
@@ -63,8 +63,15 @@ fn loading_world() -> (World, Connection, Connection) {
     let mut world = World::on(Cluster::start_adjusted(|settings| {
         settings.storage.row_log_trim_interval = Duration::from_millis(100);
     }));
-    world.bulk_sizes =
-        BulkSizes { batch_bytes: 512, buffer_bytes: 1024, shared_table_bytes: 1024, ..BulkSizes::default() };
+    let stride = Stride { batch_bytes: 512, batches_in_flight: 12 };
+    world.bulk_sizes = BulkSizes {
+        stride,
+        gentle_stride: stride,
+        buffer_bytes: 1024,
+        shared_table_bytes: 1024,
+        changed_bytes: 1024,
+        ..BulkSizes::default()
+    };
     let (loader, other) = (world.set_up(TABLE), world.connect());
     (world, loader, other)
 }
@@ -110,6 +117,21 @@ fn a_slot_may_stop_at_any_epoch_around_the_start_of_a_load() {
     world.cluster.block_on(loader.wait(1_000));
     run_all(&mut world, &mut loader, &["COMMIT"]);
     assert_eq!(consume(&mut world).map(|changes| changes.len()), Ok(302));
+}
+
+#[test]
+fn a_large_change_is_a_truncation_and_new_rows_unless_its_table_is_in_a_publication() {
+    let (mut world, mut writer, _) = loading_world();
+    run_all(&mut world, &mut writer, &[LOAD, CREATE_SLOT]);
+    let mut kinds = |world: &mut World, statements| {
+        run_all(world, &mut writer, statements);
+        let changes = consume(world).unwrap();
+        ["TRUNCATE", "INSERT", "UPDATE"].map(|kind| changes.iter().filter(|it| it.contains(kind)).count())
+    };
+    assert_eq!(kinds(&mut world, &["UPDATE t SET n = id"]), [1, 300, 0]);
+    assert_eq!(kinds(&mut world, &["INSERT INTO t SELECT generate_series(301, 600)"]), [1, 600, 0]);
+    assert_eq!(kinds(&mut world, &["CREATE PUBLICATION p FOR TABLE t", "UPDATE t SET n = -id"]), [0, 0, 600]);
+    assert_eq!(kinds(&mut world, &["INSERT INTO t SELECT generate_series(601, 900)"]), [0, 300, 0]);
 }
 
 #[test]

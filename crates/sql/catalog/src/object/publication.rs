@@ -53,6 +53,12 @@ impl Catalog {
             .filter_map(|object| if let Object::Publication(it) = object { Some(&**it) } else { None })
     }
 
+    /// Subscribers must get such a table's changes row by row, and never as a rewrite, which they would take for a
+    /// TRUNCATE and might be set to skip.
+    pub fn is_published(&self, table: &Table) -> bool {
+        self.publications().any(|publication| publication.includes(table))
+    }
+
     pub fn publication(&self, name: &str) -> Result<&Publication> {
         match self.named(self.database, name) {
             Some(Object::Publication(publication)) => Ok(publication),

@@ -20,8 +20,14 @@ use crate::failure::Outcome;
 use crate::stage::Stage;
 use crate::table_locks::{self, Mode};
 
-/// A statement with a condition rewrites no larger table than this, since it may be about a small part of it.
+/// A statement that may be about a small part of a table rewrites no larger table than this.
 const LARGEST_TABLE_BYTES: u64 = 16 << 30;
+
+/// False if copying `storage` might take far longer than the client expects of its statement.
+pub(super) async fn is_worth_copying(transaction: &Transaction, storage: TableId) -> Outcome<bool> {
+    let in_bucket = |bucket| KeyRange::with_prefix(Key::new(bucket, storage, &[]));
+    Ok(transaction.size_bytes((0..=u8::MAX).map(in_bucket).collect()).await? <= LARGEST_TABLE_BYTES)
+}
 
 /// Runs `statement`, whose `program` has failed with [`crate::failure::Failure::TooManyRows`]. Returns how many rows it changed.
 pub async fn rewrite_table(
@@ -38,10 +44,7 @@ pub async fn rewrite_table(
         Syntax::DeleteStmt(delete) => delete.where_clause.is_some(),
         _ => unreachable!("the program may be a rewrite"),
     };
-    let in_bucket = |bucket| KeyRange::with_prefix(Key::new(bucket, old_storage, &[]));
-    if has_condition
-        && transaction.size_bytes((0..=u8::MAX).map(in_bucket).collect()).await? > LARGEST_TABLE_BYTES
-    {
+    if has_condition && !is_worth_copying(transaction, old_storage).await? {
         return Err(Error::TOO_MANY_WRITES.into());
     }
     if context.locks_keys() {

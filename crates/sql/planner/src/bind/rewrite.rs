@@ -71,6 +71,7 @@ impl Binder<'_> {
             && !self.calls_volatile()
             && self.ctes.iter().all(|cte| !cte.writes)
             && !changes_a_reference
+            && !self.catalog.is_published(&layout.table)
             && !(layout.is_referenced && changes_a_key())
     }
 }

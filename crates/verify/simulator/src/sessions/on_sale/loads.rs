@@ -47,6 +47,7 @@ const REWRITES: &[&[&str]] = &[
     &["CREATE INDEX ON @ (code, sold)"],
     &["ALTER TABLE @ ALTER sold SET NOT NULL"],
     &["UPDATE @ SET sold = 7 + id - id"],
+    &["INSERT INTO @ (id, code, hall) SELECT n, n, 1 FROM generate_series(21, 36) n"],
     &["BEGIN", "UPDATE @ SET sold = 7 WHERE id <= 16", "CREATE INDEX ON @ (hall)", "COMMIT"],
 ];
 
@@ -60,6 +61,8 @@ const RIVALRY: &[(&str, &str)] = &[
 const AUDIT: &str = "
     SELECT 'part of a load', count(*) FROM @ WHERE id <= 16 HAVING count(*) NOT IN (0, 16) UNION ALL
     SELECT 'part of an update', count(*) FROM @ WHERE id <= 16 AND sold = 7 HAVING count(*) NOT IN (0, 16) UNION ALL
+    SELECT 'part of an addition', count(*) FROM @ WHERE id BETWEEN 21 AND 36 HAVING count(*) NOT IN (0, 16) UNION ALL
+    SELECT 'old rows lost', id FROM @ WHERE id = 21 AND NOT EXISTS (SELECT FROM @ WHERE id = 1) UNION ALL
     SELECT 'twice', code FROM @ GROUP BY code HAVING count(*) > 1 UNION ALL
     SELECT 'orphan', id FROM @ WHERE hall = 1 AND NOT EXISTS (SELECT FROM @_halls WHERE id = 1) UNION ALL
     SELECT 'index', id FROM @ t WHERE NOT EXISTS (SELECT FROM @ WHERE code = t.code AND id + 0 = t.id)";
