@@ -94,8 +94,8 @@ impl<E: Engine> Holds<E> {
             && self.saved() < MOST_SAVED
             && let Some((&epoch, hold)) = self.holds.iter().find(|(_, hold)| hold.state == State::InMemory)
         {
-            let version = hold.version.clone();
-            engine.start_saving(epoch, move |fork| version.rewind(epoch, fork));
+            let (version, most_deleted_singly) = (hold.version.clone(), self.config.most_rows_deleted_singly);
+            engine.start_saving(epoch, move |fork| version.rewind(epoch, most_deleted_singly, fork));
             (self.saving, self.next_saving) = (Some(epoch), now + self.config.flush_interval / 2);
         }
     }

@@ -4,7 +4,7 @@ use crate::change_log::{self, ChangeLog};
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::record::Record;
 use protocol::message::probe::LogPosition;
-use protocol::{Epoch, Key, KeyRange, KeySet};
+use protocol::{Epoch, HashMap, HashSet, Key, KeyRange, KeySet};
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
@@ -27,7 +27,10 @@ impl<S: Snapshot> Version<S> {
 
     /// Makes `fork`, which is a copy of the store at some later time, the same as this version for every key
     /// that this version holds. The work is in proportion to what has changed since `epoch`.
-    pub fn rewind(&self, epoch: Epoch, fork: &mut impl Engine) -> Result<()> {
+    ///
+    /// Where a table's bucket was empty, no more than `most_deleted_singly` of its rows are deleted one by one. Every
+    /// bulk load needs that, since its own transaction keeps a snapshot from before it.
+    pub fn rewind(&self, epoch: Epoch, most_deleted_singly: usize, fork: &mut impl Engine) -> Result<()> {
         let later = fork.commit()?;
         let log = ChangeLog::load(&later)?;
         if log.start() >= epoch {
@@ -37,6 +40,7 @@ impl<S: Snapshot> Version<S> {
         let moved = self.held.without(&log.covered(epoch));
         moved.ranges().iter().try_for_each(|keys| self.restore(keys, fork))?;
 
+        let (mut deletions, mut wiped) = (HashMap::<Key, usize>::default(), HashSet::<Key>::default());
         let mut next = Some(LogPosition::start_of(Epoch(epoch.0 + 1)));
         while let Some(from) = next.take() {
             let mut changed = Vec::new();
@@ -45,16 +49,29 @@ impl<S: Snapshot> Version<S> {
                     next = Some(LogPosition { epoch, key: key.into() });
                     return Break(());
                 }
-                changed.push(Key::from(key));
+                if !wiped.contains(table_prefix(key)) {
+                    changed.push(Key::from(key));
+                }
                 Continue(())
             })?;
             for key in changed {
                 for table in self.held.within(KeyRange::emptied_by(&key)).ranges() {
                     self.restore(table, fork)?;
                 }
-                match self.rows.get(&key)? {
-                    Some(row) => fork.put(&key, &row),
-                    None => fork.delete(&key),
+                if let Some(row) = self.rows.get(&key)? {
+                    fork.put(&key, &row);
+                    continue;
+                }
+                fork.delete(&key);
+                let prefix = Key::from(table_prefix(&key));
+                let count = deletions.entry(prefix.clone()).or_default();
+                *count += 1;
+                if *count == most_deleted_singly + 1 && KeyRange::emptied_by(&key).is_none() {
+                    let table = KeyRange::with_prefix(prefix.clone());
+                    if self.rows.first_keys(&table, 1)?.is_empty() {
+                        fork.delete_range(&table);
+                        wiped.insert(prefix);
+                    }
                 }
             }
             fork.commit()?;
@@ -83,4 +100,9 @@ impl<S: Snapshot> Version<S> {
         }
         Ok(())
     }
+}
+
+/// What all keys of the same table and bucket begin with.
+fn table_prefix(key: &[u8]) -> &[u8] {
+    key.get(..Key::PREFIX_LENGTH).unwrap_or(key)
 }
