@@ -66,7 +66,7 @@ impl Cache {
     /// Whether the rows of bulk loads are to be taken in. A small table is then ready for use, whereas a large one
     /// would cost more to cache than to store, and push out what is hot.
     pub fn has_room_for_loads(&self) -> bool {
-        self.used_bytes < self.most_bytes / 16
+        self.used_bytes < self.most_bytes / 64
     }
 
     /// Reads as of `epoch`, going to the engine's `rows` of that epoch for whatever is not here.

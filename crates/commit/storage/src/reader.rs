@@ -296,7 +296,13 @@ impl Reader {
         let Some(mut scan) = self.long_scans.pop_front() else { return Ok(()) };
         let (asker, is_due) = (scan.asker, context.now >= scan.due);
         if self.advance(asker, &mut scan.cursor, self.config.long_scan_rows_per_turn, store)? && !is_due {
-            self.long_scans.push_front(scan);
+            // A reduction that has got this far without the cache is most likely the first page of a report.
+            let is_uncached = scan.cursor.rest().is_some_and(|rest| !store.cache.knows(&rest.start));
+            if is_uncached && matches!(scan.cursor.sink, Sink::Reduced(_)) {
+                self.bulk_scans.push_back(scan);
+            } else {
+                self.long_scans.push_front(scan);
+            }
         } else {
             asker.finish(scan.cursor, context);
         }

@@ -187,7 +187,8 @@ impl Reads {
         }
         if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
             let heard = self.selector.answered_at(ask.node).unwrap_or_default().max(ask.sent);
-            if now - heard < self.patience(config) && now - ask.sent < config.ask_again_after {
+            let is_busy = is_bulk(&read.lookup) || now - heard < self.patience(config);
+            if is_busy && now - ask.sent < config.ask_again_after {
                 return;
             }
         }
@@ -231,8 +232,11 @@ impl Reads {
             let longest_ago = replicas.iter().map(|node| last_asked(*node)).min();
             replicas.retain(|node| Some(last_asked(*node)) == longest_ago);
         }
-        self.sort_by_preference(range.id, &mut replicas);
-        let Some(node) = self.selector.choose(&replicas, now) else { return };
+        self.sort_by_preference(range.id, &read.lookup, &mut replicas);
+        // Latencies would send a whole wave of a bulk scan to whichever replica had been spared the last one.
+        let is_alive = |node: &NodeId| self.selector.silence(*node, now) < config.ask_again_after;
+        let preferred = is_bulk(&read.lookup).then(|| replicas.iter().copied().find(is_alive)).flatten();
+        let Some(node) = preferred.or_else(|| self.selector.choose(&replicas, now)) else { return };
         context.send(node, Read { id, snapshot: read.snapshot, lookup: read.lookup.clone() });
         self.selector.sent(node, id, now);
         self.sent += 1;
@@ -254,9 +258,15 @@ impl Reads {
 
     /// Our home comes first. The others are in an order that is the same for a whole turn, so that its reads share
     /// messages, and changes with each turn, so that the load is even.
-    fn sort_by_preference(&self, range: RangeId, replicas: &mut [NodeId]) {
-        let (home, hasher) = (self.homes.get(&range), self.homes.hasher());
-        replicas.sort_unstable_by_key(|node| (Some(node) != home, hasher.hash_one((self.shuffle, node))));
+    ///
+    /// The pages of a bulk scan are large, so it is better to have all replicas work on them. Each bucket keeps to one.
+    fn sort_by_preference(&self, range: RangeId, lookup: &Lookup, replicas: &mut [NodeId]) {
+        let (home, shuffle) = match lookup {
+            Lookup::Scan(scan) if scan.bulk => (None, scan.range.start.bucket().into()),
+            _ => (self.homes.get(&range), self.shuffle),
+        };
+        let hasher = self.homes.hasher();
+        replicas.sort_unstable_by_key(|node| (Some(node) != home, hasher.hash_one((shuffle, node))));
     }
 
     /// A replica that joined after a snapshot cannot read it, and one that left after it still can.
@@ -307,6 +317,10 @@ impl Reads {
             ("gateway_lookups_pending", self.pending.len() as u64),
         ]
     }
+}
+
+fn is_bulk(lookup: &Lookup) -> bool {
+    matches!(lookup, Lookup::Scan(scan) if scan.bulk)
 }
 
 fn range_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a RangeSpec {
