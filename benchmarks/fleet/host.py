@@ -9,6 +9,7 @@
   calm                      End every disturbance
   record [OPTION...]        Run `ledgerline faults record` through a few gateways, and check its history in place
   ledgerline ARGUMENT...    On the leading host, run status, verify or the like
+  watch SECONDS             On the leading host, print a line whenever health changes, and storage's totals every 10 s
   logs                      Add the end of this host's log to its results
   stop                      Do that, end what this script started, and delete the data
 
@@ -43,6 +44,8 @@ INIT_GRACE_S = 5
 LOG_TAIL_BYTES = 64 << 10
 # The recorder runs several probes for each gateway, all on one thread.
 RECORDED_GATEWAYS = 6
+WATCH_INTERVAL_S = 10
+STORAGE_TOTALS = ("disk_bytes", "copied_bytes_total", "ranges_copying")
 
 
 def init(*arguments):
@@ -115,6 +118,26 @@ def ledgerline(*arguments):
     return run(*arguments, "--dir", DATA) if is_leading() else 0
 
 
+def watch(seconds):
+    """Times the healing of a lost machine, or follows a load."""
+    began, was_healthy, next_line = time.monotonic(), None, 0
+    while is_leading() and (elapsed := time.monotonic() - began) < float(seconds):
+        status = json.loads(subprocess.check_output([BINARY, "status", "--json", "--dir", DATA]))
+        if status["healthy"] != was_healthy or elapsed >= next_line:
+            stores = [process["metrics"] for process in status["processes"] if process["role"] == "storage"]
+            stored, copied, copying = ([it.get(f"storage_{name}", 0) for it in stores] for name in STORAGE_TOTALS)
+            free = min((it["storage_disk_free_bytes"] for it in stores if "storage_disk_free_bytes" in it), default=0)
+            line = (
+                f"{time.time():.0f} {elapsed:4.0f} s: {sum(stored) / 1e9:.1f} GB stored, {max(stored) / 1e9:.1f} on the fullest, "
+                f"{free / 1e9:.1f} free on the tightest; {sum(copied) / 1e9:.1f} GB copied, {sum(copying)} ranges to go; "
+                f"{next(iter(status['problems']), 'healthy')[:80]}"
+            )
+            print(line, flush=True)
+            keep("watch", line + "\n")
+            was_healthy, next_line = status["healthy"], elapsed + WATCH_INTERVAL_S
+        time.sleep(1)
+
+
 def log_tail():
     return (HOME / "log").read_text(errors="replace")[-LOG_TAIL_BYTES:] if (HOME / "log").exists() else ""
 
@@ -140,7 +163,7 @@ def end(survivors, number):
 
 
 def main(command="", *arguments):
-    commands = {it.__name__: it for it in (start, init, bench, disturb, calm, record, ledgerline, logs, stop)}
+    commands = {it.__name__: it for it in (start, init, bench, disturb, calm, record, ledgerline, watch, logs, stop)}
     if command not in commands:
         return __doc__
     OUT.mkdir(parents=True, exist_ok=True)
