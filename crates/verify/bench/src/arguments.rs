@@ -42,7 +42,7 @@ pub(crate) struct Load {
     /// Orders of past years, which fans see among their own. Each is a line of 80 bytes, and its details
     #[arg(long, default_value_t = 0, value_name = "ORDERS", value_parser = value_parser!(i64).range(0..1 << 40))]
     pub history: i64,
-    /// Text that each past order has in a further column: a barcode, an address, notes
+    /// Text that each past order has in a further column: a barcode, an address, notes, and beyond 150 bytes its tickets as JSON
     #[arg(long, default_value_t = 150, value_name = "BYTES")]
     pub details: u16,
     /// Drop the benchmark's four tables first

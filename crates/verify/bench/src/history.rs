@@ -14,6 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::arguments::Load;
+use crate::stock::SEATS_PER_EVENT;
 use crate::traffic::ORDER_ID_MAX;
 
 /// The columns of `schema.sql` take about this much of a line.
@@ -25,6 +26,9 @@ const QUANTITIES: [i64; 9] = [1, 2, 2, 2, 2, 3, 4, 4, 6];
 const VOCABULARY: usize = 5000;
 /// The details begin with a ticket's barcode, which no compression can shorten by more than half.
 const BARCODE_DIGITS: usize = 32;
+/// Then come an address and notes, up to here. Any more is the order's tickets and their events, as JSON.
+const FREE_TEXT_BYTES: usize = 150;
+const DELIVERIES: [&str; 3] = ["mobile_wallet", "print_at_home", "box_office"];
 
 /// Makes any batch of the history, always with the same rows.
 pub struct History {
@@ -83,11 +87,20 @@ impl History {
         write!(line, "{year}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}+00")?;
         if self.has_details() {
             line.push('\t');
-            let end = line.len() + self.details_bytes;
+            let (start, end) = (line.len(), line.len() + self.details_bytes);
             write!(line, "{:0BARCODE_DIGITS$x}", random.random::<u128>())?;
-            while line.len() < end {
+            while line.len() < end.min(start + FREE_TEXT_BYTES) {
                 line.push(' ');
                 line.push_str(self.words.choose(random).expect("there are words"));
+            }
+            let mut seat = random.random_range(0..SEATS_PER_EVENT);
+            while line.len() < end {
+                let (barcode, price) = (random.random::<u64>(), total / quantity);
+                let delivery = DELIVERIES[id as usize % DELIVERIES.len()];
+                write!(line, r#" {{"barcode": "{barcode:016x}", "event": {event}, "seat": {seat}, "#)?;
+                write!(line, r#""price": {price}, "currency": "EUR", "delivery": "{delivery}", "#)?;
+                write!(line, r#""status": "{status}", "transferable": true, "resold": false}}"#)?;
+                seat += 1;
             }
             line.truncate(end);
         }
