@@ -147,7 +147,7 @@ impl Part {
         let old = versions.as_ref().and_then(|versions| versions.at(epoch));
         let row = match operation {
             Operation::Mark => return false,
-            Operation::Put(row) => Some(Row::from_slice(row)),
+            Operation::Put(row) | Operation::Load(row) => Some(Row::from_slice(row)),
             Operation::Delete => None,
             Operation::Touch | Operation::SharedTouch => old.map(Row::from_slice),
             Operation::Add(delta) if let Some(Ok(sum)) = old.map(|old| delta.apply(old)) => {

@@ -39,8 +39,8 @@ use types::{Error, Result, code};
 
 pub use self::table::create_table_as;
 pub use self::task::Task;
-pub use self::temporary::prepare_commit;
 pub(crate) use self::task::check_loaded_rows;
+pub use self::temporary::prepare_commit;
 
 use self::difference::Difference;
 use crate::context::{Context, OnCommit};

@@ -417,7 +417,7 @@ fn a_large_update_or_delete_rewrites_its_table() {
     assert!(count_keys(&mut world) > 4000, "the rows are not staged");
     check(&mut world, &mut other, &[(sums, "1000 | 0 | 0 | 5000 | NULL")]);
     check(&mut world, &mut writer, &[("COMMIT", "COMMIT")]);
-    tidy(&mut world, &[&writer], 1);
+    world.tidy(&[&writer], 1);
     check(&mut world, &mut other, &[(sums, "200 | 200 | 400 | 1000 | 7")]);
     assert!(count_keys(&mut world) < 420);
 }
