@@ -11,7 +11,7 @@ use protocol::Role;
 use rustix::process::{Pid, Signal, kill_process};
 use std::io::IsTerminal;
 use std::net::{Ipv4Addr, TcpListener};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 /// One is frozen, and the sale needs another.
@@ -21,7 +21,11 @@ const ACCOUNTS: u32 = 20_000;
 const EVENTS: u32 = 3;
 /// A light load for any laptop, since the point is what the faults do to it. `ledgerline bench` finds the limit.
 const COMMITS_PER_CORE: usize = 25;
+const FEWEST_COMMITS: usize = 10;
 const MOST_COMMITS: usize = 500;
+/// A machine that is busy with other work gets a lighter sale still: this many checkouts in the time that it took
+/// to open the wallets, which is less than half of what it could do.
+const COMMITS_PER_LOAD_TIME: f64 = 300.0;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,8 +79,10 @@ pub fn run(Arguments { port, seconds, exit }: Arguments) -> Result<()> {
 
 async fn sell(url: &str, seconds: u32, monitor: &Monitor) -> Result<()> {
     println!("\nOpening {ACCOUNTS} wallets, and {EVENTS} stadiums…");
+    let began = Instant::now();
     bench(format!("load --accounts {ACCOUNTS} --events {EVENTS} {url}")).await?;
-    let rate = (node::cores() * COMMITS_PER_CORE).min(MOST_COMMITS);
+    let bearable = (COMMITS_PER_LOAD_TIME / began.elapsed().as_secs_f64()) as usize;
+    let rate = bearable.min(node::cores() * COMMITS_PER_CORE).clamp(FEWEST_COMMITS, MOST_COMMITS);
     println!("\nThe sale opens: {rate} checkouts a second, with ten reads beside each, for {seconds} s.");
     println!("Each checkout changes two seats, a wallet, an order and a stadium's inventory, atomically.\n");
     let sale = bench(format!("peak --rate {rate} --seconds {seconds} --warm-up 0 --connections 50 {url}"));
