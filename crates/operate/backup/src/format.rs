@@ -27,7 +27,7 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 const BEGINNING: &str = "beginning.json";
-const MANIFEST: &str = "manifest.json";
+pub(crate) const MANIFEST: &str = "manifest.json";
 /// The first format that later releases are bound to restore.
 const OLDEST_FORMAT: u16 = 5;
 /// A segment starts with the length of its head, and the head's checksum.
@@ -147,12 +147,12 @@ fn pack(value: &impl Serialize) -> Vec<u8> {
     lz4_flex::compress_prepend_size(&codec::encode(value))
 }
 
-fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     Ok(codec::decode(&lz4_flex::decompress_size_prepended(bytes)?)?)
 }
 
 impl Store<'_> {
-    fn damaged(&self, name: &str) -> String {
+    pub(crate) fn damaged(&self, name: &str) -> String {
         format!("the backup is damaged: {} fails its checksum", self.path(name))
     }
 
@@ -160,7 +160,7 @@ impl Store<'_> {
         format!("the backup is incomplete: {} is missing", self.path(name))
     }
 
-    async fn checked(&self, name: &str, checksum: u64) -> Result<Bytes> {
+    pub(crate) async fn checked(&self, name: &str, checksum: u64) -> Result<Bytes> {
         let bytes = self.get(name).await?.with_context(|| self.missing(name))?;
         ensure!(xxh3_64(&bytes) == checksum, self.damaged(name));
         Ok(bytes)

@@ -5,12 +5,14 @@
 //! among machines, and whatever is interrupted can be run again.
 //!
 //! `take` makes the full backup and `follow` adds the stream, in the `format` that an `archive` holds. A `snapshot`
-//! merges the two into the rows at one moment, and `restore` loads those into a new cluster.
+//! merges the two into the rows at one moment, and `restore` loads those into a new cluster. `legacy` reads the
+//! backups of releases 0.1 and 0.2.
 
 mod archive;
 mod cluster;
 mod follow;
 mod format;
+mod legacy;
 mod restore;
 mod share;
 mod snapshot;
@@ -20,7 +22,8 @@ pub use archive::{Archive, Store};
 pub use cluster::{Cluster, TableScan, persist};
 pub use follow::{follow, stop_following};
 pub use format::{Beginning, Manifest, Rows};
-pub use restore::restore;
+pub use legacy::{LegacyBackup, Release};
+pub use restore::{Batch, restore};
 pub use share::Share;
 pub use snapshot::{Snapshot, Until};
 pub use take::{begin, take};

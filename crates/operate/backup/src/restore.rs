@@ -8,7 +8,7 @@
 //! been written. Each transaction in between moves the cursor of the one bucket that it writes. So any run can resume
 //! any bucket, the cluster opens only when all are done, and a late run cannot overwrite what clients did since.
 
-use crate::archive::Store;
+use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, persist};
 use crate::format::Rows;
 use crate::share::{Share, bucket_at};
@@ -16,9 +16,11 @@ use crate::snapshot::{Folded, Snapshot};
 use crate::take::{POLL_INTERVAL, keys_of};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, Key, KeyRange, TableId};
+use std::collections::BTreeMap;
 use transaction::{Database, Isolation, Reading, Transaction};
 
 /// The size of each transaction, which should not hold up the stream for long.
@@ -50,6 +52,65 @@ pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<(
         }
         Ok(())
     })
+}
+
+/// Rows for one transaction, in any order.
+#[derive(Default)]
+pub struct Batch {
+    pub rows: Rows,
+    /// Rows whose keys must not be given any other value, by this batch or another.
+    pub unique: Rows,
+}
+
+/// Loads `first`, and the batch that is `read` for each of `parts`. The cursors move only once all are written.
+pub(crate) fn restore_unordered<P: Sync>(
+    cluster: &Cluster,
+    archive: &Archive,
+    (backup, epoch): (u64, Epoch),
+    first: Rows,
+    parts: &[P],
+    read: impl AsyncFn(&Store, &P) -> Result<Batch> + Sync,
+) -> Result<()> {
+    cluster.visit(async |database| {
+        Marker { backup, epoch }.close_cluster(database).await?;
+        write_batch(database, &Batch { rows: first, ..Batch::default() }).await
+    })?;
+    let progress = crate::progress("restoring", parts.len());
+    cluster.for_each(archive, &progress, parts, async |database, store, part| {
+        write_batch(database, &read(store, part).await?).await
+    })?;
+    progress.finish_and_clear();
+    cluster.visit(async |database| {
+        let (nothing, ends) = (Rows::new(), Vec::from_iter((0..=u8::MAX).map(|bucket| keys_of(bucket).end)));
+        try_join_all(ends.iter().map(|end| write_run(database, end.bucket(), &nothing, end))).await?;
+        ensure!(open_cluster(database).await?, UNFINISHED);
+        Ok(())
+    })
+}
+
+/// Writes nothing once the cluster is open.
+async fn write_batch(database: &Database, batch: &Batch) -> Result<()> {
+    let keys: Vec<_> = batch.unique.iter().map(|(key, _)| key.clone()).collect();
+    let write = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.expect_writes();
+        if cursor(&transaction, 0).await?.is_none() {
+            return Ok(None);
+        }
+        let (stored, mut own) = (transaction.get(&keys, REQUIRED).await?, BTreeMap::new());
+        for ((key, row), stored) in batch.unique.iter().zip(stored) {
+            if own.insert(key, row).or(stored.as_ref()).is_some_and(|other| other != row) {
+                return Ok(Some(key));
+            }
+        }
+        let mut rows = batch.rows.iter().chain(&batch.unique);
+        rows.try_for_each(|(key, row)| transaction.put(key.clone(), row.clone()))?;
+        transaction.commit().await.map(|_| None)
+    };
+    match persist(database, write).await.context(UNFINISHED)? {
+        Some(key) => bail!("as this release computes a unique index, two rows have its key {key:?}"),
+        None => Ok(()),
+    }
 }
 
 async fn load_bucket(
@@ -235,6 +296,24 @@ mod tests {
         cluster.restart(Role::Checker);
         cluster.block_on(load).unwrap();
         assert_eq!(cluster.block_on(stored(&database)).unwrap(), "row");
+    }
+
+    #[test]
+    fn a_batch_may_be_repeated_but_gives_no_unique_key_a_second_row() {
+        let mut cluster = simulator::Cluster::start();
+        let database = cluster.add_gateway();
+        cluster.block_on(async {
+            let write = async |rows: &[&'static str]| {
+                let unique = rows.iter().map(|row| (key(), Bytes::from(*row))).collect();
+                write_batch(&database, &Batch { unique, ..Batch::default() }).await
+            };
+            MARKER.close_cluster(&database).await.unwrap();
+            write(&["one", "two"]).await.unwrap_err();
+            write(&["one"]).await.unwrap();
+            write(&["one"]).await.unwrap();
+            write(&["two"]).await.unwrap_err();
+            assert_eq!(stored(&database).await.unwrap(), "one");
+        });
     }
 
     #[test]

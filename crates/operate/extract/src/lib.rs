@@ -2,11 +2,14 @@
 //!
 //! [`export`] writes a cluster's tables as Parquet files, for an analytical engine. [`restore_table`] brings one table
 //! out of a backup into a running cluster. Both read stored rows directly, and put no load on any gateway.
+//! An [`Upgrade`] reads the tables of an old release's backup, and stores them as this release does.
 
 mod columns;
 mod export;
 mod restore;
 mod schema;
+mod upgrade;
 
 pub use export::{Exported, export};
 pub use restore::restore_table;
+pub use upgrade::Upgrade;

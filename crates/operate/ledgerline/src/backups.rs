@@ -4,7 +4,7 @@ use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{node, status, up};
 use anyhow::{Result, ensure};
-use backup::{Archive, Cluster, Share, Snapshot, Until};
+use backup::{Archive, Cluster, LegacyBackup, Share, Snapshot, Until};
 use protocol::Node;
 use std::fs::{self, File};
 use std::num::NonZeroUsize;
@@ -91,6 +91,9 @@ pub struct Export {
     tables: Vec<String>,
 }
 
+/// Loads a backup that has been checked.
+type Load = Box<dyn FnOnce(&Cluster) -> Result<()> + Send>;
+
 impl Target {
     fn reach(&self) -> Result<Cluster> {
         let topology = status::observe(&self.directory, async |monitor| {
@@ -99,6 +102,39 @@ impl Target {
         })?;
         let threads = self.threads.map_or(node::cores().div_ceil(4), usize::from);
         Ok(Cluster { topology, access: self.directory.running()?.site.access()?, threads })
+    }
+
+    /// Whether it is one machine of many, as opposed to a whole cluster of `ledgerline up`.
+    fn is_machine(&self) -> bool {
+        self.directory.running().is_ok_and(|running| matches!(running.site.place, Place::Machine { .. }))
+    }
+
+    fn ensure_restorable(&self, part: Share) -> Result<()> {
+        if !self.is_machine() {
+            let is_new = !self.directory.has_cluster() || self.directory.unfinished_restore().exists();
+            ensure!(is_new, "{} already holds a cluster", self.directory.path().display());
+            ensure!(part == Share::ALL, "--part is for a cluster on many machines");
+        }
+        Ok(())
+    }
+
+    /// Runs a cluster in the directory for as long as `load` takes. `up` refuses the directory until that succeeds.
+    fn load_new_cluster(self, counts: Counts, load: Load) -> Result<()> {
+        let (directory, unfinished) = (self.directory.clone(), self.directory.unfinished_restore());
+        drop(directory.lock()?);
+        if !directory.has_cluster() {
+            directory.ensure_unused()?;
+        }
+        File::create(&unfinished)?.sync_all()?;
+        up::serve(
+            up::Arguments { directory, port: 0, counts, credentials: None, tuning: Default::default() },
+            async |_, _| {
+                crate::on_thread(move || load(&self.reach()?)).await?;
+                Ok(fs::remove_file(&unfinished)?)
+            },
+        )?;
+        ensure!(!unfinished.exists(), "the restore was interrupted; the same command resumes it");
+        Ok(())
     }
 }
 
@@ -135,48 +171,33 @@ pub fn backup(Backup { target, to, part, follow, interval, stop }: Backup) -> Re
 
 pub fn restore(arguments: Restore) -> Result<()> {
     let Restore { dir, check: _, threads, from, until, part, table, new_name, database, counts } = arguments;
-    let started = Instant::now();
-    let snapshot = Snapshot::open(&Archive::at(&from), until)?;
-    let what = snapshot.to_string();
-    let Some(directory) = dir.map(Directory::new) else {
-        snapshot.check(part)?;
-        return crate::say(format_args!("Nothing is missing or damaged in {what}."));
-    };
-    let target = Target { directory: directory.clone(), threads };
-    if let Some(table) = table {
-        let (name, rows) =
-            extract::restore_table(&target.reach()?, &snapshot, &database, &table, new_name.as_deref())?;
-        return crate::say(format_args!(
-            "Restored {rows} rows from {what} into {name} in {:.1?}.",
-            started.elapsed()
-        ));
+    let (started, archive) = (Instant::now(), Archive::at(&from));
+    let target = dir.map(|dir| Target { directory: Directory::new(dir), threads });
+    if let Some(target) = target.as_ref().filter(|_| table.is_none()) {
+        target.ensure_restorable(part)?;
     }
-    let is_machine =
-        directory.running().is_ok_and(|running| matches!(running.site.place, Place::Machine { .. }));
-    let unfinished = directory.unfinished_restore();
-    if !is_machine {
-        let is_new = !directory.has_cluster() || unfinished.exists();
-        ensure!(is_new, "{} already holds a cluster", directory.path().display());
-        ensure!(part == Share::ALL, "--part is for a cluster on many machines");
-    }
-    snapshot.check(part)?;
-    let load = move || backup::restore(&target.reach()?, &snapshot, part);
-    if is_machine {
-        load()?;
+    let (what, load): (_, Load) = if let Some(old) = LegacyBackup::open(&archive)? {
+        let (what, is_whole) = (old.to_string(), until.is_none() && table.is_none() && part == Share::ALL);
+        ensure!(is_whole, "{what} can be restored only without --until, --table and --part");
+        let upgrade = extract::Upgrade::check(old)?;
+        (what, Box::new(move |cluster| upgrade.restore(cluster)))
     } else {
-        drop(directory.lock()?);
-        if !directory.has_cluster() {
-            directory.ensure_unused()?;
+        let snapshot = Snapshot::open(&archive, until)?;
+        if let Some((target, table)) = target.as_ref().zip(table) {
+            let (name, rows) =
+                extract::restore_table(&target.reach()?, &snapshot, &database, &table, new_name.as_deref())?;
+            let time = started.elapsed();
+            return crate::say(format_args!(
+                "Restored {rows} rows from {snapshot} into {name} in {time:.1?}."
+            ));
         }
-        File::create(&unfinished)?.sync_all()?;
-        up::serve(
-            up::Arguments { directory, port: 0, counts, credentials: None, tuning: Default::default() },
-            async |_, _| {
-                crate::on_thread(load).await?;
-                Ok(fs::remove_file(&unfinished)?)
-            },
-        )?;
-        ensure!(!unfinished.exists(), "the restore was interrupted; the same command resumes it");
+        snapshot.check(part)?;
+        (snapshot.to_string(), Box::new(move |cluster| backup::restore(cluster, &snapshot, part)))
+    };
+    match target {
+        None => return crate::say(format_args!("Nothing is missing or damaged in {what}.")),
+        Some(target) if target.is_machine() => load(&target.reach()?)?,
+        Some(target) => target.load_new_cluster(counts, load)?,
     }
     crate::say(format_args!("Restored {what} in {:.1?}.", started.elapsed()))
 }

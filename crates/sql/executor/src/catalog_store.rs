@@ -83,8 +83,20 @@ pub(crate) fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>
     Ok(())
 }
 
+/// The rows to store so that a new cluster has the objects of `catalog`, and no others.
+pub fn to_rows(catalog: &Catalog) -> Vec<(Key, Bytes)> {
+    let mut rows = rows_of(catalog);
+    for key in implied_rows().into_keys() {
+        rows.entry(key).or_insert_with(|| row::from_cells([Cell::Null]));
+    }
+    rows.into_iter().collect()
+}
+
 fn implied_rows() -> BTreeMap<Key, Bytes> {
-    let catalog = Catalog::default();
+    rows_of(&Catalog::default())
+}
+
+fn rows_of(catalog: &Catalog) -> BTreeMap<Key, Bytes> {
     let objects = catalog.objects().map(|object| (object_key(object.oid()), encode(object)));
     let rights = catalog.rights().into_iter().map(|(oid, rights)| (rights_key(oid), encode(&rights)));
     objects.chain(rights).collect()

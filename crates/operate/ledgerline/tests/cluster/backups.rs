@@ -171,6 +171,44 @@ fn machines_share_a_backup_and_a_restore_and_either_resumes_after_a_kill() {
     assert_eq!(query(&fleet.url(3), rows), "10000|50005000");
 }
 
+/// The scripts that made each old database are run on this release too, and both must then answer alike.
+#[test]
+fn the_backup_of_every_release_is_restored() {
+    let recorded = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/backups");
+    let names = fs::read_dir(&recorded).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    let mut releases: Vec<_> =
+        names.filter_map(|name| Some(name.strip_suffix(".tar.gz")?.to_owned())).collect();
+    releases
+        .sort_by_key(|release| Vec::from_iter(release.split('.').map(|part| part.parse::<u32>().unwrap())));
+    assert!(releases.len() >= 2, "{releases:?}");
+    let size = "--journals 1 --subscribers 3";
+    for (count, release) in (1..).zip(&releases) {
+        let scripts =
+            |suffix| String::from_iter(releases[..count].iter().map(|it| format!(" -f {it}{suffix}.sql")));
+        // The scripts cannot be repeated, so if a busy machine fails one, all begins again in a new directory.
+        let answers = |prepare: &dyn Fn(&Path), scripts: String| {
+            eventually("a run without 40001", || {
+                let directory = tempdir().unwrap();
+                prepare(directory.path());
+                let cluster = Cluster::up(&directory.path().join("data"), size);
+                let psql = format!("psql -qAtX -v VERBOSITY=sqlstate {} {scripts} 2>&1", cluster.urls[0]);
+                let output = Command::new("sh").args(["-c", &psql]).current_dir(&recorded).succeeds();
+                Some(output).filter(|output| !output.contains("40001"))
+            })
+        };
+        let restore = |directory: &Path| {
+            let archive = recorded.join(format!("{release}.tar.gz"));
+            Command::new("tar").arg("-xf").arg(archive).current_dir(directory).succeeds();
+            ledgerline(&format!("restore --from backup --dir data {size}")).current_dir(directory).succeeds();
+        };
+        let expected = answers(&|_| (), scripts("") + &scripts("-check"));
+        assert!(expected.contains("200|Fän200@Example.org|calm|100.00|200.00|NL"), "{expected}");
+        let found = answers(&restore, scripts("-check"));
+        let difference = found.lines().zip(expected.lines()).find(|(found, expected)| found != expected);
+        assert!(found == expected, "release {release} first differs in {difference:?}");
+    }
+}
+
 fn flip_a_bit(mut bytes: Vec<u8>) -> Vec<u8> {
     let middle = bytes.len() / 2;
     bytes[middle] ^= 0x40;

@@ -1,0 +1,272 @@
+//! The catalog as releases 0.1 and 0.2 stored it, and its translation into today's.
+//!
+//! These types must never change, since they are encoded by position. Those that are taken from `catalog` have not
+//! changed since 0.1. Whoever changes one of them must leave a copy here, or the test of old backups fails.
+
+use anyhow::{Context, Result, bail};
+use backup::{Release, Rows};
+use catalog::{
+    Catalog, ColumnState, Definition, EVERYONE, FIRST_DATABASE, ForeignKey, Generated, IndexKind,
+    IndexMethod, KeySource, OID_COUNTER, Object, Oid, PUBLIC_SCHEMA, Privileges, Sequence, UserType,
+    ViewSource,
+};
+use protocol::row::{self, Cell};
+use protocol::{Key, codec};
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet};
+use types::Type;
+
+type Comments = BTreeMap<Oid, Option<String>>;
+
+/// 0.2 gave a schema its database, `D`, and a table comments on its constraints, `C`. In 0.1 both are [`Absent`].
+#[derive(Deserialize)]
+enum OldObject<D, C> {
+    Schema { oid: Oid, database: D, name: String, comment: Option<String> },
+    Table(Table<C>),
+    View(View),
+    Sequence(Sequence),
+    Enum { oid: Oid, schema: Oid, name: String, labels: Vec<(i64, String)>, comment: Option<String> },
+    Role(Role),
+    Database { oid: Oid, name: String },
+}
+
+/// A field that takes no bytes.
+#[derive(Deserialize)]
+struct Absent;
+
+impl From<Absent> for Oid {
+    fn from(_: Absent) -> Oid {
+        FIRST_DATABASE
+    }
+}
+
+impl From<Absent> for Comments {
+    fn from(_: Absent) -> Comments {
+        Comments::new()
+    }
+}
+
+#[derive(Deserialize)]
+struct Table<C> {
+    oid: Oid,
+    schema: Oid,
+    name: String,
+    columns: Vec<Column>,
+    indexes: Vec<Index>,
+    checks: Vec<Check>,
+    /// Their last field was a boolean, whose bytes are those of the first two kinds of `Validity`.
+    foreign_keys: Vec<ForeignKey>,
+    constraint_comments: C,
+    comment: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Column {
+    name: String,
+    type_oid: u32,
+    modifier: i32,
+    not_null: bool,
+    default: Option<String>,
+    generated: Generated,
+    missing: Option<Vec<u8>>,
+    state: ColumnState,
+    comment: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Index {
+    oid: Oid,
+    storage: Oid,
+    name: String,
+    kind: IndexKind,
+    keys: Vec<IndexKey>,
+    included: Vec<usize>,
+    predicate: Option<String>,
+    nulls_distinct: bool,
+    ready: bool,
+    comment: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct IndexKey {
+    source: KeySource,
+    descending: bool,
+    nulls_first: bool,
+    operator_class: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Check {
+    oid: Oid,
+    name: String,
+    expression: String,
+    validated: bool,
+}
+
+#[derive(Deserialize)]
+struct View {
+    oid: Oid,
+    schema: Oid,
+    name: String,
+    query: String,
+    columns: Vec<Column>,
+    sources: Vec<ViewSource>,
+    comment: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Role {
+    oid: Oid,
+    name: String,
+    superuser: bool,
+    login: bool,
+    creates_databases: bool,
+    verifier: Option<String>,
+    member_of: BTreeSet<Oid>,
+    owns: BTreeSet<Oid>,
+    grants: BTreeMap<Oid, Privileges>,
+}
+
+/// Today's rows for the catalog, and for the counter of oids, which used to be its first row.
+pub fn translate(release: Release, old_rows: &Rows) -> Result<Rows> {
+    let (mut catalog, mut counter) = (Catalog::default(), None);
+    if !old_rows.is_empty() {
+        // The first change of schema stored all that a new cluster has, so what is missing was dropped.
+        catalog.remove(PUBLIC_SCHEMA);
+    }
+    for (key, stored) in old_rows {
+        match (Cell::take(&mut &stored[..])?, release) {
+            (number @ Cell::Number { .. }, _) => counter = Some(row::from_cells([number])),
+            (Cell::Bytes(bytes), Release::V0_1) => {
+                catalog.put(codec::decode::<OldObject<Absent, Absent>>(bytes)?.translate(&catalog)?)
+            }
+            (Cell::Bytes(bytes), Release::V0_2) => {
+                catalog.put(codec::decode::<OldObject<Oid, Comments>>(bytes)?.translate(&catalog)?)
+            }
+            _ => bail!("the catalog's row {key:?} cannot be read"),
+        }
+    }
+    // There was no CONNECT privilege, so every database was open to all.
+    let mut everyone = catalog.role(EVERYONE).context("the catalog lacks the role PUBLIC")?.clone();
+    let databases = catalog.objects().filter(|object| matches!(object, Object::Database(_)));
+    everyone.grants.extend(databases.map(|database| (database.oid(), Privileges::OPEN_DATABASE)));
+    catalog.put(everyone);
+
+    let mut rows = executor::catalog_store::to_rows(&catalog);
+    rows.extend(counter.map(|row| (Key::new(0, OID_COUNTER, &[]), row)));
+    Ok(rows)
+}
+
+impl<D: Into<Oid>, C: Into<Comments>> OldObject<D, C> {
+    /// A role that `catalog` has from the start keeps the attributes that are newer than the backup.
+    fn translate(self, catalog: &Catalog) -> Result<Object> {
+        Ok(match self {
+            OldObject::Schema { oid, database, name, comment } => {
+                catalog::Schema { comment, ..catalog::Schema::new(oid, database.into(), &name) }.into()
+            }
+            OldObject::Table(table) => table.translate()?.into(),
+            OldObject::View(View { oid, schema, name, query, columns, sources, comment }) => {
+                let columns = translate_columns(columns)?;
+                catalog::View { oid, schema, name, query, columns, sources, comment }.into()
+            }
+            OldObject::Sequence(sequence) => sequence.into(),
+            OldObject::Enum { oid, schema, name, labels, comment } => {
+                UserType { oid, schema, name, definition: Definition::Enum(labels), comment }.into()
+            }
+            OldObject::Role(role) => role.translate(catalog).into(),
+            OldObject::Database { oid, name } => catalog::Database { oid, name, ..Default::default() }.into(),
+        })
+    }
+}
+
+impl<C: Into<Comments>> Table<C> {
+    fn translate(self) -> Result<catalog::Table> {
+        let check = |Check { oid, name, expression, validated }| catalog::Check {
+            oid,
+            name,
+            expression,
+            validated,
+            copied: None,
+        };
+        Ok(catalog::Table {
+            oid: self.oid,
+            schema: self.schema,
+            name: self.name,
+            columns: translate_columns(self.columns)?,
+            indexes: self.indexes.into_iter().map(Index::translate).collect(),
+            checks: self.checks.into_iter().map(check).collect(),
+            foreign_keys: self.foreign_keys,
+            constraint_comments: self.constraint_comments.into(),
+            comment: self.comment,
+            ..Default::default()
+        })
+    }
+}
+
+fn translate_columns(columns: Vec<Column>) -> Result<Vec<catalog::Column>> {
+    let translate = |old: Column| {
+        let Column { name, type_oid, modifier, not_null, default, generated, missing, state, comment } = old;
+        let ty =
+            translate_type(type_oid).with_context(|| format!("the column {name} has an unknown type"))?;
+        let plain = catalog::Column::new(name, ty, modifier);
+        Ok(catalog::Column { not_null, default, generated, missing, state, comment, ..plain })
+    };
+    columns.into_iter().map(translate).collect()
+}
+
+/// An enum's type was this plus twice its oid, and the type of its arrays came next.
+fn translate_type(type_oid: u32) -> Option<Type> {
+    const FIRST_ENUMERATION: u32 = 1 << 30;
+    match type_oid.checked_sub(FIRST_ENUMERATION) {
+        None => Type::from_oid(type_oid),
+        Some(offset) if offset % 2 == 0 => Some(Type::enumeration(offset / 2)),
+        Some(offset) => Type::enumeration(offset / 2).array(),
+    }
+}
+
+impl Index {
+    fn translate(self) -> catalog::Index {
+        let Index { oid, storage, name, kind, keys, included, predicate, nulls_distinct, ready, comment } =
+            self;
+        let key = |IndexKey { source, descending, nulls_first, operator_class }| catalog::IndexKey {
+            source,
+            descending,
+            nulls_first,
+            operator_class,
+            collation: None,
+        };
+        let keys = keys.into_iter().map(key).collect();
+        catalog::Index {
+            oid,
+            storage,
+            name,
+            kind,
+            method: IndexMethod::Btree,
+            keys,
+            included,
+            predicate,
+            nulls_distinct,
+            ready,
+            comment,
+        }
+    }
+}
+
+impl Role {
+    fn translate(self, catalog: &Catalog) -> catalog::Role {
+        let Role { oid, name, superuser, login, creates_databases, verifier, member_of, owns, grants } = self;
+        let newer = catalog.role(oid).cloned().unwrap_or_default();
+        catalog::Role {
+            oid,
+            name,
+            superuser,
+            login,
+            creates_databases,
+            verifier,
+            member_of,
+            owns,
+            grants,
+            ..newer
+        }
+    }
+}

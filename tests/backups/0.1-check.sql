@@ -1,0 +1,22 @@
+-- Reads all that 0.1.sql made, by every index, and builds on it.
+SET TimeZone = 'UTC';
+SELECT * FROM shop.fans ORDER BY id;
+SELECT id FROM shop.fans WHERE id = 77;
+SELECT id FROM shop.fans WHERE lower(email) = lower('Fän9@Example.org');
+SELECT id FROM shop.fans WHERE balance > 50 AND balance = 60.5;
+SELECT event, number FROM orders WHERE fan = 12;
+SELECT fan FROM orders WHERE event = 'event 3' ORDER BY number;
+SELECT * FROM sales ORDER BY event;
+SELECT * FROM kinds ORDER BY a;
+SELECT b FROM kinds WHERE m = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11';
+SELECT b FROM kinds WHERE e = 123456789012345678901234567890123456789012345.5;
+SELECT obj_description('shop.fans'::regclass), 'calm'::shop.mood < 'glad', to_regclass('dropped'), nextval('unused');
+INSERT INTO shop.fans (email) VALUES ('fän1@example.ORG');
+INSERT INTO shop.fans (email, balance) VALUES ('poor', -1);
+INSERT INTO shop.fans (email) VALUES ('new') RETURNING id > 200, mood, country;
+INSERT INTO orders (event, fan) VALUES ('event 1', 0);
+INSERT INTO orders (event, fan) VALUES ('event 1', 1) RETURNING number > 100;
+DELETE FROM shop.fans WHERE id <= 50;
+SELECT count(*) FROM orders;
+CREATE TABLE later (n int);
+SELECT count(*), 'later'::regclass::oid > 'unused'::regclass::oid FROM later;
