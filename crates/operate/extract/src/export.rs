@@ -13,6 +13,7 @@ use protocol::{BUCKETS, Epoch, Key, KeyRange};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 use transaction::{Database, Isolation};
 
 /// A file is written once its rows take this much memory.
@@ -43,7 +44,7 @@ struct Plan {
 
 thread_local! {
     /// A catalog cannot leave its thread, so each of an export's threads reads the rows for itself.
-    static SCHEMA: OnceCell<std::rc::Rc<Schema>> = const { OnceCell::new() };
+    static SCHEMA: OnceCell<Rc<Schema>> = const { OnceCell::new() };
 }
 
 /// Exports the named tables of a database, or all of them if none is named.
@@ -98,9 +99,11 @@ async fn plan(database: &Database, database_name: &str, names: &[String]) -> Res
         catalog_rows.extend(page);
     }
     let schema = Schema::of(database_name, &catalog_rows)?;
+    // Parquet has no file without columns.
+    let is_exported =
+        |table: &&Rc<Table>| table.visible().next().is_some() && !schema.catalog.is_temporary(table.schema);
     let mut tables = match names {
-        // Parquet has no file without columns.
-        [] => schema.catalog.tables().filter(|table| table.visible().next().is_some()).cloned().collect(),
+        [] => schema.catalog.tables().filter(is_exported).cloned().collect(),
         _ => names.iter().map(|name| schema.table(name)).collect::<Result<Vec<_>>>()?,
     };
     tables.sort_by_key(|table| table.oid);

@@ -67,9 +67,10 @@ fn definition(schema: &Schema, table: &Table, name: &str) -> String {
         let names = [schema.catalog.schema_name(found.schema), &found.name].map(quote_identifier);
         names.join(".") + if column.ty.element().is_some() { "[]" } else { "" }
     };
-    let columns = table
-        .visible()
-        .map(|(_, column)| format!("{} {}", quote_identifier(&column.name), type_name(column)));
+    let columns = table.visible().map(|(_, column)| {
+        let collation = column.collation.map(|it| format!(" COLLATE {}", quote_identifier(it.name())));
+        format!("{} {}{}", quote_identifier(&column.name), type_name(column), collation.unwrap_or_default())
+    });
     let key = table.indexes[0].keys.iter().filter_map(|key| match key.source {
         catalog::KeySource::Column(place) => table.visible().find(|(visible, _)| *visible == place),
         catalog::KeySource::Expression(_) => None,
