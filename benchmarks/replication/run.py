@@ -219,8 +219,8 @@ def main():
     parser.add_argument("experiments", nargs="+", choices=experiments, metavar="experiment")
     parser.add_argument("--binary", default="target/release/ledgerline")
     parser.add_argument("--scratch", help="where the cluster and PostgreSQL keep their data")
-    numbers = dict(port=5544, gateways=2, journals=4, subscribers=6, accounts=1_000_000, events=100, connections=1000)
-    numbers |= dict(rate=6000, source_rate=1500, seconds=10, turns=3, warm_up_seconds=3, freeze_seconds=600)
+    numbers = dict(port=5544, gateways=1, journals=2, subscribers=6, accounts=1_000_000, events=100, connections=1000)
+    numbers |= dict(rate=7000, source_rate=1500, seconds=10, turns=3, warm_up_seconds=3, freeze_seconds=600)
     for name, default in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
     parser.set_defaults(scenario="peak")
