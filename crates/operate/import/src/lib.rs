@@ -101,6 +101,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 return Err(error.context("giving up for now; the same command resumes the import"));
             }
             eprintln!("Trying again, after this: {error:#}");
+            if error.downcast_ref().is_some_and(client::Error::is_retryable) {
+                eprintln!(
+                    "  If that goes on, the cluster may be down or out of disk. See `ledgerline status`."
+                );
+            }
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     })

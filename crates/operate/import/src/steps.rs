@@ -70,7 +70,8 @@ impl<'a> Import<'a> {
             },
         };
         if state.phase == Phase::Copying {
-            self.copy(&mut state).await?;
+            let copied = self.copy(&mut state).await;
+            copied.context("the copy is unfinished, and must be resumed or given up with --abandon")?;
         }
         let mut at_switch = None;
         if state.phase == Phase::Copied {
@@ -209,6 +210,12 @@ impl<'a> Import<'a> {
     /// connection that keeps it.
     async fn follow(&mut self, state: &mut State) -> Result<(String, Connection)> {
         let tables = source::tables(&mut self.source).await?;
+        let slot = format!("FROM pg_replication_slots WHERE slot_name = {}", literal(&state.name));
+        ensure!(
+            sql::is_true(&mut self.source, &format!("EXISTS (SELECT {slot} AND wal_status <> 'lost')"))
+                .await?,
+            "the source has dropped the import's slot or its log. Give up with --abandon, and begin again"
+        );
         let replication = self.arguments.connect_for_replication().await?;
         let stream = replication.stream(&state.name, &state.name, state.position.lsn).await?;
         eprintln!("Following the source. To end that, run the same command with --cut-over.");

@@ -170,6 +170,9 @@ fn an_import_can_be_abandoned_and_one_that_does_not_follow_ends_by_itself() {
     query(&postgres.url, "CREATE TABLE latecomer (id int PRIMARY KEY)");
     import(&postgres, &cluster, "--cut-over").fails_with("has not been copied");
     drop(importer);
+    let drop_slot = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+    eventually("the slot to be free", || psql(&postgres.url, drop_slot).outcome().ok());
+    import(&postgres, &cluster, "--follow").fails_with("has dropped the import's slot");
     import(&postgres, &cluster, "--abandon").succeeds();
     assert_eq!(query(&postgres.url, LEFT_IN_SOURCE), "0|0|0");
 

@@ -12,7 +12,9 @@ fn no_promise_is_broken_by(mut test: Command, faults: &str) {
     let directory = tempfile::tempdir().unwrap();
     test.args(format!("faults run --machines 3 --clients 6 {faults}").split(' '));
     test.args(["--plan", "--gateways 2 --journals 2 --subscribers 3 --checkers 2"]);
-    test.arg("--dir").arg(directory.path().join("run")).succeeds();
+    let report = test.arg("--dir").arg(directory.path().join("run")).succeeds();
+    let published = report.lines().find_map(|line| line.strip_prefix("transactions published and checked: "));
+    assert!(published.is_some_and(|count| count != "0"), "logical replication was not recorded: {report}");
 }
 
 #[test]
