@@ -81,14 +81,17 @@ const AWKWARD_SCHEMA: &str = r#"
     CREATE TRIGGER counts AFTER INSERT ON visits FOR EACH ROW EXECUTE FUNCTION count_visit();
     CREATE VIEW regulars AS SELECT name FROM fans WHERE visits > 1;
     COMMENT ON TRIGGER counts ON visits IS 'once';
-    CREATE TABLE bulky (id int PRIMARY KEY, filler text);
+    CREATE EXTENSION pgcrypto;
+    CREATE DOMAIN number AS int CHECK (VALUE >= 0);
+    CREATE TYPE seat AS (block text, place int);
+    CREATE TABLE bulky (id number PRIMARY KEY, filler text, seat seat DEFAULT ROW('a b', 1));
     CREATE TABLE maps (id int PRIMARY KEY, outline polygon);
 
     INSERT INTO fans (name, mood, story) SELECT 'fan ' || n, 'calm', repeat(E'a\tb\\\n' || n, 2000) FROM generate_series(1, 9) n;
     INSERT INTO visits (day, fan) SELECT '2019-12-28'::date + n, n FROM generate_series(1, 9) n;
     INSERT INTO "Odd Place"."it's ""odd""" VALUES ('{"a":  1}', 1.0, '\x00'), ('{"a":  1}', 1.0, '\x00'), (NULL, 1.00, NULL)"#;
 
-const AWKWARD_CHANGES: [&str; 8] = [
+const AWKWARD_CHANGES: [&str; 9] = [
     "UPDATE fans SET mood = 'keen' WHERE id < 5; UPDATE fans SET visits = 7 WHERE id = 4",
     "UPDATE fans SET id = DEFAULT WHERE id = 1",
     "UPDATE fans SET name = 'x' WHERE id = 2; UPDATE fans SET name = 'fan 2' WHERE id = 3; UPDATE fans SET name = 'fan 3' WHERE id = 2",
@@ -98,6 +101,7 @@ const AWKWARD_CHANGES: [&str; 8] = [
     "INSERT INTO bulky VALUES (0, 'gone'); TRUNCATE bulky",
     // More than one commit takes.
     "INSERT INTO bulky SELECT n, repeat('x', 100000) FROM generate_series(1, 200) n",
+    "UPDATE bulky SET seat.place = 2 WHERE id = 1; DELETE FROM bulky WHERE id = 2",
 ];
 
 #[test]

@@ -55,7 +55,9 @@ const AWKWARD_TABLES: &str = "
     CREATE TYPE mood AS ENUM ('calm', 'keen');
     CREATE TABLE fans (id int PRIMARY KEY, name text UNIQUE, mood mood, tags text[], seen timestamptz, details jsonb,
                        credit numeric(8, 2) DEFAULT 0, twice numeric GENERATED ALWAYS AS (2 * credit) STORED);
-    CREATE TABLE notes (body text, stars int);
+    CREATE TYPE seat AS (block text, place int);
+    CREATE DOMAIN rating AS int CHECK (VALUE < 6);
+    CREATE TABLE notes (body text, stars rating, seat seat DEFAULT ROW('a \"b\"', 1), flags varbit DEFAULT '101');
     CREATE TABLE archive (id int PRIMARY KEY, filler text)";
 
 #[test]
@@ -64,6 +66,12 @@ fn a_subscriber_ends_equal_after_transactions_that_are_awkward_to_publish() {
     let cluster = Cluster::up(directory.path(), SMALL);
     let sides = [cluster.urls[1].as_str(), &postgres.url];
     sides.iter().for_each(|url| _ = query(url, AWKWARD_TABLES));
+    let mut bystander = Command::new("psql");
+    bystander.args([sides[0], "-qc", "CREATE TEMP TABLE own AS SELECT 1 AS n", "-c", "SELECT pg_sleep(600)"]);
+    let _bystander = Process(bystander.spawn().unwrap());
+    eventually("a temporary table", || {
+        (query(sides[0], "SELECT count(*) FROM pg_class WHERE relname = 'own'") == "1").then_some(())
+    });
     subscribe(&postgres, &cluster, "");
     let load = "INSERT INTO archive SELECT n, repeat('x', 100) FROM generate_series(1, 20000) n";
     let steps = [
@@ -90,8 +98,8 @@ fn a_subscriber_ends_equal_after_transactions_that_are_awkward_to_publish() {
     for change in ["ALTER TYPE mood ADD VALUE 'wild'", "ALTER TABLE fans ADD shoe int, DROP tags"] {
         sides.iter().rev().for_each(|url| _ = query(url, change));
     }
-    query(sides[0], "UPDATE fans SET mood = 'wild', shoe = id");
-    await_same_rows(sides, &["fans"]);
+    query(sides[0], "UPDATE fans SET mood = 'wild', shoe = id; INSERT INTO notes VALUES ('binary', 5)");
+    await_same_rows(sides, &["fans", "notes"]);
 }
 
 #[test]
