@@ -38,6 +38,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("cpu_tuple_cost", "0.01", Kind::Text),
     ("cursor_tuple_fraction", "0.1", Kind::Text),
     ("DateStyle", "ISO, MDY", Kind::Text),
+    ("data_directory_mode", "0700", Kind::ReadOnly),
     ("deadlock_timeout", "1s", Kind::Text),
     ("default_statistics_target", "100", Kind::Text),
     ("default_table_access_method", "heap", Kind::Only(&[])),
