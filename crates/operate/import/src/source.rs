@@ -148,19 +148,22 @@ pub async fn obstacles(source: &mut Connection, tables: &[&Table], follows: bool
 }
 
 /// What is not carried over and is no statement of the schema, each in a sentence.
-pub async fn remarks(source: &mut Connection) -> Result<Vec<String>> {
+pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result<Vec<String>> {
     let query = "SELECT datcollate, (SELECT count(*) FROM pg_largeobject_metadata),
                         (SELECT count(*) FROM pg_db_role_setting WHERE setdatabase = d.oid)
                    FROM pg_database d WHERE datname = current_database()";
     let [collation, large_objects, settings] = sql::row(source, query).await?;
+    let [target_collation] =
+        sql::row(target, "SELECT datcollate FROM pg_database WHERE datname = current_database()").await?;
+    let is_by_bytes = |name: &str| name == "POSIX" || name.split('.').next() == Some("C");
     let remarks = [
         (
             true,
             "Roles, owners and privileges are not carried over. The user of --to will own everything.".into(),
         ),
         (
-            !["C", "POSIX"].contains(&collation.as_str()),
-            format!("Text is sorted by {collation} there, and by its bytes here."),
+            collation != target_collation && !(is_by_bytes(&collation) && is_by_bytes(&target_collation)),
+            format!("Text is sorted by {collation} in the source, and by {target_collation} in the target."),
         ),
         (large_objects != "0", format!("{large_objects} large objects are not carried over.")),
         (settings != "0", "Settings made by ALTER DATABASE or ALTER ROLE are not carried over.".into()),

@@ -130,7 +130,7 @@ impl<'a> Import<'a> {
             if exists { &mut carried } else { &mut skipped }.push(table);
         }
         let obstacles = source::obstacles(source, &carried, arguments.follow).await?;
-        report(&carried, &source::remarks(source).await?, &refused, &obstacles);
+        report(&carried, &source::remarks(source, target).await?, &refused, &obstacles);
         ensure!(obstacles.is_empty(), "the source is not ready, and nothing has been changed");
         ensure!(
             refused.is_empty() || arguments.skip_unsupported,
