@@ -14,6 +14,7 @@ mod inline;
 mod lock;
 mod merge;
 mod operator;
+mod part;
 mod query;
 mod rewrite;
 mod routine;

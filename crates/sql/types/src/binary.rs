@@ -66,6 +66,7 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::INET => Inet::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into(),
         Type::BYTEA => std::mem::take(input).into(),
         Type::BIT | Type::VARBIT => crate::bits::read(input)?,
+        _ if ty.subtype().is_some() => crate::range::read(ty, input, environment)?,
         _ if ty.composite_id().is_some() => crate::composite::read(ty, input, environment)?,
         Type::JSONB | Type::JSONPATH if take(input)? != [JSONB_VERSION] => return Err(malformed()),
         _ if ty == Type::OID || ty == Type::XID || ty.is_object_name() => (take_i32(input)? as u32).into(),
@@ -163,6 +164,7 @@ pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
             write_text(value, ty, environment, out)?;
         }
         Value::Array(_) => write_array(value, ty, environment, out)?,
+        Value::Record(_) if ty.subtype().is_some() => crate::range::write(value, ty, environment, out)?,
         Value::Record(fields) => {
             write_words(&[fields.len() as i32], out);
             for field in fields.iter() {

@@ -73,6 +73,8 @@ impl Cast {
         let text_depends = |ty: Type| matches!(ty.category(), Category::DateTime | Category::Enumeration);
         let depends = match (from, to) {
             _ if self.convert.is_none() => false,
+            _ if to.member_range() == Some(from) => false,
+            _ if from.subtype().or(to.subtype()).is_some() => true,
             _ if always_depends(from) || always_depends(to) => true,
             // A time of day prints in one way only, although it can be read from 'now'.
             (Type::TIME, _) | (Type::INTERVAL, Type::TIME) => false,
@@ -169,6 +171,9 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
         }),
         (Type::BIT, Type::INT4 | Type::INT8) => {
             by(Explicit, |bits, cast, _| crate::bits::to_integer(bits.text(), cast.to))
+        }
+        _ if to.member_range() == Some(from) => {
+            by(Explicit, |range, cast, _| Ok(crate::range::from_spans(cast.to, crate::range::spans(&range))))
         }
         (_, Type::RECORD) if from.is_record() => Some((Implicit, None)),
         (Type::RECORD, _) if to.is_record() => by(Implicit, crate::composite::from_record),

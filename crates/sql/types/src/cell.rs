@@ -87,7 +87,7 @@ fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
     if matches!(ty, Type::TEXT | Type::VARCHAR | Type::JSON | Type::JSONPATH | Type::BIT | Type::VARBIT) {
         return std::str::from_utf8(bytes).ok().map(Value::from);
     }
-    if ty.is_record() {
+    if ty.is_record() || ty.subtype().is_some() {
         let mut fields = Vec::new();
         while !bytes.is_empty() {
             let Value::Text(name) = load_part(&mut bytes, Type::TEXT)? else { return None };

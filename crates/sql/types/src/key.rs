@@ -6,7 +6,7 @@
 
 use crate::numeric::float_order;
 use crate::value::{dimensions, unpadded};
-use crate::{Error, Interval, Json, Numeric, Result, Type, Value, calendar, code};
+use crate::{Error, Interval, Json, Numeric, Result, Type, Value, calendar, code, range};
 
 /// No other encoding starts with this byte.
 const NULL: u8 = 0xff;
@@ -198,6 +198,16 @@ impl Reader<'_, '_> {
         Some(elements.into())
     }
 
+    /// Those of a range or a multirange.
+    fn fields(&mut self, mut types: impl Iterator<Item = Type>) -> Option<Value> {
+        let mut fields = Vec::new();
+        while self.byte()? == PRESENT {
+            let ty = types.next()?;
+            fields.push((ty, self.value(ty)?));
+        }
+        Some(range::record(fields))
+    }
+
     fn value(&mut self, ty: Type) -> Option<Value> {
         if *self.input.first()? == NULL {
             return self.byte().map(|_| Value::Null);
@@ -226,6 +236,8 @@ impl Reader<'_, '_> {
             }
             Type::JSONB => self.byte().and_then(|_| self.json())?.into(),
             _ if ty.is_record() => return None,
+            _ if let Some(member) = ty.member_range() => self.fields(std::iter::repeat(member))?,
+            _ if let Some(subtype) = ty.subtype() => self.fields(range::field_types(subtype).into_iter())?,
             _ => match ty.element() {
                 Some(element) => self.array(element)?,
                 None => self.integer()?.into(),

@@ -80,6 +80,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
             "-" => 0.into(),
             _ => input.parse().or_else(|_| environment.object_oid(ty, input))?.into(),
         },
+        _ if ty.subtype().is_some() => crate::range::parse(ty, input, environment)?,
         _ if ty.enumeration_id().is_some() => parse_label(ty, input, environment)?,
         _ if ty.composite_id().is_some() => crate::composite::parse(ty, input, environment)?,
         _ => match ty.element() {
@@ -233,6 +234,7 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         Value::Array(_) => {
             array_literal::write(value, ty.element().expect("an array's type"), environment, out)?
         }
+        Value::Record(_) if ty.subtype().is_some() => crate::range::write_text(value, ty, environment, out)?,
         Value::Record(fields) => {
             out.push(b'(');
             for (place, field) in fields.iter().enumerate() {

@@ -27,6 +27,7 @@ pub enum Category {
     Network = b'I',
     Number = b'N',
     Pseudo = b'P',
+    Range = b'R',
     String = b'S',
     Timespan = b'T',
     Other = b'U',
@@ -113,15 +114,54 @@ builtins! {
     PG_LSN 3220 3221 "pg_lsn" "pg_lsn" 8 Other;
     ANYENUM 3500 0 "anyenum" "anyenum" 4 Pseudo;
     JSONB 3802 3807 "jsonb" "jsonb" -1 Other;
+    ANYRANGE 3831 0 "anyrange" "anyrange" -1 Pseudo;
+    INT4RANGE 3904 3905 "int4range" "int4range" -1 Range;
+    NUMRANGE 3906 3907 "numrange" "numrange" -1 Range;
+    TSRANGE 3908 3909 "tsrange" "tsrange" -1 Range;
+    TSTZRANGE 3910 3911 "tstzrange" "tstzrange" -1 Range;
+    DATERANGE 3912 3913 "daterange" "daterange" -1 Range;
+    INT8RANGE 3926 3927 "int8range" "int8range" -1 Range;
     JSONPATH 4072 4073 "jsonpath" "jsonpath" -1 Other;
     REGNAMESPACE 4089 4090 "regnamespace" "regnamespace" 4 Number;
     REGROLE 4096 4097 "regrole" "regrole" 4 Number;
+    INT4MULTIRANGE 4451 6150 "int4multirange" "int4multirange" -1 Range;
+    NUMMULTIRANGE 4532 6151 "nummultirange" "nummultirange" -1 Range;
+    TSMULTIRANGE 4533 6152 "tsmultirange" "tsmultirange" -1 Range;
+    TSTZMULTIRANGE 4534 6153 "tstzmultirange" "tstzmultirange" -1 Range;
+    DATEMULTIRANGE 4535 6155 "datemultirange" "datemultirange" -1 Range;
+    INT8MULTIRANGE 4536 6157 "int8multirange" "int8multirange" -1 Range;
+    ANYMULTIRANGE 4537 0 "anymultirange" "anymultirange" -1 Pseudo;
     XID8 5069 271 "xid8" "xid8" 8 Other;
     ANYCOMPATIBLE 5077 0 "anycompatible" "anycompatible" 4 Pseudo;
     ANYCOMPATIBLEARRAY 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo;
 }
 
 impl Type {
+    /// Each type that has ranges, with its range and its multirange.
+    pub const RANGES: [[Type; 3]; 6] = [
+        [Type::INT4, Type::INT4RANGE, Type::INT4MULTIRANGE],
+        [Type::INT8, Type::INT8RANGE, Type::INT8MULTIRANGE],
+        [Type::NUMERIC, Type::NUMRANGE, Type::NUMMULTIRANGE],
+        [Type::DATE, Type::DATERANGE, Type::DATEMULTIRANGE],
+        [Type::TIMESTAMP, Type::TSRANGE, Type::TSMULTIRANGE],
+        [Type::TIMESTAMPTZ, Type::TSTZRANGE, Type::TSTZMULTIRANGE],
+    ];
+
+    /// The type of the bounds, if this is a range or a multirange.
+    pub fn subtype(self) -> Option<Type> {
+        Type::RANGES.iter().find(|family| family[1..].contains(&self)).map(|family| family[0])
+    }
+
+    /// The type of the members, if this is a multirange.
+    pub fn member_range(self) -> Option<Type> {
+        Type::RANGES.iter().find(|family| family[2] == self).map(|family| family[1])
+    }
+
+    /// The range and the multirange whose bounds are of this type.
+    pub fn ranges(self) -> Option<[Type; 2]> {
+        Type::RANGES.iter().find(|family| family[0] == self).map(|family| [family[1], family[2]])
+    }
+
     /// The type of the user's enum with this id, which must be below 2²⁹.
     pub const fn enumeration(id: u32) -> Type {
         Type(FIRST_OF_USERS + 4 * id)
@@ -145,7 +185,7 @@ impl Type {
         self.user_id().filter(|&id| self == Type::composite(id))
     }
 
-    /// Whether its values are [records](crate::Value::Record).
+    /// Whether it is `record` or a composite type.
     pub fn is_record(self) -> bool {
         self == Type::RECORD || self.composite_id().is_some()
     }

@@ -37,6 +37,7 @@ pub enum Value {
     Json(Arc<Json>),
     /// Elements, or rows of equal shape if there are more dimensions.
     Array(Arc<[Value]>),
+    /// A row. Also a range or a multirange, in a form of its own.
     Record(Arc<[Field]>),
 }
 

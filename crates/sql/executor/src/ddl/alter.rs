@@ -33,7 +33,7 @@ impl Editor<'_> {
             return Err(unsupported(&alter.objtype()).into());
         }
         if self.is_absent(Name::of(relation), alter.missing_ok) {
-            return Ok("ALTER TABLE");
+            return Ok(super::rename::tag(alter.objtype()));
         }
         self.context.check_writable("ALTER TABLE")?;
         let mut commands = alter
@@ -79,7 +79,7 @@ impl Editor<'_> {
             }
             self.catalog.put(table);
         }
-        Ok("ALTER TABLE")
+        Ok(super::rename::tag(alter.objtype()))
     }
 
     /// Each column's value in a rewritten row, unless the command says otherwise.

@@ -74,14 +74,16 @@ impl Editor<'_> {
     }
 
     pub(super) fn create_schema(&mut self, create: &ast::CreateSchemaStmt) -> Result<&'static str> {
-        refuse([(
-            !create.schema_elts.is_empty() || create.schemaname.is_empty(),
-            "this form of CREATE SCHEMA",
-        )])?;
-        check_schema_name(&create.schemaname)?;
-        if self.is_free(0, &create.schemaname, create.if_not_exists)? {
+        refuse([(!create.schema_elts.is_empty(), "CREATE SCHEMA with statements within it")])?;
+        let name = match &create.authrole {
+            Some(owner) if create.schemaname.is_empty() => &owner.rolename,
+            _ => &create.schemaname,
+        };
+        refuse([(name.is_empty(), "naming a schema by CURRENT_ROLE and the like")])?;
+        check_schema_name(name)?;
+        if self.is_free(0, name, create.if_not_exists)? {
             let oid = self.catalog.allocate_oid();
-            self.catalog.put(Schema::new(oid, self.catalog.database, &create.schemaname));
+            self.catalog.put(Schema::new(oid, self.catalog.database, name));
             if let Some(owner) = &create.authrole {
                 self.give(oid, self.new_owner(owner)?);
             }

@@ -129,7 +129,12 @@ impl Editor<'_> {
                     (table.where_clause.is_some(), "a row filter in a publication"),
                     (!table.columns.is_empty(), "a column list in a publication"),
                 ])?;
-                members.tables.insert(self.own_table(required(&table.relation)?)?.oid);
+                let table = self.own_table(required(&table.relation)?)?;
+                if self.catalog.is_temporary(table.schema) {
+                    let message = format!("cannot add temporary table \"{}\" to a publication", table.name);
+                    return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
+                }
+                members.tables.insert(table.oid);
                 continue;
             }
             self.require_superuser("publish the tables of a schema")?;

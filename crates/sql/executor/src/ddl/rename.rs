@@ -14,7 +14,7 @@ use super::object::check_schema_name;
 use super::routine::{alter_tag, is_routine_kind};
 use super::table::check_column_is_new;
 
-fn tag(kind: ast::ObjectType) -> &'static str {
+pub(super) fn tag(kind: ast::ObjectType) -> &'static str {
     match kind {
         ast::ObjectType::ObjectIndex => "ALTER INDEX",
         ast::ObjectType::ObjectView => "ALTER VIEW",

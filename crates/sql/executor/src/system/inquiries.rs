@@ -17,6 +17,18 @@ impl Sight<'_> {
             "current_database" => self.context.database_name.as_str().into(),
             "current_user" => self.context.settings().current_user().into(),
             "session_user" => self.context.settings().session_user().into(),
+            // PostgreSQL would create it, which a query cannot do here.
+            "current_schema" | "current_schemas"
+                if self.catalog.temporary_schema.is_none()
+                    && self
+                        .context
+                        .settings()
+                        .search_path()
+                        .first()
+                        .is_some_and(|first| first == "pg_temp") =>
+            {
+                return Err(Error::unsupported("asking for a temporary schema that has no table yet"));
+            }
             "current_schema" => self.searched_schemas().next().into(),
             // Shows an operator, or a test, what a bug in a statement costs.
             "ledgerline_force_panic" if self.context.show("is_superuser")? == "on" => {
@@ -118,6 +130,17 @@ impl Sight<'_> {
                 Some(_) if arguments[0].text().parse::<Oid>().is_ok() => Value::Null,
                 Some(kind) => match self.object_oid(kind, arguments[0].text()) {
                     Err(error) if [code::INVALID_NAME, code::SYNTAX_ERROR].contains(&error.code) => {
+                        return Err(error);
+                    }
+                    // NULL would say that a function is missing which is there.
+                    Err(error)
+                        if matches!(kind, Type::REGPROC | Type::REGPROCEDURE)
+                            && error.code == code::FEATURE_NOT_SUPPORTED
+                            && arguments[0]
+                                .text()
+                                .split(['.', '('])
+                                .any(|it| types::Function::kind_of(it).is_some()) =>
+                    {
                         return Err(error);
                     }
                     found => found.ok().into(),

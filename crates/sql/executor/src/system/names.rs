@@ -97,6 +97,10 @@ impl Sight<'_> {
                 "function",
             ),
         };
+        let function = name.split('(').next().unwrap_or_default();
+        if found.is_none() && code == code::UNDEFINED_FUNCTION && types::Function::is_built_in(function) {
+            return Err(Error::unsupported("the OID of a built-in function"));
+        }
         found.ok_or_else(|| Error::new(code, format!("{what} \"{name}\" does not exist")))
     }
 

@@ -98,6 +98,11 @@ impl Sight<'_> {
             }
             "pg_enum" => self.pg_enum(rows),
             "pg_index" => self.indexes().for_each(|(table, index)| pg_index(table, index, rows)),
+            "pg_range" => {
+                for [subtype, range, multirange] in Type::RANGES.map(|family| family.map(Type::oid)) {
+                    row!(rows; rngtypid: range, rngsubtype: subtype, rngmultitypid: multirange);
+                }
+            }
             "pg_language" => pg_language(rows),
             "pg_proc" => {
                 self.fixtures(rows);
@@ -403,6 +408,7 @@ impl Sight<'_> {
                 row!(rows + typinput: array_in, typreceive: array_recv, typsubscript: subscript)
             }
             Category::Enumeration => row!(rows + typtype: "e", typinput: enum_in, typreceive: enum_recv),
+            Category::Range => row!(rows + typtype: if ty.member_range().is_some() { "m" } else { "r" }),
             Category::Composite => row!(rows + typtype: "c", typrelid: ty.composite_id()),
             Category::Pseudo | Category::Unknown => row!(rows + typtype: "p"),
             _ => {}

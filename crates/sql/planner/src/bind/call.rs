@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use parser::{Name, ast, refuse, syntax_error, unpack};
-use types::{Coercion, Error, Extension, Function, Kind, NO_MODIFIER, Result, Type, code};
+use types::{Coercion, Error, Extension, Function, Kind, NO_MODIFIER, Result, Type, Value, code};
 
 use super::Binder;
 use super::operator::types_of;
@@ -74,6 +74,13 @@ fn named_parameters(function: &str) -> Option<&'static [(&'static str, Option<&'
             ("mins", ZERO),
             ("secs", ZERO),
         ]),
+        "jsonb_set_lax" => Some(&[
+            ("jsonb_in", None),
+            ("path", None),
+            ("replacement", None),
+            ("create_if_missing", Some("true")),
+            ("null_value_treatment", Some("use_json_null")),
+        ]),
         _ if function.starts_with("jsonb_path_") => {
             Some(&[("target", None), ("path", None), ("vars", Some("{}")), ("silent", Some("false"))])
         }
@@ -83,6 +90,9 @@ fn named_parameters(function: &str) -> Option<&'static [(&'static str, Option<&'
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
+        if call.func_variadic {
+            return self.variadic_call(call);
+        }
         let sets_before = self.level().sets.len();
         if let Some(expr) = self.routine_call(call, false)? {
             let Op::Routine(callee) = &expr.op else { return Ok(expr) };
@@ -116,6 +126,32 @@ impl Binder<'_> {
         let arguments = self.positional_arguments(name, &call.args)?;
         let expr = self.function(name, arguments)?;
         if kind == Some(Kind::Set) { self.set_call(name, expr, sets_before) } else { Ok(expr) }
+    }
+
+    /// A call of a built-in function with VARIADIC before an array whose length is known now.
+    fn variadic_call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
+        let refused = || Error::unsupported("this use of VARIADIC");
+        let Name { schema: None | Some("pg_catalog"), name, .. } = Name::from_nodes(&call.funcname)? else {
+            return Err(refused());
+        };
+        let is_plain = call.over.is_none() && call.agg_filter.is_none() && call.agg_order.is_empty();
+        if !is_plain || Function::fixed_parameters(name) != call.args.len().checked_sub(1) {
+            return Err(refused());
+        }
+        let mut arguments = self.expressions(&call.args)?;
+        let array = arguments.pop().ok_or_else(refused)?;
+        let element = array.ty.element().ok_or_else(refused)?;
+        match array.as_constant() {
+            Some(Value::Null) => return Err(refused()),
+            Some(constant) => {
+                arguments.extend(constant.elements().into_iter().map(|it| Expr::constant(it, element)))
+            }
+            None if array.op == Op::Array && array.arguments.iter().all(|it| it.ty == element) => {
+                arguments.extend(array.arguments.iter().cloned())
+            }
+            None => return Err(refused()),
+        }
+        self.apply(Function::resolve(name, &types_of(&arguments)).map_err(|_| refused())?, arguments)
     }
 
     /// A call in a select list that returns a set. The level had `sets_before` until its arguments were bound.

@@ -358,7 +358,6 @@ impl Binder<'_> {
     }
 
     fn join(&mut self, join: &ast::JoinExpr) -> Result<Plan> {
-        refuse([(join.join_using_alias.is_some(), "an alias for USING")])?;
         let start = self.level().relations.len();
         let kind = join.jointype();
         let is_outer = |kept| kind == kept || kind == ast::JoinType::JoinFull;
@@ -388,6 +387,11 @@ impl Binder<'_> {
         relations[start..].iter_mut().for_each(|relation| relation.qualified_only = true);
         relations
             .retain(|relation| !(relation.is_join && relation.qualified_only && relation.name.is_empty()));
+        if join.join_using_alias.is_some() && join.alias.is_none() {
+            let columns = columns[..join.using_clause.len()].to_vec();
+            let common = Relation { columns, is_join: true, qualified_only: true, ..Relation::default() };
+            self.add_relation(aliased(common, &join.join_using_alias)?)?;
+        }
         self.add_relation(aliased(Relation { columns, is_join: true, ..Relation::default() }, &join.alias)?)?;
         let is_inner_or_left = matches!(join.jointype(), ast::JoinType::JoinInner | ast::JoinType::JoinLeft);
         if !is_inner_or_left && !right.free(&[]).is_disjoint(&left.written()) {

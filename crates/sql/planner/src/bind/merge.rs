@@ -69,7 +69,7 @@ impl Binder<'_> {
                     (Privileges::INSERT, Some(Action::Insert { values, on_conflict: None }))
                 }
                 ast::CmdType::CmdUpdate => {
-                    let assignments = binder.assignments(&clause.target_list, table)?;
+                    let assignments = binder.assignments(&clause.target_list, table, first)?;
                     (Privileges::UPDATE, Some(Action::Update(Update { assignments, ..Update::default() })))
                 }
                 ast::CmdType::CmdDelete => (Privileges::DELETE, Some(Action::Delete)),

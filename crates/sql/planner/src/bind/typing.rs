@@ -14,9 +14,8 @@ use crate::plan::expression::{Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
 const MISSING_TYPES: &str = "box cidr circle line lseg macaddr macaddr8 money path point polygon \
-    timetz tsquery tsvector xml int4range int8range numrange tsrange tstzrange daterange tid \
-    refcursor anyrange anymultirange anycompatiblerange anycompatiblemultirange anycompatiblenonarray cstring internal \
-    event_trigger int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange aclitem cid \
+    timetz tsquery tsvector xml tid refcursor anycompatiblerange anycompatiblemultirange anycompatiblenonarray \
+    cstring internal event_trigger index_am_handler table_am_handler aclitem cid \
     regcollation regconfig regdictionary regoper regoperator pg_snapshot txid_snapshot sql_identifier";
 
 impl Binder<'_> {

@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use catalog::{Oid, Privileges, Table, View};
-use parser::refuse;
+use catalog::{Object, Oid, Privileges, Table, View};
+use parser::{Syntax, malformed, parse, refuse, unpack};
 use types::{Error, Result, Text, Type, code};
 
 use super::lock::Use;
@@ -29,6 +29,7 @@ impl Binder<'_> {
         view: &View,
     ) -> Result<(Rc<Layout>, Slot, Relation)> {
         self.require(purpose, view.oid)?;
+        check_source(view)?;
         let earlier_uses = self.uses.len();
         let Query { mut plan, mut outputs } = self.view(view)?;
         let mut filter = Vec::new();
@@ -41,12 +42,7 @@ impl Binder<'_> {
                     readers.try_for_each(|reader| substitute(reader, &values))?;
                 }
                 Node::Sort { .. } => {}
-                _ => {
-                    let message = format!("cannot write through view \"{}\"", view.name);
-                    return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_detail(
-                        "Only views that select from a single table or view are automatically updatable.",
-                    ));
-                }
+                _ => return Err(not_updatable(view)),
             }
             plan = plan.inputs.remove(0);
         };
@@ -55,6 +51,9 @@ impl Binder<'_> {
             role.map_or(Ok(()), |role| self.context.require(self.catalog, role, purpose, object))?;
             if object == scan.layout.table.oid {
                 break;
+            }
+            if let Some(Object::View(inner)) = self.catalog.get(object) {
+                check_source(inner)?;
             }
         }
         let place = |value: &Expr| {
@@ -85,6 +84,18 @@ impl Binder<'_> {
             None => table.visible().map(|column| Some(column.0)).collect(),
         }
     }
+}
+
+fn not_updatable(view: &View) -> Error {
+    Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("cannot write through view \"{}\"", view.name))
+        .with_detail("Only views that select from a single table or view are automatically updatable.")
+}
+
+/// A plan does not show whether its table came by way of a subquery or WITH, which PostgreSQL does not write through.
+fn check_source(view: &View) -> Result<()> {
+    let Some(Syntax::SelectStmt(select)) = parse(&view.query)?.pop() else { return Err(malformed()) };
+    let is_named = matches!(&select.from_clause[..], [source] if unpack!(source, RangeVar).is_ok());
+    if is_named && select.with_clause.is_none() { Ok(()) } else { Err(not_updatable(view)) }
 }
 
 pub fn computed_column() -> Error {

@@ -218,7 +218,7 @@ impl Binder<'_> {
         self.require(Privileges::SELECT | Privileges::UPDATE, layout.table.oid)?;
         let relation = self.table_relation(layout.clone(), "excluded");
         self.add_relation(Relation { table: None, ..relation })?;
-        let assignments = self.assignments(&clause.target_list, &layout.table)?;
+        let assignments = self.assignments(&clause.target_list, &layout.table, first)?;
         let condition = self.condition("WHERE", &clause.where_clause)?;
         self.level().relations.pop();
         Ok(OnConflict {
@@ -273,16 +273,37 @@ impl Binder<'_> {
         if unique.is_empty() { Err(Error::new(code::INVALID_COLUMN_REFERENCE, message)) } else { Ok(unique) }
     }
 
-    pub(super) fn assignments(&mut self, targets: &[ast::Node], table: &Table) -> Result<Vec<(usize, Expr)>> {
+    /// The new value of each column that is set. The old row's slots start at `first`.
+    pub(super) fn assignments(
+        &mut self,
+        targets: &[ast::Node],
+        table: &Table,
+        first: Slot,
+    ) -> Result<Vec<(usize, Expr)>> {
+        let mut partly_assigned = Vec::new();
         let (mut assignments, mut subquery_row) = (Vec::<(usize, Expr)>::new(), Vec::new());
         for target in targets {
             let target = unpack!(target, ResTarget)?;
-            refuse([(!target.indirection.is_empty(), "assigning to part of a column")])?;
             let place = self.target_place(table, &target.name).map_err(at(target.location))?;
-            if assignments.iter().any(|assignment| assignment.0 == place) {
+            let (column, mut node) = (&table.columns[place], &**required(&target.val)?);
+            let earlier = assignments.iter().position(|assignment| assignment.0 == place);
+            if earlier.is_some() && (target.indirection.is_empty() || !partly_assigned.contains(&place)) {
                 return Err(syntax_error(format!("multiple assignments to same column \"{}\"", target.name)));
             }
-            let (column, mut node) = (&table.columns[place], &**required(&target.val)?);
+            if !target.indirection.is_empty() {
+                refuse([(
+                    matches!(node.node, Some(Syntax::MultiAssignRef(_) | Syntax::SetToDefault(_))),
+                    "this assignment to part of a column",
+                )])?;
+                check_assignable(column, false)?;
+                let stored = Expr::slot(first + place, column.ty);
+                let whole = earlier.map_or(stored, |earlier| assignments.remove(earlier).1);
+                let new = self.scalar("UPDATE", node)?;
+                let value = self.with_part(whole, &target.indirection, new)?;
+                assignments.push((place, self.assign(value, column)?));
+                partly_assigned.push(place);
+                continue;
+            }
             if let Some(Syntax::MultiAssignRef(multiple)) = &node.node {
                 let (field, width) = (multiple.colno as usize - 1, multiple.ncolumns as usize);
                 let mismatch = || syntax_error("number of columns does not match number of values");
@@ -335,7 +356,7 @@ impl Binder<'_> {
             let rows = binder.rows_to_change(&layout, first, &statement.from_clause)?;
             let filter = binder.condition("WHERE", &statement.where_clause)?;
             let outputs = binder.returning(&statement.returning_clause)?;
-            let assignments = binder.assignments(&statement.target_list, &layout.table)?;
+            let assignments = binder.assignments(&statement.target_list, &layout.table, first)?;
             let reads_row = assignments
                 .iter()
                 .any(|(_, value)| value.waits() || value.reads(|slot| layout.slots(first).contains(&slot)));

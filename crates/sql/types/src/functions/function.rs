@@ -75,6 +75,13 @@ impl Function {
             .map_err(|_| Error::unsupported(format_args!("this use of {name} WITHIN GROUP")))
     }
 
+    /// One of the functions that replace part of a value, with arguments that fit it.
+    pub fn assignment(name: &str, arguments: &[Type]) -> Function {
+        ASSIGNMENTS
+            .resolve(name, arguments, false)
+            .unwrap_or_else(|_| panic!("there is no {name}{arguments:?}"))
+    }
+
     /// Which of a user's functions a call means, given the types that each would take its arguments as.
     /// `None` if it means a built-in function, or nothing at all.
     pub fn choose(
@@ -124,6 +131,11 @@ impl Function {
     /// Whether PostgreSQL has a function of this name, whether or not we do.
     pub fn is_built_in(name: &str) -> bool {
         TABLE.0.contains_key(name) || functions::is_missing(name)
+    }
+
+    /// How many parameters come before the one that repeats, if a function of this name has such a one.
+    pub fn fixed_parameters(name: &str) -> Option<usize> {
+        TABLE.0.get(name)?.iter().find(|overload| overload.variadic).map(|it| it.parameters.len() - 1)
     }
 
     /// What kind of function has this name, if any has.
@@ -237,17 +249,9 @@ impl Accumulator<'_> {
     }
 }
 
-static TABLE: LazyLock<Table> = LazyLock::new(|| {
-    let mut table = Table(BTreeMap::new());
-    functions::define(&mut table);
-    table
-});
-
-static ORDERED_SETS: LazyLock<Table> = LazyLock::new(|| {
-    let mut table = Table(BTreeMap::new());
-    functions::ordered_sets::define(&mut table);
-    table
-});
+static TABLE: LazyLock<Table> = LazyLock::new(|| Table::of(functions::define));
+static ORDERED_SETS: LazyLock<Table> = LazyLock::new(|| Table::of(functions::ordered_sets::define));
+static ASSIGNMENTS: LazyLock<Table> = LazyLock::new(|| Table::of(functions::assignments::define));
 
 /// Every built-in, by name.
 ///
@@ -273,6 +277,12 @@ struct Overload {
 }
 
 impl Table {
+    fn of(define: fn(&mut Table)) -> Table {
+        let mut table = Table(BTreeMap::new());
+        define(&mut table);
+        table
+    }
+
     pub fn scalar(&mut self, signature: &'static str, body: Scalar) {
         self.add(signature, Body::Scalar(body));
     }
@@ -406,6 +416,10 @@ impl Overload {
             match parameter {
                 _ if argument == Type::UNKNOWN => {}
                 Type::ANYARRAY | Type::ANYCOMPATIBLEARRAY => elements.push(argument.element()?),
+                Type::ANYRANGE | Type::ANYMULTIRANGE => {
+                    let is_of_kind = argument.member_range().is_some() == (parameter == Type::ANYMULTIRANGE);
+                    elements.push(argument.subtype().filter(|_| is_of_kind)?)
+                }
                 Type::ANYNONARRAY | Type::ANYCOMPATIBLE if argument.element().is_some() => return None,
                 Type::ANYENUM if argument.enumeration_id().is_none() => return None,
                 Type::ANYELEMENT | Type::ANYNONARRAY | Type::ANYENUM | Type::ANYCOMPATIBLE => {
@@ -423,7 +437,7 @@ impl Overload {
 
     fn instantiate(&'static self, name: &'static str, arguments: &[Type]) -> Result<Function, Failure> {
         let element = self.element_type(arguments).ok_or(Failure::Missing)?;
-
+        let is_range_given = arguments.iter().any(|ty| ty.subtype().is_some());
         let concrete = |(argument, parameter): (Type, Type)| match parameter {
             Type::ANY => Ok(if argument == Type::UNKNOWN { Type::TEXT } else { argument }),
 
@@ -431,6 +445,10 @@ impl Overload {
             _ if element == Type::UNKNOWN => Err(Failure::Indeterminate),
             Type::ANYARRAY if argument != Type::UNKNOWN => Ok(argument),
             Type::ANYARRAY | Type::ANYCOMPATIBLEARRAY => element.array().ok_or(Failure::Missing),
+            Type::ANYRANGE | Type::ANYMULTIRANGE if !is_range_given => Err(Failure::Indeterminate),
+            Type::ANYRANGE | Type::ANYMULTIRANGE => {
+                Ok(element.ranges().ok_or(Failure::Missing)?[usize::from(parameter == Type::ANYMULTIRANGE)])
+            }
             _ => Ok(element),
         };
         let arguments: Vec<Type> = self.pairs(arguments).map(concrete).collect::<Result<_, _>>()?;

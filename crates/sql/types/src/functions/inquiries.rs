@@ -34,8 +34,17 @@ pub(super) fn define(table: &mut Table) {
         },
     );
     table.scalar("pg_wal_lsn_diff,-(pg_lsn, pg_lsn) numeric", |sides, _| {
-        let [later, earlier] = [0, 1].map(|side| i128::from(Lsn::of(&sides[side]).0));
-        Ok(Numeric::from_parts(later - earlier, 0).into())
+        position(&sides[0]).subtract(&position(&sides[1])).map(Value::from)
+    });
+    table.scalar("pg_lsn(numeric) pg_lsn", |number, _| lsn_at(number[0].numeric()));
+    table.scalar("+(pg_lsn, numeric) pg_lsn", |sides, _| {
+        lsn_at(&position(&sides[0]).add(sides[1].numeric())?)
+    });
+    table.scalar("+(numeric, pg_lsn) pg_lsn", |sides, _| {
+        lsn_at(&position(&sides[1]).add(sides[0].numeric())?)
+    });
+    table.scalar("-(pg_lsn, numeric) pg_lsn", |sides, _| {
+        lsn_at(&position(&sides[0]).subtract(sides[1].numeric())?)
     });
     table.scalar("pg_is_in_recovery() bool stable", |_, _| Ok(false.into()));
     // Each listener has a queue of its own, and a full one fails no sender.
@@ -67,6 +76,18 @@ const ALWAYS_VISIBLE: &str = "pg_collation_is_visible,pg_conversion_is_visible,p
     pg_opfamily_is_visible,pg_operator_is_visible,pg_statistics_obj_is_visible,pg_ts_config_is_visible,\
     pg_ts_dict_is_visible,pg_ts_parser_is_visible,pg_ts_template_is_visible(oid) bool stable";
 const UTF8_NUMBER: i64 = 6;
+
+fn position(lsn: &Value) -> Numeric {
+    Numeric::from_parts(Lsn::of(lsn).0.into(), 0)
+}
+
+fn lsn_at(position: &Numeric) -> Result<Value> {
+    if !position.is_finite() {
+        return Err(Error::unsupported(format_args!("converting {position} to pg_lsn")));
+    }
+    let whole = position.round(0)?.to_parts().and_then(|(whole, _)| u64::try_from(whole).ok());
+    whole.map(|whole| Lsn(whole).into()).ok_or_else(|| Error::invalid_parameter("pg_lsn out of range"))
+}
 
 fn other_encoding() -> Error {
     Error::unsupported("an encoding other than UTF8")

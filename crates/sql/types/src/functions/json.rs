@@ -17,23 +17,24 @@ pub(super) fn define(table: &mut Table) {
         )*};
     }
     both! {
-            scalar "to_" "" "(anyelement) T stable" => convert;
-            scalar "" "_build_array" "(any...?) T lax stable" => build_array;
-            scalar "" "_build_object" "(any...?) T lax stable" => |all, call| document(&format!("{{{}}}", members(all, call)?), call);
-            aggregate "" "_agg" "(anyelement) T lax stable" => collect, |all, call| if all.is_empty() { Ok(Value::Null) } else { build_array(all, call) };
-            aggregate "" "_object_agg" "(any, any) T lax stable" => collect, object_aggregate;
-            scalar "" "_typeof" "(T) text" => |json, _| Ok(Node::of(&json[0]).kind().into());
-            scalar "" "_array_length" "(T) int4" => |json, _| Ok(count(Node::of(&json[0]).children_of("array")?.len()));
-            scalar "" "_extract_path" "(T, text...) T" => |all, _| Ok(follow(&all[0], &all[1..])?.map(Node::value).into());
-            scalar "" "_extract_path_text" "(T, text...) text" => |all, _| as_text(follow(&all[0], &all[1..])?);
-                    scalar "" "_populate_record" "(anyelement, T) anyelement lax stable" => populate_record;
-            set "" "_populate_recordset" "(anyelement, T) anyelement lax stable" => populate_recordset;
-    set "" "_array_elements" "(T) T value:T" => |json, _| each(json, "array", |_, node| Ok(node.value()));
-            set "" "_array_elements_text" "(T) text value:text" => |json, _| each(json, "array", |_, node| as_text(Some(node)));
-            set "" "_object_keys" "(T) text" => |json, _| each(json, "object", |key, _| Ok(key.into()));
-            set "" "_each" "(T) record key:text value:T" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), node.value()])));
-            set "" "_each_text" "(T) record key:text value:text" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), as_text(Some(node))?])));
-        }
+        scalar "to_" "" "(anyelement) T stable" => convert;
+        scalar "" "_build_array" "(any...?) T lax stable" => build_array;
+        scalar "" "_build_object" "(any...?) T lax stable" => |all, call| document(&format!("{{{}}}", members(all, call)?), call);
+        scalar "" "_object" "(_text, _text?) T" => object_of_texts;
+        aggregate "" "_agg" "(anyelement) T lax stable" => collect, |all, call| if all.is_empty() { Ok(Value::Null) } else { build_array(all, call) };
+        aggregate "" "_object_agg" "(any, any) T lax stable" => collect, object_aggregate;
+        scalar "" "_typeof" "(T) text" => |json, _| Ok(Node::of(&json[0]).kind().into());
+        scalar "" "_array_length" "(T) int4" => |json, _| Ok(count(Node::of(&json[0]).children_of("array")?.len()));
+        scalar "" "_extract_path" "(T, text...) T" => |all, _| Ok(follow(&all[0], &all[1..])?.map(Node::value).into());
+        scalar "" "_extract_path_text" "(T, text...) text" => |all, _| as_text(follow(&all[0], &all[1..])?);
+        scalar "" "_populate_record" "(anyelement, T) anyelement lax stable" => populate_record;
+        set "" "_populate_recordset" "(anyelement, T) anyelement lax stable" => populate_recordset;
+        set "" "_array_elements" "(T) T value:T" => |json, _| each(json, "array", |_, node| Ok(node.value()));
+        set "" "_array_elements_text" "(T) text value:text" => |json, _| each(json, "array", |_, node| as_text(Some(node)));
+        set "" "_object_keys" "(T) text" => |json, _| each(json, "object", |key, _| Ok(key.into()));
+        set "" "_each" "(T) record key:text value:T" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), node.value()])));
+        set "" "_each_text" "(T) record key:text value:text" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), as_text(Some(node))?])));
+    }
     table.scalar("row_to_json(record) json stable", convert);
     table.scalar("array_to_json(anyarray) json stable", convert);
     table.scalar("->(T, text) T | json jsonb", |sides, _| Ok(step(sides)?.map(Node::value).into()));
@@ -119,7 +120,7 @@ impl<'a> Node<'a> {
     }
 }
 
-fn from_either_end(index: i64, length: usize) -> i64 {
+pub(super) fn from_either_end(index: i64, length: usize) -> i64 {
     if index < 0 { index + length as i64 } else { index }
 }
 
@@ -259,7 +260,7 @@ fn render(value: &Value, ty: Type, call: &Call) -> Result<String> {
             let elements = elements.iter().map(|element| render(element, inner(element), call));
             format!("[{}]", elements.collect::<Result<Vec<_>>>()?.join(","))
         }
-        Value::Record(fields) => {
+        Value::Record(fields) if ty.subtype().is_none() => {
             let member = |field: &Field| {
                 Ok(format!("{}:{}", string(&field.name), render(&field.value, field.ty, call)?))
             };
@@ -287,7 +288,9 @@ fn render_all(values: &[Value], call: &Call) -> Result<Vec<String>> {
 }
 
 fn build_array(values: &[Value], call: &Call) -> Result<Value> {
-    let structured = |value: &Value| matches!(value, Value::Array(_) | Value::Record(_));
+    let structured = |value: &Value| {
+        matches!(value, Value::Array(_) | Value::Record(_)) && call.argument(0).subtype().is_none()
+    };
     let mut text = String::new();
     for (value, element) in values.iter().zip(render_all(values, call)?) {
         if !text.is_empty() {
@@ -310,6 +313,29 @@ fn members(values: &[Value], call: &Call) -> Result<String> {
         _ => Err(Error::invalid_parameter("argument list must have even number of elements")),
     };
     Ok(render_all(values, call)?.chunks(2).map(member).collect::<Result<Vec<_>>>()?.join(", "))
+}
+
+/// From keys and values in turn, from pairs of them, or from an array of each.
+fn object_of_texts(arrays: &[Value], call: &Call) -> Result<Value> {
+    let shapes = Vec::from_iter(arrays.iter().map(crate::value::dimensions));
+    let texts = match (&shapes[0][..], arrays) {
+        ([] | [_] | [_, 2], [both]) if both.elements().len() % 2 == 0 => both.elements(),
+        ([] | [_], [keys, values]) if shapes[0] == shapes[1] => {
+            keys.elements().into_iter().zip(values.elements()).flat_map(<[Value; 2]>::from).collect()
+        }
+        _ => {
+            return Err(Error::new(
+                code::ARRAY_SUBSCRIPT_ERROR,
+                "the arrays do not hold pairs of a key and a value",
+            ));
+        }
+    };
+    let member = |pair: &[Value]| {
+        let null = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+        let key = string(pair[0].non_null().ok_or_else(null)?.text());
+        Ok(format!("{key} : {}", render(&pair[1], Type::TEXT, call)?))
+    };
+    document(&format!("{{{}}}", texts.chunks(2).map(member).collect::<Result<Vec<_>>>()?.join(", ")), call)
 }
 
 fn object_aggregate(values: &[Value], call: &Call) -> Result<Value> {
@@ -402,6 +428,7 @@ fn editing(table: &mut Table) {
             Edit::Set { new: all[2].json().clone(), create: all.get(3).is_none_or(Value::bool) },
         )
     });
+    table.scalar("jsonb_set_lax(jsonb, _text, jsonb, bool?, text?) jsonb lax", set_lax);
     table.scalar("jsonb_insert(jsonb, _text, jsonb, bool?) jsonb", |all, _| {
         edited(
             &all[0],
@@ -413,6 +440,26 @@ fn editing(table: &mut Table) {
         compact_without_nulls(Node::of(&json[0])).map(Value::from)
     });
     table.scalar("jsonb_strip_nulls(jsonb) jsonb", |json, _| Ok(strip_nulls(json[0].json()).into()));
+}
+
+/// As `jsonb_set`, but a fifth argument says what a NULL in place of the new value does.
+fn set_lax(all: &[Value], _: &Call) -> Result<Value> {
+    if [0, 1, 3].iter().any(|&place| all.get(place).is_some_and(Value::is_null)) {
+        return Ok(Value::Null);
+    }
+    let set = |new| Edit::Set { new, create: all.get(3).is_none_or(Value::bool) };
+    let treatment = all.get(4).map_or(Some("use_json_null"), |it| it.non_null().map(Value::text));
+    let edit = match (treatment, all[2].non_null()) {
+        (Some(_), Some(new)) => set(new.json().clone()),
+        (Some("use_json_null"), _) => set(Json::Null),
+        (Some("delete_key"), _) => Edit::Delete,
+        (Some("return_target"), _) => return Ok(all[0].clone()),
+        (Some("raise_exception"), _) => {
+            return Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, "JSON value must not be null"));
+        }
+        _ => return Err(Error::invalid_parameter("unrecognized null_value_treatment")),
+    };
+    edited(&all[0], &all[1].elements(), edit)
 }
 
 fn without(json: &Json, keys: &[Value]) -> Result<Value> {

@@ -4,6 +4,7 @@
 
 mod aggregates;
 mod arrays;
+mod assignments;
 mod automaton;
 mod bits;
 mod extensions;
@@ -15,12 +16,15 @@ mod json_paths;
 mod networks;
 mod numbers;
 mod ordered_sets;
+mod parsing;
 mod patterns;
+mod ranges;
 pub(crate) mod regex;
 mod strings;
 mod templates;
 mod time;
 
+pub use self::assignments::with_element;
 pub use self::extensions::Extension;
 pub use self::function::{Accumulator, Function, Kind, Rows};
 use self::function::{Call, Table};
@@ -38,7 +42,9 @@ pub(crate) fn define(table: &mut Table) {
     inquiries::define(table);
     json::define(table);
     json_paths::define(table);
+    parsing::define(table);
     patterns::define(table);
+    ranges::define(table);
     strings::define(table);
     templates::define(table);
     time::define(table);
@@ -59,7 +65,7 @@ fn comparisons(table: &mut Table) {
     let families: [&[Type]; 3] =
         [&[Type::INT2, Type::INT4, Type::INT8], &[Type::FLOAT4, Type::FLOAT8], &[Type::TEXT, Type::NAME]];
     let loners = "bool numeric bpchar char bytea uuid inet pg_lsn date time timestamp timestamptz interval jsonb oid xid xid8 \
-                  bit varbit anyenum anyarray record";
+                  bit varbit anyenum anyarray anyrange anymultirange record";
     let mut pairs: Vec<_> = loners.split(' ').filter_map(Type::from_name).map(|ty| [ty, ty]).collect();
     for family in families {
         pairs.extend(family.iter().flat_map(|&left| family.iter().map(move |&right| [left, right])));

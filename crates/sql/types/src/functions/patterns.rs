@@ -1,6 +1,6 @@
 //! LIKE, SIMILAR TO and regular expressions.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use super::function::{Call, Table};
@@ -41,8 +41,8 @@ pub(super) fn define(table: &mut Table) {
     table.scalar("regexp_like(text, text, text?) bool collated", |all, call| {
         is_match(call, all, single(flags(all, 2))?).map(Value::Bool)
     });
-    table.scalar("regexp_count(text, text) int4 collated", |all, call| {
-        Ok(count(matches(call, all, "g")?.len()))
+    table.scalar("regexp_count(text, text, int4?, text?) int4 collated", |all, call| {
+        Ok(count(matches_from(call, all, all.get(2), &every(flags(all, 3))?)?.len()))
     });
     table.scalar("regexp_match(text, text, text?) _text collated", |all, call| {
         Ok(groups(call, all, single(flags(all, 2))?)?.pop().into())
@@ -55,18 +55,26 @@ pub(super) fn define(table: &mut Table) {
     });
     table
         .scalar("substring(text, text, text) text", |_, _| Err(Error::unsupported("SUBSTRING with SIMILAR")));
-    table.scalar("regexp_substr(text, text) text collated", |all, call| {
-        Ok(matches(call, all, "")?.first().map(|found| &all[0].text()[found.clone()]).into())
+    table.scalar("regexp_substr(text, text, int4?, int4?, text?, int4?) text collated", |all, call| {
+        Ok(chosen_group(call, all, 4)?.map(|found| &all[0].text()[found]).into())
     });
-    table.scalar("regexp_instr(text, text) int4 collated", |all, call| {
-        Ok(count(
-            matches(call, all, "")?
-                .first()
-                .map_or(0, |found| all[0].text()[..found.start].chars().count() + 1),
-        ))
+    table.scalar("regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) int4 collated", |all, call| {
+        let side = number(all.get(4), "endoption", 0..=1)?;
+        let position =
+            |found: Range<usize>| all[0].text()[..[found.start, found.end][side]].chars().count() + 1;
+        Ok(count(chosen_group(call, all, 5)?.map_or(0, position)))
     });
     table.scalar("regexp_replace(text, text, text, text?) text collated", |all, call| {
-        replace(call, all).map(Value::from)
+        replace(call, all, flags(all, 3), matches(call, all, flags(all, 3))?)
+    });
+    table.scalar("regexp_replace(text, text, text, int4, int4?, text?) text collated", |all, call| {
+        let found = matches_from(call, all, all.get(3), &format!("{}g", flags(all, 5)))?;
+        match all.get(4).map_or(Ok(1), |ordinal| number(Some(ordinal), "n", 0..=i64::MAX))? {
+            0 => replace(call, all, flags(all, 5), found),
+            ordinal => {
+                replace(call, all, flags(all, 5), found.into_iter().skip(ordinal - 1).take(1).collect())
+            }
+        }
     });
     table.scalar("regexp_split_to_array(text, text, text?) _text collated", |all, call| {
         split(call, all).map(Value::from)
@@ -188,10 +196,52 @@ fn is_match(call: &Call, arguments: &[Value], flags: &str) -> Result<bool> {
     compile_for(call, arguments, flags)?.is_match(arguments[0].text())
 }
 
+/// The flags for finding every match, from those of a function that decides for itself how many it needs.
+fn every(flags: &str) -> Result<String> {
+    Ok(format!("{}g", single(flags)?))
+}
+
+/// An optional argument, whose default is the least that is allowed.
+fn number(given: Option<&Value>, name: &str, allowed: RangeInclusive<i64>) -> Result<usize> {
+    match given.map_or(*allowed.start(), Value::int) {
+        number if allowed.contains(&number) => Ok(number as usize),
+        number => Err(Error::invalid_parameter(format!("invalid value for parameter \"{name}\": {number}"))),
+    }
+}
+
+/// The third and fourth arguments say where to start and which match to take. That after the flags picks a group.
+fn chosen_group(call: &Call, all: &[Value], flags_place: usize) -> Result<Option<Range<usize>>> {
+    let ordinal = number(all.get(3), "n", 1..=i64::MAX)?;
+    let group = number(all.get(flags_place + 1), "subexpr", 0..=i64::MAX)?;
+    let flags =
+        if ordinal == 1 { single(flags(all, flags_place))?.into() } else { every(flags(all, flags_place))? };
+    let Some(found) = matches_from(call, all, all.get(2), &flags)?.into_iter().nth(ordinal - 1) else {
+        return Ok(None);
+    };
+    if group == 0 {
+        return Ok(Some(found));
+    }
+    // The whole match stands in for the first group of a pattern that has none.
+    let spans = compile_for(call, all, &flags)?.groups(all[0].text(), found)?;
+    Ok(spans[usize::from(spans.len() > 1)..].get(group - 1).cloned().flatten())
+}
+
 /// The first match, or with the flag `g` all of them.
 fn matches(call: &Call, arguments: &[Value], flags: &str) -> Result<Vec<Range<usize>>> {
+    matches_from(call, arguments, None, flags)
+}
+
+/// `start` counts characters from 1.
+fn matches_from(
+    call: &Call,
+    arguments: &[Value],
+    start: Option<&Value>,
+    flags: &str,
+) -> Result<Vec<Range<usize>>> {
+    let skipped = number(start, "start", 1..=i64::MAX)? - 1;
     let (text, compiled) = (arguments[0].text(), compile_for(call, arguments, flags)?);
-    let (mut all, mut from) = (Vec::new(), Some(0));
+    let (mut all, mut from) =
+        (Vec::new(), text.char_indices().map(|at| at.0).chain([text.len()]).nth(skipped));
     while let Some(found) = from.map_or(Ok(None), |from| compiled.find(text, from))? {
         let step =
             if found.is_empty() { text[found.end..].chars().next().map(char::len_utf8) } else { Some(0) };
@@ -212,10 +262,10 @@ fn groups(call: &Call, arguments: &[Value], flags: &str) -> Result<Vec<Value>> {
     matches(call, arguments, flags)?.into_iter().map(groups).collect()
 }
 
-fn replace(call: &Call, arguments: &[Value]) -> Result<String> {
+fn replace(call: &Call, arguments: &[Value], flags: &str, matches: Vec<Range<usize>>) -> Result<Value> {
     let (text, mut out, mut copied) = (arguments[0].text(), String::new(), 0);
-    let compiled = compile_for(call, arguments, flags(arguments, 3))?;
-    for found in matches(call, arguments, flags(arguments, 3))? {
+    let compiled = compile_for(call, arguments, flags)?;
+    for found in matches {
         out += &text[copied..found.start];
         copied = found.end;
         let mut spans = Vec::new();
@@ -236,13 +286,13 @@ fn replace(call: &Call, arguments: &[Value]) -> Result<String> {
             check_length(out.len())?;
         }
     }
-    Ok(out + &text[copied..])
+    Ok((out + &text[copied..]).into())
 }
 
 /// An empty match at either end, or just after another match, does not split.
 fn split(call: &Call, arguments: &[Value]) -> Result<Vec<Value>> {
     let (text, mut parts, mut start) = (arguments[0].text(), Vec::new(), 0);
-    for found in governor::paced(matches(call, arguments, &format!("{}g", single(flags(arguments, 2))?))?) {
+    for found in governor::paced(matches(call, arguments, &every(flags(arguments, 2))?)?) {
         if found.end > start && found.start < text.len() {
             parts.push(text[start..found.start].into());
             start = found.end;

@@ -149,7 +149,6 @@ struct Translator<'a> {
     rest: &'a str,
     letters: &'static Letters,
     ignores_case: bool,
-    /// A newline ends a line, and is matched by neither `.` nor `[^a]`.
     /// `^` and `$` match at each line.
     has_lines: bool,
     /// Neither `.` nor a negated class matches a newline.

@@ -316,6 +316,12 @@ fn binary(table: &mut Table) {
         byte.map(|&byte| Value::Int(byte.into()))
             .ok_or_else(|| Error::new(code::ARRAY_SUBSCRIPT_ERROR, "index out of valid range"))
     });
+    table.scalar("float4send(float4) bytea", sent);
+    table.scalar("float8send(float8) bytea", sent);
+    table.scalar("int2send(int2) bytea", sent);
+    table.scalar("int4send(int4) bytea", sent);
+    table.scalar("int8send(int8) bytea", sent);
+    table.scalar("uuid_send(uuid) bytea", sent);
     table.scalar("convert_to(text, name) bytea", |all, _| {
         check_encoding(&all[1]).map(|()| all[0].text().as_bytes().into())
     });
@@ -330,6 +336,12 @@ fn binary(table: &mut Table) {
     table.scalar("sha224(bytea) bytea", |bytes, _| Ok(sha2::Sha224::digest(bytes[0].bytes())[..].into()));
     table.scalar("sha384(bytea) bytea", |bytes, _| Ok(sha2::Sha384::digest(bytes[0].bytes())[..].into()));
     table.scalar("sha512(bytea) bytea", |bytes, _| Ok(sha2::Sha512::digest(bytes[0].bytes())[..].into()));
+}
+
+/// A value in the binary format of the wire.
+fn sent(value: &[Value], call: &Call) -> Result<Value> {
+    let mut bytes = Vec::new();
+    crate::write_binary(&value[0], call.argument(0), call.environment, &mut bytes).map(|()| bytes.into())
 }
 
 fn unknown_encoding(name: &str) -> Error {

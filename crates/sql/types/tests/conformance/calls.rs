@@ -166,6 +166,8 @@ pub fn concrete(parameters: &[Type]) -> Vec<Vec<Type>> {
     let instance = |element: Type| {
         let replace = |&ty: &Type| match ty {
             Type::ANYARRAY | Type::ANYCOMPATIBLEARRAY => element.array().unwrap_or(element),
+            Type::ANYRANGE => element.ranges().map_or(element, |ranges| ranges[0]),
+            Type::ANYMULTIRANGE => element.ranges().map_or(element, |ranges| ranges[1]),
             _ if ty.category() == Category::Pseudo => element,
             _ => ty,
         };

@@ -158,7 +158,7 @@ impl<'a> Activation<'a> {
             (None, Some(fields), Value::Record(given)) if variable.has_fixed_fields => {
                 reshape(&given, fields, context)?
             }
-            (None, known, Value::Record(given)) => {
+            (None, known, Value::Record(given)) if ty.subtype().is_none() => {
                 let is_same = |known: &[OutputColumn]| {
                     known.iter().map(|it| (&it.name, it.ty)).eq(given.iter().map(|it| (&it.name, it.ty)))
                 };

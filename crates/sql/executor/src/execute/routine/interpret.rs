@@ -318,18 +318,9 @@ impl<'a> Activation<'a> {
         let element = ty.element().ok_or_else(|| {
             Error::new(code::DATATYPE_MISMATCH, format!("cannot subscript type {ty}, which is not an array"))
         })?;
-        let null =
-            || Error::new(code::NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
-        let index = index.non_null().ok_or_else(null)?.int();
-        let mut elements = self.get(reference).non_null().map_or(Vec::new(), |array| array.array().to_vec());
-        refuse([
-            (index < 1 || elements.is_empty() && index > 1, "an array whose lower bound is not 1"),
-            (matches!(elements.first(), Some(Value::Array(_))), "assigning to an element of a nested array"),
-        ])?;
-        elements.extend(governor::paced(elements.len()..index as usize).map(|_| Value::Null));
-        elements[index as usize - 1] = convert(given, element, modifier, self.caller.context)?;
-        governor::work(elements.len());
-        self.assign(reference, Typed { value: elements.into(), ty })
+        let new = convert(given, element, modifier, self.caller.context)?;
+        let value = types::with_element(&self.get(reference), &new, std::slice::from_ref(index))?;
+        self.assign(reference, Typed { value, ty })
     }
 
     fn note_count(&mut self, count: Option<u64>, sets_found: bool) {

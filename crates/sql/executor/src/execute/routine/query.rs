@@ -114,8 +114,8 @@ impl Activation<'_> {
         for argument in arguments {
             let Typed { value, ty } = self.evaluate(argument).await?;
             let column = |it: &types::Field| OutputColumn::new(it.name.clone(), it.ty, NO_MODIFIER);
-            let fields =
-                matches!(value, Value::Record(_)).then(|| value.record().iter().map(column).collect());
+            let fields = (matches!(value, Value::Record(_)) && ty.subtype().is_none())
+                .then(|| value.record().iter().map(column).collect());
             variables.push(Variable { fields, ..Variable::new("", "", ty) });
             values.push(value);
         }
