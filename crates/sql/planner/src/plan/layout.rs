@@ -126,13 +126,13 @@ impl Layout {
         }
         let (mut bucket, mut has_null) = (None, false);
         scratch.clear();
-        for part in &layout.keys {
+        for (place, part) in layout.keys.iter().enumerate() {
             let value = match part.as_slot() {
                 Some(place) => &row[place],
                 None => &part.compute(row, environment)?,
             };
             has_null |= value.is_null();
-            types::key::encode(value, scratch);
+            layout.encode(place, value, scratch);
             bucket.get_or_insert_with(|| Key::bucket_for(scratch));
         }
         let unique = definition.is_unique() && !(definition.nulls_distinct && has_null);
