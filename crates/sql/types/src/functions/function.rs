@@ -112,7 +112,8 @@ impl Function {
             let mut words: Vec<_> = arguments.iter().map(Type::to_string).collect();
             words.insert(arguments.len() / 2, name.into());
             let call = words.join(" ");
-            if functions::is_missing(name) || arguments.contains(&Type::INET) {
+            let is_like_on_bytes = name.ends_with("~~") && arguments.first() == Some(&Type::BYTEA);
+            if functions::is_missing(name) || arguments.contains(&Type::INET) || is_like_on_bytes {
                 return Error::unsupported(format_args!("the operator {call}"));
             }
             failure
