@@ -19,7 +19,7 @@ import time
 from pathlib import Path
 
 import psycopg
-from run import TABLE, orders_file
+from run import TABLE, copy, orders_file
 
 ROW_BYTES = 226
 # The run is given up, and its files are deleted, once the disk has less than this left.
@@ -62,10 +62,8 @@ def watch_disk(scratch):
 
 
 def load(url, table, path):
-    with psycopg.connect(url, autocommit=True) as client, path.open("rb") as file:
-        with client.cursor().copy(f"COPY {table} FROM STDIN") as stream:
-            while data := file.read(1 << 16):
-                stream.write(data)
+    with psycopg.connect(url, autocommit=True) as client:
+        copy(client, path, table)
 
 
 def check(url, table, rows, cents):

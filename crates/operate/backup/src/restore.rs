@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key, KeyRange, TableId};
+use protocol::{AttemptId, Change, Changes, Epoch, Key, KeyRange, Operation, TableId};
 use std::collections::BTreeMap;
 use transaction::{Database, Isolation, Reading, Transaction};
 
@@ -137,12 +137,17 @@ async fn load_bucket(
 
 /// Writes `rows`, which follow on from the bucket's cursor, and moves that to `next`.
 async fn write_run(database: &Database, bucket: u8, rows: &Rows, next: &Key) -> Result<()> {
+    // Checkers need not see the rows: only a restore writes in a closed cluster, and two of those meet at the cursor.
+    let loads: Changes = rows
+        .iter()
+        .map(|(key, row)| Change { key, attempt: AttemptId::default(), operation: Operation::Load(row) })
+        .collect();
     let write = async || {
         let transaction = database.begin(Isolation::Snapshot);
         transaction.expect_writes();
         // Otherwise they have been written, by another run or by a commit whose outcome we did not hear.
         if cursor(&transaction, bucket).await?.is_some_and(|cursor| cursor < *next) {
-            rows.iter().try_for_each(|(key, row)| transaction.put(key.clone(), row.clone()))?;
+            transaction.load(&loads)?;
             set_cursor(&transaction, bucket, next)?;
         }
         transaction.commit().await
