@@ -64,3 +64,19 @@ fn the_alerts_pass_their_tests_and_they_and_the_dashboard_name_only_metrics_that
         });
     }
 }
+
+#[test]
+fn every_metric_has_a_help_text_and_the_list_in_the_documents_is_current() {
+    let directory = tempdir().unwrap();
+    let cluster = Cluster::up(directory.path(), "--journals 1 --subscribers 3");
+    query(&cluster.urls[0], "SELECT 1");
+    let page = http_get(cluster.status()["console"].as_str().unwrap(), "/metrics");
+    let helps = Vec::from_iter(page.lines().filter_map(|line| line.strip_prefix("# HELP ")));
+    let bare = Vec::from_iter(helps.iter().filter(|help| !help.trim_end().contains(' ')));
+    assert!(!helps.is_empty() && bare.is_empty(), "add these to help.txt: {bare:?}");
+
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
+    let listed = fs::read_to_string(root.join("docs/metrics.md")).unwrap();
+    let is_current = Command::new(root.join("scripts/list-metrics")).succeeds() == listed.trim();
+    assert!(is_current, "run scripts/list-metrics > docs/metrics.md");
+}
