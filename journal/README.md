@@ -91,4 +91,5 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [When a snapshot is taken](when-a-snapshot-is-taken.md): a stale read that only stock drivers could see, and the protocol fuzzer
 - [The load generator](the-load-generator.md): figures that do not flatter the database
 - [The standard suites](standard-suites.md): workloads that we did not design
+- [Locks that went unnoticed](locks-that-went-unnoticed.md): four ways past a held lock, none of which needed a fault
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found

@@ -83,6 +83,13 @@ Each correction was reviewed by somebody who had not written it.
 - Placement was left out of its host's partitions.
 - The closing audit asked again every 50 ms under a new id, so it never accepted a page that took 73 (d6cae60).
 
+## Settings that the workload outgrew
+
+A seed may shrink a journal to 3 KB, or a copy to one key for each round trip. The stories of SQL came later, and need hundreds of commits and empty tables
+of 256 keys each. So about one of their seeds in 500 advanced steadily and still missed the 30 s for recovery: one by 0.6 s, at 2.7 commits a second.
+Narrower settings would have lost the paths that they exist for, and a longer limit would have hidden slow recoveries in every seed. So the clock
+stops while every journal is full or a throttled copy advances, for 90 s at most. Whatever is stuck still fails.
+
 ## What the mutants taught
 
 Of the first 57, random faults missed four in 6,000 seeds, and needed thousands of seeds for several more. Each miss was
