@@ -111,8 +111,12 @@ impl Survey {
         matches!(self.word(node), Some(Word::Report { ready: true, .. }))
     }
 
-    pub fn holds_history(&self, node: NodeId) -> bool {
-        matches!(self.word(node), Some(Word::Load(Load { holds_history: true, .. })))
+    /// Whether a storage node has a past that some reader needs. A silent one is taken to, until it is dead.
+    pub fn may_hold_history(&self, node: NodeId) -> bool {
+        match self.word(node) {
+            Some(Word::Load(load)) => load.holds_history,
+            _ => !self.is_dead(node),
+        }
     }
 
     pub fn draining_rounds(&self, node: NodeId) -> u32 {

@@ -116,6 +116,10 @@ fn a_drained_node_stays_while_a_long_reader_may_need_its_past() {
     fleet.run(60);
     assert!(!members(fleet.topology()).flatten().any(|node| *node == leaver));
     assert!(fleet.topology().nodes.contains_key(&leaver));
+    fleet.silent.insert(fleet.topology().nodes[&leaver].machine.clone());
+    fleet.run(3);
+    assert!(fleet.topology().nodes.contains_key(&leaver), "it has only missed a few rounds");
+    fleet.silent.clear();
     fleet.holds_history = false;
     fleet.run(3);
     assert!(!fleet.topology().nodes.contains_key(&leaver));
