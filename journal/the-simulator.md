@@ -87,8 +87,11 @@ Each correction was reviewed by somebody who had not written it.
 
 A seed may shrink a journal to 3 KB, or a copy to one key for each round trip. The stories of SQL came later, and need hundreds of commits and empty tables
 of 256 keys each. So about one of their seeds in 500 advanced steadily and still missed the 30 s for recovery: one by 0.6 s, at 2.7 commits a second.
-Narrower settings would have lost the paths that they exist for, and a longer limit would have hidden slow recoveries in every seed. So the clock
-stops while every journal is full or a throttled copy advances, for 90 s at most. Whatever is stuck still fails.
+We first blamed the test for the full journals, and stopped its clock while they were (767a94f). That was wrong: a bulk load meets the same stall, and a journal
+that is short of room now asks storage to flush. For copies the clock does stop, while a throttled one advances and for 90 s at most. Narrower settings would
+have lost the paths that they exist for, and a longer limit would have hidden slow recoveries in every seed. Whatever is stuck still fails.
+
+One such case is left. A seed may also throttle a router's replay to less than the `loads` scenario writes, and a replica that has lost its disk then never catches up.
 
 ## What the mutants taught
 

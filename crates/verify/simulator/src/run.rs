@@ -28,8 +28,8 @@ use transaction::Database;
 
 /// How long anything may take once the faults have stopped.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// Up to this much time does not count, in which the cluster goes as fast as the seed's own settings allow. Journals of
-/// a few kilobytes let a few commits through for each flush, and a copy may be held to a row for each round trip.
+/// Up to this much time does not count, in which a copy advances as fast as the seed's own settings allow. They may
+/// hold it to one row for each round trip.
 const MOST_TIME_HELD_BACK: Duration = Duration::from_secs(90);
 
 /// What a run that kept every promise went through.
@@ -281,7 +281,7 @@ impl Run {
                 self.cluster.world.report(*first)
             );
             let copied_before = std::mem::replace(&mut copied, self.bytes_copied_slowly());
-            if copied > copied_before || self.are_journals_full() {
+            if copied > copied_before {
                 limit = last_limit.min(limit + STEP);
             }
             self.pass(STEP);
@@ -301,23 +301,6 @@ impl Run {
                 metric(&it, "storage_copied_bytes_total") + metric(&it, "storage_caught_up_bytes_total")
             })
             .sum()
-    }
-
-    /// Whether every journal's leader refuses appends until storage has flushed.
-    fn are_journals_full(&self) -> bool {
-        let budget = self.cluster.plan.settings.journal.disk_budget_bytes;
-        let is_full = |id: &NodeId| {
-            self.cluster
-                .world
-                .report(*id)
-                .is_some_and(|it| it.leader && metric(&it, "journal_log_bytes") > budget)
-        };
-        self.cluster
-            .topology()
-            .journals
-            .values()
-            .filter(|it| it.open)
-            .all(|it| it.replicas.iter().any(is_full))
     }
 
     /// Lets time pass, making the repairs that fall due.
