@@ -173,6 +173,8 @@ pub struct Connection {
     sent: usize,
     /// Nothing has been written since the last read.
     only_listening: bool,
+    /// How long the greeting took, if we made the call.
+    pub round_trip: Option<Duration>,
 }
 
 impl Connection {
@@ -185,6 +187,7 @@ impl Connection {
             output: Vec::new(),
             sent: 0,
             only_listening: false,
+            round_trip: None,
         }
     }
 
@@ -200,8 +203,9 @@ impl Connection {
             hello.write(&mut stream).await?;
             hello.expect(Hello::read(&mut stream).await?)
         };
+        let began = std::time::Instant::now();
         timeout(GREETING_TIME, exchange).await??;
-        Ok(Connection::new(stream))
+        Ok(Connection { round_trip: Some(began.elapsed()), ..Connection::new(stream) })
     }
 
     /// Reads once, and delivers the messages that this completes.

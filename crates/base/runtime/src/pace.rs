@@ -2,6 +2,9 @@
 //!
 //! Under the budget nothing waits. Over it the gap widens, which slows only the lines that are
 //! written to more often than that, and makes their packets fuller.
+//!
+//! The budget is a guess, and a fast network can take many times as much. So the gap is also held to a few of
+//! the network's own round trips: where those are short, hardly anything waits.
 
 use protocol::Time;
 use std::time::Duration;
@@ -11,9 +14,12 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 const LEAST_GAP: Duration = Duration::from_micros(100);
 /// Beyond this the budget gives way.
 pub const WIDEST_GAP: Duration = Duration::from_millis(4);
+/// It also gives way beyond this many of the shortest round trip that has been seen.
+const ROUND_TRIPS_IN_WIDEST_GAP: u32 = 3;
 
 pub struct Pace {
     per_second: u32,
+    widest_gap: Duration,
     pub gap: Duration,
     reviewed: Time,
     /// Since the review.
@@ -28,6 +34,7 @@ impl Pace {
     pub fn new(per_second: u32) -> Pace {
         Pace {
             per_second,
+            widest_gap: WIDEST_GAP,
             gap: Duration::ZERO,
             reviewed: Time::ZERO,
             sent: 0,
@@ -37,13 +44,17 @@ impl Pace {
         }
     }
 
+    pub fn note_round_trip(&mut self, time: Duration) {
+        self.widest_gap = self.widest_gap.min(ROUND_TRIPS_IN_WIDEST_GAP * time);
+    }
+
     pub fn review(&mut self, now: Time) {
         let elapsed = now - self.reviewed;
         if elapsed < REVIEW_INTERVAL {
             return;
         }
         let used = f64::from(self.sent + self.received) / f64::from(self.per_second) / elapsed.as_secs_f64();
-        let gap = self.gap.max(LEAST_GAP).mul_f64(used.min(1.5)).min(WIDEST_GAP);
+        let gap = self.gap.max(LEAST_GAP).mul_f64(used.min(1.5)).min(self.widest_gap);
         self.gap = if gap > LEAST_GAP { gap } else { Duration::ZERO };
         self.all_sent += u64::from(self.sent);
         self.all_received += u64::from(self.received);
@@ -71,5 +82,12 @@ mod tests {
         assert!((900..1100).contains(&settle(&mut pace, 40).as_micros()));
         assert_eq!(settle(&mut pace, 1000), WIDEST_GAP);
         assert_eq!(settle(&mut pace, 1), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_fast_network_is_hardly_slowed_whatever_the_budget() {
+        let mut pace = Pace::new(1);
+        [900, 50, 2000].into_iter().for_each(|micros| pace.note_round_trip(Duration::from_micros(micros)));
+        assert_eq!(settle(&mut pace, 1000), Duration::from_micros(150));
     }
 }

@@ -334,7 +334,11 @@ impl Board {
                 biased;
                 Ok(offer) = &mut offered, if peer < me => offer,
                 dialled = Connection::dial(&address, &board.setting.access, hello) => match dialled {
-                    Ok(connection) => return Ok(connection),
+                    Ok(connection) => {
+                        let pace = &mut board.state.borrow_mut().trunk_pace;
+                        connection.round_trip.into_iter().for_each(|time| pace.note_round_trip(time));
+                        return Ok(connection);
+                    }
                     Err(error) => offered.try_recv().map_err(|_| error)?,
                 }
             };

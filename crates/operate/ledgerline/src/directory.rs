@@ -83,7 +83,7 @@ impl Default for Tuning {
             copy_rate: (storage.copy_bytes_per_second >> 20) as u32,
             snapshot_lifetime: (storage.snapshot_lifetime.as_secs() / 60) as u32,
             slot_disk: (storage.row_log_bytes >> 20) as u32,
-            packets: 42_000,
+            packets: 5_000 * crate::node::cores() as u32,
             pin: false,
             gateway_memory: None,
             max_connections: 30_000,

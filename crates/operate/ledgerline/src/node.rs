@@ -54,7 +54,8 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let data = directory.node(spec.role, me);
     std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
     let share = Share::of(&seed, &site);
-    let endpoint = Endpoint::member(me, listener, access.clone()).dialling_directly(direct_peers(spec.role));
+    let endpoint =
+        Endpoint::member(me, listener, access.clone()).dialling_directly(direct_peers(spec.role, &seed));
     Ok(match spec.role {
         Role::Gateway => {
             // The supervisor keeps the port open across our restarts.
@@ -124,14 +125,19 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
 
 /// The roles that a node in `role` reaches without the switch. These links carry the steps of every snapshot and
 /// every commit, one after another, and each carries a message or two for a cut however many transactions there are.
-fn direct_peers(role: Role) -> &'static [Role] {
-    match role {
-        Role::Gateway => &[Role::Sequencer],
-        Role::Journal => &[Role::Journal, Role::Sequencer, Role::Router],
-        Role::Sequencer => &[Role::Sequencer, Role::Router, Role::Gateway, Role::Journal],
-        Role::Router => &[Role::Journal, Role::Sequencer, Role::Checker],
-        Role::Checker => &[Role::Router],
-        Role::Storage => &[],
+fn direct_peers(role: Role, topology: &Topology) -> &'static [Role] {
+    /// With more journals than this, routers and the sequencer need their switches to limit the packets from them.
+    const FEW_JOURNALS: usize = 16;
+    match (role, topology.journals.len() <= FEW_JOURNALS) {
+        (Role::Gateway, _) => &[Role::Sequencer],
+        (Role::Journal, true) => &[Role::Journal, Role::Sequencer, Role::Router],
+        (Role::Journal, false) => &[Role::Journal],
+        (Role::Sequencer, true) => &[Role::Sequencer, Role::Router, Role::Gateway, Role::Journal],
+        (Role::Sequencer, false) => &[Role::Sequencer, Role::Router, Role::Gateway],
+        (Role::Router, true) => &[Role::Sequencer, Role::Checker, Role::Journal],
+        (Role::Router, false) => &[Role::Sequencer, Role::Checker],
+        (Role::Checker, _) => &[Role::Router],
+        (Role::Storage, _) => &[],
     }
 }
 
@@ -172,8 +178,7 @@ impl Share {
             topology.nodes.values().filter(|it| site.runs(&it.machine)).map(|it| it.role).collect();
         let count = |role| roles.iter().filter(|it| **it == role).count().max(1);
         // Even on a machine of their own, the rest goes to the network and to clients beside them.
-        // Fewer, busier threads also send fewer, fuller packets.
-        let gateway_cores = cores() / 2;
+        let gateway_cores = if roles.contains(&Role::Storage) { cores() / 2 } else { cores() * 3 / 4 };
         Share {
             gateway_workers: (gateway_cores / count(Role::Gateway)).max(1),
             gateway_memory_bytes: (memory_bytes() / 2 / count(Role::Gateway)).max(512 << 20),
