@@ -48,7 +48,10 @@ A huge table that is read at random would only churn. Each miss pays for 4 KiB o
 **A wrong guess.** We first judged that by hits alone: memory so far, over the share of lookups that hit. One `count(*)` over an event's 20,000 seats then missed 20,000 times at once,
 and a table of 40 MB was given up as huge. Now it also counts how often a fill runs into the table's end or into cached rows, which a burst does not distort.
 
+The same count tells a small table, which is then brought in whole. Filled by misses alone, a table needs about a thousand lookups to meet nearly all of its 256 buckets.
+At 100 checkouts a second, a trace still showed a dozen lookups at storage in each checkout after ten seconds.
+
 ## What holds it to the truth
 
 Half of the simulator's seeds give gateways a cache, with tiny limits and a feeder that is cut off with its gateway or apart from it. The oracle checks each row and page where the client
-gets it, so it does not care where they came from. Seven planted bugs each take one rule away.
+gets it, so it does not care where they came from. Seven planted bugs each take one rule away, and each was caught within 30 seeds.

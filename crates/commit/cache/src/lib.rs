@@ -22,6 +22,7 @@ pub use reader::{Budget, Found, Reader};
 
 use part::Part;
 use protocol::{BUCKETS, Epoch, HashMap, Key, TableId};
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::task::Waker;
@@ -166,6 +167,6 @@ fn table_of(key: &[u8]) -> Option<TableId> {
     (TableId::FIRST_FOR_SQL..TableId(u32::MAX)).contains(&table).then_some(table)
 }
 
-fn every_bucket() -> impl Iterator<Item = u8> {
+fn every_bucket() -> RangeInclusive<u8> {
     0..=u8::MAX
 }
