@@ -26,6 +26,10 @@ const LONGEST_CHAIN: usize = 128;
 /// The most rows that are sent with the news of a change.
 const MOST_ROWS: usize = 8;
 
+/// Only waiters within this many places of a queue's head get previews. Each new holder is asked once for each of them,
+/// so a whole queue would cost the square of its length, just when the checker is behind.
+const MOST_PREVIEWED: usize = 4;
+
 type Slots = SmallVec<[Rc<Slot>; 2]>;
 
 pub struct Claims {
@@ -168,8 +172,10 @@ impl Claim {
         let Some(holder) = self.blocker(slot).filter(|holder| self.previewer != Some(*holder)) else {
             return;
         };
+        let queue = slot.queue.borrow();
+        let is_near = queue.places.iter().take(1 + MOST_PREVIEWED).any(|place| place.0 == self.transaction);
         let would_end =
-            wait == Patience::UntilChanged || slot.queue.borrow().has_only(holder, self.transaction);
+            (wait == Patience::UntilChanged && is_near) || queue.has_only(holder, self.transaction);
         if would_end && self.mode == ClaimMode::Exclusive && self.slots.len() <= MOST_ROWS {
             self.previewer = Some(holder);
             let keys = self.slots.iter().map(|slot| slot.key.clone()).collect();

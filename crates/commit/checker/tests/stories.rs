@@ -376,6 +376,21 @@ fn the_next_in_line_may_go_on_from_a_preview_before_the_stream_has_the_commit() 
 }
 
 #[test]
+fn a_holder_is_asked_for_previews_only_on_behalf_of_the_first_in_a_long_queue() {
+    check(
+        "
+        claim a@10 x    => a turn
+        claim b@10 x    => a wanted by b
+        claim c@10 x    => a wanted by c
+        claim d@10 x    => a wanted by d
+        claim e@10 x    => a wanted by e
+        claim f@10 x    =>
+        preview b a x   => b is heir
+    ",
+    );
+}
+
+#[test]
 fn a_preview_gives_no_turn_for_a_row_that_it_lacks_or_that_another_waits_for() {
     check(
         "
