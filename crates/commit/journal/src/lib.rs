@@ -247,7 +247,9 @@ impl Node for Journal {
         let mut next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {
             self.outlet.serve(id, self.intake.servable(&self.group), &self.group, context)?;
-            next = next.min(self.reporter.tick(id, &self.group, &self.topology, context)?);
+            // Under load another batch follows within this time. Where batches are not spaced, nobody waits.
+            let out_of_turn = 4 * self.batch_spacing;
+            next = next.min(self.reporter.tick(id, &self.group, &self.topology, out_of_turn, context)?);
         }
         self.detours.reroute(context);
         Ok(next)
