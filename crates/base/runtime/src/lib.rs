@@ -26,7 +26,7 @@ mod switch;
 mod tasks;
 mod transport;
 
-pub use access::{Access, Loopback, Route};
+pub use access::{Access, Loopback, Route, direct_peers};
 pub use call::Call;
 pub use driver::{Endpoint, drive};
 pub use exposition::{Exposition, Labels, METRICS_CONTENT_TYPE, is_counter};

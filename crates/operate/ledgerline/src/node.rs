@@ -54,8 +54,8 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let data = directory.node(spec.role, me);
     std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
     let share = Share::of(&seed, &site);
-    let endpoint =
-        Endpoint::member(me, listener, access.clone()).dialling_directly(direct_peers(spec.role, &seed));
+    let endpoint = Endpoint::member(me, listener, access.clone())
+        .dialling_directly(runtime::direct_peers(spec.role, &seed));
     Ok(match spec.role {
         Role::Gateway => {
             // The supervisor keeps the port open across our restarts.
@@ -121,24 +121,6 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             drive(storage::Storage::new(me, seed, engine, config), endpoint)
         }
     })
-}
-
-/// The roles that a node in `role` reaches without the switch. These links carry the steps of every snapshot and
-/// every commit, one after another, and each carries a message or two for a cut however many transactions there are.
-fn direct_peers(role: Role, topology: &Topology) -> &'static [Role] {
-    /// With more journals than this, routers and the sequencer need their switches to limit the packets from them.
-    const FEW_JOURNALS: usize = 16;
-    match (role, topology.journals.len() <= FEW_JOURNALS) {
-        (Role::Gateway, _) => &[Role::Sequencer],
-        (Role::Journal, true) => &[Role::Journal, Role::Sequencer, Role::Router],
-        (Role::Journal, false) => &[Role::Journal],
-        (Role::Sequencer, true) => &[Role::Sequencer, Role::Router, Role::Gateway, Role::Journal],
-        (Role::Sequencer, false) => &[Role::Sequencer, Role::Router, Role::Gateway],
-        (Role::Router, true) => &[Role::Sequencer, Role::Checker, Role::Journal],
-        (Role::Router, false) => &[Role::Sequencer, Role::Checker],
-        (Role::Checker, _) => &[Role::Router],
-        (Role::Storage, _) => &[],
-    }
 }
 
 fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {

@@ -24,23 +24,24 @@ struct Arguments {
     /// Commits a second, each with ten reads
     #[arg(long, default_value_t = 150_000)]
     rate: u32,
-    /// In simulated time. Placement draws the seats after four, and a checker's history is full after five
-    #[arg(long, default_value_t = 6)]
-    warm_up_seconds: u64,
     /// The switches' port on loopback. The processes take the next twenty
     #[arg(long, default_value_t = 15_432)]
     port: u16,
 }
 
 fn main() {
-    let Arguments { rate, warm_up_seconds, port } = Arguments::parse();
+    let Arguments { rate, port } = Arguments::parse();
     let mut recording = None;
-    let latencies = Contention::on_fleet(rate, warm_up_seconds, |cluster| {
-        recording = Some(Recording::of_one_second(cluster));
+    let latencies = Contention::on_fleet(rate, recording::LENGTH, |cluster| {
+        recording = Some(Recording::of(cluster));
     });
     let recording = recording.expect("the sale has run");
     println!("{latencies}\n\n{}", recording.summary());
+    // The simulation is slow, so several may run side by side. Replays must not.
+    let turn = std::fs::File::create(std::env::temp_dir().join(format!("ledgerline-capacity-{port}.lock")));
+    let _turn = turn.and_then(|file| file.lock().map(|()| file)).expect("the lock can be had");
     for role in [Role::Sequencer, Role::Router, Role::Checker] {
-        println!("{role}: {}", replay::machine_of(recording.busiest(role), &recording, port));
+        let busiest = recording.busiest(role);
+        println!("{role}: {}\n  {}", recording.kinds(busiest), replay::machine_of(busiest, &recording, port));
     }
 }

@@ -1,18 +1,20 @@
 //! Times each process of a simulated cluster, and records the messages of those that will be replayed.
 
 use protocol::{Context, Fatal, HashMap, Message, Node, NodeId, Report, Role, Time, Topology};
+use rustix::time::{ClockId, clock_gettime};
 use simulator::Cluster;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-const LENGTH: Duration = Duration::from_secs(1);
+/// In simulated time.
+pub const LENGTH: Duration = Duration::from_millis(500);
 
-/// What a process, or a gateway's thread, did in a second.
+/// What a process, or a gateway's thread, did while it was recorded.
 #[derive(Clone, Copy, Default)]
 pub struct Work {
-    /// In its own code, without encoding and without system calls.
+    /// In its own code, with some decoding, and without encoding or system calls.
     pub busy: Duration,
     pub received: u32,
     pub sent: u32,
@@ -26,9 +28,9 @@ pub struct Sent {
     pub message: Message,
 }
 
-/// One second of a cluster's life.
+/// A moment of a cluster's life.
 pub struct Recording {
-    topology: Arc<Topology>,
+    pub topology: Arc<Topology>,
     pub machines: HashMap<NodeId, String>,
     pub work: HashMap<NodeId, Work>,
     /// All but those between gateways, journals and storage, in the order in which they were sent.
@@ -36,13 +38,15 @@ pub struct Recording {
 }
 
 impl Recording {
-    pub fn of_one_second(cluster: &mut Cluster) -> Recording {
+    pub fn of(cluster: &mut Cluster) -> Recording {
         let (topology, clock) = (cluster.topology(), cluster.clock());
         let (work, messages) = (Rc::<RefCell<HashMap<_, Work>>>::default(), Rc::<RefCell<Vec<_>>>::default());
         let mut machines = HashMap::default();
         for id in cluster.world.running() {
             machines.extend(cluster.machine_of(id).map(|machine| (id, machine)));
-            cluster.world.wrap(id, |node| Box::new(Timed { node, work: work.clone() }));
+            cluster
+                .world
+                .wrap(id, |node| Box::new(Timed { node, began: None, received: 0, work: work.clone() }));
         }
         let (record, nodes, began) = (messages.clone(), topology.clone(), clock.now());
         let mut other = std::mem::replace(&mut cluster.world.wiretap, Box::new(|_, _, _| {}));
@@ -68,9 +72,24 @@ impl Recording {
         self.work.iter().filter(move |(node, _)| role_of(**node, &self.topology) == role)
     }
 
-    /// The one with the most messages.
+    /// The one whose code took longest.
     pub fn busiest(&self, role: Role) -> NodeId {
-        *self.in_role(role).max_by_key(|(_, work)| work.received + work.sent).expect("every role runs").0
+        *self.in_role(role).max_by_key(|(_, work)| work.busy).expect("every role runs").0
+    }
+
+    /// The commonest kinds of message to and from `node`, with how many there are in a second.
+    pub fn kinds(&self, node: NodeId) -> String {
+        let mut counts = HashMap::<String, u32>::default();
+        for sent in self.messages.iter().filter(|sent| sent.from == node || sent.to == node) {
+            let text = format!("{:?}", sent.message);
+            let kind = text.split(['(', ')', ' ']).nth(1).unwrap_or_default();
+            let (way, peer) = if sent.to == node { ("from", sent.from) } else { ("to", sent.to) };
+            *counts.entry(format!("{kind} {way} {}", role_of(peer, &self.topology))).or_default() += 1;
+        }
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+        let commonest = counts.iter().take(6).map(|(kind, count)| format!("{} {kind}", per_second(*count)));
+        commonest.collect::<Vec<_>>().join(", ")
     }
 
     /// A line for each role.
@@ -81,9 +100,10 @@ impl Recording {
                 self.work[&self.busiest(role)],
             );
             format!(
-                "{role:9} {messages:8} messages/s in all; the busiest gets {:6}, sends {:6}, and its code takes {:.0}% of a core",
-                busiest.received,
-                busiest.sent,
+                "{role:9} {:8} messages/s in all; the busiest gets {:6}, sends {:6}, and its code takes {:.0}% of a core",
+                per_second(messages),
+                per_second(busiest.received),
+                per_second(busiest.sent),
                 100.0 * busiest.busy.div_duration_f64(LENGTH),
             )
         };
@@ -93,39 +113,43 @@ impl Recording {
     }
 }
 
+fn per_second(count: u32) -> f64 {
+    (f64::from(count) / LENGTH.as_secs_f64()).round()
+}
+
 /// Nearly all visitors are gateways' threads.
 fn role_of(node: NodeId, topology: &Topology) -> Role {
     topology.nodes.get(&node).map_or(Role::Gateway, |spec| spec.role)
 }
 
-struct Timed {
-    node: Box<dyn Node>,
-    work: Rc<RefCell<HashMap<NodeId, Work>>>,
+/// The processor time that this thread has had, which other work on the machine does not add to.
+pub fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is positive")
 }
 
-impl Timed {
-    fn count(&self, node: NodeId, began: Instant, received: u32, sent: usize) {
-        let (busy, mut all) = (began.elapsed(), self.work.borrow_mut());
-        let work = all.entry(node).or_default();
-        *work = Work {
-            busy: work.busy + busy,
-            received: work.received + received,
-            sent: work.sent + sent as u32,
-        };
-    }
+/// Times each turn of a node, from its first message on.
+struct Timed {
+    node: Box<dyn Node>,
+    began: Option<Duration>,
+    received: u32,
+    work: Rc<RefCell<HashMap<NodeId, Work>>>,
 }
 
 impl Node for Timed {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
-        let began = Instant::now();
+        self.began.get_or_insert_with(thread_time);
+        self.received += 1;
         self.node.receive(from, message, context);
-        self.count(context.me, began, 1, 0);
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
-        let began = Instant::now();
+        let began = self.began.take().unwrap_or_else(thread_time);
         let next = self.node.tick(context);
-        self.count(context.me, began, 0, context.outbox.len());
+        let (busy, mut all) = (thread_time() - began, self.work.borrow_mut());
+        let work = all.entry(context.me).or_default();
+        work.busy += busy;
+        work.received += std::mem::take(&mut self.received);
+        work.sent += context.outbox.len() as u32;
         next
     }
 

@@ -3,7 +3,7 @@
 //! Each process of that machine has a thread, and so has its switch. Every other machine is one thread, which sends
 //! what it sent to this one, and times round trips to it.
 
-use crate::recording::{Recording, Sent};
+use crate::recording::{LENGTH, Recording, Sent, thread_time};
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, NodeSpec, Report, Role, Time, Topology};
 use runtime::{Access, Endpoint, Route, Switch, SwitchAddress};
@@ -16,7 +16,11 @@ use std::time::{Duration, Instant};
 const PACKETS_PER_SECOND: u32 = 42_000;
 /// For all threads to start, and then for their connections to be made.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
-const TIMED_SECONDS: u32 = 4;
+/// How many times the recording is played after that.
+const TIMED_ROUNDS: u32 = 8;
+/// Gateways' threads and storage send no more often than this, or playing them would take many cores.
+/// Their switches would hold their messages for longer anyway.
+const LEAST_REST: Duration = Duration::from_millis(1);
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Stands in for one recorded process or thread.
@@ -24,7 +28,7 @@ struct Player {
     id: NodeId,
     topology: Arc<Topology>,
     start: Instant,
-    /// What it sends in each second.
+    /// What it sends in each round.
     script: Vec<(Duration, NodeId, Message)>,
     played: usize,
     /// The processor time that its code would take for each message, and what it has yet to spend of that.
@@ -64,14 +68,17 @@ impl Node for &mut Player {
             return Ok(context.now + wait);
         }
         let (now, mut next) = (self.start.elapsed(), Duration::MAX);
-        while let Some(second) = self.played.checked_div(self.script.len()) {
+        while let Some(round) = self.played.checked_div(self.script.len()) {
             let (at, to, message) = &self.script[self.played % self.script.len()];
-            next = Duration::from_secs(second as u64) + *at;
+            next = LENGTH * round as u32 + *at;
             if next > now {
                 break;
             }
             context.send(*to, message.clone());
             self.played += 1;
+        }
+        if self.topology.nodes[&self.id].role == Role::Storage {
+            next = next.max(now + LEAST_REST);
         }
         if let Some((subject, due)) = &mut self.pinged {
             if *due <= now {
@@ -141,7 +148,7 @@ pub fn machine_of(subject: NodeId, recording: &Recording, port: u16) -> String {
         "its thread takes {:.0}% of a core and gets {:.0}% of its messages; its switch takes {:.0}%, with {} machines; \
          a round trip to it takes {:.1?}, and {:.1?} at p99",
         100.0 * shares[&own],
-        100.0 * f64::from(threads[&own][0].received / TIMED_SECONDS) / expected,
+        100.0 * f64::from(threads[&own][0].received / TIMED_ROUNDS) / expected,
         100.0 * shares[&(home, None)],
         threads.keys().filter(|(host, _)| *host != home).count(),
         round_trips[round_trips.len() / 2],
@@ -159,12 +166,13 @@ fn cast(messages: &[&Sent], recording: &Recording, port: u16) -> (Arc<Topology>,
     for (number, nodes) in machines.into_values().enumerate() {
         let host = format!("127.251.{}.{}", number / 250, number % 250 + 1);
         for (node, port) in nodes.into_iter().zip(port + 1..) {
-            ids.insert(
-                node,
-                topology.add_node(NodeSpec::new(Role::Storage, format!("{host}:{port}"), &host)),
-            );
+            // A gateway's thread has only its switch, as storage has.
+            let role = recording.topology.nodes.get(&node).map_or(Role::Storage, |spec| spec.role);
+            ids.insert(node, topology.add_node(NodeSpec::new(role, format!("{host}:{port}"), &host)));
         }
     }
+    // Which links are direct depends on how many journals there are.
+    topology.journals = recording.topology.journals.clone();
     (Arc::new(topology), ids)
 }
 
@@ -172,10 +180,6 @@ fn cast(messages: &[&Sent], recording: &Recording, port: u16) -> (Arc<Topology>,
 fn play(players: &mut [Player], address: SwitchAddress, has_switch: bool, start: Instant) -> f64 {
     let listen = |address: &str| TcpListener::bind(address).expect("the port is free");
     let access = Access { route: Route::Switch(address.clone()), ..Access::default() };
-    let thread_time = || {
-        Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime))
-            .expect("it is positive")
-    };
     runtime::block_on(async {
         if has_switch {
             let listener = listen(&format!("{}:{}", address.host, address.port));
@@ -185,14 +189,15 @@ fn play(players: &mut [Player], address: SwitchAddress, has_switch: bool, start:
         let mut driven: futures_util::stream::FuturesUnordered<_> = players
             .iter_mut()
             .map(|player| {
-                let listener = listen(&player.topology.nodes[&player.id].address);
-                let endpoint = Endpoint::member(player.id, listener, access.clone());
-                runtime::drive(player, endpoint)
+                let NodeSpec { address, role, .. } = &player.topology.nodes[&player.id];
+                let endpoint = Endpoint::member(player.id, listen(address), access.clone());
+                let direct_peers = runtime::direct_peers(*role, &player.topology);
+                runtime::drive(player, endpoint.dialling_directly(direct_peers))
             })
             .collect();
         let timing = async {
             tokio::time::sleep_until((start + SETTLING_TIME).into()).await;
-            let (before, length) = (thread_time(), Duration::from_secs(TIMED_SECONDS.into()));
+            let (before, length) = (thread_time(), LENGTH * TIMED_ROUNDS);
             tokio::time::sleep(length).await;
             (thread_time() - before).div_duration_f64(length)
         };

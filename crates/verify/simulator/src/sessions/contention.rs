@@ -26,6 +26,8 @@ const REAL_PAIRS: i64 = 2_000;
 /// What one gateway's machine of eight cores is given, in commits a second, and the threads that it runs.
 const RATE_PER_GATEWAY: u32 = 3_125;
 const THREADS_PER_GATEWAY: usize = 4;
+/// How long the rate takes to rise, and then to settle, at the end of the warm-up.
+const RISE_TIME: Duration = Duration::from_millis(200);
 /// How many rows one statement of the load inserts.
 const LOAD_ROWS: usize = 50_000;
 
@@ -40,6 +42,18 @@ struct Size {
     threads: Vec<String>,
     /// Long enough for the gateways to learn what to read ahead, and for placement to draw the seats.
     warm_up: Duration,
+    /// The share of the rate with which the warm-up runs, until it rises to the whole near its end.
+    warm_up_share: f64,
+    /// How long the sale goes on after that.
+    measured: Duration,
+}
+
+impl Size {
+    /// The share of the whole rate that is offered so long after the start.
+    fn share_at(&self, time: Duration) -> f64 {
+        let risen = (time + 2 * RISE_TIME).saturating_sub(self.warm_up).div_duration_f64(RISE_TIME);
+        risen.clamp(self.warm_up_share, 1.0)
+    }
 }
 
 /// Runs the benchmark's peak on a simulated network, and reports its latencies.
@@ -105,20 +119,33 @@ impl Contention {
     /// Runs a fiftieth of the sale, and returns its report.
     pub fn run(&self) -> String {
         let (pairs, threads) = (40, (0..4).map(|gateway| format!("machine{gateway}")).collect());
-        let (scale, warm_up) = ((REAL_PAIRS / pairs) as f64, Duration::from_secs(8));
-        let size = Size { scale, pairs, accounts: 50_000, events: 100, threads, warm_up };
-        self.sell(self.plan(scale), &size, |_| {})
+        let size = Size {
+            scale: (REAL_PAIRS / pairs) as f64,
+            pairs,
+            accounts: 50_000,
+            events: 100,
+            threads,
+            warm_up: Duration::from_secs(8),
+            warm_up_share: 1.0,
+            measured: Duration::from_secs(self.seconds),
+        };
+        self.sell(self.plan(size.scale), &size, |_| {})
     }
 
-    /// Runs the whole sale on the customer's fleet, and calls `watch` when its last second begins. Gateways and
+    /// Runs the whole sale on the customer's fleet, and calls `watch` when the time that is `measured` begins. Gateways and
     /// contested seats are in proportion to `rate`, so each pair is wanted as often as at the target.
-    pub fn on_fleet(rate: u32, warm_up_seconds: u64, watch: impl FnOnce(&mut Cluster)) -> String {
+    pub fn on_fleet(rate: u32, measured: Duration, watch: impl FnOnce(&mut Cluster)) -> String {
         let usual = <Contention as clap::Parser>::parse_from(["contention"]);
-        let sale = Contention { rate, reads: 10 * rate, clients: rate as usize / 5, seconds: 1, ..usual };
+        let sale = Contention { rate, reads: 10 * rate, clients: rate as usize / 5, ..usual };
         let gateways = rate.div_ceil(RATE_PER_GATEWAY) as usize;
         let fleet = Fleet { gateways, seats: 16, shards: 8, journals: 48, storage: 300, is_packed: true };
         let mut plan = Plan::fleet(fleet, sale.round_trip_micros / 3);
-        plan.settings.placement = Some(placement::Config::default());
+        // The warm-up has a tenth of the rate, so placement acts at a tenth of the load. Checkers forget
+        // sooner, so that they forget as fast as they learn by the time that they are measured.
+        let (shipped, checker) = (placement::Config::default(), &mut plan.settings.checker);
+        (checker.history_time, checker.takeover_history) = (RISE_TIME, RISE_TIME / 2);
+        let least_checker_requests = shipped.least_checker_requests / 10;
+        plan.settings.placement = Some(placement::Config { least_checker_requests, ..shipped });
         let size = Size {
             scale: 1.0,
             pairs: REAL_PAIRS * i64::from(rate) / i64::from(TARGET_RATE),
@@ -130,17 +157,19 @@ impl Contention {
                 .take(gateways * THREADS_PER_GATEWAY)
                 .cloned()
                 .collect(),
-            warm_up: Duration::from_secs(warm_up_seconds),
+            warm_up: Duration::from_secs(7),
+            warm_up_share: 0.1,
+            measured,
         };
         sale.sell(plan, &size, watch)
     }
 
     fn sell(&self, plan: Plan, size: &Size, watch: impl FnOnce(&mut Cluster)) -> String {
-        let &Size { scale, warm_up, .. } = size;
+        let &Size { scale, warm_up, measured, .. } = size;
         let mut dice = Dice::new(self.seed);
         let mut cluster = Cluster::start_with(plan);
         let tally = Rc::new(RefCell::new(Tally::default()));
-        let (length, clock) = (warm_up + Duration::from_secs(self.seconds), cluster.clock());
+        let (length, clock) = (warm_up + measured, cluster.clock());
         let (mut requests, unsold_pairs) = self.requests(size, length, &mut dice);
         cluster.world.wiretap = Box::new(|_, _, _| {});
         load(&mut cluster, size, unsold_pairs);
@@ -174,7 +203,7 @@ impl Contention {
             Box::new(move |from, to, message| listener.borrow_mut().hear(from, to, message));
         watch(&mut cluster);
         self.freeze_until(start + length, &mut cluster, &mut dice);
-        let rates = tally.borrow().rates(scale / self.seconds as f64);
+        let rates = tally.borrow().rates(scale / measured.as_secs_f64());
         cluster.block_on(clock.sleep(Duration::from_secs(2)));
         format!("{}\n{rates}", tally.take().report())
     }
@@ -207,6 +236,10 @@ impl Contention {
         let each_second = 1.25 * f64::from(self.rate) / scale;
         let (mut requests, mut sold) = (Vec::new(), 0);
         for _ in 0..(each_second * length.as_secs_f64()) as u64 {
+            let arrival = dice.between(Duration::ZERO..=length);
+            if dice.between(0.0..=1.0) > size.share_at(arrival) {
+                continue;
+            }
             let (order, account) = (dice.between(1..=i64::MAX), dice.between(0..=accounts - 1));
             let seat = 2 * dice.between(0..=pairs - 1);
             let request = match dice.between(1..=5) {
@@ -217,10 +250,10 @@ impl Contention {
                     Request::Checkout { order, account, event: 1 + sold % events, seat: 2 * (sold / events) }
                 }
             };
-            requests.push((dice.between(Duration::ZERO..=length), request));
+            requests.push((arrival, request));
         }
         // Reads take most of the time to simulate, and need little warming up.
-        let first_read = warm_up.saturating_sub(Duration::from_millis(300));
+        let first_read = warm_up - RISE_TIME;
         for _ in 0..(f64::from(self.reads) / scale * (length - first_read).as_secs_f64()) as u64 {
             let request = Request::Read { account: dice.between(0..=accounts - 1) };
             requests.push((dice.between(first_read..=length), request));
