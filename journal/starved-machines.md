@@ -1,6 +1,12 @@
 # Starved machines
 
-## The problem
+**The problem.** A host that is short of processors makes a machine slow but never silent, and nobody can go around a checker, the sequencer's leader or a client's own gateway.
+**The decision.** Placement moves the first two to calmer machines. A gateway lowers the weight that it gives a load balancer, and closes idle sessions beyond its share.
+**The number.** A role leaves in 0.7 s, where it took 5 to 9. With one gateway of five starved behind HAProxy, a commit's p99 is what it was undisturbed, and three times that without weights.
+
+The last two sections have those figures. The others tell how things stood in version 0.2.
+
+## What we met
 
 On [91 shared virtual machines](a-wide-cluster.md), about a fifth were *starved* by their hosts at any moment, for one to five minutes at a time.
 Such a machine is never silent, so nothing replaced it. Each message through it just took 3 to 10 ms longer.
@@ -64,3 +70,37 @@ would take a new state in the topology, and these figures do not call for it. Th
 A transaction that is older than that second when its seat moves can fail with 40001, as it does when a checker dies.
 
 The simulator starves machines among its other faults. In 3,000 seeds, placement proposed 624 moves of seats and 437 of the leader.
+
+## Leaving within a second
+
+Three waits made up the 5 to 9 s: a mean over two seconds, a question once a second, and five such answers in a row. Now one process of each machine measures, every 5 ms
+where a role could move, and placement asks those machines ten times a second. The limit fell from 0.5 ms to 0.4. A checker that is to gain keys follows them in the stream
+beforehand, which we had thought needless. It takes no new state in the topology, only a request that lapses.
+
+`benchmarks/starvation turns` stops all of one machine's processes for 35% of the time, in stalls of 4 ms, and after 5 s goes on to another. Three runs at 1,000 commits/s, on 32 quiet cores:
+
+| seconds until seats left | until the leader left | the slowest commit around each move, ms | errors |
+|---|---|---|---|
+| 0.7, 0.7, 0.7, 0.7 | 0.7, 0.7 | 42 to 71 | none |
+| 0.7, **1.7**, 0.7, 0.7 | 0.8, 0.7 | 27 to 45 | none |
+| 0.7, 0.7, 0.7, 0.9 | 0.8, 0.7 | 30 to 66 | none |
+
+The move that took 1.7 s came in the one run that had a generation more than it needed. Moves are a second apart, so it probably waited for that one.
+
+## A starved gateway
+
+A gateway's weight goes by how much its round trips are delayed, beside other gateways'. [The guide](../docs/deploy.md#behind-a-load-balancer) has the rules. A weight alone moves no connection that a pool
+already has, so the gateway closes idle ones, once HAProxy's own check has told it its share.
+
+`benchmarks/starvation balancer` has five gateways behind the HAProxy configuration that we ship, and 400 pooled connections at 1,000 commits and 10,000 reads a second. Commit / read p99 in ms, on 32 quiet cores:
+
+| undisturbed | one starved, without weights | one starved, with weights | over the undisturbed |
+|---|---|---|---|
+| 10.9 / 3.8 | 36.0 / 19.0 | 10.7 / 3.8 | 0.98 / 1.00 |
+| 10.8 / 3.7 | 32.1 / 16.5 | 10.2 / 3.7 | 0.94 / 1.00 |
+| 11.0 / 3.9 | 31.2 / 16.1 | 10.5 / 3.8 | 0.95 / 0.97 |
+
+**A mistake of measurement.** In those runs the victim's weight was still low from the trial before, so it began with few clients, and only 8 to 16 sessions were closed. They show the steady state, and not the move.
+The benchmark now runs its trials in the other order.
+
+It needs processor time to spare. On six cores that were full, noise closed 122 sessions in the undisturbed trial and 660 in the starved one, whose commit p99 was 202 ms, against 77 without weights.
