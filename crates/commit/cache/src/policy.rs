@@ -2,6 +2,9 @@
 //!
 //! Following a table costs its whole stream of changes, at the routers and here, and the rows that are brought in.
 //! It saves a lookup at storage for each hit. No answer depends on this choice.
+//!
+//! Every gateway makes the same choice, and routers and storage pay for each one's copy. So the more gateways there
+//! are, the smaller and quieter a table must be.
 
 use crate::{Config, Usage};
 use protocol::{TableId, Time};
@@ -54,7 +57,7 @@ impl Table {
     }
 
     fn is_read_enough(&self, gateways: u64) -> bool {
-        self.changes(gateways) <= NEGLIGIBLE_CHANGES + CHANGES_PER_LOOKUP * self.usage.lookups()
+        self.changes(gateways) <= NEGLIGIBLE_CHANGES + CHANGES_PER_LOOKUP * self.usage.lookups() / gateways
     }
 
     /// How much memory it would take for every lookup to hit, by the more hopeful of two extrapolations. Hits show
@@ -140,7 +143,9 @@ impl Policy {
                 *table = Table::default();
             } else if !table.is_read_enough(gateways) {
                 table.ban(*id, "it changes much more often than it is read", config, now);
-            } else if table.working_set_bytes(size_of(id)) > config.capacity_bytes as u128 {
+            } else if table.working_set_bytes(size_of(id)) * u128::from(gateways.pow(2))
+                > config.capacity_bytes as u128
+            {
                 table.ban(*id, "its lookups are too scattered", config, now);
             }
         }
@@ -234,6 +239,14 @@ mod tests {
     #[test]
     fn a_table_that_many_gateways_write_is_never_followed() {
         assert_eq!(reviews_followed(Usage { hits: 0, misses: 3000, writes: 300 }, 0, 45), 0);
+    }
+
+    #[test]
+    fn a_large_or_busy_table_is_followed_only_where_gateways_are_few() {
+        let (quiet, busy) =
+            (Usage { hits: 500, misses: 500, writes: 0 }, Usage { hits: 1000, misses: 0, writes: 150 });
+        assert_eq!([1, 13].map(|gateways| reviews_followed(quiet, 4 << 20, gateways)), [100, 3]);
+        assert!(reviews_followed(busy, 1 << 10, 13) < 5 && reviews_followed(busy, 1 << 10, 2) == 100);
     }
 
     #[test]

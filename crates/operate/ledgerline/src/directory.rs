@@ -57,6 +57,9 @@ pub struct Tuning {
     /// The most memory that each gateway may use [default: they share half of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(256..))]
     pub gateway_memory: Option<u32>,
+    /// The memory that each gateway may fill with rows of the tables that it reads most. With 0 it keeps none [default: an eighth of its memory, up to 2048]
+    #[arg(long, value_name = "MB")]
+    pub gateway_cache: Option<u32>,
     /// The memory that each storage process uses for caches and write buffers [default: they share a third of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(32..))]
     pub storage_memory: Option<u32>,
@@ -86,6 +89,7 @@ impl Default for Tuning {
             packets: 5_000 * crate::node::cores() as u32,
             pin: false,
             gateway_memory: None,
+            gateway_cache: None,
             max_connections: 30_000,
         }
     }

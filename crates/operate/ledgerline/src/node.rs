@@ -79,6 +79,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                     .tuning
                     .gateway_memory
                     .map_or(share.gateway_memory_bytes, |megabytes| (megabytes as usize) << 20),
+                cache_bytes: site.tuning.gateway_cache.map(|megabytes| (megabytes as usize) << 20),
                 max_sessions: within_file_limit(site.tuning.max_connections),
                 // The switch has the first.
                 first_core: site.tuning.pin.then_some(1),

@@ -18,9 +18,9 @@ pub type Published = Arc<Mutex<Report>>;
 
 /// Gives the workers that `config` will start a cache. Also returns where the feeder says why it has stopped.
 pub fn start(config: &mut Config, published: Published) -> std::io::Result<oneshot::Receiver<Fatal>> {
-    let capacity_bytes = (config.memory_bytes / MEMORY_SHARE).min(MOST_BYTES);
+    let capacity_bytes = config.cache_bytes.unwrap_or((config.memory_bytes / MEMORY_SHARE).min(MOST_BYTES));
     let cache = Cache::new(cache::Config { capacity_bytes, ..cache::Config::default() });
-    config.transactions.cache = Some(cache.clone());
+    config.transactions.cache = (capacity_bytes > 0).then(|| cache.clone());
     let (seed, endpoint) = (config.seed.clone(), config.endpoint.sibling());
     let ((failed, failure), span) = (oneshot::channel(), tracing::Span::current());
     std::thread::Builder::new().name("cache".into()).spawn(move || {

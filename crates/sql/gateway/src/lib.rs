@@ -56,6 +56,8 @@ pub struct Config {
     pub first_core: Option<usize>,
     /// The most memory that the process may hold. Statements are stopped well before that.
     pub memory_bytes: usize,
+    /// How much of that the cache of rows may take, if not its usual share.
+    pub cache_bytes: Option<usize>,
     pub transactions: transaction::Config,
     /// If set, clients must use TLS and give a password.
     pub guard: Option<Guard>,
