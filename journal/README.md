@@ -46,6 +46,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Saved snapshots](saved-snapshots.md): a fork of the store, rewound, so that a long dump survives restarts
 - [Placement](placement.md): one stateless planner, and slivers before replicas
 - [Scaling in steps](scaling-in-steps.md): reaching the cluster file from whatever repairs have left
+- [Restoring to a moment](restoring-to-a-moment.md): folding the stream, telling the time without a clock in the commit path, and old backups
 
 ## SQL and clients
 
@@ -80,6 +81,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Starved machines](starved-machines.md): moving the two roles that nobody can go around
 - [Slow routers](slow-routers.md): streams race the twin now and then, and snapshots go to whoever overtakes
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
+- [Upgrades](upgrades.md): a rule for neighbouring releases, and why no mechanism yet
 - [Processor time](processor-time.md): a flat profile, and the turns that were too long
 
 ## Testing and measuring
