@@ -1,5 +1,5 @@
 # From the repository's root:  docker build --file deploy/Dockerfile --tag ledgerline .
-FROM docker.io/library/rust:1-bookworm AS build
+FROM docker.io/library/rust:1.95.0-bookworm AS build
 WORKDIR /source
 COPY . .
 RUN make build
