@@ -2,7 +2,7 @@
 
 **The problem.** A backup could only be restored whole, as of the moment at which it was taken, by one process that was 12 times slower than the backup.
 **The decision.** Store the committed rows beside the full copy, divided by bucket. A restore merges the two, and writes each row once.
-**The number.** NUMBER
+**The number.** A restore of 400 MB took 10 and 13 s, where loading it had taken 23 and 26.
 
 ## From the stream to the rows
 
@@ -28,8 +28,8 @@ Commits have epochs and no times, since nothing that is safe here uses a clock, 
 | **The follower takes a snapshot, and notes when it asked and when it heard** | Such a *mark* has all that was acknowledged before the first time, and nothing that began after the second. One clock is involved |
 
 A restore goes to the first mark that was asked for at or after the time. So it errs toward keeping an order, and may keep a little more.
-We began with ten marks a second. But an operator who sees a mistake at 14:30:00.05 will ask for 14:30:00, and half of the time would have got the mistake back.
-With a hundred a second, the restores in our trial of the guide were 5 ms late. Where the follower was dead or the cluster stood still, a time is refused, and not guessed.
+We began with ten marks a second. But an operator who sees a mistake at 14:30:00.05 will ask for 14:30:00, and would often have got the mistake back.
+With a hundred a second, the restore in our trial of the guide was 5 ms late. Where the follower was dead or the cluster stood still, a time is refused, and not guessed.
 
 ## Resuming
 
@@ -38,7 +38,16 @@ and a run that wakes up late cannot overwrite what clients have done since. A fi
 
 ## Measured
 
-MEASURED
+`benchmarks/bulk/restore.py` loads orders with three indexes by `COPY`, one connection for each table, backs them up and restores them. These runs
+took turns on six cores, with 400 MB in four tables, three storage processes and a lightly optimized build.
+
+| | seconds | processor ms for each MB |
+|---|--:|--:|
+| The load | 21.1, 23.0, 20.8, 25.7 | 206, 221, 195, 252 |
+| A restore by ordinary writes | 14.4, 15.6 | 183, 198 |
+| **A restore whose rows checkers never see,** as those of [a bulk load](bulk-loads.md) | 10.0, 13.0 | 124, 132 |
+
+A restore has nothing to parse, and finds its index entries made and sorted. Its times include checking the backup and starting the cluster.
 
 ## Backups of 0.1 and 0.2
 
@@ -54,7 +63,8 @@ The test has no recorded answers. It runs the old database's script on the prese
 We ran random loads, rewrites, `TRUNCATE`s, rows of megabytes and contested counters through eight rounds of faults: killed processes, all of them but the gateway at once,
 growing, shrinking, a rolling restart and a killed follower. After each round we took a `pg_dump`. Each moment was then restored, with a kill on the way, and dumped again.
 
-ATTACK
+In two such runs 15 of the 16 moments were restored, and every one of those dumps was the same. The first item below stopped the other.
+The fault test restored four full backups and four times through 13 faults, and found no breach. So we found no lost or invented row, and only these:
 
 - A restore that is killed in its first few milliseconds, while it formats the new directory, cannot be resumed. It says to empty the directory.
 - A restore that was refused a directory with someone's data had already marked it as unfinished. It now looks first.

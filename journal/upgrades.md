@@ -2,7 +2,7 @@
 
 **The problem.** Releases that are neighbours must run together, but messages and the catalog are encoded by position, so any new field breaks the peer.
 **The decision.** Keep that encoding. A released type is never changed, only joined by a new variant, which is sent once every process reports the new release.
-**The number.** None for speed. Three machines went to another build and back during a sale, with 9,248 acknowledged commits, none lost, and at most 150 ms without one.
+**The number.** None for speed. Three machines went to another build and back during a sale, twice. None of 11,979 acknowledged commits was lost, and the longest time without one was 440 ms.
 
 | option | |
 |---|---|
@@ -14,4 +14,4 @@
 None of the first three was built. The drill, `scripts/upgrade-drill`, has so far compared two builds of 0.3 whose messages were the same, so it
 has tested the procedure and not the rule. Nothing but that drill and the recorded backups enforces the rule, and the README promises no rolling upgrade.
 
-The rule will be a real burden. Between 0.2 and 0.3 the version of the messages rose at least five times, and that of the files at least four.
+The rule will be a real burden. Between 0.2 and 0.3 the version of the messages went from 3 to 9, and that of the files from 2 to 6.
