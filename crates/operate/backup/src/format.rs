@@ -28,8 +28,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const BEGINNING: &str = "beginning.json";
 pub(crate) const MANIFEST: &str = "manifest.json";
-/// The first format that later releases are bound to restore.
-const OLDEST_FORMAT: u16 = 5;
+/// That of release 0.3. The backups of 0.1 and 0.2 have another layout, which `legacy` reads.
+const OLDEST_FORMAT: u16 = 6;
 /// A segment starts with the length of its head, and the head's checksum.
 const PREAMBLE_BYTES: usize = 16;
 /// The first read of a segment takes this much, which holds the head and often all the rest.
