@@ -73,13 +73,14 @@ class Cluster(contextlib.AbstractContextManager):
 
 
 class Sale:
-    """Runs in the background. Its first second is a warm-up."""
+    """Runs in the background. Its first second is a warm-up. With no rate, it is a closed loop."""
 
     def __init__(self, cluster, start, seconds, rate, *arguments):
         options = cluster.options
         if not any(argument.startswith("--connections") for argument in arguments):
             arguments += (f"--connections={options.connections}",)
-        command = [options.binary, "bench", options.scenario, f"--rate={rate}", f"--seconds={seconds}"]
+        command = [options.generator or options.binary, "bench", options.scenario, f"--seconds={seconds}"]
+        command += [f"--rate={rate}"] if rate else []
         command += [f"--start-at={start}", "--warm-up=1", "--no-audit", "--json", "--quiet", *arguments]
         self.process = subprocess.Popen(command + cluster.urls, stdout=subprocess.PIPE)
         self.start = start

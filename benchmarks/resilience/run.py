@@ -216,7 +216,7 @@ def surge(cluster):
     # Each part offers half of its rate. They look at the stock together, so that they divide it.
     start = int(time.time()) + 8
     steady = Sale(cluster, start, options.seconds + 9, 2 * options.rate, "--part=0/2", "--timeout=1")
-    crowd = ("--part=1/2", "--timeout=1", f"--connections={options.surge_connections}")
+    crowd = ("--part=1/2", "--timeout=1", "--linger=6", f"--connections={options.surge_connections}")
     crowd = Sale(cluster, start + 4, options.seconds - 1, 2 * 7 * options.rate, *crowd)
     pids = {role: [it["pid"] for it in cluster.processes(role)] for role in ROLES}
     pids["load generator"] = [steady.process.pid, crowd.process.pid]
@@ -233,10 +233,32 @@ def surge(cluster):
     row(f"# errors: {crowd['errors']} in the crowd, {steady['errors']} otherwise")
     extra = {second["from_second"] + offset: second for second in crowd["timeline"]}
     row("second", FIGURES, "all_commits_per_s", "all_reads_per_s")
+    commits, reads = [], []
     for second in steady["timeline"]:
         both = [second, extra.get(second["from_second"], {})]
-        goodput = (round(sum(part.get(kind, 0) for part in both)) for kind in ("commits_per_s", "reads_per_s"))
-        row(second["from_second"], *figures(second), *goodput)
+        commits.append(round(sum(part.get("commits_per_s", 0) for part in both)))
+        reads.append(round(sum(part.get("reads_per_s", 0) for part in both)))
+        row(second["from_second"], *figures(second), commits[-1], reads[-1])
+    end = offset + options.seconds
+    commits, reads = commits[offset:end], reads[offset:end]
+    # A second's latency is that of those who arrived in it.
+    p99s = [(second["commit_ms"] or {}).get("p99", math.inf) for second in steady["timeline"]]
+    normal = 2 * median(p99s[1:offset] + p99s[-3:])
+    recovery = next((at for at in range(end, len(p99s)) if max(p99s[at : at + 2]) <= normal), math.inf) - end
+    row(
+        f"# surge: {mean(commits):.0f} commits/s and {mean(reads):.0f} reads/s; the worst second has"
+        f" {min(commits) / max(commits):.0%} of the best; commit p99 is within {normal:.0f} ms after {recovery} s"
+    )
+
+
+def crowds(cluster):
+    """Closed loops of ever more clients, each of which makes ten reads for a commit. More must not get less done."""
+    options = cluster.options
+    row("clients", FIGURES, "worst_second_of_best")
+    for clients in (options.surge_connections // share for share in (16, 4, 1)):
+        summary = Sale(cluster, int(time.time()) + 4, options.seconds, None, f"--connections={clients}").summary()
+        commits = [second["commits_per_s"] for second in summary["timeline"][1 : options.seconds + 1]]
+        row(clients, *figures(summary), f"{min(commits) / max(commits):.0%}")
 
 
 def steady(cluster):
@@ -264,12 +286,13 @@ def capacity(cluster):
 
 
 def main():
-    experiments = (capacity, journals, roles, laggards, freeze, lost_range, restart, surge, steady)
+    experiments = (capacity, journals, roles, laggards, freeze, lost_range, restart, surge, crowds, steady)
     experiments = {experiment.__name__: experiment for experiment in experiments}
     summaries = "\n".join(f"{name:12}{experiment.__doc__}" for name, experiment in experiments.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=summaries, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("experiments", nargs="+", choices=experiments, metavar="experiment")
     parser.add_argument("--binary", default="target/release/ledgerline")
+    parser.add_argument("--generator", help="another build to make the load, so that two clusters get the same")
     parser.add_argument("--scratch", help="where the cluster keeps its data")
     parser.add_argument("--scenario", default="peak")
     parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)

@@ -3,8 +3,9 @@
 //! Transactions leave requests between turns, when the time is not known. A request's clock starts
 //! in the next turn, which it asks for.
 
-use crate::admission::window::{Opening, Window};
-use crate::admission::{self, Admission, Pass};
+use crate::admission::backlog::Backlog;
+use crate::admission::limiter::Permit;
+use crate::admission::{self, Admission};
 use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
 use crate::locks::checkers::Checkers;
@@ -152,7 +153,6 @@ pub(crate) struct Counters {
     pub tentative_hits: u64,
     pub tentative_misses: u64,
     pub rereads: u64,
-    window_waits: u64,
     /// Since they were last taken. Beyond [`MAX_CONTENDED_KEYS`], further keys go uncounted.
     contended: HashMap<Key, u64>,
 }
@@ -185,13 +185,13 @@ impl Database {
     /// `me` must be a visitor's id, drawn afresh for each `Database`.
     pub fn new(me: NodeId, seed: Arc<Topology>, config: Config) -> Database {
         let parts = Parts {
-            admission: Admission::default(),
+            admission: Admission::new(&config.admission),
             stream: Stream::new(me, seed, &config),
             reads: Reads::default(),
             cached: config.cache.clone().map(Cached::new),
             holds: Holds::default(),
             questions: Questions::default(),
-            checkers: Checkers::default(),
+            checkers: Checkers::new(&config),
             contested: Contested::default(),
             attempts: Attempts::default(),
             journals: Journals::default(),
@@ -216,7 +216,7 @@ impl Database {
     /// For work that other transactions are waiting on, such as reserving ids. It skips admission.
     pub fn begin_errand(&self) -> Transaction {
         let transaction = self.begin(Isolation::Snapshot);
-        transaction.state().pass = Some(Pass::default());
+        transaction.state().permit = Some(Permit::default());
         transaction
     }
 
@@ -274,16 +274,16 @@ impl Database {
     }
 
     /// Lets a new transaction in, and says how long that took.
-    pub(crate) async fn admit(&self, patience: Duration) -> Result<(Pass, Duration)> {
-        if let Some(pass) = self.parts().admission.enter(&self.config().admission) {
-            return Ok((pass, Duration::ZERO));
+    pub(crate) async fn admit(&self, patience: Duration) -> Result<(Permit, Duration)> {
+        if let Some(permit) = self.parts().admission.limiter.try_acquire() {
+            return Ok((permit, Duration::ZERO));
         }
-        let turn = self.request(|parts, sender| parts.admission.wait(sender));
+        let turn = self.request(|parts, sender| parts.admission.limiter.wait(sender));
         if patience > self.config().admission.patience {
-            return turn.await;
+            return turn.await.ok_or(Error::Overloaded);
         }
         match select(turn, pin!(self.sleep(patience))).await {
-            Either::Left((admitted, _)) => admitted,
+            Either::Left((admitted, _)) => admitted.ok_or(Error::Overloaded),
             Either::Right(_) => Err(Error::Overloaded),
         }
     }
@@ -358,15 +358,16 @@ impl Database {
         change(&mut self.parts_to_send().checkers)
     }
 
-    pub(crate) fn window<T>(&self, checker: NodeId, look: impl FnOnce(&Window) -> T) -> T {
-        look(self.parts().checkers.window(checker))
+    pub(crate) fn backlog<T>(&self, checker: NodeId, with: impl FnOnce(&mut Backlog) -> T) -> T {
+        with(self.parts().checkers.backlog(checker))
     }
 
-    pub(crate) fn await_window(&self, checker: NodeId) -> Receiver<Opening> {
-        self.request(|parts, sender| {
-            parts.counters.window_waits += 1;
-            parts.checkers.window(checker).wait(sender);
-        })
+    /// Waits until `checker` may be sent a transaction's first claim. False if the checker has been silent for too
+    /// long, or may have been replaced.
+    pub(crate) async fn admit_to(&self, checker: NodeId) -> bool {
+        let admitted =
+            self.request(|parts, sender| parts.checkers.backlog(checker).limiter.wait(sender)).await;
+        admitted.map(|(permit, _)| self.backlog(checker, |it| it.hold_for_next_question(permit))).is_some()
     }
 
     /// It goes out with the next renewal, so no turn is asked for.
@@ -535,7 +536,7 @@ impl Node for Database {
             ("gateway_intention_locks_total", parts.contested.locks_taken),
             ("gateway_hand_overs_total", parts.checkers.hand_overs),
             ("gateway_rereads_total", parts.counters.rereads),
-            ("gateway_checker_window_waits_total", parts.counters.window_waits),
+            ("gateway_checker_window_waits_total", parts.checkers.admission_waits()),
             ("gateway_detours_total", parts.scout.detours_taken),
         ];
         let metrics = own

@@ -11,7 +11,7 @@ pub(crate) mod positions;
 pub(crate) mod request;
 mod waiting;
 
-use crate::admission::window::Window;
+use crate::admission::backlog::Backlog;
 use crate::locks::positions::Ahead;
 use crate::locks::request::Inquiry;
 use crate::locks::waiting::Waited;
@@ -44,7 +44,7 @@ impl Transaction {
         };
         let is_newcomer = self.state().places.is_empty();
         // A checker that is behind hears only of the rows that turn out to be wanted.
-        if is_newcomer && !self.database.window(seat.node, Window::is_open) {
+        if is_newcomer && !self.database.backlog(seat.node, Backlog::try_admit) {
             return;
         }
         // Any other could be in a deadlock, and must hear at once whom it waits for.

@@ -15,7 +15,7 @@ pub(crate) mod staged;
 mod summary;
 mod tentative;
 
-use crate::admission::Pass;
+use crate::admission::limiter::Permit;
 use crate::locks::intention::Intentions;
 use crate::locks::positions::Places;
 use crate::predict::Predictor;
@@ -76,7 +76,7 @@ pub struct Transaction {
 #[derive(Default)]
 pub(crate) struct State {
     pub isolation: Isolation,
-    pub pass: Option<Pass>,
+    pub permit: Option<Permit>,
     pub snapshot: Option<Epoch>,
     pub tentative: Option<Tentative>,
     /// The attempt about which checkers have been asked before COMMIT.
@@ -221,13 +221,13 @@ impl Transaction {
 
     /// Returns how long the statement has waited so far.
     async fn gain_admission(&self) -> Result<Duration> {
-        let own = self.state().pass.clone();
-        let (pass, waited) = match own {
-            Some(pass) => (pass, Duration::ZERO),
+        let own = self.state().permit.clone();
+        let (permit, waited) = match own {
+            Some(permit) => (permit, Duration::ZERO),
             None => self.database.admit(self.count_wait(Duration::ZERO)).await?,
         };
         let mut state = self.state();
-        state.pass = Some(pass);
+        state.permit = Some(permit);
         if !waited.is_zero() {
             state.trace.note(format_args!("admitted"));
         }

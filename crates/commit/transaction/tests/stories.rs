@@ -118,7 +118,7 @@ fn a_read_that_has_waited_before_runs_out_of_patience_ahead_of_those_in_front_of
 fn a_read_that_has_waited_before_waits_for_admission_only_as_long_as_it_has_left() {
     let mut context = Context::new(NodeId::visitor(1), 1, Waker::noop().clone());
     let mut config = Config::default();
-    config.admission.passes = 0;
+    config.admission.permits = 0;
     let mut database = Database::new(context.me, Arc::new(Topology::empty(1)), config);
     let transaction = database.begin(Isolation::Snapshot);
     transaction.count_wait(Duration::from_millis(1500));

@@ -136,6 +136,9 @@ pub(crate) struct Client {
     /// [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
+    /// Seconds to stay idle after the sale, before its orders are looked up, which is a load of its own
+    #[arg(long, default_value_t = 0)]
+    pub linger: u16,
     /// Skip the closing audit
     #[arg(long)]
     pub no_audit: bool,

@@ -102,6 +102,7 @@ async fn close(
     mut driver: Driver,
     plan: &Plan,
 ) -> Result<Record> {
+    tokio::time::sleep(Duration::from_secs(client.linger.into())).await;
     let began = Instant::now();
     let confirmations = driver.confirm(plan.clone()).await?;
     let mut closing = Record::merged(meeting.report(confirmations, 2 * began.elapsed()).await?);

@@ -409,8 +409,8 @@ impl Shrinker {
 
     fn admission(&mut self) -> transaction::admission::Config {
         shrink! { self, transaction::admission::Config::default();
-            passes: count 2..=4,
-            pass_lifetime: millis 50..=200,
+            permits: count 2..=4,
+            permit_lifetime: millis 50..=200,
             patience: millis 50..=150,
         }
     }

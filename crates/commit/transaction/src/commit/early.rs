@@ -54,8 +54,7 @@ impl Transaction {
         let is_worthwhile =
             mode == ClaimMode::Exclusive && keys.len() <= MOST_KEYS && state.is_first_statement();
         // At a checker that is behind, the grant would run out before it could be used.
-        let is_behind =
-            || self.database.window(checker, |window| window.has_waiters() || window.is_crowded());
+        let is_behind = || self.database.backlog(checker, |backlog| backlog.limiter.is_crowded());
         if !is_worthwhile || is_behind() || !state.can_be_checked(&topology) {
             return None;
         }

@@ -1,7 +1,8 @@
 //! Questions to checkers, and the leases that keep claims alive.
 
 use crate::Config;
-use crate::admission::window::{self, Window};
+use crate::admission::backlog::Backlog;
+use crate::admission::{self, limiter};
 use crate::locks::hand_over::{self, Asked, Previews};
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
@@ -21,7 +22,8 @@ const MOST_WAITERS: usize = 8;
 #[derive(Default)]
 pub struct Checkers {
     outbox: Vec<(NodeId, ToChecker)>,
-    windows: BTreeMap<NodeId, Window>,
+    backlogs: BTreeMap<NodeId, Backlog>,
+    admission: admission::Config,
     /// Each with the time at which it was sent. It is kept for as long as anybody wants the reply.
     asked: HashMap<Asked, (Time, Sender<Reply>)>,
     unstamped: Vec<(Asked, Sender<Reply>)>,
@@ -62,13 +64,22 @@ pub struct Lapse {
 }
 
 impl Checkers {
-    pub fn window(&mut self, checker: NodeId) -> &mut Window {
-        self.windows.entry(checker).or_default()
+    pub fn new(config: &Config) -> Checkers {
+        Checkers { admission: config.admission.clone(), ..Checkers::default() }
+    }
+
+    pub fn backlog(&mut self, checker: NodeId) -> &mut Backlog {
+        self.backlogs.entry(checker).or_insert_with(|| Backlog::new(&self.admission))
+    }
+
+    /// How many first claims have had to wait for a permit.
+    pub fn admission_waits(&self) -> u64 {
+        self.backlogs.values().map(|backlog| backlog.limiter.waits).sum()
     }
 
     /// Returns the question's number.
     pub fn ask(&mut self, checker: NodeId, question: Question, sender: Sender<Reply>) -> u64 {
-        let id = self.window(checker).next_question();
+        let id = self.backlog(checker).next_question();
         self.outbox.push((checker, ToChecker::Ask { id, question }));
         self.unstamped.push(((checker, id), sender));
         id
@@ -79,7 +90,7 @@ impl Checkers {
     }
 
     pub fn receive(&mut self, from: NodeId, id: u64, reply: Reply, now: Time) {
-        self.windows.get_mut(&from).into_iter().for_each(|window| window.note_reply(id, &reply));
+        self.backlogs.get_mut(&from).into_iter().for_each(|backlog| backlog.note_reply(id, &reply));
         self.answer((from, id), reply, now);
     }
 
@@ -198,20 +209,17 @@ impl Checkers {
         }
         self.asked.extend(self.unstamped.drain(..).map(|(question, sender)| (question, (now, sender))));
         if std::mem::replace(&mut self.generation, generation) != generation {
-            self.windows.values_mut().for_each(Window::turn_out);
+            // Their keys may have another checker now.
+            self.backlogs.values_mut().for_each(|backlog| _ = backlog.limiter.turn_away(|_| true, now));
         }
         if now >= self.next_review {
-            self.next_review = now + window::PERIOD;
+            self.next_review = now + limiter::PERIOD;
             self.asked.retain(|_, (_, sender)| !sender.is_abandoned());
             self.previews.keep_only(|question| self.asked.contains_key(question));
-            self.windows.values_mut().for_each(|window| window.review(config.read_patience));
         }
         let mut next = self.renew(config, context).min(next_lapse);
-        for (&checker, window) in self.windows.iter_mut().filter(|(_, window)| window.has_waiters()) {
-            if let Some(id) = window.admit() {
-                context.send(checker, ToChecker::Ask { id, question: Question::Ping });
-            }
-            next = next.min(self.next_review);
+        for (&checker, backlog) in &mut self.backlogs {
+            next = next.min(backlog.tick(checker, config.read_patience, context));
         }
         next
     }

@@ -4,7 +4,6 @@
 //! only puts it further behind. So the longer a question has waited the less often it is repeated,
 //! and a late reply is as good as a prompt one.
 
-use crate::admission::window::Window;
 use crate::oneshot::{self, Receiver};
 use crate::{Config, Database};
 use futures_util::FutureExt;
@@ -61,11 +60,11 @@ impl Inquiry {
 
     /// The checker has answered a later question, so this one has all but surely arrived.
     pub fn was_heard(&self, database: &Database) -> bool {
-        self.latest.is_some_and(|(checker, _, number)| database.window(checker, |it| it.has_read(number)))
+        self.latest.is_some_and(|(checker, _, number)| database.backlog(checker, |it| it.has_read(number)))
     }
 
     pub fn is_one_of_a_crowd(&self, database: &Database) -> bool {
-        self.latest.is_some_and(|(checker, ..)| database.window(checker, Window::is_crowded))
+        self.latest.is_some_and(|(checker, ..)| database.backlog(checker, |it| it.limiter.is_crowded()))
     }
 
     /// The keys may have a new checker, which has not heard the question.

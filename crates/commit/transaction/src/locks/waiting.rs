@@ -7,14 +7,14 @@
 //! another order than the client asked for: see [`Disorder`]. Such a waiter gives way when it finds itself in its
 //! own wait-for path, and never passes that path on. So nobody sees the cycle twice over, which a victim must.
 
-use crate::admission::Pass;
-use crate::admission::window::{Opening, Window};
+use crate::admission::backlog::Backlog;
+use crate::admission::limiter::Permit;
 use crate::locks::request::{self, Inquiry};
 use crate::state::buffer::Write;
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
 use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
-use protocol::{Key, TransactionId};
+use protocol::{Key, Node, TransactionId};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -172,7 +172,7 @@ impl Transaction {
         inquiry: Inquiry,
     ) -> Result<Waited> {
         if wait == Wait::Forever && self.state().places.is_empty() {
-            self.await_window(keys[0]).await?;
+            self.await_admission_to_checker(keys[0]).await?;
         }
         // One that saw a change and came back wants the row whatever it holds.
         let came_back = self.state().places.saw_change(keys[0]);
@@ -224,24 +224,26 @@ impl Transaction {
         }
     }
 
-    async fn await_window(&self, key: &Key) -> Result<()> {
+    async fn await_admission_to_checker(&self, key: &Key) -> Result<()> {
         loop {
             let checker = self.database.checker_of(key).await?;
-            if self.database.window(checker, Window::is_open) {
+            if self.database.backlog(checker, Backlog::try_admit) {
                 return Ok(());
             }
             self.stand_aside();
-            match self.database.await_window(checker).await {
-                Opening::Room => return Ok(()),
-                Opening::Moved => {}
-                Opening::Silent => return Err(Error::Unavailable("a checker")),
+            let generation = self.database.topology().generation;
+            if self.database.admit_to(checker).await {
+                return Ok(());
+            }
+            if self.database.topology().generation == generation {
+                return Err(Error::Unavailable("a checker"));
             }
         }
     }
 
-    /// Stops counting at the gate for new transactions, most of which want nothing that we wait for.
+    /// Gives back the thread's permit, since most new transactions want nothing that this one waits for.
     fn stand_aside(&self) {
-        self.state().pass = Some(Pass::default());
+        self.state().permit = Some(Permit::default());
     }
 
     async fn ask_for_turn(

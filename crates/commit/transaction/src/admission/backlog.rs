@@ -1,0 +1,85 @@
+//! What one checker has been asked and has yet to read, which decides how much new work it is sent.
+//!
+//! A checker holds back its reply to a claim that must queue. But it reads in order, so any reply shows that it has
+//! read every earlier question too. While anybody waits for a permit the checker is pinged, so that there is such
+//! a reply. The answer to a ping also says whether the checker is behind, or merely far away.
+
+use crate::admission::Config;
+use crate::admission::limiter::{Limiter, PERIOD, Permit};
+use protocol::message::check::{Question, Reply, ToChecker};
+use protocol::{Context, NodeId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// So many first claims may always be unread.
+const LEAST_PERMITS: usize = 8;
+
+/// The questions to one checker, which are numbered from 1.
+pub struct Backlog {
+    pub limiter: Limiter,
+    asked: u64,
+    read: u64,
+    /// The permits of the unread first claims, by rising number.
+    permits: VecDeque<(u64, Permit)>,
+    /// The number of the latest ping, and when it was sent.
+    ping: (u64, Time),
+    /// How many pings in a row have gone unanswered. Our own pauses add nothing to that.
+    missed_pings: u32,
+}
+
+impl Backlog {
+    pub fn new(config: &Config) -> Backlog {
+        let limiter = Limiter::new(LEAST_PERMITS, config.permit_lifetime);
+        Backlog {
+            limiter,
+            asked: 0,
+            read: 0,
+            permits: VecDeque::new(),
+            ping: (0, Time::ZERO),
+            missed_pings: 0,
+        }
+    }
+
+    /// Whether the next question may be a transaction's first claim.
+    pub fn try_admit(&mut self) -> bool {
+        self.limiter.try_acquire().map(|permit| self.hold_for_next_question(permit)).is_some()
+    }
+
+    pub fn hold_for_next_question(&mut self, permit: Permit) {
+        self.permits.push_back((self.asked + 1, permit));
+    }
+
+    pub fn next_question(&mut self) -> u64 {
+        self.asked += 1;
+        self.asked
+    }
+
+    pub fn note_reply(&mut self, question: u64, reply: &Reply) {
+        if let Reply::Pong { is_behind: true } = reply {
+            self.limiter.note_congestion();
+        }
+        self.read = self.read.max(question.min(self.asked));
+        while self.permits.pop_front_if(|(number, _)| *number <= self.read).is_some() {}
+        self.missed_pings = 0;
+    }
+
+    pub fn has_read(&self, question: u64) -> bool {
+        question <= self.read
+    }
+
+    /// Waiters are turned away once the checker has said nothing for as long as the `patience`.
+    pub fn tick(&mut self, checker: NodeId, patience: Duration, context: &mut Context) -> Time {
+        let (now, next) = (context.now, self.limiter.tick(context.now));
+        let (ping, pinged_at) = self.ping;
+        if self.limiter.has_waiters() && (self.has_read(ping) || now - pinged_at >= PERIOD) {
+            self.missed_pings += u32::from(!self.has_read(ping));
+            self.ping = (self.next_question(), now);
+            context.send(checker, ToChecker::Ask { id: self.ping.0, question: Question::Ping });
+            if PERIOD * (self.missed_pings + 1) >= patience {
+                self.limiter.turn_away(|_| true, now);
+                self.missed_pings = 0;
+            }
+        }
+        next
+    }
+}

@@ -1,0 +1,162 @@
+//! A limit on concurrency that follows throughput.
+//!
+//! As many permits may be out as have come back in the last [`PERIOD`], and a few more. By Little's law that is in
+//! nobody's way while a permit is held for less than the period on average, however fast or far away the cluster is.
+//! While the resource says that it is congested, only a share of the period is allowed: it is halved each time,
+//! and comes back slowly.
+
+use crate::oneshot::Sender;
+use protocol::Time;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub const PERIOD: Duration = Duration::from_millis(100);
+/// Congestion never takes the share below this…
+const LEAST_SHARE_PERCENT: usize = 10;
+/// …and each period without it adds this much.
+const RECOVERY_PERCENT: usize = 3;
+/// Permits come back unseen, so a queue is looked at this often.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Counts against its limiter until it is dropped. The default one counts against none.
+#[derive(Clone, Default)]
+pub struct Permit(Rc<()>);
+
+/// A waiter is sent its permit and how long it waited, or `None` if it is turned away.
+pub type Waiter = Sender<Option<(Permit, Duration)>>;
+
+/// Hands out permits, first come first served.
+pub struct Limiter {
+    least: usize,
+    /// The permits of one period are clones of one original. These are the originals, newest first.
+    originals: VecDeque<Permit>,
+    next_period: Time,
+    /// How many were out when this period began, and have been handed out since.
+    issued: usize,
+    /// How many came back in the period before.
+    returned_before: usize,
+    share_percent: usize,
+    is_congested: bool,
+    /// At most one for each transaction, with the time of the first turn that saw it.
+    queue: VecDeque<(Option<Time>, Waiter)>,
+    pub waits: u64,
+}
+
+impl Limiter {
+    /// It always allows the `least` number of permits. One stops counting within its `lifetime`.
+    pub fn new(least: usize, lifetime: Duration) -> Limiter {
+        let periods = lifetime.div_duration_f64(PERIOD).ceil().max(1.0) as usize;
+        Limiter {
+            least,
+            originals: (0..periods).map(|_| Permit::default()).collect(),
+            next_period: Time::ZERO,
+            issued: 0,
+            returned_before: 0,
+            share_percent: 100,
+            is_congested: false,
+            queue: VecDeque::new(),
+            waits: 0,
+        }
+    }
+
+    /// `None` means that the caller must [`Self::wait`].
+    pub fn try_acquire(&mut self) -> Option<Permit> {
+        if self.has_waiters() { None } else { self.issue() }
+    }
+
+    pub fn wait(&mut self, waiter: Waiter) {
+        self.waits += 1;
+        self.queue.push_back((None, waiter));
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// The resource is behind with its work.
+    pub fn note_congestion(&mut self) {
+        self.is_congested = true;
+    }
+
+    /// Whether it is holding anybody back, or has lately been told of congestion.
+    pub fn is_crowded(&self) -> bool {
+        self.has_waiters() || self.share_percent < 100
+    }
+
+    pub fn is_half_empty(&self) -> bool {
+        2 * self.in_use() < self.limit()
+    }
+
+    pub fn in_use(&self) -> usize {
+        self.originals.iter().map(|original| Rc::strong_count(&original.0) - 1).sum()
+    }
+
+    fn limit(&self) -> usize {
+        let returned = self.issued.saturating_sub(self.in_use());
+        self.least + returned.max(self.returned_before) * self.share_percent / 100
+    }
+
+    fn issue(&mut self) -> Option<Permit> {
+        let has_room = self.in_use() < self.limit();
+        self.issued += usize::from(has_room);
+        has_room.then(|| self.originals[0].clone())
+    }
+
+    /// Turns away those who have waited `too_long`, and returns how many.
+    pub fn turn_away(&mut self, too_long: impl Fn(Duration) -> bool, now: Time) -> u64 {
+        let is_due = |(since, _): &mut (Option<Time>, _)| too_long(now - since.unwrap_or(now));
+        std::iter::from_fn(|| self.queue.pop_front_if(is_due)).map(|(_, waiter)| waiter.send(None)).count()
+            as u64
+    }
+
+    /// Lets in as many waiters as there is room for, and returns when to call again.
+    pub fn tick(&mut self, now: Time) -> Time {
+        if now >= self.next_period {
+            self.begin_period(now);
+        }
+        for (since, _) in self.queue.iter_mut().rev().take_while(|(since, _)| since.is_none()) {
+            *since = Some(now);
+        }
+        while self.has_waiters() {
+            let Some(permit) = self.issue() else { return now + POLL_INTERVAL };
+            let (since, waiter) = self.queue.pop_front().expect("there is a waiter");
+            waiter.send(Some((permit, now - since.unwrap_or(now))));
+        }
+        Time::NEVER
+    }
+
+    fn begin_period(&mut self, now: Time) {
+        self.next_period = now + PERIOD;
+        self.returned_before = self.issued.saturating_sub(self.in_use());
+        self.originals.pop_back();
+        self.originals.push_front(Permit::default());
+        self.issued = self.in_use();
+        self.share_percent = match std::mem::take(&mut self.is_congested) {
+            true => (self.share_percent / 2).max(LEAST_SHARE_PERCENT),
+            false => (self.share_percent + RECOVERY_PERCENT).min(100),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The limit in the period after one in which a thousand permits came back.
+    fn limit_after_a_busy_period(is_congested: bool) -> usize {
+        let mut limiter = Limiter::new(8, 10 * PERIOD);
+        (0..1000).for_each(|_| drop(limiter.try_acquire().unwrap()));
+        if is_congested {
+            limiter.note_congestion();
+        }
+        limiter.tick(Time::ZERO + PERIOD);
+        std::iter::from_fn(|| limiter.try_acquire()).collect::<Vec<_>>().len()
+    }
+
+    #[test]
+    fn the_limit_follows_throughput_and_congestion_halves_it() {
+        assert_eq!(limit_after_a_busy_period(false), 1008);
+        assert_eq!(limit_after_a_busy_period(true), 508);
+    }
+}
