@@ -16,24 +16,65 @@ from pathlib import Path
 
 class Cluster(contextlib.AbstractContextManager):
     def __init__(self, options, *flags):
-        self.options = options
-        self.directory = tempfile.mkdtemp(prefix="resilience-", dir=options.scratch)
-        sizes = [f"--{name}={getattr(options, name)}" for name in ("port", "gateways", "journals", "subscribers")]
-        self.up = subprocess.Popen(self.command("up", *sizes, *flags), stdout=subprocess.PIPE, text=True)
+        self.options, self.flags, self.supervisors = options, flags, []
+        self.root = Path(tempfile.mkdtemp(prefix="resilience-", dir=options.scratch))
         try:
-            ready, *self.urls = self.up.stdout.readline().split()
-            assert ready == "ready", "the cluster did not start"
-            stock = [f"--accounts={options.accounts}", f"--events={options.events}"]
-            subprocess.run([options.binary, "bench", "load", *stock, *self.urls], check=True, capture_output=True)
-            self.sell(options.warm_up_seconds).summary()
+            self.urls = self.start_machines() if getattr(options, "machines", None) else self.start_up()
+            self.restock()
         except BaseException:
             self.__exit__()
             raise
 
+    def restock(self):
+        """Loads fresh data, and warms the cluster up."""
+        options = self.options
+        stock = ["--replace", f"--accounts={options.accounts}", f"--events={options.events}"]
+        subprocess.run([options.binary, "bench", "load", *stock, *self.urls], check=True, capture_output=True)
+        self.sell(options.warm_up_seconds).summary()
+        self.is_stock_uneven = False
+
+    def sizes(self):
+        return [f"--{name}={getattr(self.options, name)}" for name in ("gateways", "journals", "subscribers")]
+
+    def start_up(self):
+        """Every process is a machine of its own, so no journal is nearer to a gateway than any other."""
+        self.directory = self.root
+        command = self.command("up", f"--port={self.options.port}", *self.sizes(), *self.flags)
+        self.supervisors.append(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        ready, *urls = self.supervisors[0].stdout.readline().split()
+        assert ready == "ready", "the cluster did not start"
+        return urls
+
+    def start_machines(self):
+        """Each gateway has a machine with cores of its own, and the leaders of its journals. Further machines
+        run the rest, and share the remaining cores with the load generator."""
+        options, port = self.options, self.options.port
+        hosts = [f"127.{port >> 8}.{port & 255}.{1 + at}" for at in range(options.gateways + options.machines)]
+        gateways, file = hosts[: options.gateways], self.root / "cluster.toml"
+        names = [f"{host},roles=gateway" if host in gateways else host for host in hosts]
+        ports = [f"--client-port={port}", f"--console-port={port + 1}", f"--first-node-port={port + 3}"]
+        # Version 0.2 has no port for load balancers.
+        if b"--balancer-port" in subprocess.check_output([options.binary, "plan", "--help"]):
+            ports.append(f"--balancer-port={port - 1}")
+        file.write_bytes(subprocess.check_output([options.binary, "plan", *names, *self.sizes(), *ports]))
+        sites = {host: ["--file", file, "--host", host, "--dir", self.root / host] for host in hosts}
+        for site in sites.values():
+            subprocess.run([options.binary, "init", *site], check=True)
+        cores = sorted(os.sched_getaffinity(0))
+        own = {host: [cores.pop() for _ in range(options.gateway_cores)] for host in gateways}
+        for host, site in sites.items():
+            os.sched_setaffinity(0, own.get(host) or cores)
+            self.supervisors.append(subprocess.Popen([options.binary, "run", *site, *self.flags], stdout=subprocess.DEVNULL))
+        self.directory = self.root / hosts[-1]
+        subprocess.run(self.command("status", "--wait=60"), check=True, capture_output=True)
+        return [f"postgres://ledgerline@{host}:{port}/ledgerline" for host in gateways]
+
     def __exit__(self, *_):
-        self.up.terminate()
-        self.up.wait()
-        shutil.rmtree(self.directory)
+        for supervisor in self.supervisors:
+            supervisor.terminate()
+        for supervisor in self.supervisors:
+            supervisor.wait()
+        shutil.rmtree(self.root)
 
     def command(self, name, *arguments):
         return [self.options.binary, name, "--dir", self.directory, *arguments]
@@ -131,13 +172,13 @@ def repeating(action):
         thread.join()
 
 
-def slowed(pids):
-    """Lets them run for a tenth of the time."""
+def slowed(pids, stopped_s=0.09, running_s=0.01):
+    """By default, lets them run for a tenth of the time."""
 
     def cycle():
         with frozen(pids):
-            time.sleep(0.09)
-        time.sleep(0.01)
+            time.sleep(stopped_s)
+        time.sleep(running_s)
 
     return repeating(cycle)
 

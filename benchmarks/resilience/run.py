@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 from statistics import mean, median
 from urllib.request import urlopen
@@ -59,9 +60,33 @@ def journals(cluster):
             def pids_of(group):
                 return [it["pid"] for it in replicas if it["group"] == group and (kind == "whole" or it["leader"])]
 
-            for ms in (50, 500, 5000):
+            for ms in cluster.options.pauses:
                 measure(cluster, f"{kind} {ms}", lambda seconds: pause_one_percent(groups, pids_of, ms / 1000, seconds))
             measure(cluster, "undisturbed")
+
+
+def appends_by_journal(cluster):
+    appends = Counter()
+    for replica in cluster.processes("journal"):
+        appends[replica["group"]] += replica["metrics"].get("journal_appends_total", 0)
+    return appends
+
+
+def busy_journal(cluster):
+    """How appends are spread over the journals. Then the busiest one's leader is stopped for 10 ms in every 15."""
+    row("run", FIGURES, "most_appends_of_mean", "victims_appends_of_mean")
+
+    def sell(name, victim=None):
+        before = appends_by_journal(cluster)
+        leaders = [it["pid"] for it in cluster.processes("journal") if it["group"] == victim and it["leader"]]
+        with slowed(leaders, stopped_s=0.01, running_s=0.005):
+            summary = cluster.sell(cluster.options.seconds).summary()
+        appends = appends_by_journal(cluster) - before
+        ((busiest, most),), average = appends.most_common(1), appends.total() / len(before)
+        row(name, *figures(summary), round(most / average, 2), round(appends[victim or busiest] / average, 2))
+        return busiest
+
+    sell("one is busy", victim=sell("undisturbed"))
 
 
 def roles(cluster):
@@ -213,6 +238,8 @@ def restart(cluster):
 def surge(cluster):
     """A second crowd takes the load from half of capacity to four times capacity, and leaves again."""
     options = cluster.options
+    # The parts sell unequal shares, so the next sale would begin with seats that are sold already.
+    cluster.is_stock_uneven = True
     # Each part offers half of its rate. They look at the stock together, so that they divide it.
     start = int(time.time()) + 8
     steady = Sale(cluster, start, options.seconds + 9, 2 * options.rate, "--part=0/2", "--timeout=1")
@@ -286,9 +313,9 @@ def capacity(cluster):
 
 
 def main():
-    experiments = (capacity, journals, roles, laggards, freeze, lost_range, restart, surge, crowds, steady)
+    experiments = (capacity, journals, busy_journal, roles, laggards, freeze, lost_range, restart, surge, crowds, steady)
     experiments = {experiment.__name__: experiment for experiment in experiments}
-    summaries = "\n".join(f"{name:12}{experiment.__doc__}" for name, experiment in experiments.items())
+    summaries = "\n".join(f"{name:14}{experiment.__doc__}" for name, experiment in experiments.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=summaries, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("experiments", nargs="+", choices=experiments, metavar="experiment")
     parser.add_argument("--binary", default="target/release/ledgerline")
@@ -296,6 +323,9 @@ def main():
     parser.add_argument("--scratch", help="where the cluster keeps its data")
     parser.add_argument("--scenario", default="peak")
     parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)
+    parser.add_argument("--pauses", nargs="*", type=int, default=(100, 500), help="in ms; default: %(default)s")
+    parser.add_argument("--machines", type=int, help="put each gateway on a machine, and the rest on so many more")
+    parser.add_argument("--gateway-cores", type=int, default=4, help="with --machines; default: %(default)s")
     numbers = dict(port=5544, gateways=2, journals=48, subscribers=12, accounts=200_000, events=40)
     numbers |= dict(rate=1000, seconds=20, turns=4, warm_up_seconds=8)
     numbers |= dict(connections=400, freeze_seconds=600, surge_connections=4000, posters=60)
@@ -305,6 +335,9 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with Cluster(options) as cluster, contextlib.suppress(KeyboardInterrupt):
         for name in options.experiments:
+            if cluster.is_stock_uneven:
+                assert cluster.is_audit_clean(), "the audit failed"
+                cluster.restock()
             experiments[name](cluster)
         assert cluster.is_audit_clean(), "the audit failed"
         row("# the audit is clean")
