@@ -5,7 +5,7 @@
 
 use crate::admission::backlog::Backlog;
 use crate::admission::limiter::Permit;
-use crate::admission::{self, Admission};
+use crate::admission::{self, Admission, Class};
 use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
 use crate::locks::checkers::Checkers;
@@ -274,11 +274,11 @@ impl Database {
     }
 
     /// Lets a new transaction in, and says how long that took.
-    pub(crate) async fn admit(&self, patience: Duration) -> Result<(Permit, Duration)> {
-        if let Some(permit) = self.parts().admission.limiter.try_acquire() {
+    pub(crate) async fn admit(&self, class: Class, patience: Duration) -> Result<(Permit, Duration)> {
+        if let Some(permit) = self.parts().admission.limiter(class).try_acquire() {
             return Ok((permit, Duration::ZERO));
         }
-        let turn = self.request(|parts, sender| parts.admission.limiter.wait(sender));
+        let turn = self.request(|parts, sender| parts.admission.limiter(class).wait(sender));
         if patience > self.config().admission.patience {
             return turn.await.ok_or(Error::Overloaded);
         }

@@ -15,6 +15,7 @@ pub(crate) mod staged;
 mod summary;
 mod tentative;
 
+use crate::admission::Class;
 use crate::admission::limiter::Permit;
 use crate::locks::intention::Intentions;
 use crate::locks::positions::Places;
@@ -77,6 +78,8 @@ pub struct Transaction {
 pub(crate) struct State {
     pub isolation: Isolation,
     pub permit: Option<Permit>,
+    /// Where it waits for that.
+    class: Class,
     pub snapshot: Option<Epoch>,
     pub tentative: Option<Tentative>,
     /// The attempt about which checkers have been asked before COMMIT.
@@ -219,12 +222,20 @@ impl Transaction {
         Ok(*state.snapshot.get_or_insert(epoch))
     }
 
+    /// Says in which queue to wait, if it must wait to be admitted.
+    pub fn classify(&self, class: Class) {
+        self.state().class = class;
+    }
+
     /// Returns how long the statement has waited so far.
     async fn gain_admission(&self) -> Result<Duration> {
-        let own = self.state().permit.clone();
+        let (own, class) = {
+            let state = self.state();
+            (state.permit.clone(), state.class)
+        };
         let (permit, waited) = match own {
             Some(permit) => (permit, Duration::ZERO),
-            None => self.database.admit(self.count_wait(Duration::ZERO)).await?,
+            None => self.database.admit(class, self.count_wait(Duration::ZERO)).await?,
         };
         let mut state = self.state();
         state.permit = Some(permit);

@@ -29,7 +29,7 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(config: &Config) -> Backlog {
-        let limiter = Limiter::new(LEAST_PERMITS, config.permit_lifetime);
+        let limiter = Limiter::for_checker(LEAST_PERMITS, config);
         Backlog {
             limiter,
             asked: 0,

@@ -5,6 +5,7 @@
 //! While the resource says that it is congested, only a share of the period is allowed: it is halved each time,
 //! and comes back slowly.
 
+use crate::admission::Config;
 use crate::oneshot::Sender;
 use protocol::Time;
 use std::collections::VecDeque;
@@ -26,14 +27,20 @@ pub struct Permit(Rc<()>);
 /// A waiter is sent its permit and how long it waited, or `None` if it is turned away.
 pub type Waiter = Sender<Option<(Permit, Duration)>>;
 
-/// Hands out permits, first come first served.
+/// Hands out permits first come first served, until it falls far behind.
 pub struct Limiter {
     least: usize,
+    most_per_turn: usize,
+    /// While the oldest in the queue has waited longer, the newest goes first. In a queue that cannot drain, everybody
+    /// would otherwise get in just as their client gives up.
+    stale_after: Duration,
     /// The permits of one period are clones of one original. These are the originals, newest first.
     originals: VecDeque<Permit>,
     next_period: Time,
     /// How many were out when this period began, and have been handed out since.
     issued: usize,
+    /// How many have been handed out since the last turn began.
+    issued_in_turn: usize,
     /// How many came back in the period before.
     returned_before: usize,
     share_percent: usize,
@@ -44,19 +51,33 @@ pub struct Limiter {
 }
 
 impl Limiter {
-    /// It always allows the `least` number of permits. One stops counting within its `lifetime`.
-    pub fn new(least: usize, lifetime: Duration) -> Limiter {
-        let periods = lifetime.div_duration_f64(PERIOD).ceil().max(1.0) as usize;
+    /// For one class of a thread's new transactions.
+    pub fn for_thread(config: &Config) -> Limiter {
+        let periods = config.permit_lifetime.div_duration_f64(PERIOD).ceil().max(1.0) as usize;
         Limiter {
-            least,
+            least: config.permits,
+            most_per_turn: config.starts_per_turn,
+            stale_after: config.patience / 2,
             originals: (0..periods).map(|_| Permit::default()).collect(),
             next_period: Time::ZERO,
             issued: 0,
+            issued_in_turn: 0,
             returned_before: 0,
             share_percent: 100,
             is_congested: false,
             queue: VecDeque::new(),
             waits: 0,
+        }
+    }
+
+    /// For one checker's first claims, of which the `least` number is always allowed. Their transactions have begun
+    /// already, and wait for as long as for any lock. So they are paced by nothing else, and keep their order.
+    pub fn for_checker(least: usize, config: &Config) -> Limiter {
+        Limiter {
+            least,
+            most_per_turn: usize::MAX,
+            stale_after: Duration::MAX,
+            ..Limiter::for_thread(config)
         }
     }
 
@@ -84,10 +105,6 @@ impl Limiter {
         self.has_waiters() || self.share_percent < 100
     }
 
-    pub fn is_half_empty(&self) -> bool {
-        2 * self.in_use() < self.limit()
-    }
-
     pub fn in_use(&self) -> usize {
         self.originals.iter().map(|original| Rc::strong_count(&original.0) - 1).sum()
     }
@@ -98,16 +115,23 @@ impl Limiter {
     }
 
     fn issue(&mut self) -> Option<Permit> {
-        let has_room = self.in_use() < self.limit();
-        self.issued += usize::from(has_room);
-        has_room.then(|| self.originals[0].clone())
+        if self.issued_in_turn >= self.most_per_turn || self.in_use() >= self.limit() {
+            return None;
+        }
+        self.issued += 1;
+        self.issued_in_turn += 1;
+        Some(self.originals[0].clone())
     }
 
     /// Turns away those who have waited `too_long`, and returns how many.
     pub fn turn_away(&mut self, too_long: impl Fn(Duration) -> bool, now: Time) -> u64 {
         let is_due = |(since, _): &mut (Option<Time>, _)| too_long(now - since.unwrap_or(now));
-        std::iter::from_fn(|| self.queue.pop_front_if(is_due)).map(|(_, waiter)| waiter.send(None)).count()
-            as u64
+        let mut count = 0;
+        while let Some((_, waiter)) = self.queue.pop_front_if(is_due) {
+            waiter.send(None);
+            count += 1;
+        }
+        count
     }
 
     /// Lets in as many waiters as there is room for, and returns when to call again.
@@ -118,10 +142,14 @@ impl Limiter {
         for (since, _) in self.queue.iter_mut().rev().take_while(|(since, _)| since.is_none()) {
             *since = Some(now);
         }
-        while self.has_waiters() {
+        self.issued_in_turn = 0;
+        let waited = |since: Option<Time>| now - since.unwrap_or(now);
+        while let Some(&(oldest, _)) = self.queue.front() {
             let Some(permit) = self.issue() else { return now + POLL_INTERVAL };
-            let (since, waiter) = self.queue.pop_front().expect("there is a waiter");
-            waiter.send(Some((permit, now - since.unwrap_or(now))));
+            let is_stale = waited(oldest) > self.stale_after;
+            let next = if is_stale { self.queue.pop_back() } else { self.queue.pop_front() };
+            let (since, waiter) = next.expect("there is a waiter");
+            waiter.send(Some((permit, waited(since))));
         }
         Time::NEVER
     }
@@ -145,7 +173,7 @@ mod tests {
 
     /// The limit in the period after one in which a thousand permits came back.
     fn limit_after_a_busy_period(is_congested: bool) -> usize {
-        let mut limiter = Limiter::new(8, 10 * PERIOD);
+        let mut limiter = Limiter::for_checker(8, &Config::default());
         (0..1000).for_each(|_| drop(limiter.try_acquire().unwrap()));
         if is_congested {
             limiter.note_congestion();

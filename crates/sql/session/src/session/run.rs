@@ -11,6 +11,7 @@ use executor::load;
 use executor::table_locks;
 use parser::{Syntax, ast};
 use planner::plan::Program;
+use transaction::admission::Class;
 use transaction::{Isolation, Transaction};
 use types::{Error, Value, code};
 
@@ -149,6 +150,10 @@ impl Session {
         is_alone: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
+        let may_write = !matches!(call.statement.syntax, Syntax::SelectStmt(_))
+            || (self.status != Status::Idle && !self.context.state.borrow().read_only);
+        let open = self.open.as_ref().expect("a statement runs in a transaction");
+        open.transaction.classify(if may_write { Class::Writer } else { Class::Reader });
         let types = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
         let mut is_tentative = self.begin_tentatively(call.statement, types).await?;
         loop {
