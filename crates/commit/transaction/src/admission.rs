@@ -15,14 +15,18 @@ use crate::admission::limiter::Limiter;
 use protocol::Time;
 use std::time::Duration;
 
+/// A query by itself costs the thread about half of what a writer's statement does, with its share of the commit.
+const READS_PER_STATEMENT: usize = 2;
+
 /// The settings of a gateway thread's admission control, which hold for each [`Class`] by itself.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How many transactions may always be under way at once.
     pub permits: usize,
-    /// How many may start in one turn of the thread. A turn comes once every session that was ready has run, so
-    /// this keeps the thread's run queue short. A transaction stands in that queue a dozen times, holding its locks.
-    pub starts_per_turn: usize,
+    /// No more transactions start than keep one turn of the thread to about this many statements. A turn comes once
+    /// every session that was ready has run, so this keeps the thread's run queue short. A transaction stands in that
+    /// queue a dozen times while it holds its locks. Readers are allowed [`READS_PER_STATEMENT`] times as many.
+    pub statements_per_turn: usize,
     /// A permit stops counting after this long, so that idle sessions, long scans and reads of a lost range
     /// cannot shut others out.
     pub permit_lifetime: Duration,
@@ -35,7 +39,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             permits: 256,
-            starts_per_turn: 16,
+            statements_per_turn: 32,
             permit_lifetime: Duration::from_secs(1),
             patience: Duration::from_secs(1),
         }
@@ -56,18 +60,23 @@ pub enum Class {
 }
 
 impl Class {
-    const COUNT: usize = Class::Writer as usize + 1;
+    /// In the order of their values.
+    const ALL: [Class; 3] = [Class::Setup, Class::Reader, Class::Writer];
 }
 
 /// A thread's limiters for new transactions.
 pub(crate) struct Admission {
-    limiters: [Limiter; Class::COUNT],
+    limiters: [Limiter; Class::ALL.len()],
     refusals: u64,
 }
 
 impl Admission {
     pub fn new(config: &Config) -> Admission {
-        Admission { limiters: std::array::from_fn(|_| Limiter::for_thread(config)), refusals: 0 }
+        let limiter = |class| {
+            let multiple = if class == Class::Reader { READS_PER_STATEMENT } else { 1 };
+            Limiter::new(config.permits, multiple * config.statements_per_turn, config.permit_lifetime)
+        };
+        Admission { limiters: Class::ALL.map(limiter), refusals: 0 }
     }
 
     pub fn limiter(&mut self, class: Class) -> &mut Limiter {
@@ -99,24 +108,22 @@ mod tests {
     use crate::oneshot::{self, Receiver};
     use futures_util::FutureExt;
 
+    type Answer = Receiver<Option<(Permit, Duration)>>;
+
     /// Its turns are a millisecond apart.
     struct Thread {
         admission: Admission,
         config: Config,
         now: Time,
-        waiting: Vec<(Class, Receiver<Option<(Permit, Duration)>>)>,
-        /// The class of each that got in, and how long it waited. Each ends at once.
-        admitted: Vec<(Class, Duration)>,
+        waiting: Vec<(Class, Answer)>,
+        /// The class of each that got in, which ended at once.
+        admitted: Vec<Class>,
     }
 
     impl Thread {
         fn new(config: Config) -> Thread {
             let (now, waiting, admitted) = Default::default();
             Thread { admission: Admission::new(&config), config, now, waiting, admitted }
-        }
-
-        fn with_one_start_per_turn() -> Thread {
-            Thread::new(Config { starts_per_turn: 1, ..Config::default() })
         }
 
         fn arrive(&mut self, class: Class, count: usize) {
@@ -133,7 +140,7 @@ mod tests {
                 self.admission.tick(&self.config, self.now);
                 self.waiting.retain_mut(|(class, receiver)| {
                     let Some(answer) = receiver.now_or_never() else { return true };
-                    self.admitted.extend(answer.map(|(_, waited)| (*class, waited)));
+                    self.admitted.extend(answer.map(|_| *class));
                     false
                 });
             }
@@ -154,32 +161,41 @@ mod tests {
     #[test]
     fn a_burst_starts_a_few_at_a_time_and_nobody_is_refused() {
         let mut thread = Thread::new(Config::default());
-        thread.arrive(Class::Reader, 5_000);
+        thread.arrive(Class::Writer, 5_000);
         thread.run_for(1);
-        assert_eq!(thread.admitted.len(), thread.config.starts_per_turn);
+        assert_eq!(thread.admitted.len(), thread.config.statements_per_turn);
         thread.run_for(400);
         assert_eq!(thread.admitted.len(), 5_000);
     }
 
     #[test]
     fn a_writer_does_not_wait_behind_crowds_of_other_kinds_and_does_not_starve_them() {
-        let mut thread = Thread::with_one_start_per_turn();
-        let classes = [Class::Setup, Class::Reader, Class::Writer];
-        classes.into_iter().for_each(|class| thread.arrive(class, 100));
+        let mut thread = Thread::new(Config { statements_per_turn: 1, ..Config::default() });
+        Class::ALL.into_iter().for_each(|class| thread.arrive(class, 100));
         thread.run_for(10);
-        let admitted = |class| thread.admitted.iter().filter(|(it, _)| *it == class).count();
-        assert_eq!(classes.map(admitted), [10; 3]);
+        let admitted = |class| thread.admitted.iter().filter(|it| **it == class).count();
+        assert_eq!(Class::ALL.map(admitted), [10, 20, 10]);
     }
 
     #[test]
-    fn in_lasting_overload_those_who_get_in_have_waited_little() {
-        let mut thread = Thread::with_one_start_per_turn();
+    fn transactions_under_way_leave_less_room_for_new_ones_but_always_some() {
+        for (statements, starts) in [(0, 8), (5, 3), (100, 1)] {
+            let mut thread = Thread::new(Config { statements_per_turn: 8, ..Config::default() });
+            thread.arrive(Class::Writer, 100);
+            (0..statements).for_each(|_| thread.admission.limiter(Class::Writer).note_step());
+            thread.run_for(1);
+            assert_eq!(thread.admitted.len(), starts);
+        }
+    }
+
+    #[test]
+    fn in_lasting_overload_the_queue_is_bounded_and_the_thread_is_never_idle() {
+        let mut thread = Thread::new(Config { statements_per_turn: 1, ..Config::default() });
         for _ in 0..3_000 {
             thread.arrive(Class::Writer, 4);
             thread.run_for(1);
         }
         assert_eq!(thread.admitted.len(), 3_000);
-        assert!(thread.admitted.iter().all(|(_, waited)| *waited <= thread.config.patience / 2));
         assert!(thread.waiting.len() <= 4 * 1_002, "{} are still waiting", thread.waiting.len());
     }
 }

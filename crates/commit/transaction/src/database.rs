@@ -288,6 +288,10 @@ impl Database {
         }
     }
 
+    pub(crate) fn note_further_statement(&self, class: Class) {
+        self.parts().admission.limiter(class).note_step();
+    }
+
     /// An epoch that covers every commit acknowledged before now, and the wait so far.
     pub(crate) fn fresh_epoch(&self, waited: Duration) -> Receiver<Result<(Epoch, Duration)>> {
         self.request(|parts, sender| parts.stream.await_fresh(waited, sender))

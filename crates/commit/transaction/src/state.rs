@@ -222,9 +222,14 @@ impl Transaction {
         Ok(*state.snapshot.get_or_insert(epoch))
     }
 
-    /// Says in which queue to wait, if it must wait to be admitted.
-    pub fn classify(&self, class: Class) {
-        self.state().class = class;
+    /// Tells admission control that a client's statement begins. Before the transaction has been admitted, `class`
+    /// says where it is to wait.
+    pub fn announce_statement(&self, class: Class) {
+        let mut state = self.state();
+        match state.permit {
+            Some(_) => self.database.note_further_statement(state.class),
+            None => state.class = class,
+        }
     }
 
     /// Returns how long the statement has waited so far.

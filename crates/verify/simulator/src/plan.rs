@@ -410,7 +410,7 @@ impl Shrinker {
     fn admission(&mut self) -> transaction::admission::Config {
         shrink! { self, transaction::admission::Config::default();
             permits: count 2..=4,
-            starts_per_turn: count 1..=3,
+            statements_per_turn: count 1..=3,
             permit_lifetime: millis 50..=200,
             patience: millis 50..=150,
         }

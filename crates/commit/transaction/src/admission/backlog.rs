@@ -29,7 +29,7 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(config: &Config) -> Backlog {
-        let limiter = Limiter::for_checker(LEAST_PERMITS, config);
+        let limiter = Limiter::new(LEAST_PERMITS, usize::MAX, config.permit_lifetime);
         Backlog {
             limiter,
             asked: 0,

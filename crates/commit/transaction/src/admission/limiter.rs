@@ -4,8 +4,10 @@
 //! nobody's way while a permit is held for less than the period on average, however fast or far away the cluster is.
 //! While the resource says that it is congested, only a share of the period is allowed: it is halved each time,
 //! and comes back slowly.
+//!
+//! A limiter also allows only so many *steps* in each turn of its thread. Getting a permit is a step. The further
+//! steps of those who hold one are never held up, and leave that much less room for newcomers.
 
-use crate::admission::Config;
 use crate::oneshot::Sender;
 use protocol::Time;
 use std::collections::VecDeque;
@@ -27,20 +29,19 @@ pub struct Permit(Rc<()>);
 /// A waiter is sent its permit and how long it waited, or `None` if it is turned away.
 pub type Waiter = Sender<Option<(Permit, Duration)>>;
 
-/// Hands out permits first come first served, until it falls far behind.
+/// Hands out permits first come first served.
 pub struct Limiter {
     least: usize,
-    most_per_turn: usize,
-    /// While the oldest in the queue has waited longer, the newest goes first. In a queue that cannot drain, everybody
-    /// would otherwise get in just as their client gives up.
-    stale_after: Duration,
+    steps_per_turn: usize,
     /// The permits of one period are clones of one original. These are the originals, newest first.
     originals: VecDeque<Permit>,
     next_period: Time,
     /// How many were out when this period began, and have been handed out since.
     issued: usize,
-    /// How many have been handed out since the last turn began.
-    issued_in_turn: usize,
+    /// How many of this turn's steps are spoken for.
+    steps_taken: usize,
+    /// How many steps the holders of permits have taken in this turn, besides their first.
+    steps_of_holders: usize,
     /// How many came back in the period before.
     returned_before: usize,
     share_percent: usize,
@@ -51,33 +52,22 @@ pub struct Limiter {
 }
 
 impl Limiter {
-    /// For one class of a thread's new transactions.
-    pub fn for_thread(config: &Config) -> Limiter {
-        let periods = config.permit_lifetime.div_duration_f64(PERIOD).ceil().max(1.0) as usize;
+    /// It always allows the `least` number of permits to be out. One stops counting within its `lifetime`.
+    pub fn new(least: usize, steps_per_turn: usize, lifetime: Duration) -> Limiter {
+        let periods = lifetime.div_duration_f64(PERIOD).ceil().max(1.0) as usize;
         Limiter {
-            least: config.permits,
-            most_per_turn: config.starts_per_turn,
-            stale_after: config.patience / 2,
+            least,
+            steps_per_turn,
             originals: (0..periods).map(|_| Permit::default()).collect(),
             next_period: Time::ZERO,
             issued: 0,
-            issued_in_turn: 0,
+            steps_taken: 0,
+            steps_of_holders: 0,
             returned_before: 0,
             share_percent: 100,
             is_congested: false,
             queue: VecDeque::new(),
             waits: 0,
-        }
-    }
-
-    /// For one checker's first claims, of which the `least` number is always allowed. Their transactions have begun
-    /// already, and wait for as long as for any lock. So they are paced by nothing else, and keep their order.
-    pub fn for_checker(least: usize, config: &Config) -> Limiter {
-        Limiter {
-            least,
-            most_per_turn: usize::MAX,
-            stale_after: Duration::MAX,
-            ..Limiter::for_thread(config)
         }
     }
 
@@ -93,6 +83,11 @@ impl Limiter {
 
     pub fn has_waiters(&self) -> bool {
         !self.queue.is_empty()
+    }
+
+    /// The holder of a permit takes a further step.
+    pub fn note_step(&mut self) {
+        self.steps_of_holders += 1;
     }
 
     /// The resource is behind with its work.
@@ -115,11 +110,11 @@ impl Limiter {
     }
 
     fn issue(&mut self) -> Option<Permit> {
-        if self.issued_in_turn >= self.most_per_turn || self.in_use() >= self.limit() {
+        if self.steps_taken >= self.steps_per_turn || self.in_use() >= self.limit() {
             return None;
         }
         self.issued += 1;
-        self.issued_in_turn += 1;
+        self.steps_taken += 1;
         Some(self.originals[0].clone())
     }
 
@@ -142,14 +137,12 @@ impl Limiter {
         for (since, _) in self.queue.iter_mut().rev().take_while(|(since, _)| since.is_none()) {
             *since = Some(now);
         }
-        self.issued_in_turn = 0;
-        let waited = |since: Option<Time>| now - since.unwrap_or(now);
-        while let Some(&(oldest, _)) = self.queue.front() {
+        // Those under way are taken to need as much of this turn as of the last. They never shut everybody out.
+        self.steps_taken = std::mem::take(&mut self.steps_of_holders).min(self.steps_per_turn - 1);
+        while self.has_waiters() {
             let Some(permit) = self.issue() else { return now + POLL_INTERVAL };
-            let is_stale = waited(oldest) > self.stale_after;
-            let next = if is_stale { self.queue.pop_back() } else { self.queue.pop_front() };
-            let (since, waiter) = next.expect("there is a waiter");
-            waiter.send(Some((permit, waited(since))));
+            let (since, waiter) = self.queue.pop_front().expect("there is a waiter");
+            waiter.send(Some((permit, now - since.unwrap_or(now))));
         }
         Time::NEVER
     }
@@ -173,7 +166,7 @@ mod tests {
 
     /// The limit in the period after one in which a thousand permits came back.
     fn limit_after_a_busy_period(is_congested: bool) -> usize {
-        let mut limiter = Limiter::for_checker(8, &Config::default());
+        let mut limiter = Limiter::new(8, usize::MAX, 10 * PERIOD);
         (0..1000).for_each(|_| drop(limiter.try_acquire().unwrap()));
         if is_congested {
             limiter.note_congestion();

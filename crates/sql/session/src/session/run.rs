@@ -153,7 +153,7 @@ impl Session {
         let may_write = !matches!(call.statement.syntax, Syntax::SelectStmt(_))
             || (self.status != Status::Idle && !self.context.state.borrow().read_only);
         let open = self.open.as_ref().expect("a statement runs in a transaction");
-        open.transaction.classify(if may_write { Class::Writer } else { Class::Reader });
+        open.transaction.announce_statement(if may_write { Class::Writer } else { Class::Reader });
         let types = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
         let mut is_tentative = self.begin_tentatively(call.statement, types).await?;
         loop {
