@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Each sample makes up one part in this many.
 const SMOOTHING: u64 = 8;
-/// Lets an estimate that is next to nothing grow.
+/// No timeout is shorter, since no timer is finer. It also lets an estimate that is next to nothing grow.
 const RESOLUTION_MICROS: u64 = 1_000;
 
 /// The mean and the mean deviation of recent samples. Both are zero until the first.
@@ -22,7 +22,7 @@ impl Latency {
             *self = Latency { mean_micros: sample, deviation_micros: sample / 4 };
             return;
         }
-        let sample = sample.min(2 * self.timeout_micros() + RESOLUTION_MICROS);
+        let sample = sample.min(2 * self.timeout_micros());
         let smooth = |average: u64, sample: u64| ((SMOOTHING - 1) * average + sample) / SMOOTHING;
         self.deviation_micros = smooth(self.deviation_micros, sample.abs_diff(self.mean_micros));
         self.mean_micros = smooth(self.mean_micros, sample);
@@ -43,7 +43,7 @@ impl Latency {
     }
 
     fn timeout_micros(&self) -> u64 {
-        2 * self.mean_micros + 6 * self.deviation_micros
+        2 * self.mean_micros + (6 * self.deviation_micros).max(RESOLUTION_MICROS)
     }
 }
 
@@ -56,7 +56,7 @@ mod tests {
         let mut latency = Latency::default();
         (0..50).for_each(|_| latency.observe(Duration::from_millis(2)));
         latency.observe(Duration::from_secs(5));
-        assert!(latency.timeout() < Duration::from_millis(12), "{latency:?}");
+        assert!(latency.timeout() <= Duration::from_millis(12), "{latency:?}");
         (0..30).for_each(|_| latency.observe(Duration::from_millis(200)));
         assert!(latency.mean() > Duration::from_millis(180), "{latency:?}");
     }

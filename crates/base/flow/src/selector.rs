@@ -19,17 +19,12 @@ use std::time::Duration;
 const MARGIN: u32 = 4;
 /// …and by this, which is within the noise of a machine's scheduler.
 const NOISE: Duration = Duration::from_micros(200);
-/// An answer is overdue after this many times the peer's mean latency…
-const OVERDUE_FACTOR: u32 = 3;
-/// …and this much more.
-const OVERDUE_SLACK: Duration = Duration::from_millis(2);
-/// How often a peer that is passed over is probed. The pause grows while it stays silent.
-const PROBES: Backoff = Backoff { first: Duration::from_millis(25), longest: Duration::from_secs(1) };
+/// The pause between probes of a peer that is passed over, which grows while it stays silent. Each refusal adds the
+/// first pause to what a peer is expected to take. None is expected to take longer than the longest, so those that
+/// have all failed get equal chances.
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(25), longest: Duration::from_secs(1) };
 /// How often one of the peers that are not preferred is probed, so that there is something to compare with.
 const EXPLORE_INTERVAL: Duration = Duration::from_millis(100);
-/// A peer that has refused is expected to take this long, and twice as long for each further refusal. No peer is
-/// expected to take longer than the longest, so those that have all failed get equal chances.
-const PENALTY: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(1) };
 /// A peer that has not been asked for this long is taken to be like the others.
 const MEMORY: Duration = Duration::from_secs(5);
 
@@ -98,7 +93,7 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
 
     /// One of the `candidates` that is due a probe, now that another has been `chosen`.
     pub fn choose_probe(&mut self, candidates: &[P], chosen: P, now: Time) -> Option<P> {
-        let is_due = |peer: &Peer| now - peer.asked_at >= PROBES.after_waiting(peer.silence(peer.asked_at));
+        let is_due = |peer: &Peer| now - peer.asked_at >= BACKOFF.after_waiting(peer.silence(peer.asked_at));
         let mut passed_over = candidates.iter().copied().take_while(|it| *it != chosen);
         if let Some(peer) = passed_over.find(|it| self.peers.get(it).is_none_or(is_due)) {
             return Some(peer);
@@ -151,7 +146,7 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
     /// The peer has refused a request, or its connection has broken. That does not end its silence.
     pub fn failed(&mut self, peer: P) {
         if let Some(Peer { latency, .. }) = self.peers.get_mut(&peer) {
-            let penalty = PENALTY.after_waiting(std::mem::take(latency).mean());
+            let penalty = BACKOFF.after_waiting(std::mem::take(latency).mean());
             latency.observe(penalty);
         }
     }
@@ -173,7 +168,7 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
 
     /// Whether it has owed one for much longer than it usually takes.
     pub fn is_overdue(&self, peer: P, now: Time) -> bool {
-        self.peers.get(&peer).is_some_and(|peer| peer.silence(now) > overdue_after(self.mean(peer)))
+        self.peers.get(&peer).is_some_and(|peer| peer.silence(now) > self.latency(peer).timeout())
     }
 
     /// When it last answered anything, if that is remembered.
@@ -183,19 +178,15 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
 
     fn expected(&self, peer: P, now: Time) -> Duration {
         let Some(peer) = self.peers.get(&peer).filter(|peer| now - peer.asked_at < MEMORY) else {
-            return self.usual.mean().min(PENALTY.longest);
+            return self.usual.mean().min(BACKOFF.longest);
         };
-        let (mean, silence) = (self.mean(peer), peer.silence(now));
-        if silence > overdue_after(mean) { silence } else { mean }.min(PENALTY.longest)
+        let (latency, silence) = (self.latency(peer), peer.silence(now));
+        if silence > latency.timeout() { silence } else { latency.mean() }.min(BACKOFF.longest)
     }
 
-    fn mean(&self, peer: &Peer) -> Duration {
-        if peer.latency.is_known() { peer.latency.mean() } else { self.usual.mean() }
+    fn latency(&self, peer: &Peer) -> Latency {
+        if peer.latency.is_known() { peer.latency } else { self.usual }
     }
-}
-
-fn overdue_after(mean: Duration) -> Duration {
-    OVERDUE_FACTOR * mean + OVERDUE_SLACK
 }
 
 #[cfg(test)]

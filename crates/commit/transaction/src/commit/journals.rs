@@ -17,8 +17,6 @@ use std::time::Duration;
 
 /// A journal is given appends only if it has answered this recently.
 const KNOWN_AWAKE_FOR: Duration = Duration::from_millis(60);
-/// After this much silence another replica is asked who leads.
-const GIVE_UP_ON_LEADER: Duration = Duration::from_millis(100);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(25);
 /// While no journal is known to be awake.
 const URGENT_SURVEY_INTERVAL: Duration = Duration::from_millis(5);
@@ -129,7 +127,8 @@ impl Journals {
                 open.choose_multiple(&mut context.random, JOURNALS_SURVEYED).into_iter().chain(local)
             {
                 let leader = self.journals.entry(id).or_default().leader;
-                if !spec.replicas.contains(&leader) || self.selector.silence(id, now) >= GIVE_UP_ON_LEADER {
+                let is_silent = self.selector.silence(id, now) >= config.ask_again_after;
+                if is_silent || !spec.replicas.contains(&leader) {
                     self.turn_to(id, successor(topology, id, leader));
                 }
                 if !self.selector.is_awaited(id) {

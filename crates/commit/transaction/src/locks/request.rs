@@ -6,6 +6,7 @@
 
 use crate::oneshot::{self, Receiver};
 use crate::{Config, Database};
+use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use protocol::message::check::{Question, Reply};
@@ -75,7 +76,7 @@ impl Inquiry {
 
 /// How long a question that has `waited` is left before it is asked again.
 pub fn gap(waited: Duration, config: &Config) -> Duration {
-    (2 * waited).clamp(config.ask_again_after, 4 * config.ask_again_after)
+    Backoff { first: config.ask_again_after, longest: 4 * config.ask_again_after }.after_waiting(waited)
 }
 
 impl Database {

@@ -8,6 +8,7 @@
 
 use crate::{Database, Error, Result};
 use bytes::Bytes;
+use flow::Backoff;
 use futures_util::future::join_all;
 use protocol::message::probe::{Finding, LogPosition, Question};
 use protocol::message::row_log::{FOUND, LogPage, ReadLog, Tables};
@@ -20,8 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How long a node is first given for a page. It doubles with each failure, since a page may have a very long row.
-const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
-const MOST_DOUBLINGS: u32 = 4;
+const PAGE_TIMEOUT: Backoff =
+    Backoff { first: Duration::from_millis(600), longest: Duration::from_millis(9_600) };
 
 /// The part of the stream that a reader wants.
 #[derive(Clone, Debug)]
@@ -129,7 +130,7 @@ impl LogReader {
             let from = self.cursors[*index].next.clone();
             let question =
                 Question::RowLog(ReadLog { keys: keys.clone(), tables: self.tables.clone(), from });
-            let timeout = FIRST_TIMEOUT * (1 << self.failures_of(*node).min(MOST_DOUBLINGS));
+            let timeout = PAGE_TIMEOUT.after_tries(self.failures_of(*node));
             self.database.probe(*node, through, question, timeout)
         });
         let answers = join_all(answers).await;
