@@ -505,7 +505,10 @@ fn edited(json: &Value, path: &[Value], edit: Edit) -> Result<Value> {
     if is_scalar(&json) {
         return Err(Error::invalid_parameter("cannot change a path in a scalar"));
     }
-    edit.apply(&mut json, path)?;
+    // PostgreSQL does not look at the path of an edit that could change nothing.
+    if json.children().next().is_some() || !matches!(edit, Edit::Delete | Edit::Set { create: false, .. }) {
+        edit.apply(&mut json, path)?;
+    }
     json.checked().map(Value::from)
 }
 

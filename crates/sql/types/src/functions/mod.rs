@@ -70,7 +70,8 @@ fn comparisons(table: &mut Table) {
     for family in families {
         pairs.extend(family.iter().flat_map(|&left| family.iter().map(move |&right| [left, right])));
     }
-    pairs.push([Type::XID, Type::INT4]);
+    // For `xmax = 0`. The integer is read without its sign, as its cast to an OID does.
+    pairs.push([Type::XID, Type::OID]);
     table.predicate("=", &pairs, |sides, _| Ok((sides[0] == sides[1]).into()));
     table.predicate("<>", &pairs, |sides, _| Ok((sides[0] != sides[1]).into()));
     pairs.retain(|pair| pair[0] != Type::XID);
