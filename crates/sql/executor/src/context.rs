@@ -100,7 +100,9 @@ pub struct Revocable {
 pub struct Staged {
     /// The storage that it has brought into the catalog, and which no other transaction can know of.
     pub(crate) own_storage: Vec<Oid>,
-    /// On the part of that whose rows have been committed ahead of the transaction.
+    /// The tables that it has created.
+    pub(crate) own_tables: Vec<Oid>,
+    /// On the part of its own storage whose rows have been committed ahead of the transaction.
     pub(crate) leases: Vec<Rc<Lease>>,
     /// The storage that its loads have replaced because it was empty.
     pub(crate) replaced: Vec<protocol::TableId>,

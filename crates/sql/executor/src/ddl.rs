@@ -196,6 +196,8 @@ fn make_current(context: &Context, mut catalog: Catalog) {
     let state = &mut *context.state.borrow_mut();
     let known: HashSet<Oid> = state.catalog.storages().collect();
     state.staged.own_storage.extend(catalog.storages().filter(|storage| !known.contains(storage)));
+    let tables = catalog.tables().map(|table| table.oid);
+    state.staged.own_tables.extend(tables.filter(|&table| state.catalog.get(table).is_none()));
     catalog.is_private = true;
     state.catalog = Rc::new(catalog);
 }

@@ -75,6 +75,10 @@ pub(crate) async fn lock(
     mode: Mode,
     wait: Wait,
 ) -> Outcome<Vec<Key>> {
+    // Nobody else can know of it. And a routine that creates it would, when run again, have another to lock.
+    if context.state.borrow().staged.own_tables.contains(&table) {
+        return Ok(Vec::new());
+    }
     let one = |users| vec![key(table, users, own_stripe(context))];
     let all = |users| (0..STRIPES).map(|stripe| key(table, users, stripe)).collect::<Vec<_>>();
     let upkeep = || vec![key(table, Users::Maintainers, 0)];

@@ -363,6 +363,14 @@ fn a_merge_waits_for_a_row_and_then_chooses_its_clause_afresh() {
 }
 
 #[test]
+fn a_routine_may_change_a_table_that_it_has_just_created() {
+    tell(
+        "a DO $$ begin CREATE TABLE u (n int); CREATE INDEX ON u (n); LOCK u; INSERT INTO u VALUES (7); end $$
+         b SELECT n FROM u => 7",
+    );
+}
+
+#[test]
 fn workers_that_take_jobs_in_a_routine_never_fail() {
     let mut world = World::new();
     world.set_up(SETUP);
