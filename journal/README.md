@@ -56,6 +56,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Routines](routines.md): a call is part of its statement, and a variable is a parameter
 - [A notification is a key](notifications.md): LISTEN and NOTIFY with no new message
 - [Collations as sort keys](sort-keys.md): Unicode, with nothing below the binder knowing of it
+- [Temporary tables](temporary-tables.md): ordinary tables, in a schema that is held by a lease
+- [Ranges as records](ranges-as-records.md): a new type with no new kind of value, and what PostgreSQL's own scripts say of us
 - [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
 - [Reductions](reductions.md): work that storage may do for a scan, without knowing SQL
 - [Samples on demand](samples-on-demand.md): planning by cost with no stored statistics, and only where rules fail
@@ -94,4 +96,5 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The load generator](the-load-generator.md): figures that do not flatter the database
 - [The standard suites](standard-suites.md): workloads that we did not design
 - [Locks that went unnoticed](locks-that-went-unnoticed.md): four ways past a held lock, none of which needed a fault
+- [Real applications](real-applications.md): seven of them, the bug that one found, and the rate that we missed
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found
