@@ -104,6 +104,9 @@ pub struct Execution<'a> {
     /// It or one of its routines [may have missed](Transaction::may_have_missed_sharers) the commit of one who shared
     /// a row that it has locked. It goes on to take all of its locks, and then starts again, once for them all.
     has_missed_sharers: Cell<bool>,
+    /// The keys of the rows that it and its routines have inserted. Nobody can have shared those, and another run
+    /// might generate others, so a lock on one is no reason to start again.
+    inserted_keys: RefCell<std::collections::BTreeSet<protocol::Key>>,
     /// Present if this is a routine's statement.
     caller: Option<nesting::Caller<'a>>,
     interference: nesting::Interference,
@@ -169,6 +172,7 @@ impl<'a> Execution<'a> {
             counts: None,
             can_start_again: true,
             has_missed_sharers: Cell::new(false),
+            inserted_keys: RefCell::default(),
             caller: None,
             interference: Default::default(),
             agenda: Default::default(),
@@ -191,6 +195,9 @@ impl<'a> Execution<'a> {
             Box::pin(self.cte_rows(cte)).await?;
         }
         let changes = self.changes.take();
+        if self.context.locks_keys() {
+            self.note_inserted_keys(&changes)?;
+        }
         if !changes.is_empty() || !self.interference.unchecked.borrow().is_empty() {
             Box::pin(apply(self, changes, self.program.writes.then(|| self.context.lock_wait()))).await?;
         }

@@ -371,6 +371,17 @@ fn a_routine_may_change_a_table_that_it_has_just_created() {
 }
 
 #[test]
+fn a_routine_may_lock_and_delete_a_row_whose_key_it_has_just_generated() {
+    tell(
+        "a CREATE TABLE u (id serial PRIMARY KEY, code serial UNIQUE); CREATE TABLE v (code int REFERENCES u (code))
+         a DO $$ begin INSERT INTO u DEFAULT VALUES; PERFORM FROM u FOR UPDATE; end $$
+         a SELECT id FROM u => 1
+         a DO $$ begin INSERT INTO u DEFAULT VALUES; DELETE FROM u; end $$
+         a SELECT count(*) FROM u => 0",
+    );
+}
+
+#[test]
 fn workers_that_take_jobs_in_a_routine_never_fail() {
     let mut world = World::new();
     world.set_up(SETUP);

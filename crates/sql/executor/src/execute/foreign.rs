@@ -130,7 +130,7 @@ async fn keep_out_children(
     }
     let locks: Vec<Key> = parent_keys(context, key, &removed)?.iter().map(existence_key).collect();
     transaction.lock(&locks, LockMode::Write, wait).await?;
-    if !transaction.may_have_missed_sharers(&locks) {
+    if !statement.may_have_missed_sharers(&locks) {
         return Ok(());
     }
     // To start again could find more parents to remove, and so on without end. But a routine's caller has more to read.

@@ -6,7 +6,11 @@ use transaction::{Isolation, LockMode, Wait, existence_key};
 use types::Error;
 
 use super::Execution;
+use super::apply::{Change, Changes};
 use crate::failure::Outcome;
+
+/// A lock on a further new row is taken for one on an old row, which costs a run of the statement.
+const MOST_INSERTED_KEYS: usize = 1 << 14;
 
 impl Execution<'_> {
     pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
@@ -56,7 +60,7 @@ impl Execution<'_> {
             for place in taken {
                 let locked = self.in_scope(keys[place].clone(), lock.scope);
                 self.transaction.promise_locks(&locked);
-                if must_see_sharers && self.transaction.may_have_missed_sharers(&locked) {
+                if must_see_sharers && self.may_have_missed_sharers(&locked) {
                     self.outermost().has_missed_sharers.set(true);
                 }
                 // A row that is never fetched would be kept from the rivals that it is meant for.
@@ -70,6 +74,36 @@ impl Execution<'_> {
             batch = batch.saturating_mul(4);
         }
         Ok(())
+    }
+
+    /// Remembers the unique keys of the new rows that a routine may go on to lock.
+    pub(super) fn note_inserted_keys(&self, changes: &[Changes]) -> Outcome<()> {
+        let (mut inserted, mut scratch) = (self.outermost().inserted_keys.borrow_mut(), Vec::new());
+        for Changes { layout, rows, .. } in changes {
+            if self.caller.is_none() && layout.table.triggers.is_empty() {
+                continue;
+            }
+            for change in rows {
+                let Change::Row { old: None, new: Some(row) } = change else { continue };
+                if inserted.len() >= MOST_INSERTED_KEYS {
+                    return Ok(());
+                }
+                for index in 0..layout.indexes.len() {
+                    let entry =
+                        layout.entry(index, row, self.context, &mut scratch)?.filter(|entry| entry.unique);
+                    inserted
+                        .extend(entry.into_iter().flat_map(|entry| [existence_key(&entry.key), entry.key]));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`transaction::Transaction::may_have_missed_sharers`], but for the rows that the statement has inserted.
+    pub(super) fn may_have_missed_sharers(&self, keys: &[Key]) -> bool {
+        let inserted = self.outermost().inserted_keys.borrow();
+        let mut others = keys.iter().filter(|key| !inserted.contains(*key));
+        others.any(|key| self.transaction.may_have_missed_sharers(std::slice::from_ref(key)))
     }
 
     /// The keys to lock for these rows. A row's own stands for its contents, and the one beside it for its key.
