@@ -43,6 +43,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Old versions](versions-as-snapshots.md): RocksDB's snapshots, behind an ordered cache
 - [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
 - [The change log](the-change-log.md): a replica that was away fetches only what changed, and a table is emptied by one commit
+- [The row log](the-row-log.md): logical replication from storage, so that a slow consumer costs only disk
 - [Saved snapshots](saved-snapshots.md): a fork of the store, rewound, so that a long dump survives restarts
 - [Placement](placement.md): one stateless planner, and slivers before replicas
 - [Scaling in steps](scaling-in-steps.md): reaching the cluster file from whatever repairs have left
@@ -66,6 +67,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
+- [Importing](importing.md): moving a PostgreSQL database in while it sells
 - [What an insert waits for](what-an-insert-waits-for.md): sequences that are busy only in sum, and constraints that share a round trip
 - [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give
 - [Three failures explained](three-failures-explained.md): a row of 30 MB, deadlocks between transfers in order, and inserts under overload
