@@ -16,7 +16,7 @@ Within a worker, a lookup also passed through Tokio's queue seven times, each ti
 |---|---|
 | A gateway's workers reach their proxy through memory | They are threads of one process. While the proxy is pacing its requests, they do not even wake it |
 | Nodes of one machine use a Unix socket, and not the switch | One hand-off in place of two |
-| Raft, and the links from journals, routers and gateways to the sequencer, bypass the switch | Each carries a message or two for a cut, however high the rate, so the switch had nothing to merge |
+| Raft, and the links from journals, routers and gateways to the sequencer, bypass the switch | Each carries a message or two for a cut, however high the rate, so the switch had nothing to merge. With many journals, theirs [go through it again](the-price-of-the-shorter-path.md#what-else-filled) |
 | The driver runs its links' tasks itself, around each turn | A message no longer waits for the sessions at each step |
 | A gateway asks for its stream in strides of 32 ms | It learns of its commits from the cuts. It asks for every cut again for a second whenever somebody has to wait for the stream |
 | The proxy may have 16 requests for snapshots in flight, not 4 | After a stall, a request that had been held back needed a whole round trip of its own |

@@ -77,9 +77,8 @@ We have not measured a pause of just the journal beside a gateway, nor the sprea
 - **That round trips were the whole of the tail.** They are on a network that charges nothing for packets. On these machines the slowest hundredth of requests are those of the one gateway whose host is starving it, and a shorter path helps them only if it is also less work.
 - **That 1,500 seeds were enough to land on.** A stale snapshot showed in one seed of 10,000.
 
-## What to try next
+## What came next
 
-1. Make the direct line cheaper. It could serve only transactions that write, which are a tenth of the snapshots and have the longest path.
-2. Stop sending a gateway its stream for every cut, now that it learns of commits from the cuts.
-3. Let a load balancer take fans away from a starved gateway. Nothing inside the database can.
-4. The conditional hand-over, for the last 6 ms on the bad network.
+- [Fewer wake-ups](fewer-wake-ups.md) made the direct line cheaper, and stopped sending a gateway its stream for every cut.
+- [Hand-over by preview](hand-over-by-preview.md) took the p99 on the bad network to 92 ms.
+- [The price of the shorter path](the-price-of-the-shorter-path.md) has the later runs on real machines.
