@@ -72,9 +72,9 @@ impl Recording {
         self.work.iter().filter(move |(node, _)| role_of(**node, &self.topology) == role)
     }
 
-    /// The one whose code took longest.
+    /// The one with the most messages.
     pub fn busiest(&self, role: Role) -> NodeId {
-        *self.in_role(role).max_by_key(|(_, work)| work.busy).expect("every role runs").0
+        *self.in_role(role).max_by_key(|(_, work)| work.received + work.sent).expect("every role runs").0
     }
 
     /// The commonest kinds of message to and from `node`, with how many there are in a second.
@@ -94,17 +94,19 @@ impl Recording {
 
     /// A line for each role.
     pub fn summary(&self) -> String {
+        let percent = |busy: Duration| 100.0 * busy.div_duration_f64(LENGTH);
         let line = |role| {
             let (messages, busiest) = (
                 self.in_role(role).map(|(_, work)| work.received + work.sent).sum::<u32>(),
                 self.work[&self.busiest(role)],
             );
             format!(
-                "{role:9} {:8} messages/s in all; the busiest gets {:6}, sends {:6}, and its code takes {:.0}% of a core",
+                "{role:9} {:8} messages/s in all; the busiest gets {:6}, sends {:6}, and its code takes {:.0}% of a core (the slowest's {:.0}%)",
                 per_second(messages),
                 per_second(busiest.received),
                 per_second(busiest.sent),
-                100.0 * busiest.busy.div_duration_f64(LENGTH),
+                percent(busiest.busy),
+                percent(self.in_role(role).map(|(_, work)| work.busy).max().unwrap_or_default()),
             )
         };
         [Role::Gateway, Role::Journal, Role::Storage, Role::Sequencer, Role::Router, Role::Checker]

@@ -132,13 +132,20 @@ impl Contention {
         self.sell(self.plan(size.scale), &size, |_| {})
     }
 
-    /// Runs the whole sale on the customer's fleet, and calls `watch` when the time that is `measured` begins. Gateways and
+    /// Runs the whole sale on the customer's fleet, and calls `watch` when the time that is `measured` begins. Gateways, checkers and
     /// contested seats are in proportion to `rate`, so each pair is wanted as often as at the target.
     pub fn on_fleet(rate: u32, measured: Duration, watch: impl FnOnce(&mut Cluster)) -> String {
         let usual = <Contention as clap::Parser>::parse_from(["contention"]);
         let sale = Contention { rate, reads: 10 * rate, clients: rate as usize / 5, ..usual };
         let gateways = rate.div_ceil(RATE_PER_GATEWAY) as usize;
-        let fleet = Fleet { gateways, seats: 16, shards: 8, journals: 48, storage: 300, is_packed: true };
+        let fleet = Fleet {
+            gateways,
+            seats: gateways.div_ceil(3),
+            shards: 8,
+            journals: 48,
+            storage: 300,
+            is_packed: true,
+        };
         let mut plan = Plan::fleet(fleet, sale.round_trip_micros / 3);
         // The warm-up has a tenth of the rate, so placement acts at a tenth of the load. Checkers forget
         // sooner, so that they forget as fast as they learn by the time that they are measured.
