@@ -19,6 +19,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Hand-overs](hand-overs.md): the queue for a pair of seats at the target, in simulated time, and the collapse when it cannot keep up
 - [A checker that is behind](a-checker-that-is-behind.md): a window for each checker, and deadlocks that were not
 - [The hot checker](the-hot-checker.md): one slot for each key, and three checkers in place of five
+- [Seats by load](seats-by-load.md): dividing the hot event among checkers, and previews that kept one down
 - [Round trips](round-trips.md): what a checkout waits for on separate machines
 - [Fewer hops](fewer-hops.md): followers that see for themselves what is committed, and the waits between hops
 - [Half the round trips](half-the-round-trips.md): five steps, what each gained, and why real machines showed less of it
@@ -83,7 +84,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The switch](the-switch.md): one connection for each pair of machines
 - [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
 - [A wide cluster](a-wide-cluster.md): where a round trip goes, and a budget that could not count
-- [Starved machines](starved-machines.md): moving the two roles that nobody can go around
+- [Starved machines](starved-machines.md): moving the two roles that nobody can go around, and a gateway's clients
+- [A thousand hosts](a-thousand-hosts.md): topologies as differences, and what else grew with the square
 - [Slow routers](slow-routers.md): streams race the twin now and then, and snapshots go to whoever overtakes
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
 - [Upgrades](upgrades.md): a rule for neighbouring releases, and why no mechanism yet

@@ -34,4 +34,4 @@ commits must go on, its range must be repaired, and no cut or update may be a te
 
 `benchmarks/many-hosts` runs a supervisor, a switch and a role for each host, on loopback.
 
-RESULTS
+It has run 250 hosts so far.
