@@ -101,5 +101,5 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The load generator](the-load-generator.md): figures that do not flatter the database
 - [The standard suites](standard-suites.md): workloads that we did not design
 - [Locks that went unnoticed](locks-that-went-unnoticed.md): four ways past a held lock, none of which needed a fault
-- [Real applications](real-applications.md): seven of them, the bug that one found, and the rate that we missed
+- [Real applications](real-applications.md): seven of them, the bugs that they found, and the rate that we missed
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found

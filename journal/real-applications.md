@@ -9,6 +9,12 @@
 procrastinate fetches a job with `FOR UPDATE SKIP LOCKED` inside a function. At [READ COMMITTED](read-committed.md), a routine that takes a new lock has its statement run once more,
 with its locks in hand. `SKIP LOCKED` then picked another row each time, so the statement gave up with 40001 after 16 runs. Our own stories had tested each half, and never both together.
 
+River's migration down to its first version never ended. In one `DO` block it creates a table and then an index on it. The index locked the table, a new lock on a table has the statement run again,
+and the next run created a table with another oid. A table that the transaction has created is now not locked at all.
+
+That made us look for the same shape elsewhere, and we found it at once: a routine that inserted a row with a generated key, and then locked or deleted it, always ended in 40001.
+Running a statement again converges only if it asks for the same locks each time. Rows that the statement has inserted now do not count, since nobody can have shared them.
+
 ## One ticket too many
 
 Our first audit wanted exactly as many tickets sold as the quota, and a run with a killed machine sold 61 of 60. We suspected our locks. But pretix locks a quota only when a cart is about to expire.

@@ -1,6 +1,6 @@
 //! The functions that ask about the catalog or the session. `types` declares their signatures.
 
-use catalog::{EVERYONE, Object, Oid, Privileges};
+use catalog::{EVERYONE, Object, Oid, Privileges, TEMPORARY_SCHEMA};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
 use super::outline::Relation;
@@ -25,7 +25,7 @@ impl Sight<'_> {
                         .settings()
                         .search_path()
                         .first()
-                        .is_some_and(|first| first == "pg_temp") =>
+                        .is_some_and(|first| first == TEMPORARY_SCHEMA) =>
             {
                 return Err(Error::unsupported("asking for a temporary schema that has no table yet"));
             }
@@ -37,10 +37,9 @@ impl Sight<'_> {
             "ledgerline_force_panic" => {
                 return Err(Error::new(code::INSUFFICIENT_PRIVILEGE, "must be superuser to force a panic"));
             }
-            "current_schemas" => arguments[0]
-                .bool()
-                .then_some("pg_catalog")
-                .into_iter()
+            "current_schemas" => self
+                .implicit_schemas()
+                .filter(|_| arguments[0].bool())
                 .chain(self.searched_schemas())
                 .collect(),
             "pg_tablespace_size" => {
@@ -151,7 +150,17 @@ impl Sight<'_> {
     }
 
     fn searched_schemas(&self) -> impl Iterator<Item = &str> {
-        self.path.iter().map(String::as_str).filter(|name| self.schemas().any(|schema| schema.1 == *name))
+        self.path.iter().filter_map(|name| match name.as_str() {
+            TEMPORARY_SCHEMA => self.catalog.temporary_schema.map(|oid| self.schema_name(oid)),
+            name => self.schemas().map(|schema| schema.1).find(|schema| *schema == name),
+        })
+    }
+
+    /// Those that are searched first if the path does not name them.
+    fn implicit_schemas(&self) -> impl Iterator<Item = &str> {
+        let temporary = self.catalog.temporary_schema.map(|oid| self.schema_name(oid));
+        let candidates = temporary.into_iter().chain(["pg_catalog"]);
+        candidates.filter(|name| self.searched_schemas().all(|searched| searched != *name))
     }
 
     pub(super) fn oid_of(&self, kind: Type, name_or_oid: &Value) -> Result<Oid> {

@@ -131,3 +131,13 @@ SELECT DISTINCT kind FROM seats;
 SELECT tally();
 --> tally:int8
 --> 3
+CREATE TEMP TABLE last_of_all (n int);
+--> CREATE TABLE
+SELECT (current_schemas(true))[1] LIKE 'pg\_temp\_%', current_schema();
+--> ?column?:bool | current_schema:name
+--> t | public
+SET search_path TO pg_temp, pg_catalog;
+--> SET
+SELECT current_schema() LIKE 'pg\_temp\_%', cardinality(current_schemas(true));
+--> ?column?:bool | cardinality:int4
+--> t | 2
