@@ -26,7 +26,7 @@ const PAGE_ROWS: u32 = 512;
 /// Each is about other keys. With only one, the node would stand idle while a peer reads and the page travels.
 const MOST_REQUESTS: usize = 8;
 /// Small rows cost more processor than disk, so the throttle takes each to be at least this large.
-const LEAST_ROW_BYTES: u64 = 256;
+const LEAST_ROW_BYTES: u64 = 64;
 
 pub enum Delivery {
     Rows(Page),

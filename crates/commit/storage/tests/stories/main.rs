@@ -185,7 +185,7 @@ fn an_empty_disk_is_not_mistaken_for_an_empty_range() {
 fn a_range_moves_while_it_is_written_and_the_copy_survives_a_crash() {
     let (mut world, disks) = stocked();
     let random = &mut SmallRng::seed_from_u64(1);
-    world.config.copy_bytes_per_second = 7_500;
+    world.config.copy_bytes_per_second = 1_875;
     world.start(3, disks[3].open());
     world.run_millis(50);
     world.rearrange(&[(0, &[0, 1, 2], &[3])]);
