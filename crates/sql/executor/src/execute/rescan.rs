@@ -3,12 +3,12 @@
 //! From its second run on, its rows are kept in memory, hashed by the columns that must equal outer
 //! values. That makes a correlated subquery cost what a hash join would, rather than rows squared.
 
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use planner::expression::{Comparison, Expr};
 use planner::plan::Scan;
-use protocol::HashMap;
+use protocol::codec::{put_bytes, take_bytes};
 use types::Value;
 
 use super::Execution;
@@ -16,11 +16,37 @@ use super::pace;
 use crate::failure::Outcome;
 
 /// Rows that would take more than this share of the statement's memory are read again each time.
-const MEMORY_SHARE: usize = 8;
-/// About what a kept row costs beyond its own bytes.
-const ROW_OVERHEAD_BYTES: usize = 64;
+const MEMORY_SHARE: usize = 4;
 
-type Table = HashMap<Vec<Value>, Vec<Bytes>>;
+/// The kept rows. Storage sends only the columns that are needed, so they are small and many, and are packed.
+#[derive(Default)]
+pub struct Table {
+    /// Each row after its length.
+    packed: Vec<u8>,
+    /// The hash of each row's key, and the row's offset. Sorted once all rows are in.
+    index: Vec<(u32, u32)>,
+}
+
+impl Table {
+    fn hash(key: &[Value]) -> u32 {
+        foldhash::quality::FixedState::default().hash_one(key) as u32
+    }
+
+    fn bytes(&self) -> usize {
+        self.packed.len() + size_of_val(&self.index[..])
+    }
+
+    /// The rows that have `key`, in the order in which they came. A few others may be among them.
+    fn candidates(&self, key: &[Value]) -> impl Iterator<Item = &[u8]> + use<'_> {
+        let hash = Table::hash(key);
+        let entries = &self.index[self.index.partition_point(|entry| entry.0 < hash)..];
+        let row = move |&(_, offset): &(u32, u32)| take_bytes(&mut &self.packed[offset as usize..]);
+        entries
+            .iter()
+            .take_while(move |entry| entry.0 == hash)
+            .map(move |entry| row(entry).expect("we wrote it"))
+    }
+}
 
 #[derive(Clone)]
 pub enum Rescan {
@@ -45,7 +71,7 @@ impl Execution<'_> {
         for value in outer {
             key.push(self.evaluate(value).await?);
         }
-        for stored in table.get(&key).into_iter().flatten() {
+        for stored in table.candidates(&key) {
             pace(1);
             self.decode(scan, stored)?;
             if self.passes(&scan.filter).await? {
@@ -57,23 +83,29 @@ impl Execution<'_> {
 
     async fn keep_rows(&self, scan: &Scan, columns: &[usize]) -> Outcome<Rescan> {
         let (mut reader, mut table) = (self.reader(scan, 1).await?, Table::default());
-        let (mut bytes, most_bytes) = (0, self.context.settings().statement_memory_bytes / MEMORY_SHARE);
+        let most_bytes =
+            (self.context.settings().statement_memory_bytes / MEMORY_SHARE).min(u32::MAX as usize);
+        let mut key = Vec::new();
         reader.filters.clear();
         reader.expect(usize::MAX, 1, self.transaction);
         while reader.advance(self.transaction).await? {
             while let Some(stored) = reader.take_ready() {
                 pace(1);
                 self.decode(scan, &stored)?;
-                let mut key = Vec::new();
+                key.clear();
                 self.save(columns, &mut key);
-                bytes += stored.len() + ROW_OVERHEAD_BYTES;
-                table.entry(key).or_default().push(stored);
-            }
-            if bytes > most_bytes {
-                return Ok(Rescan::TooLarge);
+                table.index.push((Table::hash(&key), table.packed.len() as u32));
+                put_bytes(&mut table.packed, &stored);
+                if table.bytes() > most_bytes {
+                    return Ok(Rescan::TooLarge);
+                }
             }
         }
-        self.memory_bytes.set(self.memory_bytes.get() + bytes);
+        table.index.sort_unstable_by(|left, right| {
+            governor::work(1);
+            left.cmp(right)
+        });
+        self.memory_bytes.set(self.memory_bytes.get() + table.bytes());
         Ok(Rescan::Kept(Rc::new(table)))
     }
 }
