@@ -2,7 +2,7 @@
 
 **The problem.** A transaction is one journal entry of at most 255 MiB, so a `COPY` of a million orders with two indexes failed, and so did any large rewrite.
 **The decision.** Commit the rows in many small transactions, to storage whose id only the loading transaction knows, and let its own commit write just the catalog.
-**The number.** That `COPY` now commits. Filling each batch from a few buckets cut storage's processor time for it from 53 s to 33 s, which still leaves us far behind PostgreSQL.
+**The number.** One `COPY` of five million such orders takes 27 s, against 39 to 47 s for PostgreSQL, both with three copies. It costs 179 ms of processor time a MB, down from 444.
 
 ## Where the rows wait
 
@@ -84,11 +84,45 @@ checker and then a journal, a router, a storage node and a sequencer. It committ
 - Staged tables were first read at a fresh epoch after the last batch. The lease might have been reclaimed by then, and a transaction that was doomed anyway could have seen half of its rows.
 - A parallel `pg_restore` lost a table's rows to 40001. The loading transaction seemed idle, since others did its work, and idle locks lapse after five seconds. A load now counts as activity.
 
+## From 336 ms to 179
+
+Each row is one run of five million rows on a quiet machine with 32 cores, so the first is not comparable with those above.
+
+| processor seconds for the `COPY` | elapsed | storage | gateway | checkers | routers | journals | ms for each MB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Rows that checkers never see, and that mostly pass the cache | 28.7 | 218 | 32 | 3.4 | 14 | 20 | 260 |
+| A cheaper rewind of the load's own snapshot, and less of the cache | 26.5 | 135 | 28 | 3.0 | 13 | 18 | 179 |
+
+**Rows that checkers never see.** Nobody else knows a staged key, so there is nothing to judge. A batch's rows are a new kind of change, `Load`, and its one check
+is that the lease stands. An index that is built beside writers uses it too: a batch requires the *range* of rows that it scanned to stay unchanged, which is one
+entry for a checker. A batch that loses to a writer falls back on checked entries for a while.
+
+**The load's own snapshot.** A profile of a `sum` just after a load was two thirds `Get` and `MemTable::Add`, which no scan calls. The loading transaction was over
+20 s old, so storage was [saving its snapshot](saved-snapshots.md), and undoing every staged row in the fork, one by one. That also made `count(*)` seem to cost 1.6 µs a row,
+where it costs 0.6. The rewind now wipes a table's bucket at once if the snapshot had nothing there.
+
+**Full journals.** A simulator seed with tiny journals made two commits in each 1.4 s. A journal can drop its log only once storage has flushed, and storage flushed by the
+clock. With real sizes that caps a load at 2 GiB for each journal in 20 s. Counting bytes at storage would miss the idle node whose old flush holds everybody back, so a journal that is half full now asks all of storage to flush.
+
+**Ingesting sorted files** was designed and not built. An epoch's share of a load is far too small for a file, so storage would gather rows for some seconds. But every
+epoch is a snapshot that can be read for five minutes, and those from before the ingestion would need the gathered rows kept in memory for as long.
+
+## Huge updates
+
+The aim was ordinary transactions of 4 GB.
+
+| option | verdict |
+|---|---|
+| A larger entry, streamed to storage before it commits | The real cure. Checkers would hold 20 million intents, and storage needs rows that are stored and not yet visible. Not built |
+| Make the statement a rewrite of its table | **Kept**, for `UPDATE`, `DELETE` and loads into a table that has rows. It reuses staging whole, and updates five million rows in 27 s |
+
+It copies the rows that did not change too, and it loses to any other writer of the table. A change feed would show it as a truncation, which some consumers skip, so it is never done to a published table.
+Many statements that together pass 255 MiB still fail.
+
 ## What remains
 
-- The goal of 150 ms for each MB is missed. Storage still puts every staged row through its cache, which is a quarter of its time, and through the memtable. Checkers still
-  record every staged key. A mark on staged changes would let both be skipped, and sorted runs be ingested as files.
+- The goal of 150 ms for each MB is missed. Three quarters is storage, which puts every row through RocksDB's memtable, a flush and a compaction.
 - One thread of one gateway parses and encodes a load. Rows and plans cannot leave their thread.
 - A rewrite, and so `ADD PRIMARY KEY`, fails if its table is written meanwhile, and finds out only at the end. To run beside writers, they would have to write both forms of the table.
-- An index that is built beside writers is not staged, since they must maintain it. So it still looks up every unique key.
+- An index that is built beside writers is not staged, since they must maintain it. So it still looks up every unique key, and its entries reach storage unsorted.
 - A load of under 200 MiB into a table that others can see is still one large entry.

@@ -30,6 +30,10 @@ Each scan used to get its first 64 rows at once, and a report asks for 256 scans
 also filled the caches. Now every wave after the first is marked as bulk, and goes straight to the queue of long scans.
 A page that has waited 100 ms is answered after one more slice, so that a deep queue does not look like a dead replica.
 
+Slices on storage's own thread still made a sale wait for the disk, and used one core of each process. Bulk pages now run on a pool of threads, which read only an
+engine's snapshot. A gateway also sent a whole wave to one replica of each range, as it does with small reads to fill its packets. It now picks a replica by the bucket. With that and
+[a cheaper rewind](bulk-loads.md#from-336-ms-to-179), `count(*)` of five million rows went from 0.49 s to 0.31.
+
 ## Joins
 
 With the joins in a good order, the slowest queries still sent all of `lineitem` past a hash table of a thousand parts. So a hash

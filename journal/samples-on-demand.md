@@ -33,5 +33,5 @@ now factored out, and each table gets the part of an OR that concerns it alone.
 ## Still open
 
 - Outer, semi and anti joins stay where they were written, though their method is chosen by cost.
-- A correlated subquery is run for each outer row, over rows that are kept hashed if they fit.
+- A correlated subquery is run for each outer row, over rows that are kept hashed if they fit. At 64 bytes of overhead each, TPC-H's query 17 did not fit at scale 0.3, and never ended. They are now packed, at 9.
 - A `WITH` query that is read once is put in place, as in PostgreSQL. Inside a correlated subquery it then runs for each outer row.

@@ -35,6 +35,7 @@ its cold files far more slowly, but that has not been measured. Plan for one mor
 
 `pg_dump` of 600,000 rows was stalled for 5 min 20 s, through a frozen replica, a rolling restart and a replica's lost disk, and finished. Its output was
 not compared. A second dump, of 150,000 rows, was stalled through updates, a `TRUNCATE` and a rolling restart, and matched one taken just before it.
+So did a third, of 300,000 orders, which was stalled for 20 minutes through two sales and a rolling restart (`benchmarks/bulk/at-size slow_dump`).
 In the simulator an inspector holds snapshots and reads them under every fault, and the oracle checks each answer.
 
 A snapshot is only in memory for its first half minute. If all three replicas restart in that time, its reader fails.
