@@ -16,7 +16,11 @@ from pathlib import Path
 
 class Cluster(contextlib.AbstractContextManager):
     def __init__(self, options, *flags):
-        self.options, self.flags, self.supervisors = options, flags, []
+        self.options, self.flags = options, flags
+        self.start()
+
+    def start(self):
+        options, self.supervisors = self.options, []
         self.root = Path(tempfile.mkdtemp(prefix="resilience-", dir=options.scratch))
         try:
             self.urls = self.start_machines() if getattr(options, "machines", None) else self.start_up()
@@ -75,6 +79,10 @@ class Cluster(contextlib.AbstractContextManager):
         for supervisor in self.supervisors:
             supervisor.wait()
         shutil.rmtree(self.root)
+
+    def start_afresh(self):
+        self.__exit__()
+        self.start()
 
     def command(self, name, *arguments):
         return [self.options.binary, name, "--dir", self.directory, *arguments]
