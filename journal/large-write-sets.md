@@ -54,6 +54,10 @@ Single runs on one crowded machine, both with the [cheaper checker](the-hot-chec
 
 A commit that waits for longer than its checkers remember gets 40001, so more connections than that only waste work.
 
+Lanes have a price where round trips are slow. On separate machines a history loaded at only 115 MB/s, with no machine over 40% busy: each `COPY` of 2 MB held one of
+twelve lanes for 230 ms, half of it waiting for its receipt. More checkers give more lanes, and the benchmark now sends wide rows 8 MB at a time. That has not been measured there.
+A lane could be given up once its entry is durable, which was not tried.
+
 ## One after another
 
 `pgbench -i -s 10` loads a million rows in one transaction, and rewrites them in another to add the primary key. Just after an

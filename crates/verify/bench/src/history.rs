@@ -19,7 +19,9 @@ use crate::traffic::ORDER_ID_MAX;
 
 /// The columns of `schema.sql` take about this much of a line.
 const LINE_BYTES: usize = 80;
-const BATCH_BYTES: usize = 2 << 20;
+/// Only a few large commits are under way at once, and each takes several round trips. So their size sets the pace.
+const BATCH_ROWS: usize = 9000;
+const MOST_BATCH_BYTES: usize = 8 << 20;
 const YEARS: Range<i64> = 2018..2026;
 const EVENTS_PER_MONTH: i64 = 5000;
 const QUANTITIES: [i64; 9] = [1, 2, 2, 2, 2, 3, 4, 4, 6];
@@ -57,13 +59,13 @@ impl History {
 
     /// The numbers of the orders in each batch.
     pub fn batches(&self) -> impl Iterator<Item = Range<i64>> {
-        let rows = BATCH_BYTES / (LINE_BYTES + self.details_bytes);
+        let rows = BATCH_ROWS.min(MOST_BATCH_BYTES / (LINE_BYTES + self.details_bytes));
         (0..self.orders).step_by(rows).map(move |first| first..self.orders.min(first + rows as i64))
     }
 
     pub fn lines(&self, numbers: Range<i64>) -> String {
         let mut random = SmallRng::seed_from_u64(numbers.start as u64);
-        let mut lines = String::with_capacity(BATCH_BYTES + BATCH_BYTES / 8);
+        let mut lines = String::new();
         for number in numbers {
             self.write_order(number, &mut random, &mut lines).expect("a string takes any text");
         }

@@ -25,7 +25,9 @@ fn bad_statements_and_bad_bytes_get_errors_and_no_process_dies() {
     query(url, "CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (0, 'kept')");
 
     let too_deep = format!("SELECT {}1{}", "(1 + ".repeat(20_000), ")".repeat(20_000));
-    let too_large = "INSERT INTO notes SELECT n, repeat('x', 1000000) FROM generate_series(1, 300) AS n";
+    // Without RETURNING it would be a bulk load, which has no limit.
+    let too_large =
+        "INSERT INTO notes SELECT n, repeat('x', 1000000) FROM generate_series(1, 300) AS n RETURNING id";
     for (sql, complaint) in [("SELEC 1", "42601"), (&too_deep, "ERROR"), (too_large, "54000")] {
         let error = retrying(&mut psql(url, sql)).unwrap_err();
         assert!(error.contains(complaint), "{error:.200}");
