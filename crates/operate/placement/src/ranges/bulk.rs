@@ -40,6 +40,11 @@ fn bucket_start(bucket: usize) -> Key {
 }
 
 pub fn even_out(draft: &mut Draft, history: &History) {
+    // A range that no replica has reported, as just after a cut, would count as empty and attract others. Those moves
+    // cut more ranges and make storage lag, so they would never end.
+    if draft.pieces.iter().any(|piece| piece.safe.is_empty()) {
+        return;
+    }
     let (mean, margin) = (draft.mean_bulk, draft.mean_bulk * TOLERANCE);
     let is_uneven = |node: &NodeId| (draft.keepers[node].bulk - mean).abs() > margin;
     let mut uneven: Vec<_> = draft.fit_by(|keeper| keeper.bulk).into_iter().filter(is_uneven).collect();

@@ -59,6 +59,8 @@ pub struct Fleet {
     pub calm_tenths: std::ops::Range<u8>,
     /// A node that serves more reads than this answers only after the plan has been made.
     pub overload: Option<f64>,
+    /// Machines whose storage is behind the stream, and so tells nothing of a range until two seconds after it was cut.
+    pub lagging: BTreeSet<String>,
     /// What each storage node served in the last second.
     pub served: BTreeMap<NodeId, f64>,
     /// The bytes that each joiner has yet to copy, by the range's first key.
@@ -328,7 +330,9 @@ impl Fleet {
             let lump_bytes: f64 = lumps.map(|(_, bytes)| bytes).sum();
             let size_bytes = (self.data_bytes * width(keys) + lump_bytes) as u64;
             let kept = KeptRange { keys: keys.clone(), size_bytes, middle };
-            for node in range.keepers().filter(|node| !self.is_copying(*node, keys)) {
+            let is_new = epoch.since(range.since) <= Duration::from_secs(2);
+            let knows = |node: &NodeId| !(is_new && self.lagging.contains(&topology.nodes[node].machine));
+            for node in range.keepers().filter(knows).filter(|node| !self.is_copying(*node, keys)) {
                 loads.entry(node).and_modify(|load| load.ranges.push(kept.clone()));
             }
         }

@@ -71,6 +71,19 @@ fn balancing_comes_to_an_end_although_some_buckets_are_far_fuller_than_the_rest(
 }
 
 #[test]
+fn an_even_load_moves_nothing_although_storage_is_slow_to_report_the_ranges_that_were_cut() {
+    let mut fleet = Fleet::new(27, 4, 1);
+    fleet.lagging = (0..12).map(|machine| format!("m{machine}")).collect();
+    for _ in 0..400 {
+        fleet.data_bytes += 0.1 * GB;
+        fleet.run(1);
+    }
+    fleet.run(100);
+    assert!(fleet.topology().ranges.pieces().len() > 80, "{:?}", fleet.steps());
+    assert_eq!(fleet.copied_bytes, 0.0, "{:?}", fleet.steps());
+}
+
+#[test]
 fn a_pause_moves_nothing_however_often_it_comes() {
     let mut fleet = selling(12, 0, GB);
     for _ in 0..5 {
