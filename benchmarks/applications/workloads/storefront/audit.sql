@@ -1,3 +1,5 @@
+-- With statistics from before the run, PostgreSQL's plan for the jobs is quadratic.
+ANALYZE;
 SELECT 'stock that differs from what was sold', count(*) FROM stock_items s
   LEFT JOIN (SELECT variant_id, sum(quantity) AS sold FROM line_items JOIN orders o ON o.id = order_id WHERE state = 'complete' GROUP BY variant_id) l USING (variant_id)
 WHERE count_on_hand < 0 OR count_on_hand <> received - coalesce(sold, 0);
