@@ -99,6 +99,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Answers that came too late](answers-that-came-too-late.md): storage that asked again for ever, and never caught up
 - [When a snapshot is taken](when-a-snapshot-is-taken.md): a stale read that only stock drivers could see, and the protocol fuzzer
 - [The load generator](the-load-generator.md): figures that do not flatter the database
+- [Other people's checkouts](other-peoples-checkouts.md): what brought ordinary applications level with PostgreSQL, and what still bounds them
 - [The standard suites](standard-suites.md): workloads that we did not design
 - [Locks that went unnoticed](locks-that-went-unnoticed.md): four ways past a held lock, none of which needed a fault
 - [Real applications](real-applications.md): seven of them, the bugs that they found, and the rate that we missed

@@ -43,6 +43,9 @@ Only the last was built.
 Following a table costs its whole stream, at every gateway that does so. So all gateways together may be sent 250,000 changes a second, and a table that is written much more
 often than one gateway reads it is not followed. With 45 gateways that leaves the small tables that seldom change. It also leaves out the hot event's counter at the on-sale's target rate.
 
+That was not strict enough. On 13 gateways the cache slowed the on-sale: one of them brought in 1.3 million rows for 96,000 hits, and routers worked 60% more. So the limits now shrink with the number of gateways.
+On one machine the on-sale's peak made 7,972, 8,487, 8,733 and 8,584 commits a second with the cache, and 8,328, 8,059, 8,944 and 8,939 without.
+
 A huge table that is read at random would only churn. Each miss pays for 4 KiB of filling, so that at worst doubles the cost of its lookups, and the table is soon given up, each time for twice as long.
 
 **A wrong guess.** We first judged that by hits alone: memory so far, over the share of lookups that hit. One `count(*)` over an event's 20,000 seats then missed 20,000 times at once,

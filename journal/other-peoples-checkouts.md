@@ -1,0 +1,39 @@
+# Other people's checkouts
+
+**The problem.** Shops that were written without sight of our design made half of PostgreSQL's throughput.
+**The decision.** Remove false conflicts and doomed work, then read from a cache at the gateway, and weaken no promise for the rest.
+**The number.** Four shops went from 0.50 of PostgreSQL's throughput to 0.89, and eleven workloads from 0.83 to 1.16.
+
+[The results](../docs/results.md#applications) have the table. The mechanisms have pages of their own: [precision locks](precision-locks.md), [intention locks](intention-locks.md),
+[what an insert waits for](what-an-insert-waits-for.md), [reductions](reductions.md) and [the cache](a-cache-at-the-gateway.md). This page is about what is left.
+
+## What bounds the worst
+
+**`sysbench`, at 0.49.** Each transaction reads four ranges of 100 ids. Hashing makes those 400 lookups, where PostgreSQL walks four runs of an index. Of 4.9 ms of processor time for each
+transaction, 3.3 are the gateway's, and a sixth of that is finding rows in the cache. And one try in seven ends in 40001: a writer that has waited cannot move its snapshot, since one of its 400 rows
+has changed. PostgreSQL's READ COMMITTED never asks.
+
+**`box-office`, at 0.76.** A sixth of its checkouts lock one event to draw an invoice number, so the rate is one over the time for which that lock is held. That is about 4.8 ms, of which
+`COMMIT` is 3.1 under load, and the lock on the invoice's unique number 0.5.
+
+**A lone transaction, at 2.4 ms.** We wanted 1.5, which is what PostgreSQL takes on the same machine. A trace has 0.9 ms until the entry is appended, 0.6 until the journal has it on two disks, and 0.6 to 0.9
+for the cut. Two syncs in a row are the design, and they alone are half of it.
+
+**Ten times the clients.** We wanted each workload to keep 80% of its goodput, and only pgbench's do. With 1,280 clients `sysbench` had more than one 40001 for each commit, since a transaction
+that takes longer has more to lose. For the others we have not found the cause. The load generator, with thousands of connections, shares the machine.
+
+## What we tried, or turned down
+
+| | outcome |
+|---|---|
+| 24 threads for a gateway on 32 cores, not 16 | Worse. `sysbench` made 3,874 against 4,106, and the on-sale's peak about 7,200 against 8,200. We had guessed that the cache moved enough work there |
+| Not waiting for the lock on a `UNIQUE` value | Not built. It is four of the nine locks in a `box-office` checkout. But the loser of a double click would get 40001 at `COMMIT`, where applications expect 23505 at the `INSERT` |
+| Passing a row on before its holder has committed | Not built. A client could be shown a write that is then void |
+| A delta that also sets a column, for `updated_at = now()` | Not built. It needs a new kind of change in every subscriber |
+| `COALESCE(n, 0) + 1` as a delta | Built, since that is how Rails writes every counter. Not measured by itself |
+
+## What we would try next
+
+- Skip the lock on a unique value that the statement has itself just drawn at random, or wherever the gateway would retry the transaction unseen.
+- A hash index beside the cache's trees, and one request to storage for many keys.
+- Cut at once when an entry has waiters, instead of at the next tick.
