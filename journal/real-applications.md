@@ -22,7 +22,7 @@ Otherwise it counts the quota's orders and then its carts, in two statements, an
 PostgreSQL also sold 61 of 60, in two of the three runs below, where we happened to sell 60.
 
 An audit that merely allowed some overselling could not catch a lost lock. So there are now two events. The first is pretix as it comes, and may be oversold by one ticket for each other buyer.
-At the second, carts expire so soon that every checkout locks, and not one ticket too many may be sold.
+At the second, carts expire so soon that every checkout locks, and not one ticket too many may be sold. When a machine is killed, it is during that one.
 
 ## The rate
 

@@ -7,7 +7,8 @@ There are two events. pretix counts a quota's orders and then its carts, and a c
 So as pretix comes it may oversell, on PostgreSQL too, by one ticket for each other buyer. At the second event carts expire so
 soon that every checkout locks the quota, and then not one ticket too many may be sold.
 
-With --fault, the command is run once a third of the first event's tickets are paid for. A page may then fail, and its visitor loads it again.
+With --fault, the event that locks comes first and is the large one, so that a lock which the fault takes away would show.
+The command is run once a third of its tickets are paid for. A page may then fail, and its visitor loads it again.
 All tickets must still be sold, and every paid order must have its invoice.
 """
 import argparse
@@ -29,6 +30,7 @@ from psycopg2.extensions import parse_dsn
 Sale = namedtuple("Sale", "slug tickets cart_minutes most_oversold")
 TICKETS = int(os.environ.get("TICKETS", 200))
 SALES = [Sale("final", TICKETS, 30, CLIENTS - 1), Sale("replay", TICKETS // 5, 1, 0)]
+SALES_WITH_FAULT = [SALES[1]._replace(tickets=TICKETS), SALES[0]._replace(tickets=TICKETS // 5)]
 # How often a visitor asks for a page that fails, if there is a fault.
 TRIES = 5
 
@@ -163,7 +165,7 @@ def main(urls, fault):
 
     if fault:
         threading.Thread(target=cause_fault, args=[fault], daemon=True).start()
-    for sale in SALES:
+    for sale in SALES_WITH_FAULT if fault else SALES:
         outcomes, seconds = run_clients(buyer, urls, sale, *open_shop(sale), TRIES if fault else 1)
         print(f"pretix: {outcomes['paid'] / seconds:.2f} paid orders a second, for {sale.tickets} tickets: {dict(outcomes)}", flush=True)
         assert fault or set(outcomes) == {"paid", "sold out"}, "there were errors"
