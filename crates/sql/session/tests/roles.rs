@@ -179,7 +179,7 @@ fn databases_share_nothing_but_roles() {
         manager@shop: SELECT pg_try_advisory_lock(1)                    => t
         manager: SELECT pg_try_advisory_lock(1)                         => t
         ledgerline@postgres: TABLE wallets                              => 100 | 5
-        ledgerline@shop: CREATE VIEW own AS SELECT 1; ALTER VIEW own OWNER TO staff => CREATE VIEW; ALTER TABLE
+        ledgerline@shop: CREATE VIEW own AS SELECT 1; ALTER VIEW own OWNER TO staff => CREATE VIEW; ALTER VIEW
         ledgerline: DROP ROLE staff                                     => ERROR 2BP01
         clerk@shop: TABLE wallets                                       => denied
         clerk: DROP DATABASE shop                                       => denied
