@@ -32,6 +32,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
 - [Admission](admission.md): waiting is free, and refusing is not
+- [A short run queue](a-short-run-queue.md): one limiter, and why commits fell during a surge
+- [One way around a slow peer](one-way-around-a-slow-peer.md): one selector, credit, token bucket and back-off, and a count of what is left
 - [Levelling off](levelling-off.md): why memory and disk kept growing, and what still does
 - [Cut links](cut-links.md): going around by way of a third machine
 - [The Raft log](the-raft-log.md): why we keep our own files
@@ -86,7 +88,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A wide cluster](a-wide-cluster.md): where a round trip goes, and a budget that could not count
 - [Starved machines](starved-machines.md): moving the two roles that nobody can go around, and a gateway's clients
 - [A thousand hosts](a-thousand-hosts.md): topologies as differences, and what else grew with the square
-- [Slow routers](slow-routers.md): streams race the twin now and then, and snapshots go to whoever overtakes
+- [Slow routers](slow-routers.md): races between twins, and copies of requests for snapshots, both since removed
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
 - [Upgrades](upgrades.md): a rule for neighbouring releases, and why no mechanism yet
 - [Processor time](processor-time.md): a flat profile, and the turns that were too long

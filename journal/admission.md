@@ -1,5 +1,7 @@
 # Admission: waiting is free, and refusing is not
 
+*The gate has since become [one of several limiters](a-short-run-queue.md), and no longer refuses early.*
+
 An on-sale offers more than any cluster can carry. The danger is collapse: queues grow, claims are held longer, attempts miss their deadlines and are
 retried, and less gets done the more is offered.
 

@@ -1,5 +1,7 @@
 # Going around a router that is only slow
 
+*Races and trials have since given way to [one replica selector](one-way-around-a-slow-peer.md).*
+
 ## The problem
 
 On 91 machines a fifth were [starved](starved-machines.md) at any moment: never silent, but 3 to 8 ms slower for each message. A snapshot took 16 ms,
