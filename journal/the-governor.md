@@ -53,6 +53,9 @@ By the clock, two runs of the same build differed more than the two builds did, 
 - **Counting is not enough.** With large statements stopped at 2 GB, the process reached 3.9 GB, in copies of growing vectors and in
   pages that the allocators kept. Huge blocks now go straight to the system, threads give pages back, and the system's own count
   stops large statements too. A run of 90 s then reached 3.1 GB.
+- **An hour found what minutes had not**: 14 late statements in 19,077. `to_char` was quadratic in its pattern, `format` padded to any width without
+  a checkpoint, a split compared a huge delimiter unpaced, and an error quoted its whole input. An error's message is now cut at 1 MB. The next hour had
+  [one late statement](../docs/limits.md#how-it-is-tested). The first hour's timeouts came while the machine's load was 780, but we did not prove that to be their cause.
 
 ## What is left
 
