@@ -88,10 +88,12 @@ Each correction was reviewed by somebody who had not written it.
 A seed may shrink a journal to 3 KB, or a copy to one key for each round trip. The stories of SQL came later, and need hundreds of commits and empty tables
 of 256 keys each. So about one of their seeds in 500 advanced steadily and still missed the 30 s for recovery: one by 0.6 s, at 2.7 commits a second.
 We first blamed the test for the full journals, and stopped its clock while they were (767a94f). That was wrong: a bulk load meets the same stall, and a journal
-that is short of room now asks storage to flush. For copies the clock does stop, while a throttled one advances and for 90 s at most. Narrower settings would
-have lost the paths that they exist for, and a longer limit would have hidden slow recoveries in every seed. Whatever is stuck still fails.
+that is short of room now asks storage to flush. We made the same mistake for slow copies (9801a04), and a review rejected it: a longer limit is a weaker test. The 30 s hold for every seed again.
+A page of missed changes was as small as a scan's turn, and is now as large as any page.
 
-One such case is left. A seed may also throttle a router's replay to less than the `loads` scenario writes, and a replica that has lost its disk then never catches up.
+Some seeds still miss the limit, about one `loads` seed in 400. None gives a wrong answer. A replica that has fallen behind is replayed to more slowly than the scenario
+writes, and never catches up: because of the router's throttle (1,825,356,117 on b7c3acd), or because a router with 28 KB of memory replays 460 bytes
+for each round trip (3,246,678,534 on a4a5eda). Nothing slows the writers for the sake of one replica.
 
 ## What the mutants taught
 

@@ -22,7 +22,7 @@ use std::time::Duration;
 /// After a refusal, so that peers who cannot help yet are not asked in a tight loop.
 const PAUSE: Duration = Duration::from_millis(20);
 /// A page is installed in one go, and reads wait meanwhile. So only one is installed in each turn.
-const PAGE_ROWS: u32 = 512;
+pub const PAGE_ROWS: u32 = 512;
 /// Each is about other keys. With only one, the node would stand idle while a peer reads and the page travels.
 const MOST_REQUESTS: usize = 8;
 /// Small rows cost more processor than disk, so the throttle takes each to be at least this large.
@@ -190,8 +190,7 @@ impl Copier {
             (Want::Changes(gap), Some(Delivery::Finding(Finding::Changed(changed)))) => {
                 let sizes =
                     changed.rows.iter().map(|(key, row)| key.len() + row.as_ref().map_or(0, |it| it.len()));
-                let emptied_bytes: usize = changed.emptied.iter().map(|keys| keys.start.len()).sum();
-                self.caught_up_bytes += self.throttle(sizes, sent) + emptied_bytes as u64;
+                self.caught_up_bytes += self.throttle(sizes, sent);
                 store.narrow_gap(gap, changed, &missed)
             }
             (Want::Changes(gap), Some(Delivery::Finding(Finding::Forgotten(keys)))) => {

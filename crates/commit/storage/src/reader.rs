@@ -214,8 +214,8 @@ impl Reader {
             }
             (Subject::Probe(Question::Changes { keys, from, through }), Some(_)) => {
                 let gap = Gap { keys: keys.into_iter().collect(), from, through };
-                let limit =
-                    PageLimit { rows: self.config.long_scan_rows_per_turn, bytes: self.config.page_bytes };
+                let rows = self.config.page_rows.min(crate::copier::PAGE_ROWS as usize);
+                let limit = PageLimit { rows, bytes: self.config.page_bytes };
                 asker.tell(store.changes_in(gap, asker.snapshot, limit)?, context);
             }
             (Subject::Probe(Question::RowLog(question)), _) => {

@@ -16,7 +16,7 @@ use crate::sessions::on_sale::Sale;
 use crate::trace::{Trace, Verbosity};
 use crate::workload::{Client, GatewayTimes, Mix, Stage};
 use futures_util::FutureExt;
-use protocol::{JournalId, NodeId, Position, Role, Time, Topology};
+use protocol::{JournalId, NodeId, Position, Time, Topology};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::ManuallyDrop;
@@ -28,9 +28,6 @@ use transaction::Database;
 
 /// How long anything may take once the faults have stopped.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// Up to this much time does not count, in which a copy advances as fast as the seed's own settings allow. They may
-/// hold it to one row for each round trip.
-const MOST_TIME_HELD_BACK: Duration = Duration::from_secs(90);
 
 /// What a run that kept every promise went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -270,37 +267,15 @@ impl Run {
     }
 
     pub fn await_none(&mut self, complaint: &str, laggards: impl Fn(&Run) -> Vec<NodeId>) {
-        const STEP: Duration = Duration::from_millis(25);
-        let mut limit = self.now() + PATIENCE;
-        let last_limit = limit + MOST_TIME_HELD_BACK;
-        let mut copied = self.bytes_copied_slowly();
+        let limit = self.now() + PATIENCE;
         while let laggards @ [first, ..] = &laggards(self)[..] {
             assert!(
                 self.now() < limit,
                 "no progress: {complaint}: {laggards:?}; {:?}",
                 self.cluster.world.report(*first)
             );
-            let copied_before = std::mem::replace(&mut copied, self.bytes_copied_slowly());
-            if copied > copied_before {
-                limit = last_limit.min(limit + STEP);
-            }
-            self.pass(STEP);
+            self.pass(Duration::from_millis(25));
         }
-    }
-
-    /// How much storage nodes have had from their peers. Zero if the seed lets them copy at full speed.
-    fn bytes_copied_slowly(&self) -> u64 {
-        let pace = |it: &storage::Config| (it.copy_bytes_per_second, it.long_scan_rows_per_turn);
-        if pace(&self.cluster.plan.settings.storage) == pace(&storage::Config::default()) {
-            return 0;
-        }
-        let topology = self.cluster.topology();
-        let reports = topology.nodes_in(Role::Storage).filter_map(|id| self.cluster.world.report(id));
-        reports
-            .map(|it| {
-                metric(&it, "storage_copied_bytes_total") + metric(&it, "storage_caught_up_bytes_total")
-            })
-            .sum()
     }
 
     /// Lets time pass, making the repairs that fall due.
