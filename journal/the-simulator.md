@@ -91,8 +91,8 @@ We first blamed the test for the full journals, and stopped its clock while they
 that is short of room now asks storage to flush. We made the same mistake for slow copies (9801a04), and a review rejected it: a longer limit is a weaker test. The 30 s hold for every seed again.
 A page of missed changes was as small as a scan's turn, and is now as large as any page.
 
-Some seeds still miss the limit, about one `loads` seed in 400. None gives a wrong answer. A replica that has fallen behind is replayed to more slowly than the scenario
-writes, and never catches up: because of the router's throttle (1,825,356,117 on b7c3acd), or because a router with 28 KB of memory replays 460 bytes
+Some seeds still miss the limit, about one `loads` seed in 200. None gives a wrong answer. A replica that has fallen behind is replayed to more slowly than the scenario
+writes, and never catches up: because of the router's throttle (1,825,356,117 on b7c3acd, and 671,698,468, which still fails), or because a router with 28 KB of memory replays 460 bytes
 for each round trip (3,246,678,534 on a4a5eda). Nothing slows the writers for the sake of one replica.
 
 ## What the mutants taught
