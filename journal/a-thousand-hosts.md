@@ -34,4 +34,17 @@ commits must go on, its range must be repaired, and no cut or update may be a te
 
 `benchmarks/many-hosts` runs a supervisor, a switch and a role for each host, on loopback.
 
-It has run 250 hosts so far.
+One run of `b8e1cee` with 1,000 hosts, 3,000 processes, on one machine with 32 cores:
+
+| | cores | memory | commits/s | commit p50 / p99, ms | `status`, three times |
+|---|--:|--:|--:|---|---|
+| starting, for 11 s | 15.5 | 20 GB | | | |
+| idle | 10.3 | 20 GB | | | 0.39, 0.28, 0.26 s |
+| peak | 23.9 | 23 GB | 101 of 100 offered | 84 / 312 | |
+| peak, while two hosts fall silent | 23.1 | 26 GB | 102 | 52 / 186 | 1.57, 1.38, 1.49 s, naming both |
+| after the repair | | | | | 1.12, 1.11, 1.12 s, healthy |
+
+The two hosts had a checker's seat and a range. No request failed. One second of those answers is the wait for a silent process.
+
+The rate is so low because each cut wakes every subscriber and its switch, whatever it holds. That is little for each of a thousand machines, and nearly all that one machine has.
+On six crowded cores, 250 hosts did not keep up with 50 commits a second: requests took seconds and timed out, and one `status` took 2.7 s.

@@ -53,4 +53,6 @@ At first the last row made 104,000 commits a second, ten seconds late, and never
 
 **A wrong guess.** We had [decided against splitting](the-hot-checker.md), and made the checker cheaper. That bought a factor of two, which early checks and previews then spent on more messages.
 
+**It is not enough.** With its sockets, the busiest checker is [nine tenths busy at the target](../docs/capacity.md).
+
 **Not measured:** a division on real machines. No test cluster reaches the 100,000 requests a second at which it begins.

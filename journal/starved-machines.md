@@ -2,7 +2,7 @@
 
 **The problem.** A host that is short of processors makes a machine slow but never silent, and nobody can go around a checker, the sequencer's leader or a client's own gateway.
 **The decision.** Placement moves the first two to calmer machines. A gateway lowers the weight that it gives a load balancer, and closes idle sessions beyond its share.
-**The number.** A role leaves in 0.7 s, where it took 5 to 9. With one gateway of five starved behind HAProxy, a commit's p99 is what it was undisturbed, and three times that without weights.
+**The number.** A role leaves in 0.7 s, where it took 5 to 9. With one gateway of five starved behind HAProxy, a commit's p99 is 1.13 to 1.17 times the undisturbed one, and about three times without weights.
 
 The last two sections have those figures. The others tell how things stood in version 0.2.
 
@@ -101,6 +101,13 @@ already has, so the gateway closes idle ones, once HAProxy's own check has told 
 | 11.0 / 3.9 | 31.2 / 16.1 | 10.5 / 3.8 | 0.95 / 0.97 |
 
 **A mistake of measurement.** In those runs the victim's weight was still low from the trial before, so it began with few clients, and only 8 to 16 sessions were closed. They show the steady state, and not the move.
-The benchmark now runs its trials in the other order.
+The benchmark now runs its trials in the other order. Two runs of `b8e1cee` in that order, of 8 s each:
+
+| undisturbed | one starved, without weights | one starved, with weights | over the undisturbed |
+|---|---|---|---|
+| 9.2 / 2.9 | 31.8 / 13.7 | 10.8 / 3.2 | 1.17 / 1.10 |
+| 9.3 / 3.0 | 26.2 / 12.8 | 10.5 / 3.0 | 1.13 / 1.00 |
+
+All 80 of the victim's sessions were closed and came back elsewhere, and no request failed. The move falls in the warm-up: for three seconds the reads' p99 was 7 to 14 ms, and then 3 again.
 
 It needs processor time to spare. On six cores that were full, noise closed 122 sessions in the undisturbed trial and 660 in the starved one, whose commit p99 was 202 ms, against 77 without weights.
