@@ -44,6 +44,9 @@ load that then commits. So a *lease* is a row that lists the hidden storage. Eve
 requires its parent, so renewals do not disturb it. The load's commit removes the row, and so does whoever finds it expired, who also retires the
 storage. The checkers let only one of them win. Time decides when a load is given up, and never whether rows are lost.
 
+A lease lasted five minutes, until the check of the promises found a shrinking cluster waiting that long: an abandoned load keeps every slot's log, and so every drained storage node.
+It now lasts 45 s. The price is that a load fails if its gateway is cut off for that long, or if its commit takes that long, which we have not measured at size.
+
 An index or a constraint that is built beside writers has a lease too, written by the commit that adds it. Whoever reclaims that one removes the part if it is unfinished.
 
 ## Uniqueness without lookups

@@ -4,6 +4,8 @@ use crate::harness::{Outcome, onsale};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use tempfile::TempDir;
 
 pub struct Postgres {
@@ -24,10 +26,13 @@ impl Postgres {
     }
 
     fn start_with(settings: &str) -> Postgres {
-        // Three in a row, below those that the kernel hands to outgoing connections.
+        // Three in a row. They stay unbound for seconds, so they must be none that another test, a cluster or the
+        // kernel may choose meanwhile.
+        static NEXT_PORT: LazyLock<AtomicU16> =
+            LazyLock::new(|| AtomicU16::new(rand::random_range(12_000..19_000)));
         let are_free =
             |first: &u16| (*first..first + 3).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-        let port = std::iter::repeat_with(|| rand::random_range(28_000..32_000)).find(are_free).unwrap();
+        let port = std::iter::repeat_with(|| NEXT_PORT.fetch_add(3, Relaxed)).find(are_free).unwrap();
         let directory =
             tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o755)).tempdir().unwrap();
         let url = script("start", &directory).arg(port.to_string()).env("SETTINGS", settings).succeeds();
