@@ -5,7 +5,7 @@
 **The number.** On calm hosts 164 cores carried 33,500 commits a second within 100 ms, which is 204 for each. **On starved hosts they carried 14,600, and on smaller clusters version 0.2 did better than this one.**
 
 The rounds are in [separate-machines-0.3.csv](../benchmarks/results/separate-machines-0.3.csv). All are `peak` with TLS, 3 million accounts and 75 to 300 events, undisturbed, and each is a single run.
-Four sets of machines, A to D, were lent at different times. None was picked or swapped.
+Four sets of machines, A to D, were lent at different times. None was picked or swapped. All these builds predate the [one limiter](a-short-run-queue.md).
 
 ## The highest rate within 100 ms
 
@@ -28,6 +28,20 @@ At the same rate, commit p50 / p99 in ms:
 | 86, 14,000 (D, in a calm minute) | 33 / 68 | 40 / 69 |
 
 The median is at 0.6 to 0.8 of the old one, and the p99 anywhere from 0.5 to 1.15.
+
+## On one machine
+
+Flat out with 1,024 clients for 8 s on 32 quiet cores, ede6ae3 and 671dc1b taking turns, each with its own load generator. Every audit was clean. The first run of 0.2 was disturbed by its host.
+
+| | 0.3 | 0.2 |
+|---|---|---|
+| `peak`, commits/s | 13,621, 14,611, 14,796 | 11,909, 13,568, 13,875 |
+| its commit p99, ms | **58, 67, 61** | 49, 43, 44 |
+| its processor time for a commit in all roles, µs | 1,516, 1,430, 1,411 | 1,681, 1,537, 1,513 |
+| `cold`, commits/s | 16,167, 15,847, 15,514 | 12,626, 14,415, 14,446 |
+| `hot`, commits/s | **18,755, 19,517, 18,931** | 18,272, 21,238, 22,273 |
+
+The goal for a commit was 1,200 µs. PostgreSQL was not run beside these.
 
 ## Why
 
