@@ -47,7 +47,7 @@ took turns on six cores, with 400 MB in four tables, three storage processes and
 | A restore by ordinary writes | 14.4, 15.6 | 183, 198 |
 | **A restore whose rows checkers never see,** as those of [a bulk load](bulk-loads.md) | 10.0, 13.0 | 124, 132 |
 
-A restore has nothing to parse, and finds its index entries made and sorted. Its times include checking the backup and starting the cluster. The goal is stated for 10 GB, which has not been run.
+A restore has nothing to parse, and finds its index entries made and sorted. Its times include checking the backup and starting the cluster. The goal is stated for 10 GB. In one such run the load took 255 s, the export 25 and the backup 16, but the run was cut off before its restore ended, so that is still unmeasured.
 
 ## Backups of 0.1 and 0.2
 
