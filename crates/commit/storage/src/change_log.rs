@@ -6,7 +6,7 @@
 //! The log answers one question, "what may differ between then and now?", for two askers: a peer that was
 //! away, and the saving of a snapshot. It has no rows, so it costs one small sequential write for each epoch.
 
-use crate::engine::{Engine, Result, Snapshot, Walk};
+use crate::engine::{Engine, Result, Snapshot};
 use crate::record::Record;
 use protocol::codec::{Malformed, put_bytes, take_bytes};
 use protocol::message::probe::LogPosition;
@@ -122,7 +122,7 @@ pub fn walk(
         return Ok(());
     }
     let epoch_offset = Record::Log.key(&[]).len();
-    let mut visit_entry = |name: &[u8], mut entry: &[u8]| {
+    let visit_entry = |name: &[u8], mut entry: &[u8]| {
         let epoch = Epoch(u64::from_be_bytes(*name[epoch_offset..].first_chunk().ok_or(Malformed)?));
         while !entry.is_empty() {
             let key = take_bytes(&mut entry)?;
@@ -133,10 +133,5 @@ pub fn walk(
         Ok::<_, Malformed>(Continue(()))
     };
     let entries = KeyRange { start: entry_key(from.epoch, &from.key), end: end_of(through) };
-    let mut outcome = Ok(Continue(()));
-    rows.scan(&entries, Walk { reverse: false, bulk: true }, |name, entry| {
-        outcome = visit_entry(name, entry);
-        *outcome.as_ref().unwrap_or(&Break(()))
-    })?;
-    Ok(outcome.map(|_| ())?)
+    rows.scan_and_decode(&entries, visit_entry)
 }

@@ -127,6 +127,20 @@ pub trait Snapshot {
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()>;
 
+    /// A bulk scan in key order, whose `visit` decodes what it is shown. The first malformed value ends it.
+    fn scan_and_decode(
+        &self,
+        keys: &KeyRange,
+        mut visit: impl FnMut(&[u8], &[u8]) -> std::result::Result<ControlFlow<()>, Malformed>,
+    ) -> Result<()> {
+        let mut outcome = Ok(ControlFlow::Continue(()));
+        self.scan(keys, Walk { reverse: false, bulk: true }, |key, value| {
+            outcome = visit(key, value);
+            *outcome.as_ref().unwrap_or(&ControlFlow::Break(()))
+        })?;
+        Ok(outcome.map(drop)?)
+    }
+
     /// The first of `keys` that have a value, up to `most` of them.
     fn first_keys(&self, keys: &KeyRange, most: usize) -> Result<Vec<Key>> {
         let mut found = Vec::new();

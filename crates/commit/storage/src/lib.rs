@@ -8,9 +8,9 @@
 //! is assigned and does not hold. One that has only been away keeps its rows, and copies those that changed.
 //!
 //! ```text
-//! stream ──▶ Store ◀── Copier ──▶ sisters      Store = Cache over Engine, with its ChangeLog, RowLog and Holds
+//! stream ──▶ Store ◀── Copier ──▶ replicas     Store = Cache over Engine, with its ChangeLog, RowLog and Holds
 //!            │  │
-//!      Flusher  Reader ◀── gateways, sisters, the Verifier
+//!      Flusher  Reader ◀── gateways, other replicas, the Verifier
 //! ```
 
 mod background;

@@ -7,7 +7,7 @@
 //! With no slot, nothing is read or written.
 
 use crate::Config;
-use crate::engine::{Engine, Result, Snapshot, Walk};
+use crate::engine::{Engine, Result, Snapshot};
 use crate::record::Record;
 use bytes::Bytes;
 use protocol::codec::Malformed;
@@ -177,7 +177,7 @@ impl RowLog {
             return Ok(page);
         }
         let mut seen_bytes = 0;
-        let mut visit = |name: &[u8], entry: &[u8]| {
+        let visit = |name: &[u8], entry: &[u8]| {
             let (epoch, last) = name[Record::RowLog.key(&[]).len()..].split_first_chunk().ok_or(Malformed)?;
             let (epoch, changes) = (Epoch(u64::from_be_bytes(*epoch)), Bytes::copy_from_slice(entry));
             let is_wanted = |key: &[u8]| {
@@ -198,12 +198,8 @@ impl RowLog {
             Ok::<_, Malformed>(Break(()))
         };
         let entries = KeyRange { start: entry_key(from.epoch, &from.key), end: end_of(through) };
-        let mut outcome = Ok(Continue(()));
-        rows.scan(&entries, Walk { reverse: false, bulk: true }, |name, entry| {
-            outcome = visit(name, entry);
-            *outcome.as_ref().unwrap_or(&Break(()))
-        })?;
-        Ok(outcome.map(|_| page)?)
+        rows.scan_and_decode(&entries, visit)?;
+        Ok(page)
     }
 }
 
