@@ -58,6 +58,8 @@ pub struct Context {
     pub deferred: RefCell<Vec<Obligation>>,
     /// A query is making rows that may never be fetched.
     is_ahead_of_client: Cell<bool>,
+    /// Counts the queries of volatile routines. Unlike any other, those see all writes up to the moment that they run.
+    pub volatile_reads: Cell<u64>,
 
     /// For `currval`, with the most recently used sequence last.
     pub sequence_values: RefCell<Vec<(Oid, i64)>>,
@@ -181,6 +183,7 @@ impl Context {
             has_snapshot: Cell::new(false),
             deferred,
             is_ahead_of_client: Cell::new(false),
+            volatile_reads: Cell::new(0),
             sequence_values,
             serials: RefCell::default(),
             notices,

@@ -91,7 +91,10 @@ pub async fn run(
             require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
             return Ok((editor.vacuum(vacuum)?, None));
         }
-        Syntax::ReindexStmt(reindex) => return Ok((editor.reindex(reindex)?, None)),
+        Syntax::ReindexStmt(reindex) => {
+            require_alone(is_alone || !reindex_must_be_alone(reindex), "this form of REINDEX")?;
+            return Ok((editor.reindex(reindex)?, None));
+        }
         // Every commit is durable already.
         Syntax::CheckPointStmt(_) => {
             return Ok((editor.require_superuser("do CHECKPOINT").map(|()| "CHECKPOINT")?, None));
@@ -104,7 +107,10 @@ pub async fn run(
             editor.create_index(index)?
         }
         Syntax::AlterTableStmt(alter) => Box::pin(editor.alter_table(alter, is_alone)).await?,
-        Syntax::DropStmt(drop) => editor.drop_objects(drop)?,
+        Syntax::DropStmt(drop) => {
+            require_alone(is_alone || !drop.concurrent, "DROP INDEX CONCURRENTLY")?;
+            editor.drop_objects(drop)?
+        }
         Syntax::TruncateStmt(truncate) => editor.truncate(truncate)?,
         Syntax::RenameStmt(rename) => editor.rename(rename)?,
         Syntax::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
@@ -372,7 +378,9 @@ impl<'a> Editor<'a> {
     /// Storage tidies itself, and tables are sampled when a plan needs it, so it is enough to forget the samples.
     fn vacuum(&self, vacuum: &ast::VacuumStmt) -> Result<&'static str> {
         for relation in &vacuum.rels {
-            self.table(required(&unpack!(relation, VacuumRelation)?.relation)?)?;
+            let relation = unpack!(relation, VacuumRelation)?;
+            let table = self.table(required(&relation.relation)?)?;
+            parser::strings(&relation.va_cols)?.iter().try_for_each(|name| table.place_of(name).map(drop))?;
         }
         self.context.services.samples.forget();
         Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
@@ -423,6 +431,13 @@ impl<'a> Editor<'a> {
         }
         Ok("LOCK TABLE")
     }
+}
+
+/// Whether PostgreSQL would do it in several transactions, and so not within one.
+pub fn reindex_must_be_alone(reindex: &ast::ReindexStmt) -> bool {
+    let is_concurrent =
+        |option: &ast::Node| unpack!(option, DefElem).is_ok_and(|it| it.defname == "concurrently");
+    reindex.relation.is_none() || reindex.params.iter().any(is_concurrent)
 }
 
 fn require_alone(is_alone: bool, what: &str) -> Result<()> {

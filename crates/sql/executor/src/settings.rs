@@ -351,6 +351,10 @@ impl Settings {
             None if name.starts_with("plpgsql.") && !value.is_empty() => {
                 return Err(Error::unsupported(format_args!("the setting {name}")));
             }
+            None if name.contains('.') && !name.split('.').all(is_plain_word) => {
+                let message = format!("invalid configuration parameter name \"{name}\"");
+                return Err(Error::new(code::INVALID_NAME, message));
+            }
             None if name.contains('.') && self.values.len() < MOST_SETTINGS => value.to_owned(),
             None => return Err(unrecognized(&name)),
             Some((.., Kind::ReadOnly)) if self.get(&name)? == value => return Ok(()),
@@ -540,6 +544,12 @@ fn invalid(name: &str, value: &str) -> Error {
 }
 
 /// One that PostgreSQL has is refused, and not unknown.
+/// Whether it could be written as an identifier without quotes.
+fn is_plain_word(word: &str) -> bool {
+    let is_letter = |it: char| it.is_ascii_alphabetic() || it == '_' || !it.is_ascii();
+    word.starts_with(is_letter) && word.chars().all(|it| is_letter(it) || it.is_ascii_digit() || it == '$')
+}
+
 fn unrecognized(name: &str) -> Error {
     if include_str!("missing_settings.txt").split_whitespace().any(|known| known.eq_ignore_ascii_case(name)) {
         return Error::unsupported(format_args!("the setting {name}"));

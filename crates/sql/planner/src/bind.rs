@@ -6,6 +6,7 @@ mod call;
 mod collation;
 mod counter;
 mod cte;
+mod declared;
 mod domain;
 mod expression;
 mod from;
@@ -46,7 +47,7 @@ pub use self::write::check_distinct;
 use self::cte::CteName;
 use self::scope::Level;
 use crate::optimize;
-use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::expression::{Expr, Slot};
 use crate::plan::{Cte, Layout, Nesting, OutputColumn, Plan, Program, RowUse, Statistics};
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
@@ -115,6 +116,8 @@ pub struct Binder<'a> {
     unsettled_arrays: usize,
     /// The routines that are called. The binders of defaults add to it too.
     callees: Rc<RefCell<Vec<Rc<Routine>>>>,
+    /// A value has been cast to a domain.
+    casts_to_domain: bool,
     is_in_default_argument: bool,
     /// How many pieces of stored text this binder is within.
     stored_depth: usize,
@@ -224,6 +227,7 @@ impl<'a> Binder<'a> {
             references: Vec::new(),
             unsettled_arrays: 0,
             callees: Rc::default(),
+            casts_to_domain: false,
             is_in_default_argument: false,
             stored_depth: 0,
             tables: Vec::new(),
@@ -302,16 +306,6 @@ impl<'a> Binder<'a> {
             domain,
             collation,
             ..OutputColumn::new(output.name.clone(), output.value.ty, modifier)
-        }
-    }
-
-    fn modifier(&self, expr: &Expr) -> i32 {
-        match &expr.op {
-            Op::Slot(slot) => self.slots[*slot].modifier,
-            Op::Cast(cast) => cast.modifier,
-            Op::Domain(_) | Op::Collate(_) => self.modifier(&expr.arguments[0]),
-            Op::Subquery(subquery) if subquery.output.ty == expr.ty => self.modifier(&subquery.output),
-            _ => NO_MODIFIER,
         }
     }
 

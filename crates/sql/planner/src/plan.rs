@@ -53,6 +53,15 @@ impl OutputColumn {
         }
     }
 
+    /// One that is declared as `column` is.
+    pub fn of(column: &catalog::Column) -> OutputColumn {
+        OutputColumn {
+            domain: column.domain,
+            collation: column.collation,
+            ..OutputColumn::new(column.name.as_str(), column.ty, column.modifier)
+        }
+    }
+
     /// The column of a table or a view that holds these values.
     pub fn to_column(&self) -> catalog::Column {
         catalog::Column {

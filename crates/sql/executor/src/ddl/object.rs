@@ -45,7 +45,8 @@ impl Editor<'_> {
         let oid = match self.catalog.named(schema, &relation.relname) {
             Some(Object::View(old)) if create.replace => {
                 let kept = old.columns.iter().zip(&columns).filter(|(old, new)| {
-                    old.name == new.name && (old.ty, old.modifier) == (new.ty, new.modifier)
+                    old.name == new.name
+                        && (old.ty, old.modifier, old.collation) == (new.ty, new.modifier, new.collation)
                 });
                 if kept.count() < old.columns.len() {
                     return Err(Error::new(

@@ -22,6 +22,7 @@ pub(super) fn tag(kind: ast::ObjectType) -> &'static str {
         ast::ObjectType::ObjectType => "ALTER TYPE",
         ast::ObjectType::ObjectDomain => "ALTER DOMAIN",
         ast::ObjectType::ObjectSchema => "ALTER SCHEMA",
+        ast::ObjectType::ObjectForeignTable => "ALTER FOREIGN TABLE",
         _ => "ALTER TABLE",
     }
 }

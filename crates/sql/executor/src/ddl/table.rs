@@ -21,6 +21,7 @@ impl Editor<'_> {
             (!create.inh_relations.is_empty(), "inheritance"),
             (create.of_typename.is_some(), "a typed table"),
             (!create.tablespacename.is_empty(), "a tablespace"),
+            (!["", "heap"].contains(&&*create.access_method), "an access method for a table"),
         ])?;
         check_storage_options(&create.options, &[])?;
         let Some(mut table) = self.new_table(required(&create.relation)?, create.if_not_exists)? else {
@@ -225,6 +226,8 @@ pub async fn create_table_as(
     refuse([
         (create.objtype() != ast::ObjectType::ObjectTable, "a materialized view"),
         (query.writes, "CREATE TABLE AS a query that writes or locks"),
+        (!into.table_space_name.is_empty(), "a tablespace"),
+        (!["", "heap"].contains(&&*into.access_method), "an access method for a table"),
     ])?;
     check_storage_options(&into.options, &[])?;
     context.check_writable("CREATE TABLE AS")?;

@@ -32,7 +32,7 @@ const MAX_CALL_DEPTH: usize = 1000;
 impl Execution<'_> {
     /// The values that a call gives: one, unless the routine returns a set.
     pub(super) async fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> Outcome<Vec<Value>> {
-        let Callee { routine, columns } = callee;
+        let Callee { routine, columns, collation } = callee;
         if routine.strict && arguments.iter().any(Value::is_null) {
             return Ok(Vec::from_iter((!routine.returns_set).then_some(Value::Null)));
         }
@@ -41,6 +41,7 @@ impl Execution<'_> {
             self.transaction.use_schema(TableId(routine.oid));
         }
         let mut activation = Activation::new(self, &code, columns.clone());
+        activation.collation = *collation;
         activation.declare_parameters(arguments);
         self.run_activation(activation).await
     }

@@ -239,17 +239,17 @@ impl Binder<'_> {
         if let ("pg_typeof", [Expr { op: Op::Constant(_), ty: Type::UNKNOWN, .. }]) = (name, &arguments[..]) {
             return Ok(Expr::constant(Type::UNKNOWN.oid(), Type::REGTYPE));
         }
-        if let ("pg_typeof", [argument]) = (name, &arguments[..])
-            && let Some(domain) = self.domain_of(argument)
-        {
-            return Ok(Expr::new(
-                Op::Let,
-                vec![arguments.remove(0), Expr::constant(domain, Type::REGTYPE)],
-                Type::REGTYPE,
-            ));
+        if let ("pg_typeof", [argument]) = (name, &arguments[..]) {
+            self.needs_literals |= argument.ty == Type::UNKNOWN;
+            if let Some(domain) = self.type_of_domain(argument)? {
+                return Ok(domain);
+            }
         }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
-            (Ok(function), _) => self.apply(function, arguments),
+            (Ok(function), _) => {
+                let call = self.apply(function, arguments)?;
+                self.keep_populated_domain(call)
+            }
             // `field(row)` is another way to write `(row).field`.
             _ if let [row] = &arguments[..]
                 && row.ty.is_record()

@@ -3,10 +3,11 @@
 //! Invariant: a plan never compares text by anything but its bytes. Whatever orders text under another collation
 //! is given sort keys instead, so no operator, pushed-down filter or index has to know of collations.
 
-use parser::{Name, ast};
+use parser::{Name, ast, refuse};
 use types::{Collation, Error, Result, Type, code};
 
 use super::Binder;
+use super::declared::{common, is_null_if};
 use crate::plan::expression::{Expr, Op, Slot};
 
 /// An expression's collation, and how strongly it has it.
@@ -25,6 +26,14 @@ pub enum Derived {
 impl Derived {
     pub(super) fn of_column(collation: Option<Collation>) -> Derived {
         collation.map_or(Derived::Default, Derived::Implicit)
+    }
+
+    /// A record's, from those of its fields that have text. All of it is ordered under one collation, so they must agree.
+    fn of_record(fields: Vec<Derived>) -> Derived {
+        match common(fields.iter().map(|field| field.weakened())) {
+            None if !fields.is_empty() => Derived::Conflicting,
+            agreed => agreed.unwrap_or_default(),
+        }
     }
 
     /// What a column that holds the values is declared with.
@@ -76,18 +85,44 @@ impl Binder<'_> {
         governor::work(1);
         match &expr.op {
             _ if !has_text(expr.ty) && expr.ty != Type::UNKNOWN => Ok(Derived::Default),
+            _ if has_fields(expr.ty)
+                && let Some(fields) = self.declared_fields(expr) =>
+            {
+                let texts = fields.iter().filter(|field| field.ty.is_collatable());
+                Ok(Derived::of_record(texts.map(|field| Derived::of_column(field.collation)).collect()))
+            }
+            Op::Record(_) => {
+                let texts = expr.arguments.iter().filter(|field| has_text(field.ty));
+                Ok(Derived::of_record(texts.map(|field| self.derive(field)).collect::<Result<_>>()?))
+            }
+            Op::Field(_) if let Some(field) = self.selected_field(expr) => {
+                Ok(Derived::of_column(field.collation))
+            }
+            Op::Parameter(place) if let Some(scope) = self.scope => {
+                Ok(Derived::of_column(scope.declaration(self.references[*place]).collation))
+            }
             Op::Collate(collation) => Ok(Derived::Explicit(*collation)),
             Op::Slot(slot) => Ok(self.slots[*slot].collation),
             Op::Subquery(subquery) => Ok(self.derive(&subquery.output)?.weakened()),
-            Op::Domain(test) if let Some(ty) = self.catalog.user_type(test.oid) => {
-                Ok(Derived::of_column(ty.parts()[0].collation))
+            Op::Domain(test) if let Some(own) = self.collation_of_domain(test.oid) => {
+                Ok(Derived::Implicit(own))
             }
-            // The subject of a CASE is only compared, whereas that of NULLIF is also its last branch.
-            Op::Let if expr.arguments[1].arguments.last().is_none_or(|last| last.op != Op::Operand) => {
-                self.derive(&expr.arguments[1])
+            Op::Let if !is_null_if(expr) => self.derive(&expr.arguments[1]),
+            Op::Field(_) => self.derive_from(&expr.arguments),
+            // Text that is made from a record has nothing of the collations of its fields.
+            _ => {
+                self.derive_from(expr.arguments.iter().filter(|it| has_fields(expr.ty) || !has_fields(it.ty)))
             }
-            _ => self.derive_from(&expr.arguments),
         }
+    }
+
+    fn collation_of_domain(&self, domain: catalog::Oid) -> Option<Collation> {
+        self.catalog.user_type(domain)?.parts()[0].collation
+    }
+
+    /// The collation that a routine's parameters and variables have in a call with these arguments.
+    pub(super) fn input_collation(&self, arguments: &[Expr]) -> Result<Option<Collation>> {
+        Ok(self.derive_from(arguments.iter().filter(|argument| argument.ty.is_collatable()))?.declared())
     }
 
     pub(super) fn derive_from<'e>(&self, inputs: impl IntoIterator<Item = &'e Expr>) -> Result<Derived> {
@@ -120,6 +155,8 @@ impl Binder<'_> {
         if !values.iter().any(|value| has_text(value.ty)) {
             return Ok(None);
         }
+        let is_mixed = has_fields(values[0].ty) && self.derive_from(values)? == Derived::Conflicting;
+        refuse([(is_mixed, "ordering records whose fields have different collations")])?;
         Ok(self.collation_of(values)?.if_it_orders())
     }
 
@@ -135,5 +172,9 @@ impl Binder<'_> {
 }
 
 fn has_text(ty: Type) -> bool {
-    ty.is_collatable() || ty.element_or_self().is_record()
+    ty.is_collatable() || has_fields(ty)
+}
+
+fn has_fields(ty: Type) -> bool {
+    ty.element_or_self().is_record()
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use catalog::{Column, Domain, Object, Oid, Table, UserType};
 use parser::{Name, ast, parse_expression, refuse, syntax_error};
-use types::{Result, Type};
+use types::{Kind, Result, Type};
 
 use super::Binder;
 use crate::plan::expression::{DomainTest, Expr, Op};
@@ -67,15 +67,30 @@ impl Binder<'_> {
         domain.checks.iter().map(bind).collect()
     }
 
-    /// The domain that an expression would have as its type in PostgreSQL.
-    pub(super) fn domain_of(&self, expr: &Expr) -> Option<Oid> {
-        let domain = match &expr.op {
-            Op::Slot(slot) => self.slots[*slot].domain,
-            Op::Domain(test) => Some(test.oid),
-            Op::Subquery(subquery) => self.domain_of(&subquery.output),
-            _ => None,
+    /// `pg_typeof`, if the argument's type is not the one that its values have.
+    pub(super) fn type_of_domain(&self, argument: &Expr) -> Result<Option<Expr>> {
+        if let Some(domain) = self.domain_of(argument) {
+            let arguments = vec![argument.clone(), Expr::constant(domain, Type::REGTYPE)];
+            return Ok(Some(Expr::new(Op::Let, arguments, Type::REGTYPE)));
+        }
+        // Arrays, aggregates and window functions may keep a domain in PostgreSQL, and do not here.
+        let has_domains = self.casts_to_domain || self.slots.iter().any(|slot| slot.domain.is_some());
+        let may_have_lost_one = &mut |part: &Expr| match part.op {
+            Op::Slot(slot) => self.slots[slot].origin.0 == 0 && self.slots[slot].domain.is_none(),
+            Op::Subquery(_) => true,
+            _ => part.ty.element().is_some(),
         };
-        domain.filter(|&oid| self.catalog.user_type(oid).is_some_and(|domain| domain.ty() == expr.ty))
+        refuse([(has_domains && argument.any(may_have_lost_one), "this use of pg_typeof beside a domain")])?;
+        Ok(None)
+    }
+
+    /// The result of `json_populate_record` and its kin is in the domain of their first argument.
+    pub(super) fn keep_populated_domain(&self, call: Expr) -> Result<Expr> {
+        let Op::Call(function) = &call.op else { return Ok(call) };
+        let base = call.arguments.first().filter(|_| function.name.contains("_populate_record"));
+        let domain = base.and_then(|base| self.domain_of(base));
+        refuse([(domain.is_some() && function.kind == Kind::Set, "populating a set of a domain")])?;
+        self.enter_domain(call, domain)
     }
 }
 

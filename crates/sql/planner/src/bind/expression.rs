@@ -39,7 +39,10 @@ impl Binder<'_> {
             Syntax::SubLink(link) => self.sublink(link)?,
             Syntax::SqlvalueFunction(function) => self.keyword_function(function)?,
             Syntax::CollateClause(collate) => {
-                let value = self.operand(&collate.arg)?.uncollated();
+                let mut value = self.operand(&collate.arg)?;
+                if let Op::Collate(_) = value.op {
+                    value = value.arguments.remove(0);
+                }
                 let (collation, ty) = (super::collation_named(&collate.collname, value.ty)?, value.ty);
                 Expr::new(Op::Collate(collation), vec![value], ty)
             }
@@ -142,7 +145,13 @@ impl Binder<'_> {
             Some(Syntax::AArrayExpr(array)) => self.array(array, ty.element())?,
             _ => self.operand(&cast.arg)?,
         };
-        let value = self.cast(value, ty, modifier)?;
+        let mut value = self.cast(value, ty, modifier)?;
+        self.casts_to_domain |= domain.is_some();
+        // An explicit collation outlasts the cast, even if the domain has one of its own.
+        if let (Op::Collate(_), Some(_)) = (&value.op, domain) {
+            let entered = self.enter_domain(value.arguments.remove(0), domain)?;
+            return Ok(Expr::new(value.op, vec![entered], ty));
+        }
         self.enter_domain(value, domain)
     }
 

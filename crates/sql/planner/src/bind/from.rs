@@ -256,9 +256,25 @@ impl Binder<'_> {
             };
             let slots: Vec<_> =
                 outputs.iter().map(|&(name, ty)| self.add_column(&mut relation, name, ty)).collect();
-            slots.iter().try_for_each(|&slot| self.derive_slot(slot, [&call]))?;
+            match self.declared_fields(&call).filter(|_| call.ty.is_record()) {
+                Some(fields) => {
+                    slots.iter().zip(fields.iter()).for_each(|(&slot, it)| self.declare_as(slot, it))
+                }
+                None => slots.iter().try_for_each(|&slot| self.derive_slot(slot, [&call]))?,
+            }
             calls.push(SetCall { spread: call.ty.is_record(), call, slots });
         }
+        // They are all called again whenever an outer value changes. PostgreSQL calls only those that use it.
+        let outer_values = |call: &SetCall| {
+            let mut slots = crate::plan::Slots::new();
+            call.call.add_slots_to(&mut slots);
+            slots
+        };
+        let all: crate::plan::Slots = calls.iter().flat_map(outer_values).collect();
+        refuse([(
+            calls.iter().any(|call| call.call.is_volatile() && outer_values(call) != all),
+            "a volatile function in ROWS FROM beside one that uses other outer columns",
+        )])?;
         let ordinality = source.ordinality.then(|| self.add_column(&mut relation, "ordinality", Type::INT8));
         relation.is_scalar = relation.columns.len() == 1 && !calls[0].spread;
         if let ([only], None) = (&calls[..], ordinality) {
@@ -276,7 +292,11 @@ impl Binder<'_> {
         for definition in &source.coldeflist {
             let definition = unpack!(definition, ColumnDef)?;
             let (ty, modifier) = self.type_name(required(&definition.type_name)?)?;
-            columns.push(Column::new(&definition.colname, ty, modifier));
+            let collation = match &definition.coll_clause {
+                Some(clause) => super::collation_named(&clause.collname, ty)?,
+                None => None,
+            };
+            columns.push(Column { collation, ..Column::new(&definition.colname, ty, modifier) });
         }
         let function = unpack!(item, List)?.items.first().ok_or_else(malformed)?;
         let call =
@@ -284,6 +304,8 @@ impl Binder<'_> {
         let (mut slots, mut outputs) = (Vec::new(), Vec::new());
         for column in &columns {
             slots.push(self.new_slot(column.name.as_str()));
+            self.slots.last_mut().expect("one has just been added").collation =
+                Derived::of_column(column.collation);
             let value = self.assign(Expr::slot(self.slots.len() - 1, column.ty), column)?;
             outputs.push(Output { name: column.name.as_str().into(), value });
         }
@@ -312,10 +334,10 @@ impl Binder<'_> {
             if call.ty != Type::RECORD || callee.columns.is_some() {
                 return Err(redundant());
             }
-            let field = |column: &Column| OutputColumn::new(column.name.as_str(), column.ty, column.modifier);
             *callee = Rc::new(Callee {
                 routine: callee.routine.clone(),
-                columns: Some(columns.iter().map(field).collect()),
+                columns: Some(columns.iter().map(OutputColumn::of).collect()),
+                collation: callee.collation,
             });
             return Ok(call);
         }

@@ -27,12 +27,17 @@ struct Keys<'a> {
     inputs: &'a Slots,
     selection: &'a mut Selection,
     found: Vec<Expr>,
+    /// For each that has been found, the place of the output that it is, if any.
+    outputs: Vec<Option<usize>>,
 }
 
 impl Binder<'_> {
     pub(super) fn grouping_call(&mut self, call: &ast::GroupingFunc) -> Result<Expr> {
-        let arguments =
-            call.args.iter().map(|node| self.scalar("GROUPING", node)).collect::<Result<Vec<_>>>()?;
+        let arguments = call
+            .args
+            .iter()
+            .map(|node| self.scalar("GROUPING", node).map(Expr::without_noop_casts))
+            .collect::<Result<Vec<_>>>()?;
         let level = self.level();
         let is_outer = |it: &Expr| it.reads(|slot| slot < level.first_slot);
         refuse([(arguments.iter().any(is_outer), "GROUPING of an outer query's columns")])?;
@@ -58,7 +63,8 @@ impl Binder<'_> {
         selection: &mut Selection,
         mut having: Option<Expr>,
     ) -> Result<Plan> {
-        let (mut keys, mut sets) = (Keys { inputs, selection, found: Vec::new() }, vec![Set::new()]);
+        let (mut keys, mut sets) =
+            (Keys { inputs, selection, found: Vec::new(), outputs: Vec::new() }, vec![Set::new()]);
         for item in &select.group_clause {
             sets = product(&sets, &self.sets_of(item, &mut keys)?)?;
         }
@@ -152,7 +158,16 @@ impl Binder<'_> {
             }
             let key = self.group_key(part, keys.inputs, keys.selection)?;
             let place = governor::paced(&keys.found).position(|known| known.is_same(&key));
+            let outputs = &keys.selection.outputs;
+            let output = self.output_named("GROUP BY", part, outputs)?;
+            let output = output.or_else(|| outputs.iter().position(|output| output.value.is_same(&key)));
+            // PostgreSQL takes them for two keys, of which a set may have only one.
+            refuse([(
+                place.is_some_and(|place| keys.outputs[place] != output),
+                "one expression under two names in grouping sets",
+            )])?;
             set.insert(place.unwrap_or(keys.found.len()));
+            keys.outputs.extend(place.is_none().then_some(output));
             keys.found.extend(place.is_none().then_some(key));
         }
         Ok(set)

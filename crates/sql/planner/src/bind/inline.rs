@@ -8,7 +8,7 @@ use std::rc::Rc;
 use catalog::{Language, Routine};
 use parser::plpgsql::Precedence;
 use parser::{Syntax, parse};
-use types::Volatility;
+use types::{Collation, Volatility};
 
 use super::{Binder, Scope, Variable};
 use crate::plan::Node;
@@ -19,7 +19,7 @@ const MOST_NESTED_CALLS: usize = 4;
 
 impl Binder<'_> {
     /// `None` if the routine has to be called, which is then also left to report what is wrong with its body.
-    pub(super) fn inline(&self, routine: &Rc<Routine>) -> Option<Inline> {
+    pub(super) fn inline(&self, routine: &Rc<Routine>, collation: Option<Collation>) -> Option<Inline> {
         let is_plain = routine.language == Language::Sql
             && routine.volatility == Volatility::Immutable
             && !(routine.returns_set || routine.is_procedure || routine.security_definer)
@@ -29,8 +29,10 @@ impl Binder<'_> {
             return None;
         }
         let [select @ Syntax::SelectStmt(_)] = &parse(&routine.body).ok()?[..] else { return None };
-        let variables: Vec<_> =
-            routine.inputs().map(|it| Variable::new(&it.name, &routine.name, it.ty)).collect();
+        let variables: Vec<_> = routine
+            .inputs()
+            .map(|it| Variable { collation, ..Variable::new(&it.name, &routine.name, it.ty) })
+            .collect();
         let mut binder = Binder {
             scope: Some(Scope {
                 variables: &variables,

@@ -47,6 +47,7 @@ impl Binder<'_> {
 
     pub(super) fn operator(&mut self, name: &str, operands: Vec<Expr>) -> Result<Expr> {
         let function = Function::operator(name, &types_of(&operands))?;
+        self.check_alike(&operands)?;
         let mut op = operator_op(function.clone());
         let mut call = self.apply(function, operands)?;
         if Comparison::from_symbol(name).is_some_and(Comparison::orders) {
@@ -126,11 +127,32 @@ impl Binder<'_> {
         Ok(test)
     }
 
+    /// Records are compared as they are, so their fields must be of the same types. A literal counts as text.
+    fn check_alike(&self, operands: &[Expr]) -> Result<()> {
+        let types = |record: &Expr| {
+            let settled = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
+            let fields = self.fields(record).ok()?;
+            Some(fields.iter().map(|field| settled(field.value.ty)).collect::<Vec<_>>())
+        };
+        match operands {
+            [left, right]
+                if left.ty.is_record()
+                    && right.ty.is_record()
+                    && types(left).zip(types(right)).is_some_and(|(left, right)| left != right) =>
+            {
+                Err(Error::new(code::DATATYPE_MISMATCH, "cannot compare records with dissimilar columns"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Coerces two values to one representation, as `=` would.
     fn comparable(&mut self, left: Expr, right: Expr) -> Result<Vec<Expr>> {
         let function = Function::operator("=", &[left.ty, right.ty])?;
+        let pair = vec![left, right];
+        self.check_alike(&pair)?;
         let is_direct = matches!(operator_op(function.clone()), Op::Compare(_));
-        let mut pair = self.apply(function, vec![left, right])?.arguments;
+        let mut pair = self.apply(function, pair)?.arguments;
         if !is_direct {
             self.unify("a comparison", pair.iter_mut().collect())?;
         }

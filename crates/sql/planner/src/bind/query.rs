@@ -15,7 +15,7 @@ use crate::plan::{JoinKind, Limit, Node, Plan, Slots, SortKey, Union};
 
 /// What a SELECT computes after grouping.
 pub(super) struct Selection {
-    outputs: Vec<Output>,
+    pub outputs: Vec<Output>,
     /// Each key's slot is a place in `keys`.
     order: Vec<SortKey>,
     /// Those of ORDER BY, then those of DISTINCT.
@@ -172,7 +172,24 @@ impl Binder<'_> {
 
     /// An output's number or name, or else any expression.
     fn key(&mut self, clause: &str, node: &ast::Node, outputs: &mut [Output]) -> Result<Expr> {
-        let place = match required(&node.node)? {
+        let Some(place) = self.output_named(clause, node, outputs)? else {
+            let key = self.expression(node)?;
+            // An output that is written the same way shares the key's value.
+            self.needs_literals |= key.is_volatile();
+            return Ok(key);
+        };
+        self.settle(&mut outputs[place].value)?;
+        Ok(outputs[place].value.clone())
+    }
+
+    /// The place of the output that a key gives the number or the name of.
+    pub(super) fn output_named(
+        &mut self,
+        clause: &str,
+        node: &ast::Node,
+        outputs: &[Output],
+    ) -> Result<Option<usize>> {
+        Ok(match required(&node.node)? {
             Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Ival(number)), .. }) => {
                 let place =
                     usize::try_from(i64::from(number.ival) - 1).ok().filter(|&place| place < outputs.len());
@@ -199,15 +216,7 @@ impl Binder<'_> {
                 first
             }
             _ => None,
-        };
-        let Some(place) = place else {
-            let key = self.expression(node)?;
-            // An output that is written the same way shares the key's value.
-            self.needs_literals |= key.is_volatile();
-            return Ok(key);
-        };
-        self.settle(&mut outputs[place].value)?;
-        Ok(outputs[place].value.clone())
+        })
     }
 
     /// The slot that holds a key to sort or group by. If it needs computing, it is added to `projected`.
@@ -231,7 +240,7 @@ impl Binder<'_> {
         selection: &mut Selection,
     ) -> Result<Expr> {
         let bind = |binder: &mut Self| binder.key("GROUP BY", item, &mut selection.outputs);
-        let key = self.within_clause("GROUP BY", Allows::Scalars, bind)?;
+        let key = self.within_clause("GROUP BY", Allows::Scalars, bind)?.without_noop_casts();
         let level = self.level();
         if key.reads(|slot| level.aggregates.iter().any(|call| call.slot == slot)) {
             return Err(Error::new(code::GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY"));
@@ -365,7 +374,7 @@ impl Binder<'_> {
             let ty = self.unify("VALUES", rows.iter_mut().map(|row| &mut row[place]).collect())?;
             let name = Text::from(format!("column{}", place + 1));
             slots.push(self.new_slot(name.clone()));
-            self.derive_slot(slots[place], rows.iter().map(|row| &row[place]))?;
+            self.declare_like(slots[place], &rows.iter().map(|row| &row[place]).collect::<Vec<_>>())?;
             outputs.push(Output { name, value: Expr::slot(slots[place], ty) });
         }
         Ok(Query { plan: Plan::leaf(Node::Values { rows, slots }), outputs })
@@ -411,10 +420,7 @@ impl Binder<'_> {
                 check_comparable(ty)?;
             }
             let slot = self.new_slot(name.clone());
-            self.derive_slot(slot, [&*first, &*second])?;
-            if self.modifier(first) == self.modifier(second) {
-                self.slots[slot].modifier = self.modifier(first);
-            }
+            self.declare_like(slot, &[first, second])?;
             slots.push(slot);
             outputs.push(Output { name: name.clone(), value: Expr::slot(slot, ty) });
         }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Language, Object, Oid, Parameter, Privileges, Routine};
+use catalog::{Catalog, Language, Object, Oid, Parameter, Privileges, Routine};
 use parser::{Name, ast, parse_expression, refuse, required, syntax_error, text_option, unpack};
 use types::{Error, Function, NO_MODIFIER, Result, Text, Type, code};
 
@@ -60,17 +60,18 @@ impl Binder<'_> {
             None => self.default_argument(routine, parameter),
         };
         let arguments = given.into_iter().zip(routine.passed()).map(argument).collect::<Result<_>>()?;
-        Ok(Some(self.invoke(Rc::clone(routine), arguments)))
+        self.invoke(Rc::clone(routine), arguments).map(Some)
     }
 
-    fn invoke(&mut self, routine: Rc<Routine>, arguments: Vec<Expr>) -> Expr {
+    fn invoke(&mut self, routine: Rc<Routine>, arguments: Vec<Expr>) -> Result<Expr> {
+        let collation = self.input_collation(&arguments)?;
         self.callees.borrow_mut().push(routine.clone());
-        if let Some(inline) = self.inline(&routine) {
-            return Expr::new(Op::Inline(Rc::new(inline)), arguments, routine.result);
+        if let Some(inline) = self.inline(&routine, collation) {
+            return Ok(Expr::new(Op::Inline(Rc::new(inline)), arguments, routine.result));
         }
         let ty = routine.row_of.map_or(routine.result, Type::composite);
         let columns = result_columns(self.catalog, &routine);
-        Expr::new(Op::Routine(Rc::new(Callee { routine, columns })), arguments, ty)
+        Ok(Expr::new(Op::Routine(Rc::new(Callee { routine, columns, collation })), arguments, ty))
     }
 
     fn named_arguments<'n>(&mut self, written: &'n [ast::Node]) -> Result<(Vec<Option<&'n str>>, Vec<Expr>)> {
@@ -139,7 +140,7 @@ impl Binder<'_> {
         }
         refuse([(language == Language::Sql, "DO in the language sql")])?;
         let body = body.ok_or_else(|| syntax_error("no inline code specified"))?;
-        let call = self.invoke(Rc::new(Routine::new("inline_code_block", language, body)), Vec::new());
+        let call = self.invoke(Rc::new(Routine::new("inline_code_block", language, body)), Vec::new())?;
         Ok(self.call_once(call))
     }
 
@@ -167,15 +168,15 @@ impl Binder<'_> {
         Ok(found.filter(|it| !is_builtin && it.fields().is_some()))
     }
 
-    /// What `relation.column%TYPE` means: a type, and its modifier.
-    pub fn column_type(&self, parts: &[&str]) -> Result<(Type, i32)> {
+    /// What `relation.column%TYPE` refers to.
+    pub fn column_named(&self, parts: &[&str]) -> Result<OutputColumn> {
         let improper = || syntax_error(format!("improper %TYPE reference: {}", parts.join(".")));
         let (column, relation) = parts.split_last().filter(|_| parts.len() > 1).ok_or_else(improper)?;
         let name = Name::from_parts(relation)?;
         let fields = self.catalog.find(name, &self.search_path).and_then(row_type);
         let fields = fields.ok_or_else(|| catalog::undefined_relation(name))?;
         let missing = || Error::new(code::UNDEFINED_COLUMN, format!("column \"{column}\" does not exist"));
-        fields.iter().find(|field| field.name == *column).map(|it| (it.ty, it.modifier)).ok_or_else(missing)
+        fields.iter().find(|field| field.name == *column).cloned().ok_or_else(missing)
     }
 
     /// Whether anything that has been bound so far calls a volatile routine.
@@ -233,8 +234,7 @@ pub fn result_columns(catalog: &Catalog, routine: &Routine) -> Option<Rc<[Output
 
 /// The fields of a composite type, or of a row of a table or a view.
 pub fn row_type(relation: &Object) -> Option<Rc<[OutputColumn]>> {
-    let field = |column: &Column| OutputColumn::new(column.name.as_str(), column.ty, column.modifier);
-    Some(relation.fields()?.map(field).collect())
+    Some(relation.fields()?.map(OutputColumn::of).collect())
 }
 
 /// The columns that a call of a user's routine gives in FROM, unless they are named after the call.

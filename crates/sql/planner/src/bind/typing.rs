@@ -23,7 +23,7 @@ impl Binder<'_> {
     pub fn type_name(&self, written: &ast::TypeName) -> Result<(Type, i32)> {
         refuse([(written.setof, "SETOF")])?;
         if written.pct_type {
-            return self.column_type(&parser::strings(&written.names)?);
+            return self.column_named(&parser::strings(&written.names)?).map(|it| (it.ty, it.modifier));
         }
         let name = Name::from_nodes(&written.names)?;
         let builtin = Type::from_name(name.name).filter(|_| matches!(name.schema, None | Some("pg_catalog")));
@@ -94,9 +94,9 @@ impl Binder<'_> {
                 None => constant,
             }));
         }
-        let loses_modifier =
-            how == Coercion::Explicit && expr.ty != to && self.modifier(&expr) != NO_MODIFIER;
-        Ok(Some(match cast.is_noop() && !loses_modifier {
+        let loses_declaration = how == Coercion::Explicit
+            && (expr.ty != to && self.modifier(&expr) != NO_MODIFIER || self.domain_of(&expr).is_some());
+        Ok(Some(match cast.is_noop() && !loses_declaration {
             true => Expr { ty: to, ..expr },
             false => Expr::new(Op::Cast(Rc::new(cast)), vec![expr], to),
         }))
@@ -110,7 +110,8 @@ impl Binder<'_> {
         let fields = fields.filter(|fields| fields.len() == given.len()).ok_or_else(unfit)?;
         let mut values = Vec::new();
         for (value, field) in given.into_iter().zip(fields.iter()) {
-            values.push(self.try_coerce(value, field.ty, field.modifier, how)?.ok_or_else(unfit)?);
+            let value = self.try_coerce(value, field.ty, field.modifier, how)?.ok_or_else(unfit)?;
+            values.push(self.enter_domain(value, field.domain)?);
         }
         let names = fields.iter().map(|field| field.name.clone()).collect();
         Ok(Expr::new(Op::Record(names), values, Type::composite(composite)))

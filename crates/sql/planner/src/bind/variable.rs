@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use parser::Syntax;
 use parser::plpgsql::Precedence;
-use types::{Error, Result, Text, Type, code};
+use types::{Collation, Error, Result, Text, Type, code};
 
 use super::{BindContext, Binder, Output, compile_with};
 use crate::plan::expression::{Expr, Op};
@@ -20,6 +20,10 @@ pub struct Variable {
     pub qualifier: Text,
     pub ty: Type,
     pub modifier: i32,
+    /// `None` is the database's. It counts only if the type has collations.
+    pub collation: Option<Collation>,
+    /// That of the column whose type it was declared with.
+    pub domain: Option<catalog::Oid>,
     /// The shape of a record. It is known even while the value is NULL, once a row has been assigned.
     pub fields: Option<Rc<[OutputColumn]>>,
     /// The place of the variable that this is another name for.
@@ -38,6 +42,8 @@ impl Variable {
             qualifier: qualifier.into(),
             ty,
             modifier: types::NO_MODIFIER,
+            collation: None,
+            domain: None,
             fields: None,
             alias_of: None,
             has_fixed_fields: false,
@@ -130,6 +136,16 @@ impl Scope<'_> {
         match (reference.field, &variable.fields) {
             (Some(field), Some(fields)) => (fields[field].ty, fields[field].modifier),
             _ => (variable.ty, variable.modifier),
+        }
+    }
+
+    /// All that is known of a variable's or a field's values.
+    pub fn declaration(&self, reference: Reference) -> OutputColumn {
+        match (reference.field, &self.variables[reference.variable]) {
+            (Some(field), Variable { fields: Some(fields), .. }) => fields[field].clone(),
+            (_, &Variable { ref name, ty, modifier, collation, domain, .. }) => {
+                OutputColumn { collation, domain, ..OutputColumn::new(name.clone(), ty, modifier) }
+            }
         }
     }
 }

@@ -293,12 +293,25 @@ impl Expr {
         Expr::test(Op::Not, vec![self])
     }
 
-    /// Without the COLLATE clauses around it, which would hide a column from the optimizer.
+    /// Without the COLLATE clauses around it, and the casts that change no value. They would hide a column from
+    /// the optimizer.
     pub(crate) fn uncollated(mut self) -> Expr {
-        while let Op::Collate(_) = self.op {
+        while matches!(self.op, Op::Collate(_)) || self.is_noop_cast() {
             self = Expr { ty: self.ty, ..self.arguments.remove(0) };
         }
         self
+    }
+
+    /// Without the casts around it that change no value. They only drop a modifier or a domain.
+    pub(crate) fn without_noop_casts(mut self) -> Expr {
+        while self.is_noop_cast() {
+            self = Expr { ty: self.ty, ..self.arguments.remove(0) };
+        }
+        self
+    }
+
+    fn is_noop_cast(&self) -> bool {
+        matches!(&self.op, Op::Cast(cast) if cast.is_noop())
     }
 
     /// Its sort key, if there is a collation that orders.
@@ -380,6 +393,10 @@ impl Expr {
     /// Whether evaluating it may have to wait.
     pub fn waits(&self) -> bool {
         self.any(&mut |expr| matches!(expr.op, Op::Subquery(_) | Op::Effect(_) | Op::Routine(_)))
+    }
+
+    pub fn has_subquery(&self) -> bool {
+        self.any(&mut |expr| matches!(expr.op, Op::Subquery(_)))
     }
 
     pub(crate) fn into_conjuncts(self) -> Vec<Expr> {

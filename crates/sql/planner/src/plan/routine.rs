@@ -12,6 +12,8 @@ pub struct Callee {
     pub routine: Rc<Routine>,
     /// The fields of its result, if that is a record of a known shape.
     pub columns: Option<Rc<[OutputColumn]>>,
+    /// That of the arguments, which the routine's parameters and variables take. `None` is the database's.
+    pub collation: Option<types::Collation>,
 }
 
 /// How other statements may come to run in the middle of a statement.

@@ -39,9 +39,9 @@ pub enum Progress {
 }
 
 impl Portal {
-    /// Whether its query stands between two rows, and so could still see a write.
-    pub fn is_paused(&self) -> bool {
-        matches!(&self.progress, Progress::Fetching(rest, _) if rest.is_running())
+    /// Whether a write of the transaction could make a difference to the rows that are left.
+    pub fn minds_writes(&self) -> bool {
+        matches!(&self.progress, Progress::Fetching(rest, _) if rest.minds_writes())
     }
 
     /// The size of the rows that were made ahead of their fetching.
@@ -123,6 +123,7 @@ impl Session {
                     };
                     let call =
                         Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last };
+                    let reads = self.context.volatile_reads.get();
                     let completion = self.run_in_pipeline(call, &prepared, &mut sink).await?;
                     let Some(rows) = sink.kept.take().filter(|_| prepared.columns.is_some()) else {
                         let rest = sink.rest.take().unwrap_or_default();
@@ -136,7 +137,8 @@ impl Session {
                             None => Progress::Spent,
                         });
                     };
-                    (rows.into(), completion)
+                    let is_query = matches!(statement.syntax, Syntax::SelectStmt(_));
+                    (Rest::made(rows, is_query && self.context.volatile_reads.get() > reads), completion)
                 }
                 Progress::Fetching(rest, completion) => {
                     self.context.statement_time.set(self.context.services.host.now_micros());
@@ -213,8 +215,10 @@ impl Session {
         ])?;
         let mut rows = Sink::new(client, &formats, false);
         (rows.kept, rows.wanted) = (Some(VecDeque::new()), Some(0));
+        let reads = self.context.volatile_reads.get();
         let completion = self.query(call, false, &mut rows).await?;
-        Ok((rows.rest.or(rows.kept.map(Rest::from)).unwrap_or_default(), completion))
+        let made = rows.kept.map(|kept| Rest::made(kept, self.context.volatile_reads.get() > reads));
+        Ok((rows.rest.or(made).unwrap_or_default(), completion))
     }
 
     /// Records how far a running portal got, unless its statement has closed it by ending the transaction.
@@ -238,6 +242,7 @@ fn must_be_alone(statement: &Syntax) -> bool {
         Syntax::VacuumStmt(vacuum) => vacuum.is_vacuumcmd,
         Syntax::IndexStmt(index) => index.concurrent,
         Syntax::DropStmt(drop) => drop.concurrent,
+        Syntax::ReindexStmt(reindex) => executor::ddl::reindex_must_be_alone(reindex),
         _ => false,
     }
 }

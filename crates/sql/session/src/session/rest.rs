@@ -36,6 +36,8 @@ pub struct Rest {
     sequel: Option<Box<Sequel>>,
     /// Those under which rows were made ahead of time.
     settings: Option<Rc<Settings>>,
+    /// The rows were made ahead of time by volatile routines that read, and that should see any later write.
+    depends_on_writes: bool,
 }
 
 enum Sequel {
@@ -47,13 +49,12 @@ enum Sequel {
     Failed(Failure),
 }
 
-impl From<VecDeque<Vec<Value>>> for Rest {
-    fn from(rows: VecDeque<Vec<Value>>) -> Rest {
-        Rest { rows, ..Rest::default() }
-    }
-}
-
 impl Rest {
+    /// Of a statement that has run to its end.
+    pub fn made(rows: VecDeque<Vec<Value>>, depends_on_writes: bool) -> Rest {
+        Rest { rows, depends_on_writes, ..Rest::default() }
+    }
+
     /// Of a program that neither writes nor locks rows.
     pub fn of(
         context: &Rc<Context>,
@@ -87,6 +88,18 @@ impl Rest {
 
     pub fn is_running(&self) -> bool {
         matches!(self.sequel.as_deref(), Some(Sequel::Running { .. }))
+    }
+
+    pub fn minds_writes(&self) -> bool {
+        self.is_running() || self.depends_on_writes && !self.rows.is_empty()
+    }
+
+    async fn prepare_for_write(&mut self, context: &Context) -> Outcome<()> {
+        if self.depends_on_writes && !std::mem::take(&mut self.rows).is_empty() {
+            let what = "fetching after a write from a cursor whose volatile functions have queries";
+            self.fail(Error::unsupported(what).into());
+        }
+        self.run_ahead(context).await
     }
 
     /// Fetched rows count until the last is gone.
@@ -232,7 +245,7 @@ impl Session {
 
     /// To be called before anything that may write.
     pub(super) async fn run_portals_ahead(&mut self) -> Outcome<()> {
-        self.for_each_rest(|_| true, Rest::run_ahead).await
+        self.for_each_rest(|_| true, Rest::prepare_for_write).await
     }
 
     /// As in PostgreSQL, the commit makes the rows of a cursor WITH HOLD, and fails if that does.

@@ -187,7 +187,7 @@ impl Session {
                 transaction.predict_from_query();
             }
         }
-        if program.writes && self.portals.iter().any(Portal::is_paused) {
+        if program.writes && self.portals.iter().any(Portal::minds_writes) {
             Box::pin(self.run_portals_ahead()).await?;
         }
         let rows = Some(match sink.wanted {

@@ -132,3 +132,38 @@ SET vacuum_cost_dally = 1;
 --> ERROR 42704
 SET enable_material = off;
 --> SET
+-- Where an answer could differ from PostgreSQL's, there is none.
+CREATE DOMAIN positive AS int CHECK (value > 0);
+--> CREATE DOMAIN
+SELECT pg_typeof(array_agg(id::positive)) FROM t;
+--> ERROR 0A000
+CREATE TYPE couple AS (x int, y int);
+--> CREATE TYPE
+CREATE DOMAIN ordered_couple AS couple CHECK ((value).x < (value).y);
+--> CREATE DOMAIN
+SELECT json_populate_recordset(ROW(1, 2)::ordered_couple, '[{"y": 0}]');
+--> ERROR 0A000
+SELECT id AS one, id AS other FROM t GROUP BY one, ROLLUP (other);
+--> ERROR 0A000
+CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql VOLATILE AS 'SELECT count(*) FROM t';
+--> CREATE FUNCTION
+SELECT * FROM t, ROWS FROM (count_rows(), generate_series(1, t.id));
+--> ERROR 0A000
+CREATE TABLE mixed (english text COLLATE "en-x-icu", bytewise text);
+--> CREATE TABLE
+SELECT * FROM mixed ORDER BY mixed;
+--> ERROR 0A000
+-- A volatile function is called when its cursor is declared, and so would miss a write before the fetch.
+BEGIN;
+--> BEGIN
+DECLARE counting CURSOR FOR SELECT count_rows() FROM generate_series(1, 2);
+--> DECLARE CURSOR
+FETCH counting;
+--> count_rows:int8
+--> 2
+DELETE FROM t;
+--> DELETE 2
+FETCH counting;
+--> ERROR 0A000
+ROLLBACK;
+--> ROLLBACK

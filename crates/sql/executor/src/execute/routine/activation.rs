@@ -10,7 +10,9 @@ use parser::Name;
 use parser::plpgsql::{DeclaredType, Precedence, Target};
 use planner::bind::{Binder, Reference, Scope, Variable, row_type};
 use planner::plan::OutputColumn;
-use types::{Cast, Coercion, Environment, Error, Field, NO_MODIFIER, Result, Text, Type, Value, code};
+use types::{
+    Cast, Coercion, Collation, Environment, Error, Field, NO_MODIFIER, Result, Text, Type, Value, code,
+};
 
 use super::code::{Code, Source};
 use crate::execute::{Execution, Reservation};
@@ -24,6 +26,8 @@ pub struct Activation<'a> {
     pub values: Vec<Value>,
     /// What the next variables are qualified by.
     pub label: Text,
+    /// That of the call's arguments. `None` is the database's.
+    pub collation: Option<Collation>,
     /// How many of the variables are parameters.
     parameters: usize,
     /// The shape that a result must have, if it is a record of a known shape.
@@ -50,6 +54,7 @@ impl<'a> Activation<'a> {
             variables: Vec::new(),
             values: Vec::new(),
             label: code.routine.name.as_str().into(),
+            collation: None,
             parameters: 0,
             result_fields,
             results: Vec::new(),
@@ -74,7 +79,7 @@ impl<'a> Activation<'a> {
 
     pub fn declare(&mut self, name: &str, ty: Type, value: Value) -> &mut Variable {
         let variable = match ty.composite_id() {
-            None => Variable::new(name, &self.label, ty),
+            None => Variable { collation: self.collation, ..Variable::new(name, &self.label, ty) },
             Some(_) => Variable::of_type(name, &self.label, ty, &self.caller.context.catalog()),
         };
         self.push(variable, value)
@@ -110,9 +115,12 @@ impl<'a> Activation<'a> {
         let (context, plain) = (self.caller.context, Variable::new(name, &self.label, Type::RECORD));
         let (catalog, path) = (context.catalog(), context.settings().search_path());
         let binder = Binder::new(context, &catalog);
-        let (ty, modifier) = match declared {
+        let OutputColumn { ty, modifier, collation, domain, .. } = match declared {
             DeclaredType::Named(written) => match binder.relation_as_type(written)?.and_then(row_type) {
-                None => binder.type_name(written)?,
+                None => {
+                    let (ty, modifier) = binder.type_name(written)?;
+                    OutputColumn { collation: self.collation, ..OutputColumn::new(name, ty, modifier) }
+                }
                 fields => return Ok(Variable { fields, has_fixed_fields: true, ..plain }),
             },
             DeclaredType::RowOf(parts) => {
@@ -131,11 +139,11 @@ impl<'a> Activation<'a> {
                         ..self.variables[variable].clone()
                     });
                 }
-                Ok(field) => self.scope().type_of(field),
-                Err(_) => binder.column_type(&parts.iter().map(String::as_str).collect::<Vec<_>>())?,
+                Ok(field) => self.scope().declaration(field),
+                Err(_) => binder.column_named(&parts.iter().map(String::as_str).collect::<Vec<_>>())?,
             },
         };
-        Ok(Variable { ty, modifier, ..plain })
+        Ok(Variable { ty, modifier, collation, domain, ..plain })
     }
 
     pub fn get(&self, reference: Reference) -> Value {
@@ -148,6 +156,7 @@ impl<'a> Activation<'a> {
     pub fn assign(&mut self, reference: Reference, given: Typed) -> Result<()> {
         let ((ty, modifier), context) = (self.scope().type_of(reference), self.caller.context);
         let (variable, old) = (&mut self.variables[reference.variable], &self.values[reference.variable]);
+        let composite = given.ty.composite_id();
         let value = convert(given, ty, modifier, context)?;
         let value = match (reference.field, &variable.fields, value) {
             (Some(place), Some(fields), value) => {
@@ -162,7 +171,9 @@ impl<'a> Activation<'a> {
                 let is_same = |known: &[OutputColumn]| {
                     known.iter().map(|it| (&it.name, it.ty)).eq(given.iter().map(|it| (&it.name, it.ty)))
                 };
-                if !known.as_deref().is_some_and(is_same) {
+                if let Some(oid) = composite {
+                    variable.fields = context.catalog().get(oid).and_then(row_type);
+                } else if !known.as_deref().is_some_and(is_same) {
                     let column = |field: &Field| OutputColumn::new(field.name.clone(), field.ty, NO_MODIFIER);
                     variable.fields = Some(given.iter().map(column).collect());
                 }
@@ -179,17 +190,27 @@ impl<'a> Activation<'a> {
         Ok(())
     }
 
+    /// Prepares a variable of the type `record` for a row with these columns. Their values do not tell of their
+    /// modifiers and collations.
+    pub fn adopt_fields(&mut self, reference: Reference, columns: &Rc<[OutputColumn]>) {
+        let variable = &mut self.variables[reference.variable];
+        if variable.ty == Type::RECORD && reference.field.is_none() && !variable.has_fixed_fields {
+            variable.fields = Some(columns.clone());
+        }
+    }
+
     /// Gives a row to one record, or its columns to several targets. Those left over become NULL.
     pub fn assign_row(
         &mut self,
         targets: &[Target],
-        columns: &[OutputColumn],
+        columns: &Rc<[OutputColumn]>,
         row: Vec<Value>,
     ) -> Result<()> {
         let mut values = row.into_iter().chain(std::iter::repeat(Value::Null));
         for (place, target) in targets.iter().enumerate() {
             let reference = self.find(target)?;
             let given = if targets.len() == 1 && self.scope().type_of(reference).0 == Type::RECORD {
+                self.adopt_fields(reference, columns);
                 Typed { value: record(columns, values.by_ref()), ty: Type::RECORD }
             } else {
                 let ty = columns.get(place).map_or(Type::UNKNOWN, |column| column.ty);
@@ -219,10 +240,25 @@ impl<'a> Activation<'a> {
         Ok(())
     }
 
+    /// A record that is returned whole is not converted, so it must have the types of the result's fields.
+    pub fn check_shape(&self, given: &Value) -> Result<()> {
+        if let (Value::Record(row), Some(fields)) = (given, &self.result_fields)
+            && !row.iter().map(|field| field.ty).eq(fields.iter().map(|field| field.ty))
+        {
+            let message = "returned record type does not match expected record type";
+            return Err(Error::new(code::DATATYPE_MISMATCH, message));
+        }
+        Ok(())
+    }
+
     /// Adds a row of a query to what the routine returns.
     pub fn give_row(&mut self, columns: &[OutputColumn], mut row: Vec<Value>) -> Result<()> {
         match columns {
             [only] if self.code.routine.result != Type::RECORD || only.ty.is_record() => {
+                // ROW(…) is converted field by field if the result has a composite type.
+                if self.code.routine.row_of.is_none() && only.ty.is_record() {
+                    self.check_shape(&row[0])?;
+                }
                 self.give(Typed { value: row.remove(0), ty: only.ty })
             }
             _ => self.give(Typed { value: record(columns, row), ty: Type::RECORD }),

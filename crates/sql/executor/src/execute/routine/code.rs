@@ -53,7 +53,7 @@ impl Code {
     pub fn plan(&self, sql: &Sql, scope: Scope, context: &Context) -> Result<Rc<Planned>> {
         let is_unchanged = |(reference, then): &(Reference, Variable)| {
             let now = &scope.variables[reference.variable];
-            now.ty == then.ty
+            (now.ty, now.collation) == (then.ty, then.collation)
                 && match (&now.fields, &then.fields) {
                     (Some(now), Some(then)) => Rc::ptr_eq(now, then) || now == then,
                     (now, then) => now.is_none() && then.is_none(),

@@ -126,8 +126,13 @@ impl<'a> Activation<'a> {
             Action::ReturnNext(None) => self.give_outputs()?,
             Action::ReturnQuery(query) => Box::pin(self.return_query(query)).await?,
             Action::Assign { target, subscript: None, value } => {
-                let value = self.evaluate(value).await?;
-                self.assign(self.find(target)?, value)?;
+                let (given, target) = (self.evaluate(value).await?, self.find(target)?);
+                if let (Value::Record(_), Type::RECORD) = (&given.value, given.ty)
+                    && let Some(fields) = self.fields_of_variable(value)?
+                {
+                    self.adopt_fields(target, &fields);
+                }
+                self.assign(target, given)?;
             }
             Action::Assign { target, subscript: Some(subscript), value } => {
                 let (index, value) =
@@ -286,12 +291,7 @@ impl<'a> Activation<'a> {
 
     async fn give_value(&mut self, value: &Sql) -> Outcome<()> {
         let given = self.evaluate(value).await?;
-        if let (Value::Record(row), Some(fields)) = (&given.value, &self.result_fields)
-            && !row.iter().map(|field| field.ty).eq(fields.iter().map(|field| field.ty))
-        {
-            let message = "returned record type does not match expected record type";
-            return Err(Error::new(code::DATATYPE_MISMATCH, message).into());
-        }
+        self.check_shape(&given.value)?;
         Ok(self.give(given)?)
     }
 

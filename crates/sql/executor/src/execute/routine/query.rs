@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use parser::plpgsql::{Precedence, Query, Sql};
 use parser::{Syntax, parse, syntax_error};
-use planner::bind::{Scope, Variable};
+use planner::bind::{Reference, Scope, Variable};
+use planner::expression::{Expr, Op};
 use planner::plan::{Node, OutputColumn, Program};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
@@ -75,6 +76,19 @@ impl Activation<'_> {
             return Err(Error::new(code::CARDINALITY_VIOLATION, "query returned more than one row").into());
         }
         Ok(Typed { value: rows.pop().and_then(|mut row| row.pop()).unwrap_or_default(), ty: output.ty })
+    }
+
+    /// The shape of the record variable that an expression consists of, if it does.
+    pub fn fields_of_variable(&self, expression: &Sql) -> Result<Option<Rc<[OutputColumn]>>> {
+        let plan = self.code.plan(expression, self.scope(), self.caller.context)?;
+        Ok(match plan.program.outputs.first().map(|output| &output.op) {
+            Some(Op::Parameter(place))
+                if let (Reference { field: None, .. }, variable) = &plan.inputs[*place] =>
+            {
+                variable.fields.clone()
+            }
+            _ => None,
+        })
     }
 
     pub async fn evaluate_as(&self, expression: &Sql, ty: Type) -> Outcome<Value> {
@@ -152,6 +166,11 @@ impl Activation<'_> {
             let what = program.tag.trim_end_matches(" 0");
             self.require_volatile(what)?;
             self.caller.context.check_writable(what)?;
+        }
+        let is_query =
+            !matches!(program.plan.node, Node::Unit) || program.outputs.iter().any(Expr::has_subquery);
+        if self.code.routine.is_volatile() && is_query {
+            self.caller.context.volatile_reads.update(|count| count + 1);
         }
         if program.changes_rows {
             self.caller.transaction.expect_writes();
