@@ -1,9 +1,13 @@
 //! The bugs that `make mutants` plants, to show that the simulator can fail.
 //!
-//! They live in `mutants.txt`, so production code has no switch that turns a rule off.
+//! They live in `mutants.txt`, so production code has no switch that turns a rule off. Only a scratch copy gets
+//! such switches: there, each function that a mutant edits has one more body, which [`Mutant::VARIABLE`] selects.
+//! So one build serves for all of them.
 
 use crate::Scenario;
 use clap::ValueEnum;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 
 #[derive(Debug, Default)]
@@ -15,7 +19,13 @@ pub struct Mutant {
     edits: Vec<(&'static str, &'static str, &'static str)>,
 }
 
+/// A function, as the file that it is in and its bounds there.
+type Function = (&'static str, usize, usize);
+
 impl Mutant {
+    /// The environment variable that names the mutant which is switched on.
+    pub const VARIABLE: &str = "MUTANT";
+
     pub fn all() -> Vec<Mutant> {
         let (mut mutants, mut file, mut text) = (Vec::<Mutant>::new(), "", "");
         for line in include_str!("../mutants.txt").lines() {
@@ -33,31 +43,96 @@ impl Mutant {
         mutants
     }
 
-    /// The files under `crates` that it changes, each as it is and as it would be.
-    pub fn apply(&self, crates: &Path) -> Result<Vec<(&'static str, String, String)>, String> {
-        let mut files: Vec<(&str, String, String)> = Vec::new();
-        for &(file, text, replacement) in &self.edits {
-            if files.last().is_none_or(|(last, ..)| *last != file) {
-                let source =
-                    std::fs::read_to_string(crates.join(file)).map_err(|error| format!("{file}: {error}"))?;
-                files.push((file, source.clone(), source));
+    /// The files under `crates` that these mutants change, each with all of them planted and none switched on.
+    pub fn plant(mutants: &[Mutant], crates: &Path) -> Result<BTreeMap<&'static str, String>, String> {
+        let (mut sources, mut variants) = (BTreeMap::new(), BTreeMap::<Function, Vec<_>>::new());
+        for mutant in mutants {
+            for &(file, ..) in &mutant.edits {
+                let source = std::fs::read_to_string(crates.join(file));
+                sources.insert(file, source.map_err(|error| format!("{}: {file}: {error}", mutant.name))?);
             }
-            let (.., source) = files.last_mut().expect("the file was just read");
-            match &find(source, text)[..] {
-                [only] => source.replace_range(only.clone(), replacement),
-                found => return Err(format!("{file} has `{text}` {} times", found.len())),
+            let edited = mutant.edit(&sources).map_err(|error| format!("{}: {error}", mutant.name))?;
+            for (function, text) in edited {
+                variants.entry(function).or_default().push((mutant.name, text));
             }
         }
-        Ok(files)
+        // From the end of each file, so that the bounds of the others stay true.
+        for ((file, start, end), variants) in variants.into_iter().rev() {
+            let source = sources.get_mut(file).expect("it has been read");
+            let switched = with_variants(&source[start..end], &variants);
+            source.replace_range(start..end, &switched);
+        }
+        Ok(sources)
+    }
+
+    /// The functions that it changes, each as it would be.
+    fn edit(&self, sources: &BTreeMap<&str, String>) -> Result<BTreeMap<Function, String>, String> {
+        let mut functions = BTreeMap::new();
+        for &(file, text, replacement) in &self.edits {
+            let source = &sources[file];
+            let find_once = |within: &str| match &find(within, text)[..] {
+                [only] => Ok(only.clone()),
+                found => Err(format!("{file} has `{text}` {} times", found.len())),
+            };
+            let Range { start, end } = function_around(source, find_once(source)?)
+                .ok_or(format!("`{text}` is not within one function of {file}"))?;
+            let function: &mut String =
+                functions.entry((file, start, end)).or_insert_with(|| source[start..end].into());
+            function.replace_range(find_once(function)?, replacement);
+        }
+        Ok(functions)
     }
 }
 
 /// Ignores white space, so that a reformatting loses no mutant.
-fn find(source: &str, text: &str) -> Vec<std::ops::Range<usize>> {
+fn find(source: &str, text: &str) -> Vec<Range<usize>> {
     let is_solid = |byte: &u8| !byte.is_ascii_whitespace();
     let (offsets, solid): (Vec<usize>, Vec<u8>) =
         source.bytes().enumerate().filter(|(_, it)| is_solid(it)).unzip();
     let text: Vec<u8> = text.bytes().filter(is_solid).collect();
     let matches = solid.windows(text.len()).enumerate().filter(|(_, window)| *window == text);
     matches.map(|(start, _)| offsets[start]..offsets[start + text.len() - 1] + 1).collect()
+}
+
+/// From `fn` to the closing brace, which rustfmt has indented as far as the first line.
+fn function_around(source: &str, text: Range<usize>) -> Option<Range<usize>> {
+    source[..text.start].rmatch_indices("fn ").find_map(|(start, _)| {
+        let before = source[..start].rsplit('\n').next()?;
+        let closing = format!("\n{}}}", &before[..before.len() - before.trim_start().len()]);
+        let end = start + source[start..].find(&closing)? + closing.len();
+        (end >= text.end && !before.contains("//")).then_some(start..end)
+    })
+}
+
+/// A function that runs the body of the variant which is switched on, or else its own.
+fn with_variants(function: &str, variants: &[(&str, String)]) -> String {
+    let (signature, own_body) = split_at_body(function);
+    // Two bodies that return an `impl Trait` have two types, unless both are boxed.
+    let boxed = signature.rsplit_once("-> impl ").map(|(_, bound)| match bound.split(" + ").next() {
+        Some(future) if future.starts_with("Future") => ("pin", format!("std::pin::Pin<Box<dyn {future} + '_>>")),
+        other => ("new", format!("Box<dyn {} + '_>", other.unwrap_or(bound))),
+    });
+    let arm = |body: &str| match &boxed {
+        Some((constructor, kind)) => format!("{{ Box::{constructor}({body}) as {kind} }}"),
+        None => body.to_owned(),
+    };
+    let mut text = format!(
+        "{signature}{{ static PLANTED: std::sync::LazyLock<String> = \
+         std::sync::LazyLock::new(|| std::env::var({:?}).unwrap_or_default());\n",
+        Mutant::VARIABLE
+    );
+    for (name, variant) in variants {
+        text += &format!("if *PLANTED == {name:?} {} else ", arm(split_at_body(variant).1));
+    }
+    text + &arm(own_body) + "}"
+}
+
+/// The body begins with the first brace that is not in a parameter's pattern.
+fn split_at_body(function: &str) -> (&str, &str) {
+    let mut depth = 0;
+    let start = function.find(|letter| {
+        depth += i32::from(letter == '(') - i32::from(letter == ')');
+        letter == '{' && depth == 0
+    });
+    function.split_at(start.expect("a function that is edited has a body"))
 }

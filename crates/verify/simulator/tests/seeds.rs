@@ -115,8 +115,7 @@ fn a_seed_replays_exactly_and_no_two_are_alike() {
 #[test]
 fn every_mutant_still_applies() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let stale =
-        |mutant: &Mutant| mutant.apply(&crates).err().map(|error| format!("{}: {error}", mutant.name));
-    let stale: Vec<String> = Mutant::all().iter().filter_map(stale).collect();
+    let stale = |mutant| Mutant::plant(&[mutant], &crates).err();
+    let stale: Vec<String> = Mutant::all().into_iter().filter_map(stale).collect();
     assert!(stale.is_empty(), "bring crates/verify/simulator/mutants.txt up to date: {stale:#?}");
 }

@@ -41,7 +41,7 @@ pub(crate) struct Statements {
 }
 
 /// The snapshot on which some writes and required reads rest: those after the previous base's, up to these marks.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Base {
     snapshot: Epoch,
     writes: usize,
@@ -81,6 +81,10 @@ impl State {
         let base = Base { snapshot: from, writes: self.writes.mark(), reads: self.reads.mark() };
         let statements = &mut self.statements;
         let last = statements.bases.last().copied().unwrap_or_default();
+        assert!(
+            last.writes <= base.writes && last.reads <= base.reads,
+            "{last:?} has outlived part of its statement, which has been undone to {base:?}"
+        );
         if base.writes > last.writes || base.reads > last.reads {
             statements.bases.push(base);
         }

@@ -1,9 +1,9 @@
-//! Plants each bug of `mutants.txt` in a scratch copy of the workspace, and expects the simulator
-//! to catch it, with a seed that passes without the bug.
+//! Plants the bugs of `mutants.txt` in a scratch copy of the workspace, switches them on one at a time, and
+//! expects the simulator to catch each, with a seed that passes without the bug.
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use simulator::{Mutant, Scenario, Verbosity, simulate};
+use simulator::Mutant;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -23,48 +23,72 @@ struct Arguments {
     scratch: PathBuf,
 }
 
+/// The first seed that fails under a mutant.
+struct Catch {
+    seed: u64,
+    failure: String,
+    /// The file and line, under `crates/`, that noticed.
+    place: String,
+}
+
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
-    std::fs::create_dir_all(&arguments.scratch)?;
-    _ = std::fs::remove_dir_all(arguments.scratch.join("crates"));
-    let sources = ["Cargo.toml", "Cargo.lock", "crates", "benchmarks"].map(|name| workspace.join(name));
-    run(Command::new("cp").arg("-R").args(sources).arg(&arguments.scratch))?;
-
-    let is_chosen = |mutant: &Mutant| {
-        arguments.names.is_empty() || arguments.names.iter().any(|name| mutant.name.contains(name))
-    };
-    let mut missed = 0;
-    for mutant in Mutant::all().into_iter().filter(is_chosen) {
-        let verdict = build(&mutant, &arguments.scratch).and_then(|()| hunt(mutant.scenario, &arguments));
-        missed += usize::from(verdict.is_err());
-        println!("{:58} {}", mutant.name, verdict.unwrap_or_else(|error| format!("NOT CAUGHT: {error}")));
+    let mut mutants = Mutant::all();
+    build(&mutants, &arguments.scratch)?;
+    let names = &arguments.names;
+    mutants.retain(|mutant| names.is_empty() || names.iter().any(|name| mutant.name.contains(name)));
+    let (mut missed, mut by_assertions) = (0, 0);
+    for mutant in &mutants {
+        match hunt(mutant, &arguments) {
+            Ok(Catch { seed, failure, place }) => {
+                by_assertions += usize::from(!place.starts_with("verify/"));
+                println!("{:82} seed {seed:5}  {failure:30.30}  {place}", mutant.name);
+            }
+            Err(error) => {
+                missed += 1;
+                println!("{:82} NOT CAUGHT: {error}", mutant.name);
+            }
+        }
     }
+    let caught = mutants.len() - missed;
+    println!("{caught} mutants were caught, {by_assertions} of them first by an assertion in production code");
     ensure!(missed == 0, "{missed} mutants were not caught");
     Ok(())
 }
 
-fn build(mutant: &Mutant, scratch: &Path) -> Result<()> {
-    let crates = scratch.join("crates");
-    let files = mutant.apply(&crates).map_err(|error| anyhow!(error))?;
-    files.iter().try_for_each(|(file, _, mutated)| std::fs::write(crates.join(file), mutated))?;
+fn build(mutants: &[Mutant], scratch: &Path) -> Result<()> {
+    let (workspace, crates) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."), scratch.join("crates"));
+    std::fs::create_dir_all(scratch)?;
+    _ = std::fs::remove_dir_all(&crates);
+    let sources = ["Cargo.toml", "Cargo.lock", "crates", "benchmarks"].map(|name| workspace.join(name));
+    run(Command::new("cp").arg("-R").args(sources).arg(scratch))?;
+    for (file, source) in Mutant::plant(mutants, &crates).map_err(|error| anyhow!(error))? {
+        std::fs::write(crates.join(file), source)?;
+    }
     let cargo = "build --quiet --release --offline --package simulator --bin simulator --target-dir target";
-    let built = run(Command::new(env!("CARGO")).args(cargo.split(' ')).current_dir(scratch));
-    files.iter().try_for_each(|(file, original, _)| std::fs::write(crates.join(file), original))?;
-    built
+    run(Command::new(env!("CARGO")).args(cargo.split(' ')).current_dir(scratch))
 }
 
-fn hunt(scenario: Scenario, arguments: &Arguments) -> Result<String> {
-    let mut simulator = Command::new(arguments.scratch.join("target/release/simulator"));
-    simulator.args(["0", "--failures", "1", "--seeds", &arguments.seeds.to_string()]);
-    simulator.arg(format!("--scenario={scenario}"));
-    simulator.args(arguments.threads.map(|threads| format!("--threads={threads}")));
-    let output = String::from_utf8(simulator.output()?.stdout)?;
+fn hunt(mutant: &Mutant, arguments: &Arguments) -> Result<Catch> {
+    let simulator = |planted: &str, first_seed: u64| {
+        let mut simulator = Command::new(arguments.scratch.join("target/release/simulator"));
+        simulator.env(Mutant::VARIABLE, planted).arg(first_seed.to_string());
+        simulator.arg(format!("--scenario={}", mutant.scenario));
+        simulator
+    };
+    let mut search = simulator(mutant.name, 0);
+    search.args(["--failures", "1", "--seeds", &arguments.seeds.to_string()]);
+    search.args(arguments.threads.map(|threads| format!("--threads={threads}")));
+    let output = String::from_utf8(search.output()?.stdout)?;
     let failures = output.lines().filter_map(|line| line.strip_prefix("seed ")?.split_once(": "));
     let failures = failures.filter_map(|(seed, failure)| Some((seed.parse().ok()?, failure)));
     let (seed, failure) = failures.min().with_context(|| output.trim().to_owned())?;
-    ensure!(simulate(scenario, seed, Verbosity::Silent).is_ok(), "seed {seed} fails without it too");
-    Ok(format!("seed {seed:5}  {:.40}", failure.split(':').next().unwrap_or(failure)))
+    ensure!(simulator("", seed).output()?.status.success(), "seed {seed} fails without it too");
+    // A seed that is run alone says where it panicked.
+    let story = String::from_utf8(simulator(mutant.name, seed).output()?.stderr)?;
+    let place = story.split_once("panicked at crates/").and_then(|(_, rest)| rest.lines().next());
+    let place = place.unwrap_or("verify/").trim_end_matches(':').to_owned();
+    Ok(Catch { seed, failure: failure.split(':').next().unwrap_or(failure).to_owned(), place })
 }
 
 fn run(command: &mut Command) -> Result<()> {

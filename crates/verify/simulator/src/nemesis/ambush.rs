@@ -13,6 +13,7 @@ impl Run {
             0 => self.ambush_a_range(),
             1 | 2 => self.ambush_a_quorum(),
             3 => self.ambush_a_replay(),
+            4 => self.ambush_a_gap(),
             _ => {}
         }
     }
@@ -80,6 +81,24 @@ impl Run {
             topology.shards.values().flatten().copied().collect(),
             Duration::from_millis(10),
         );
+    }
+
+    /// Lets trimming overtake a storage replica, and do so again before the replica has fetched what it missed.
+    fn ambush_a_gap(&mut self) {
+        let (topology, settings) = (self.cluster.topology(), &self.cluster.plan.settings);
+        let absence = settings.sequencer.most_retention + 2 * settings.sequencer.trim_interval;
+        if absence > Duration::from_secs(5) {
+            return;
+        }
+        let absence = absence + settings.storage.idle_flush_interval;
+        let (laggard, visit) = (self.dice.pick(topology.ranges.pieces()).1.replicas[0], self.dice.millis(50..=500));
+        let peers = topology.nodes_in(Role::Storage).filter(|id| *id != laggard).collect();
+        self.disturb(vec![laggard], peers, Effect::Cut, self.now() + 2 * absence + visit);
+        self.strike(Fault::Pause, vec![laggard], absence);
+        self.pass(absence + visit);
+        self.strike(Fault::Pause, vec![laggard], absence);
+        self.rush();
+        self.pass(absence);
     }
 
     /// The leader and the followers of a journal or of the sequencer.

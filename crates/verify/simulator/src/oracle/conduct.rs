@@ -20,6 +20,8 @@ pub struct Conduct {
     pub writes: BTreeMap<Key, Write>,
     /// The rows that it has locked `FOR SHARE`, each with the snapshot under which it did.
     pub shared_rows: Vec<(Key, Epoch)>,
+    /// The locks that it has asked for, as opposed to those that go with its writes.
+    pub explicit_locks: Vec<Key>,
 }
 
 #[derive(Clone, Debug)]

@@ -6,7 +6,7 @@ use crate::oracle::history::{check_page, covered};
 use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
 use protocol::row::{Columns, Filter};
-use protocol::{Epoch, Key, KeyRange, TableId, Time};
+use protocol::{Epoch, Key, KeyRange, TableId, Time, TransactionId};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -25,6 +25,7 @@ pub struct Savepoint {
     writes: BTreeMap<Key, Write>,
     reads: usize,
     shared_rows: usize,
+    explicit_locks: usize,
 }
 
 fn blank_conduct(isolation: Isolation, snapshot: Epoch) -> Conduct {
@@ -213,8 +214,9 @@ impl<'a> Audited<'a> {
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         self.client.note(format_args!("locks {keys:?}, {mode:?}, {wait:?}"));
         self.inner.lock(keys, mode, wait).await?;
+        self.check_still_held(&self.conduct.borrow().explicit_locks);
         if mode != LockMode::Write {
-            self.inner.promise_locks(keys);
+            self.promise_locks(keys);
         }
         keys.iter().for_each(|key| self.note_locked(key, mode));
         Ok(())
@@ -225,12 +227,29 @@ impl<'a> Audited<'a> {
         assert!(taken.len() <= want, "{want} rows were wanted and {taken:?} locked");
         let taken: Vec<Key> = taken.into_iter().map(|index| candidates[index].clone()).collect();
         self.client.note(format_args!("picks {taken:?}"));
-        self.inner.promise_locks(&taken);
+        self.promise_locks(&taken);
         for key in &taken {
             self.note_read(KeyRange::only(key.clone()), Columns::ALL.into());
             self.note_locked(key, mode);
         }
         Ok(taken)
+    }
+
+    fn promise_locks(&self, keys: &[Key]) {
+        self.inner.promise_locks(keys);
+        // A row that the transaction has inserted needs no lock.
+        let held = self.held_locks().filter(|key| keys.contains(key));
+        self.conduct.borrow_mut().explicit_locks.extend(held);
+    }
+
+    fn held_locks(&self) -> impl Iterator<Item = Key> {
+        self.inner.row_locks().into_iter().filter(|lock| lock.is_granted).map(|lock| lock.key)
+    }
+
+    /// A fault may take away a lock that the client has asked for, but the gateway itself must not.
+    fn check_still_held(&self, explicit_locks: &[Key]) {
+        let given_away = explicit_locks.iter().find(|key| !self.held_locks().any(|held| held == **key));
+        assert!(given_away.is_none(), "lost lock: {:?} has given away {given_away:?}", self.inner.id());
     }
 
     /// Puts the row, or deletes it.
@@ -272,6 +291,7 @@ impl<'a> Audited<'a> {
             writes: conduct.writes.clone(),
             reads: conduct.reads.len(),
             shared_rows: conduct.shared_rows.len(),
+            explicit_locks: conduct.explicit_locks.len(),
         }
     }
 
@@ -281,6 +301,7 @@ impl<'a> Audited<'a> {
         let mut conduct = self.conduct.borrow_mut();
         conduct.writes = savepoint.writes;
         conduct.shared_rows.truncate(savepoint.shared_rows);
+        conduct.explicit_locks.truncate(savepoint.explicit_locks);
         if conduct.read_committed {
             conduct.reads.truncate(savepoint.reads);
         }
@@ -317,11 +338,11 @@ impl<'a> Audited<'a> {
     }
 
     /// Tells the other clients the id, so that they can ask what became of this transaction.
-    pub async fn publish_id(&self) -> Result<()> {
+    pub async fn publish_id(&self) -> Result<(u64, TransactionId)> {
         let public_id = self.inner.public_id().await?;
         self.client.note(format_args!("has the public id {public_id}"));
         self.client.publish(public_id, self.inner.id());
-        Ok(())
+        Ok((public_id, self.inner.id()))
     }
 
     pub async fn commit(&self) -> Result<()> {
@@ -329,9 +350,11 @@ impl<'a> Audited<'a> {
         let must_write =
             conduct.writes.values().any(|write| write.replacement.is_some() || !write.steps.is_empty());
         let locks = (!must_write).then(|| (conduct.clone(), self.client.oracle().seen_by_clients));
+        let explicit_locks = conduct.explicit_locks.clone();
         self.client.oracle().expect(id, conduct);
         self.client.note(format_args!("commits"));
         let result = self.inner.commit().await;
+        self.check_still_held(&explicit_locks);
         match result {
             Ok(Some(epoch)) => {
                 self.client.oracle().acknowledged(id, Some(epoch));

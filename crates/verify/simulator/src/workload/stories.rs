@@ -458,7 +458,7 @@ impl Client {
         let statements = self.dice().between(2..=6);
         for _ in 0..statements {
             transaction.renew_snapshot().await?;
-            let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=10));
+            let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=11));
             let value = self.dice().between(0..=4);
             match choice {
                 0 => _ = transaction.get(&key, self.any_reading()).await?,
@@ -473,6 +473,7 @@ impl Client {
                 }
                 7 => self.lock_nothing(transaction).await?,
                 8 => self.cascade(transaction, &key).await?,
+                9 => self.ask_own_outcome(transaction).await?,
                 _ => match savepoint.take() {
                     Some(savepoint) => transaction.rollback_to(savepoint),
                     None => savepoint = Some(transaction.savepoint()),
@@ -481,6 +482,14 @@ impl Client {
             self.dawdle().await;
         }
         Ok(())
+    }
+
+    /// If a fault has meanwhile taken the lock on the id, the answer is "aborted", and the commit must agree.
+    async fn ask_own_outcome(&self, transaction: &Audited<'_>) -> Result<()> {
+        let (public_id, id) = transaction.publish_id().await?;
+        let pause = self.dice().millis(1..=500);
+        self.stage.trace.clock.sleep(pause).await;
+        self.ask_outcome(public_id, id).await.map(drop)
     }
 
     /// One statement that deletes a row, and at a newer snapshot another, for which it may have to start again.
