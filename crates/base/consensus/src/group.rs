@@ -252,6 +252,8 @@ impl Group {
             self.unapplied = self.log().commands(indexes, self.config.message_bytes)?.into();
         }
         let Some((position, data)) = self.unapplied.pop_front() else { return Ok(None) };
+        assert_eq!(position.index, self.applied.index + 1, "the committed entries have a gap");
+        assert!(self.applied.term <= position.term, "{position:?} is committed after {:?}", self.applied);
         self.applied = position;
         Ok(Some(Event::Commit { position, data }))
     }
@@ -259,6 +261,7 @@ impl Group {
     /// For an owner that keeps no state: counts all that is committed as applied, without reading it.
     pub fn skip_events(&mut self) {
         let index = self.committed();
+        assert!(self.applied.index <= index, "{:?} was applied, and only {index} is committed", self.applied);
         self.applied = Position { index, term: self.term_at(index).expect("the commit index is in the log") };
         self.unapplied.clear();
     }
@@ -272,6 +275,7 @@ impl Group {
     /// Sets aside the next `count` indexes for the owner's proposals, and returns the last. While
     /// this replica leads, it puts no entry of its own among them and does not hand over.
     pub fn reserve(&mut self, count: u64) -> u64 {
+        assert!(!self.has_reservation(), "the indexes up to {:?} are reserved already", self.reserved);
         self.reserved = Position { index: self.last().index + count, term: self.term() };
         self.reserved.index
     }

@@ -146,6 +146,8 @@ impl Log {
     /// no log holds a change of membership without knowing that the one before is in force.
     pub fn append(&mut self, index: u64, entry: LogEntry, commit: u64) {
         assert!(index > self.commit(), "entry {index} would replace one committed by {}", self.commit());
+        let terms = self.term_at(index - 1).unwrap_or(0)..=self.ballot().term;
+        assert!(terms.contains(&entry.term), "entry {index} has term {}, not in {terms:?}", entry.term);
         let replaced = (self.last().index + 1 - index) as usize;
         self.cache.truncate(self.cache.len().saturating_sub(replaced));
         self.write(&Record::Entry { index, commit: commit.min(index), entry: entry.clone() });
@@ -154,6 +156,9 @@ impl Log {
 
     /// A commit index alone is worth a sync only when it changes the membership.
     pub fn set_state(&mut self, ballot: Ballot, commit: u64) {
+        assert!(self.ballot().term <= ballot.term, "term {} came after {}", ballot.term, self.ballot().term);
+        let possible = self.commit()..=self.last().index;
+        assert!(possible.contains(&commit), "the commit index {commit} is not in {possible:?}");
         if ballot != self.ballot() || (self.commit() + 1..=commit).contains(&self.index.last_change()) {
             self.write(&Record::State { ballot, commit });
             self.ballot_written = self.written;
@@ -169,6 +174,12 @@ impl Log {
     }
 
     pub fn install(&mut self, base: Base) {
+        assert!(
+            self.commit() <= base.position.index,
+            "{:?} would undo commits up to {}",
+            base.position,
+            self.commit()
+        );
         self.write(&Record::Install(base));
         self.cache.clear();
     }
@@ -195,6 +206,8 @@ impl Log {
         self.segments.release(sync.base_index, sync.base_sequence);
         let evictable = self.synced.saturating_sub(self.cache_bytes);
         self.cache.drain(..self.cache.partition_point(|(_, written)| *written <= evictable));
+        let entries = self.last().index - self.base().position.index;
+        assert!(self.cache.len() as u64 <= entries, "{} of {entries} entries are cached", self.cache.len());
         Ok(Some(sync.last))
     }
 

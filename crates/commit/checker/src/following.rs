@@ -24,6 +24,12 @@ impl Checker {
         let mine = Some(CheckerSeat { node: context.me, incarnation: self.incarnation });
         let seats = topology.checkers.pieces().iter().filter(|(_, seat)| *seat == mine);
         let ranges: Vec<KeyRange> = seats.map(|(range, _)| range.clone()).collect();
+        assert!(
+            self.generation <= topology.generation,
+            "{} came after {}",
+            topology.generation,
+            self.generation
+        );
         self.generation = topology.generation;
         if ranges == self.ranges {
             return;

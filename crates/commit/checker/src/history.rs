@@ -169,6 +169,12 @@ impl History {
 
     pub fn record(&mut self, epoch: Epoch, slot: &Rc<Slot>, operation: Operation<'_>, offset: u64) {
         let mut record = slot.record.borrow_mut();
+        assert!(
+            self.position < epoch,
+            "a change at {epoch} came after the stream had reached {}",
+            self.position
+        );
+        assert!(record.changed <= epoch, "{:?} changed at {epoch} after {}", slot.key, record.changed);
         record.offset = offset;
         if record.changed != epoch {
             record.changed_before = std::mem::replace(&mut record.changed, epoch);
@@ -208,6 +214,7 @@ impl History {
 
     fn forget_oldest(&mut self, config: &Config) {
         let Some((epoch, slot)) = self.changes.pop_front() else { return };
+        assert!(self.highest_floor <= epoch, "{epoch} is forgotten after {}", self.highest_floor);
         self.floors.insert(slot.table.prefix, epoch);
         self.highest_floor = epoch;
         self.traces.leave(slot.hash, epoch, config.traces);
@@ -216,6 +223,7 @@ impl History {
             self.start = epoch;
         }
         let mut record = slot.record.borrow_mut();
+        assert!(epoch <= record.changed, "{:?} has lost its change at {epoch}", slot.key);
         if record.changed == epoch {
             *record = Record::default();
         } else {
@@ -233,6 +241,7 @@ impl History {
     /// Confirms that nothing in the footprint has changed since its snapshot, and that its counters
     /// are within their bounds at `epoch`. Returns their values there.
     pub fn validate(&self, footprint: &Footprint, epoch: Epoch, keys: &Keys) -> Result<Values, Refusal> {
+        assert!(epoch <= self.position, "{epoch} is judged from a history that ends at {}", self.position);
         let snapshot = footprint.snapshot;
         for (slot, access) in &footprint.keys {
             self.remembers_key(slot, snapshot)?;

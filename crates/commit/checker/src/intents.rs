@@ -65,7 +65,8 @@ impl Intents {
             slot.change_pending(|pending| pending.escrow(counter.column).insert(counter));
         }
         footprint.ranges.iter().for_each(|read| self.ranges.insert(read, holder));
-        self.by_attempt.insert(intent.attempt, intent);
+        let attempt = intent.attempt;
+        assert!(self.by_attempt.insert(attempt, intent).is_none(), "{attempt:?} holds its intents twice");
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Box<Intent>> {
@@ -79,6 +80,8 @@ impl Intents {
             slot.change_pending(|pending| pending.groups.retain(outlasts));
         }
         footprint.ranges.iter().for_each(|read| self.ranges.remove(&read.range, holder));
+        let ranges = self.ranges.by_prefix.len();
+        assert!(ranges == 0 || self.len() > 0, "ranges under {ranges} prefixes have outlived all intents");
         Some(intent)
     }
 
@@ -269,7 +272,9 @@ impl Escrow {
         self.given = self.given.wrapping_sub(counter.amount.max(0));
         self.floors.remove(floor(counter));
         self.ceilings.remove(ceiling(counter));
-        !self.floors.0.is_empty()
+        let (is_needed, pending) = (!self.floors.0.is_empty(), (self.taken, self.given));
+        assert!(is_needed || pending == (0, 0), "an escrow with no deltas has {pending:?} pending");
+        is_needed
     }
 }
 

@@ -141,7 +141,13 @@ impl Checker {
             (self.progressed, self.streamed) = (true, true);
             match event {
                 Event::Topology(topology) => self.take_seats(&topology, context),
-                Event::Batch { through, epochs, .. } => {
+                Event::Batch { after, through, epochs, .. } => {
+                    // With no keys to follow, it subscribes from the present.
+                    let position = self.history.position();
+                    assert!(
+                        after == position || self.followed.is_empty(),
+                        "the stream goes on from {after}, and the history ends at {position}"
+                    );
                     epochs.iter().for_each(|(epoch, changes)| self.apply(*epoch, changes));
                     self.history.advance(through);
                 }
@@ -269,6 +275,11 @@ impl Checker {
                 if !granted {
                     return self.undecided.push(attempt);
                 }
+                let (position, first) = (self.history.position(), self.generation.first_epoch());
+                assert!(
+                    (first.max(grant.snapshot)..deadline).contains(&position),
+                    "{grant:?} is given at {position}, in a generation from {first}"
+                );
                 self.grants += 1;
                 Ok(grant)
             }

@@ -30,6 +30,7 @@ impl Recent {
     pub fn row_at(&self, offset: u64) -> Option<Image> {
         let place = self.epochs.partition_point(|(start, _)| *start <= offset).checked_sub(1)?;
         let (start, changes) = &self.epochs[place];
+        assert!(offset < self.end, "a change at byte {offset} is beyond the stream's end, {}", self.end);
         let rest = changes.between((offset - start) as usize..changes.as_bytes().len());
         match rest.iter().next()?.operation {
             Operation::Put(row) if row.len() <= LONGEST_IMAGE => Some(Some(rest.as_bytes().slice_ref(row))),

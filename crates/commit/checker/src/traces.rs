@@ -21,6 +21,7 @@ impl Traces {
 
     /// Changes must come oldest first.
     pub fn leave(&mut self, hash: u64, epoch: Epoch, capacity: usize) {
+        assert!(self.last_of_older <= epoch, "a trace of {epoch} came after one of {}", self.last_of_older);
         if self.newer.is_empty() {
             // Growing step by step would pause the checker at each.
             self.newer.reserve(capacity / 2);

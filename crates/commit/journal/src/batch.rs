@@ -72,6 +72,10 @@ pub fn unpack(
         let mut rest = &batch[..];
         let last = if rest.is_empty() { NOT_A_PIECE } else { take_varint(&mut rest).map_err(malformed)? };
         let counts = last == NOT_A_PIECE || is_committed(Position { index: last, ..*position });
+        assert!(
+            last == NOT_A_PIECE || position.index <= last,
+            "{position:?} is a piece of an entry that ends at {last}"
+        );
         unpacked.unfinished = counts && position.index < last;
         while counts && !rest.is_empty() {
             unpacked.entries.push((*position, take(batch, &mut rest).map_err(malformed)?));

@@ -145,6 +145,8 @@ impl Intake {
             && group.backlog_bytes() <= self.config.backlog_bytes
         {
             if let Some(piece) = self.pieces.pop_front() {
+                let place = self.large.end - 1 - self.pieces.len() as u64;
+                assert_eq!(group.last().index + 1, place, "a piece misses its place among {:?}", self.large);
                 self.waiting_bytes -= piece.changes.as_bytes().len() as u64;
                 self.propose_batch(batch::piece(&piece, self.large.end - 1), group);
             } else if self.waiting.front().is_some_and(|next| !next.is_large(&self.config)) {
@@ -166,11 +168,18 @@ impl Intake {
                 break;
             }
         }
+        let is_idle = self.waiting.is_empty() && self.pieces.is_empty();
+        assert!(!is_idle || self.waiting_bytes == 0, "nothing waits, yet {} bytes do", self.waiting_bytes);
         self.acknowledge(group, context);
         next_call
     }
 
     fn propose_small(&mut self, group: &mut Group, context: &mut Context) {
+        assert!(
+            group.last().index + 1 >= self.large.end,
+            "a batch would fall among the pieces {:?}",
+            self.large
+        );
         let mut placed = BTreeMap::<NodeId, Vec<u64>>::new();
         let mut batch = batch::begin(self.waiting_bytes.min(self.config.batch_bytes) as usize);
         let (empty_length, first) = (batch.len(), self.proposed.len());
@@ -204,6 +213,7 @@ impl Intake {
     /// Sends each gateway one reply for all of its appends that have become durable.
     fn acknowledge(&mut self, group: &Group, context: &mut Context) {
         let count = self.proposed.partition_point(|(index, ..)| *index <= group.committed());
+        assert!(count == 0 || group.leading().is_some(), "a follower would acknowledge {count} appends");
         let mut durable: Vec<_> =
             self.proposed.drain(..count).map(|(_, gateway, number)| (gateway, number)).collect();
         durable.sort_unstable();

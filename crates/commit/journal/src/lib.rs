@@ -134,6 +134,8 @@ impl Journal {
     }
 
     fn adopt(&mut self, me: NodeId, topology: Arc<Topology>) {
+        let (old, new) = (self.topology.version, topology.version);
+        assert!(old <= new, "topology {new} came after {old}");
         // A replica that has been replaced is no longer listed, but its fellow voters are.
         let mut known = [me].into_iter().chain(self.group.voters().iter().copied());
         self.id = self.id.or_else(|| known.find_map(|node| journal_of(node, &topology)));

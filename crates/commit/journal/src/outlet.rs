@@ -54,6 +54,7 @@ impl Stretch {
         let here =
             || Position { index: after, term: group.term_at(after).expect("the cursor is in the log") };
         let through = batches.last().map_or_else(here, |(position, _)| *position);
+        assert_eq!(through.index, after + batches.len() as u64, "the batches after {after} have a gap");
         let is_committed =
             |last: Position| last.index <= finished && group.term_at(last.index) == Some(last.term);
         let committed = group.applied().min(through);
@@ -125,6 +126,11 @@ impl Outlet {
         group: &Group,
         context: &mut Context,
     ) -> Result<(), Fatal> {
+        assert!(
+            finished <= group.last().index,
+            "{finished} is served from a log that ends at {:?}",
+            group.last()
+        );
         self.push(journal, finished, group, context)?;
         for (router, fetch) in std::mem::take(&mut self.fetches) {
             let slice = self.answer(&fetch, group, context.now)?;
@@ -164,6 +170,7 @@ impl Outlet {
                     None => Stretch::read(group, after, through, self.config.batch_bytes)?,
                 };
             let slice = shared.insert(stretch).slice(journal, &cursor.tail.range, Some(cursor.tail.passed));
+            assert_eq!(slice.after, after, "{router} would be sent a slice that does not follow its last");
             cursor.tail.after = slice.through.index;
             cursor.credit.note_sent(slice.cost_bytes());
             if cursor.tail.after < finished && cursor.credit.has_credit() {

@@ -69,6 +69,12 @@ impl Held {
             return false;
         }
         for (index, entry) in slice.entries.into_iter().filter(|(index, _)| *index > self.through.index) {
+            let earliest = self.entries.back().map_or(0, |(last, _)| *last);
+            assert!(
+                (earliest..=slice.through.index).contains(&index),
+                "entry {index} follows {earliest} in a slice through {:?}",
+                slice.through
+            );
             self.unmerged_bytes += entry.changes.cost_bytes();
             if entry.changes.iter().any(|change| change.alters_schema()) {
                 self.schema_changed = index;
@@ -86,7 +92,20 @@ impl Held {
         if committed != slice.through || !slice.unfinished {
             self.settled = self.settled.max(committed);
         }
+        self.assert_marks_are_in_order();
         true
+    }
+
+    fn assert_marks_are_in_order(&self) {
+        let Held { after, settled, committed, finished, through, .. } = *self;
+        assert!(
+            after.max(settled.index) <= committed,
+            "{after} is dropped and {settled:?} settled, with {committed} committed"
+        );
+        assert!(
+            committed.max(finished.index) <= through.index,
+            "{committed} is committed and {finished:?} finished, with {through:?} held"
+        );
     }
 
     pub fn drop_uncommitted(&mut self) {
@@ -134,6 +153,12 @@ impl Held {
             self.merged -= 1;
             self.merged_bytes -= entry.changes.cost_bytes();
         }
+        self.assert_marks_are_in_order();
+        assert!(
+            self.merged < self.entries.len() || self.unmerged_bytes == 0,
+            "all is merged but {} bytes",
+            self.unmerged_bytes
+        );
     }
 
     /// As much of what `fetch` asks for as is here, and known to be committed.

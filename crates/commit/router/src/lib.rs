@@ -148,8 +148,10 @@ impl Router {
         self.snapshots.note_cut(cut.snapshot());
         let Some(live) = &mut self.live else { return };
         if let Err(TooFarBehind) = live.add_cut(from, cut, &self.config, context) {
-            self.restart();
+            return self.restart();
         }
+        let (known, newest) = (self.topology.generation, live.merger.newest());
+        assert!(newest.generation <= known, "the cut of {} is ahead of the topology's {known}", newest.epoch);
     }
 
     fn notify_journals(&self, trims: &[(JournalId, Trim)], context: &mut Context) {

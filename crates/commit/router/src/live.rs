@@ -82,6 +82,7 @@ impl Live {
         {
             self.ring.push(merged, config.ring_bytes() / 2);
         }
+        assert_eq!(self.ring.through(), self.merger.merged().epoch, "the ring has missed an epoch");
         self.fetch_at = Time::NEVER;
         true
     }

@@ -138,7 +138,14 @@ impl Merger {
         }
         let merged = Merged::new(&cut, changes, bytes);
         for (journal, held) in &mut self.journals {
-            held.mark_merged(cut.position(*journal), spare_bytes);
+            let (old, new) = (self.merged.position(*journal), cut.position(*journal));
+            // A journal that has been removed has no position.
+            assert!(
+                old <= new || new.index == 0,
+                "the cut of {} takes {journal} from {old:?} to {new:?}",
+                cut.epoch
+            );
+            held.mark_merged(new, spare_bytes);
         }
         if let Some(difference) = &cut.topology {
             let removed = |journal: &JournalId| {

@@ -113,7 +113,9 @@ impl Replay {
             Some(range) => {
                 let chunk = Run::new(range.clone(), base.epoch);
                 let mut merger = Box::new(Merger::after(base, range));
-                cuts.iter().for_each(|cut| _ = merger.add_cut(cut.clone()));
+                for cut in cuts {
+                    assert!(merger.add_cut(cut.clone()), "the old cut of {} leaves a gap", cut.epoch);
+                }
                 self.fetcher.want(merger.newest(), &merger, context);
                 State::Building { merger, chunk }
             }
@@ -194,6 +196,7 @@ impl Replay {
                 return Ok(context.now);
             }
         }
+        assert_eq!(chunk.through(), merger.merged().epoch, "a chunk has missed an epoch");
         if let Some(next) = merger.waiting().front() {
             if chunk.size_bytes == 0 {
                 self.fetcher.want(next, merger, context);

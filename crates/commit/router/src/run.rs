@@ -95,6 +95,7 @@ impl Run {
     }
 
     pub fn push(&mut self, merged: Merged, giant_bytes: u64) {
+        assert!(self.through() < merged.epoch, "{} came after {}", merged.epoch, self.through());
         if merged.size_bytes() >= giant_bytes {
             self.giant = (merged.epoch, merged.size_bytes());
         }
@@ -114,6 +115,11 @@ impl Run {
             self.after = oldest.epoch;
             self.epochs.pop_front();
         }
+        assert!(
+            !self.epochs.is_empty() || self.size_bytes == 0,
+            "an empty run has {} bytes",
+            self.size_bytes
+        );
     }
 
     pub fn has_next(&self, after: Epoch, span: &KeyRange) -> bool {
@@ -122,6 +128,7 @@ impl Run {
 
     /// Extends an empty `batch`, by about `limit_bytes` at most.
     pub fn fill(&self, batch: &mut Batch, ranges: &[KeyRange], limit_bytes: u64) {
+        assert!(self.after <= batch.after, "a run after {} cannot continue {}", self.after, batch.after);
         let first = self.epochs.partition_point(|merged| merged.epoch <= batch.through);
         let (mut skip, mut room) = (batch.skipped_bytes as usize, limit_bytes as usize);
         for merged in self.epochs.range(first..) {

@@ -146,6 +146,7 @@ impl Sessions {
                     exhausted: false,
                 };
                 run.fill(&mut batch, &cursor.ranges, cursor.credit.available_bytes());
+                assert!(cursor.place < batch.end(), "a batch would leave {node} at {:?}", cursor.place);
                 cursor.place = batch.end();
                 cursor.credit.note_sent(batch.cost_bytes());
                 batch.exhausted = !cursor.has_credit();

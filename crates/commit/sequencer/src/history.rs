@@ -53,6 +53,16 @@ impl History {
 
     pub fn push(&mut self, cut: Arc<Cut>, index: u64) {
         assert_eq!(cut.previous, self.newest.cut.epoch, "the cut at index {index} does not follow the last");
+        let last = &self.newest.cut;
+        assert!(last.epoch < cut.epoch, "the cut of {} came after that of {}", cut.epoch, last.epoch);
+        assert!(last.generation <= cut.generation, "{} came after {}", cut.generation, last.generation);
+        assert!(
+            (last.unwanted..cut.epoch).contains(&cut.unwanted),
+            "the cut of {} takes the trimming from {} to {}",
+            cut.epoch,
+            last.unwanted,
+            cut.unwanted
+        );
         self.indexes.push_back((cut.epoch, index));
         self.newest = self.newest.after(cut);
         self.topologies.extend(self.newest.cut.topology.is_some().then(|| self.newest.topology.clone()));
@@ -67,7 +77,9 @@ impl History {
     pub fn at(&self, epoch: Epoch, group: &Group) -> Result<Arc<Cut>, Fatal> {
         let Some(last) = self.count_through(epoch).checked_sub(1) else { return Ok(self.oldest.cut.clone()) };
         let read = group.read(self.indexes[last].1, 0)?;
-        decode(&read.first().expect("the log holds every cut that is indexed").1)
+        let cut: Arc<Cut> = decode(&read.first().expect("the log holds every cut that is indexed").1)?;
+        assert_eq!(cut.epoch, self.indexes[last].0, "the log has another cut at {}", self.indexes[last].1);
+        Ok(cut)
     }
 
     /// [`Self::at`], and about `limit_bytes` of the cuts that follow it.
@@ -103,6 +115,11 @@ impl History {
         while let Some(topology) = self.topologies.pop_front_if(|topology| topology.since <= cut.epoch) {
             self.oldest.topology = topology;
         }
+        assert_eq!(
+            self.oldest.topology.generation, cut.generation,
+            "{} is kept with another's topology",
+            cut.epoch
+        );
         self.oldest.cut = cut;
         group.trim(index, codec::encode(&self.oldest).into());
         Ok(())

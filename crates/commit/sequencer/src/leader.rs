@@ -128,6 +128,12 @@ impl Leader {
     }
 
     pub fn note_commit(&mut self, cut: &Cut) {
+        let proposed = self.proposed.cut.epoch;
+        assert!(
+            cut.epoch <= proposed,
+            "{} is committed under a leader that has proposed {proposed}",
+            cut.epoch
+        );
         if cut.topology.is_some() {
             self.notify_at = Time::ZERO;
         }
@@ -187,6 +193,12 @@ impl Leader {
         self.notices += 1;
         let unwanted = history.at(self.verdict.unwanted, group)?;
         let unneeded = history.at(self.verdict.unneeded, group)?;
+        assert!(
+            unwanted.epoch <= unneeded.epoch,
+            "{} would be trimmed, with {} durable",
+            unwanted.epoch,
+            unneeded.epoch
+        );
         let trim = |journal| Trim {
             unwanted: unwanted.position(journal).index,
             unneeded: unneeded.position(journal).index,
@@ -223,6 +235,13 @@ impl Leader {
     fn cut(&mut self, mut positions: Vec<(JournalId, Position)>, group: &mut Group) {
         let State { cut: last, topology: current } = &self.proposed;
         let epoch = self.first_epoch.after(self.clock.now - Time::ZERO).max(Epoch(last.epoch.0 + 1));
+        for &(journal, new) in &positions {
+            let old = last.position(journal);
+            assert!(
+                old.index <= new.index && old.term <= new.term,
+                "a cut would take {journal} from {old:?} to {new:?}"
+            );
+        }
         let may_change_schema =
             positions != last.positions && self.watermark.may_change_schema(current, self.clock.now);
         let schema_changed = if may_change_schema { epoch } else { last.schema_changed };

@@ -129,6 +129,10 @@ impl Sequencer {
             committed: history.newest.cut.snapshot(),
             synced: history.synced(&self.group)?,
         };
+        assert!(
+            reply.committed.epoch <= reply.synced,
+            "a replica vouches for less than it has applied: {reply:?}"
+        );
         for (router, request) in askers {
             context.send(router, FromSequencer::ReadIndex { request, reply: reply.clone() });
         }

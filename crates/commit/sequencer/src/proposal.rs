@@ -36,6 +36,7 @@ pub fn check(
 
 /// Makes `next` the version that follows `current` from `epoch` on.
 pub fn stamp(next: &mut Topology, current: &Topology, epoch: Epoch) {
+    assert!(current.since < epoch, "a topology of {epoch} would follow one of {}", current.since);
     next.version = current.version + 1;
     next.since = epoch;
     next.spent = current.highest_ids();

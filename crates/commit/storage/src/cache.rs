@@ -127,6 +127,8 @@ impl Cache {
         rows: impl Iterator<Item = (&'a Key, &'a Bytes)>,
         since: Epoch,
     ) {
+        let last = self.blocks.range::<Key, _>(..&keys.end).next_back();
+        assert!(last.is_none_or(|(_, block)| block.end <= keys.start), "part of {keys:?} is cached already");
         let (mut start, mut block) = (keys.start, Block::new(keys.end.clone(), since));
         for (key, row) in rows {
             if block.packed_bytes() > self.block_bytes * 3 / 4 {
@@ -183,6 +185,11 @@ impl Cache {
             self.edit(&key, |block, _| block.bury(&key, epoch));
             self.join_if_sparse(&key);
         }
+        assert!(
+            !self.blocks.is_empty() || self.used_bytes == 0,
+            "an empty cache has {} bytes",
+            self.used_bytes
+        );
         // Second chance: the hand goes round, and takes the blocks unread since it last came by.
         while self.used_bytes > self.most_bytes {
             let mut onward =

@@ -62,6 +62,7 @@ impl ChangeLog {
     }
 
     pub fn append(&self, epoch: Epoch, changes: &Changes, engine: &mut impl Engine) {
+        assert!(self.start < epoch, "{epoch} is logged after trimming through {}", self.start);
         let writes = changes.iter().filter(|change| change.operation.is_stored());
         let (mut keys, mut entry) = (writes.map(|change| change.key).peekable(), Vec::new());
         while let Some(key) = keys.next() {

@@ -97,7 +97,14 @@ impl Flusher {
         if self.flushing.is_some() && context.now >= self.next_poll {
             self.next_poll = context.now + POLL;
             if store.engine.is_flushed()? {
-                self.durable = self.flushing.take().expect("a flush was in progress");
+                let flushed = self.flushing.take().expect("a flush was in progress");
+                assert!(
+                    self.durable.epoch <= flushed.epoch,
+                    "{} is flushed after {}",
+                    flushed.epoch,
+                    self.durable.epoch
+                );
+                self.durable = flushed;
                 self.flushes += 1;
             }
         }

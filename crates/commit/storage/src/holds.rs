@@ -68,6 +68,7 @@ impl<E: Engine> Holds<E> {
     }
 
     pub fn renew(&mut self, epoch: Epoch, version: Arc<Version<E::Snapshot>>, now: Time) {
+        assert!(version.epoch <= epoch, "{epoch} would be held with the rows of {}", version.epoch);
         if Some(epoch) <= self.evicted || version.held.is_empty() {
             return;
         }

@@ -298,6 +298,9 @@ impl<E: Engine> Storage<E> {
             return;
         }
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
+        assert!(durable <= applied, "{durable} is durable, and only {applied} applied");
+        let lost = self.safe_ranges().find(|keys| !self.store.held().covers(keys));
+        assert!(lost.is_none(), "{lost:?} would be reported as safe, and is not held");
         let reports = self.safe_ranges().map(|keys| RangeReport { keys: keys.clone(), applied, durable });
         self.subscriber.report_ranges(reports.collect());
         self.next_report = now + self.config.subscriber.storage_report_interval / 2;

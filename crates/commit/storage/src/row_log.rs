@@ -82,6 +82,7 @@ impl RowLog {
         }
         let mut changed = vec![Span { keys: keys.without(&self.logged), after: applied, through: None }];
         for span in self.spans.iter_mut().filter(|span| span.through.is_none()) {
+            assert!(span.after <= applied, "a span after {} would end at {applied}", span.after);
             changed.push(Span { keys: span.keys.without(&keys), after: span.after, through: Some(applied) });
             span.keys = span.keys.intersection(&keys);
         }
@@ -108,6 +109,7 @@ impl RowLog {
         changes: &Changes,
         found: impl Fn(&[u8]) -> Result<Option<Bytes>>,
     ) -> Result<Vec<(Key, Changes)>> {
+        assert!(self.start < epoch, "{epoch} is logged after trimming through {}", self.start);
         let mut changes = changes.iter().filter(|change| self.takes(change)).peekable();
         let (mut entries, mut entry) = (Vec::new(), ChangesBuilder::default());
         while let Some(&Change { key, .. }) = changes.peek() {

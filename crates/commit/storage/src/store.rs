@@ -424,6 +424,10 @@ impl<E: Engine> Store<E> {
         if keys.is_empty() {
             return Ok(());
         }
+        assert!(
+            !self.held.overlaps(&keys) && !self.gaps.keys().overlaps(&keys),
+            "{keys:?} are copied over old rows"
+        );
         let mut rows: BTreeMap<_, _> = rows.into_iter().map(|(key, row)| (key, Some(row))).collect();
         bring_up_to_date(&mut rows, |key| keys.contains(key), missed)?;
         let rows = rows.range::<Key, _>(&keys.start..&keys.end);
@@ -474,10 +478,16 @@ impl<E: Engine> Store<E> {
 
     /// Commits a change of what is held, which shows from the next epoch on.
     fn publish_between_epochs(&mut self) -> Result<()> {
+        let strays = self.held.union(self.gaps.keys()).without(&self.assigned());
+        assert!(strays.is_empty(), "{strays:?} are kept, and not assigned");
+        let both = self.held.intersection(self.gaps.keys());
+        assert!(both.is_empty(), "{both:?} are held, and in a gap");
         self.publish(Epoch(self.applied.0 + 1))
     }
 
     fn publish(&mut self, epoch: Epoch) -> Result<()> {
+        let last = self.versions.back().map_or(epoch, |last| last.epoch);
+        assert!(last <= epoch, "a version of {epoch} came after one of {last}");
         let version = Version { epoch, rows: self.commit()?, held: self.held.clone() };
         self.versions.pop_back_if(|last| last.epoch == epoch);
         self.versions.push_back(Arc::new(version));

@@ -94,7 +94,9 @@ impl Feed {
         if batch.end() > place {
             routers.switches += u64::from(!from_main && self.serving != Some(router));
             self.serving = Some(router);
+            let end = batch.end();
             self.advance(batch, routers, context.now);
+            assert_eq!(self.place(), end, "a batch from {router} did not lead from {place:?} to its end");
         }
         if from_main
             && level
@@ -118,6 +120,8 @@ impl Feed {
                 if std::mem::take(&mut self.unfinished_bytes) > 0 {
                     changes = Changes::concatenate(self.unfinished.drain(..).chain([changes]));
                 }
+                let last = self.epochs.back().map_or(self.through, |(last, _)| *last);
+                assert!(last < epoch, "{epoch} came after {last}");
                 self.buffered_bytes += changes.cost_bytes();
                 self.epochs.push_back((epoch, changes));
             }
@@ -132,10 +136,16 @@ impl Feed {
 
     /// Hands over the changes up to `through`.
     pub fn take(&mut self, through: Epoch, into: &mut Vec<(Epoch, Changes)>) {
+        assert!(through <= self.through, "{through} is taken from a feed that has only {}", self.through);
         while let Some((epoch, changes)) = self.epochs.pop_front_if(|(epoch, _)| *epoch <= through) {
             self.buffered_bytes -= changes.cost_bytes();
             into.push((epoch, changes));
         }
+        assert!(
+            !self.epochs.is_empty() || self.buffered_bytes == 0,
+            "an empty feed has {} bytes",
+            self.buffered_bytes
+        );
     }
 
     /// A cut of `epoch` exists, so even a stream that is usually quiet should move soon.

@@ -259,6 +259,12 @@ impl Subscriber {
     fn learn(&mut self, update: TopologyUpdate) {
         let Some(topology) = update.apply(self.topology()) else { return };
         let previous = std::mem::replace(&mut self.routers.topology, topology.clone());
+        assert!(
+            previous.version < topology.version,
+            "topology {} came after {}",
+            topology.version,
+            previous.version
+        );
         let bounds = |topology: &Topology| -> Vec<KeyRange> {
             topology.shards.pieces().iter().map(|(range, _)| range.clone()).collect()
         };

@@ -66,6 +66,7 @@ impl Snapshots {
     pub fn answer(&mut self, from: NodeId, number: u64, config: &Config, now: Time) -> Option<Answered> {
         self.selector.answered(from, number, now);
         let ticket = self.in_flight.iter().find(|request| request.number == number)?.ticket;
+        assert!(self.answered < ticket, "ticket {ticket} is answered after {}", self.answered);
         self.in_flight.retain(|request| request.ticket > ticket);
         self.misses = 0;
         self.hedge_at = (!self.in_flight.is_empty()).then(|| self.next_hedge(config, now));

@@ -109,7 +109,9 @@ fn with_variants(function: &str, variants: &[(&str, String)]) -> String {
     let (signature, own_body) = split_at_body(function);
     // Two bodies that return an `impl Trait` have two types, unless both are boxed.
     let boxed = signature.rsplit_once("-> impl ").map(|(_, bound)| match bound.split(" + ").next() {
-        Some(future) if future.starts_with("Future") => ("pin", format!("std::pin::Pin<Box<dyn {future} + '_>>")),
+        Some(future) if future.starts_with("Future") => {
+            ("pin", format!("std::pin::Pin<Box<dyn {future} + '_>>"))
+        }
         other => ("new", format!("Box<dyn {} + '_>", other.unwrap_or(bound))),
     });
     let arm = |body: &str| match &boxed {

@@ -69,6 +69,11 @@ impl Group {
         {
             next.voters.retain(|voter| voter != leaver);
         }
+        assert!(
+            next.voters.len().abs_diff(voters.len()) <= 1 && next.voters.contains(&self.config.me),
+            "a leader would change the voters from {voters:?} to {:?}",
+            next.voters
+        );
         (next.voters != *voters || next.learners != *learners).then_some(next)
     }
 

@@ -106,6 +106,7 @@ impl Group {
 
     fn copy(&mut self, from: NodeId, piece: Transfer) {
         let Some(recovery) = &mut self.recovery else { return };
+        assert_eq!(self.raft.state, raft::StateRole::Follower, "a replica took part before it had rejoined");
         // No log may hold an entry of a later term than its replica's.
         if recovery.highest_term > self.raft.term {
             self.raft.become_follower(recovery.highest_term, raft::INVALID_ID);
@@ -168,6 +169,11 @@ impl Group {
     }
 
     fn rejoin(&mut self, term: u64, context: &mut Context) {
+        assert!(
+            self.last().term <= term,
+            "a replica rejoins in term {term} with {:?} in its log",
+            self.last()
+        );
         self.recovery = None;
         self.raft.become_follower(term, raft::INVALID_ID);
         // A vote for ourselves in a term that we will never campaign in is a vote for nobody else.

@@ -189,6 +189,7 @@ impl Segments {
         let (Some(first), Some(last)) = (locations.first(), locations.last()) else { return Ok(Vec::new()) };
         let segment =
             &self.chain[self.chain.partition_point(|segment| segment.header.sequence < first.sequence)];
+        assert_eq!(segment.header.sequence, first.sequence, "a segment was released with {first:?} in it");
         let length = (last.offset - first.offset) as usize + last.length as usize;
         let bytes = disk.read(segment.file.id, first.offset, length)?;
         let unframe = |location: &Location| {

@@ -79,7 +79,9 @@ impl Block {
     }
 
     pub fn set(&mut self, entry: Entry, scratch: &mut Vec<u8>) {
-        let (place, _) = self.find(entry.key);
+        let (place, old) = self.find(entry.key);
+        let last = old.map_or(entry.since, |old| old.since);
+        assert!(last <= entry.since, "{:?} is written at {} after {last}", Key::from(entry.key), entry.since);
         scratch.clear();
         entry.write(scratch);
         if self.bytes.len() - place.len() + scratch.len() > self.bytes.capacity() {

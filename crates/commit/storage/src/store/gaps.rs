@@ -90,6 +90,8 @@ impl<E: Engine> Store<E> {
     /// Takes in a peer's answer about `gap`, given all that was applied after the epoch of that answer.
     pub fn narrow_gap(&mut self, gap: Gap, changed: Changed, missed: &[(Epoch, Changes)]) -> Result<()> {
         let keys = KeySet::from_iter(changed.keys).intersection(&gap.keys);
+        assert!(gap.through <= self.applied, "{gap:?} ends after {}", self.applied);
+        assert!(keys.without(self.gaps.keys()).is_empty(), "{keys:?} are caught up, and were in no gap");
         let emptied = KeySet::from_iter(changed.emptied).intersection(&keys);
         let named: HashSet<Key> = changed.rows.iter().map(|(key, _)| key.clone()).collect();
         let is_answered =

@@ -51,13 +51,16 @@ fn main() -> Result<()> {
         }
     }
     let caught = mutants.len() - missed;
-    println!("{caught} mutants were caught, {by_assertions} of them first by an assertion in production code");
+    println!(
+        "{caught} mutants were caught, {by_assertions} of them first by an assertion in production code"
+    );
     ensure!(missed == 0, "{missed} mutants were not caught");
     Ok(())
 }
 
 fn build(mutants: &[Mutant], scratch: &Path) -> Result<()> {
-    let (workspace, crates) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."), scratch.join("crates"));
+    let (workspace, crates) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."), scratch.join("crates"));
     std::fs::create_dir_all(scratch)?;
     _ = std::fs::remove_dir_all(&crates);
     let sources = ["Cargo.toml", "Cargo.lock", "crates", "benchmarks"].map(|name| workspace.join(name));

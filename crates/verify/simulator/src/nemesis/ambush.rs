@@ -91,7 +91,8 @@ impl Run {
             return;
         }
         let absence = absence + settings.storage.idle_flush_interval;
-        let (laggard, visit) = (self.dice.pick(topology.ranges.pieces()).1.replicas[0], self.dice.millis(50..=500));
+        let (laggard, visit) =
+            (self.dice.pick(topology.ranges.pieces()).1.replicas[0], self.dice.millis(50..=500));
         let peers = topology.nodes_in(Role::Storage).filter(|id| *id != laggard).collect();
         self.disturb(vec![laggard], peers, Effect::Cut, self.now() + 2 * absence + visit);
         self.strike(Fault::Pause, vec![laggard], absence);
