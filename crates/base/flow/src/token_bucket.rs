@@ -28,8 +28,16 @@ impl TokenBucket {
     /// Pays for work that `began` then. The time that it took counts towards its price.
     pub fn spend(&mut self, tokens: u64, began: Time) {
         let full_since = Time { micros: began.micros.saturating_sub(BURST.as_micros() as u64) };
-        let price = Duration::from_secs_f64(tokens as f64 / self.per_second as f64);
-        self.ready_at = self.ready_at.max(full_since) + price;
+        self.ready_at = self.ready_at.max(full_since) + self.price(tokens);
+    }
+
+    /// Adds tokens besides those that come with time, for work that has to keep pace with something else.
+    pub fn earn(&mut self, tokens: u64) {
+        self.ready_at.micros = self.ready_at.micros.saturating_sub(self.price(tokens).as_micros() as u64);
+    }
+
+    fn price(&self, tokens: u64) -> Duration {
+        Duration::from_secs_f64(tokens as f64 / self.per_second as f64)
     }
 }
 

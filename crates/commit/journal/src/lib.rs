@@ -44,7 +44,7 @@ pub struct Config {
     pub batch_bytes: u64,
     /// An entry that is larger is cut into pieces of about this size.
     pub piece_bytes: u64,
-    /// How fast a replica reads old log for laggards.
+    /// How fast a replica reads old log for laggards while nothing is appended. Appends raise it.
     pub replay_bytes_per_second: u64,
     /// A tail that is not renewed for this long is dropped.
     pub tail_lifetime: Duration,
@@ -248,6 +248,7 @@ impl Node for Journal {
         let next_batch = self.intake.propose(self.batch_spacing, &mut self.group, context);
         let mut next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {
+            self.outlet.keep_pace(&self.group, &self.topology);
             self.outlet.serve(id, self.intake.servable(&self.group), &self.group, context)?;
             // Under load another batch follows within this time. Where batches are not spaced, nobody waits.
             let out_of_turn = 4 * self.batch_spacing;

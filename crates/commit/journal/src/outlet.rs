@@ -8,7 +8,7 @@ use consensus::Group;
 use flow::{TokenBucket, credit};
 use protocol::message::append::Entry;
 use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail};
-use protocol::{Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time};
+use protocol::{Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time, Topology};
 use std::collections::BTreeMap;
 
 /// Any more in one turn are refused.
@@ -20,6 +20,8 @@ pub struct Outlet {
     fetches: Vec<(NodeId, Fetch)>,
     /// For reading the old log.
     replay_quota: TokenBucket,
+    /// The appends up to this index have added to the quota.
+    paced_through: u64,
     counters: Counters,
 }
 
@@ -91,6 +93,7 @@ impl Outlet {
             cursors: BTreeMap::new(),
             fetches: Vec::new(),
             replay_quota: TokenBucket::new(config.replay_bytes_per_second),
+            paced_through: 0,
             counters: Counters::default(),
         }
     }
@@ -115,6 +118,15 @@ impl Outlet {
             self.fetches.push((router, fetch));
         } else {
             context.send(router, FromJournal::Fetched { id: fetch.id, slice: Err(Missing::Unavailable) });
+        }
+    }
+
+    /// A fixed quota would leave a laggard behind for good once appends outran it. So whatever is appended may also
+    /// be read once more for each router. A shard has two, and a laggard is replayed to by one.
+    pub fn keep_pace(&mut self, group: &Group, topology: &Topology) {
+        let paced_through = std::mem::replace(&mut self.paced_through, group.last().index);
+        if let bytes @ 1.. = group.bytes_after(paced_through) {
+            self.replay_quota.earn(bytes * topology.shards.values().flatten().count() as u64);
         }
     }
 

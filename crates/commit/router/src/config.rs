@@ -13,6 +13,7 @@ pub struct Config {
     pub ring_time: Duration,
     /// A router that is further behind the cuts starts again from the newest.
     pub most_lag: Duration,
+    /// How fast laggards are replayed to while nothing is written. Writes raise it.
     pub replay_bytes_per_second: u64,
     /// About how many journal entries one chunk of a replay covers.
     pub chunk_entries: u64,

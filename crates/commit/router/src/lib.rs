@@ -233,7 +233,8 @@ impl Router {
             }
             return Ok(Time::NEVER);
         };
-        if live.merge(config) {
+        if let bytes @ 1.. = live.merge(config) {
+            replay.keep_pace(bytes);
             *stirred = true;
             tails.review();
         }

@@ -69,22 +69,22 @@ impl Live {
         }
     }
 
-    /// Returns whether the ring grew.
-    pub fn merge(&mut self, config: &Config) -> bool {
+    /// Returns how many bytes the ring gained. Even an empty epoch has some.
+    pub fn merge(&mut self, config: &Config) -> u64 {
         if !self.merger.can_merge() {
-            return false;
+            return 0;
         }
         self.ring.shrink(config.ring_bytes(), self.ring.through().before(config.ring_time));
-        let enough_bytes = self.ring.size_bytes + TURN_BYTES;
+        let old_bytes = self.ring.size_bytes;
         let spare_bytes = config.tail_window_bytes(self.merger.newest().positions.len()) / 2;
-        while self.ring.size_bytes < enough_bytes
+        while self.ring.size_bytes < old_bytes + TURN_BYTES
             && let Some(merged) = self.merger.merge_next(spare_bytes)
         {
             self.ring.push(merged, config.ring_bytes() / 2);
         }
         assert_eq!(self.ring.through(), self.merger.merged().epoch, "the ring has missed an epoch");
         self.fetch_at = Time::NEVER;
-        true
+        self.ring.size_bytes - old_bytes
     }
 
     /// A cut needs only one router of a shard to hold an entry, so ours may never come: its journal

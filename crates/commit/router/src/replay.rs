@@ -75,6 +75,12 @@ impl Replay {
         !matches!(self.state, State::Idle)
     }
 
+    /// The live stream has grown by `bytes`. A fixed quota would leave a laggard behind for good once writes outran
+    /// it. With twice their rate on top, catching up takes less time than falling behind did.
+    pub fn keep_pace(&mut self, bytes: u64) {
+        self.quota.earn(2 * bytes);
+    }
+
     pub fn chunks(&self) -> impl Iterator<Item = &Run> + Clone {
         self.chunks.iter()
     }

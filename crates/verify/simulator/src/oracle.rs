@@ -111,7 +111,11 @@ impl Oracle {
                 }
             }
             Message::ToRouter(ToRouter::Subscribe(subscribe)) => {
-                self.sessions.entry((from, subscribe.session)).or_insert_with(|| subscribe.ranges.clone());
+                self.sessions.entry((from, subscribe.session)).or_insert_with(|| {
+                    let bounds = subscribe.ranges.iter().flat_map(|range| [&range.start, &range.end]);
+                    assert!(bounds.is_sorted(), "wrong stream: {from} asks for {:?}", subscribe.ranges);
+                    subscribe.ranges.clone()
+                });
             }
             Message::FromRouter(FromRouter::Batch(batch)) => self.check_batch(from, to, batch),
             Message::Detour(Detour::Pass { to, letter }) => {
@@ -176,7 +180,11 @@ impl Oracle {
             "wrong stream: {router} streams {through}, which has not been cut"
         );
         let ranges = &self.sessions[&(subscriber, batch.session)];
-        let wanted = |change: &protocol::Change| ranges.iter().any(|range| range.contains(change.key));
+        // Storage has a range in each bucket, and a change of schema a key in each.
+        let wanted = |change: &protocol::Change| {
+            let next = ranges.partition_point(|range| &range.end[..] <= change.key);
+            ranges.get(next).is_some_and(|range| range.contains(change.key))
+        };
         let (start, end) = (batch.start(), batch.end());
         let last = batch.epochs.last().map_or(through, |(epoch, _)| through.max(*epoch));
         let mut whole: Vec<(Epoch, Changes)> = self

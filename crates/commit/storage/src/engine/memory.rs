@@ -122,6 +122,7 @@ impl Engine for Memory {
         self.staged.retain(|(key, _)| !keys.contains(key));
         let platter = self.disk.lock();
         let doomed = platter.keys.range::<Key, _>(&keys.start..&keys.end);
+        let doomed = doomed.filter(|(_, values)| values.last().is_some_and(|(_, value)| value.is_some()));
         self.staged.extend(doomed.map(|(key, _)| (key.clone(), None)));
     }
 
