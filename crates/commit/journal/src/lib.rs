@@ -16,16 +16,13 @@ use bytes::Bytes;
 use consensus::{Disk, Group, Timing};
 use intake::Intake;
 use outlet::Outlet;
-use protocol::message::admin::Admin;
+use protocol::message::admin::{Admin, FLUSH_REQUEST_INTERVAL};
 use protocol::message::cut::FromSequencer;
 use protocol::message::tail::{FromJournal, ToJournal, Trim};
 use protocol::{Context, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology};
 use report::Reporter;
 use std::sync::Arc;
 use std::time::Duration;
-
-/// How often a journal that is short of room repeats its request that storage flush.
-const FLUSH_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct Config {

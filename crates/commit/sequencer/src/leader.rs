@@ -166,10 +166,14 @@ impl Leader {
         self.review_at = now + Cut::IDLE_INTERVAL / 4;
         self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
         let verdict = self.retention.judge(topology, &self.config, cut.epoch);
-        // What was once durable stays trimmable, even if a replica has since lost its disk.
         if verdict.throttled != self.verdict.throttled {
             tracing::info!(keys = ?verdict.throttled.spans(), "holding back writes wherever two replicas are behind");
         }
+        if verdict.unneeded > self.verdict.unneeded {
+            // A full journal refuses appends until it hears of this.
+            self.notify_at = Time::ZERO;
+        }
+        // What was once durable stays trimmable, even if a replica has since lost its disk.
         let unwanted = verdict.unwanted.max(self.verdict.unwanted);
         self.verdict = Verdict { unwanted, unneeded: verdict.unneeded.max(unwanted), ..verdict };
         if self.watermark.streamed(topology, now).is_none() {

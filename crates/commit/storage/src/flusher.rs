@@ -6,6 +6,7 @@
 use crate::Config;
 use crate::engine::{Engine, Result};
 use crate::store::Store;
+use protocol::message::admin::FLUSH_REQUEST_INTERVAL;
 use protocol::{Context, Epoch, JournalId, KeySet, Time, Topology};
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -36,8 +37,8 @@ pub struct Flusher {
     haste: f64,
     next_poll: Time,
     urgent: bool,
-    /// A journal has asked for a flush since the last one began.
-    is_hurried: bool,
+    /// Flushes come soon after each other until one has begun after this, because a journal is short of room.
+    hurried_until: Option<Time>,
     closed: BTreeSet<JournalId>,
     /// A flush is due once this has been applied.
     awaited: Epoch,
@@ -55,7 +56,7 @@ impl Flusher {
             haste: 1.0,
             next_poll,
             urgent: false,
-            is_hurried: false,
+            hurried_until: None,
             closed: BTreeSet::new(),
             awaited: Epoch(0),
             flushes: 0,
@@ -88,9 +89,9 @@ impl Flusher {
         }
     }
 
-    /// A journal is running out of room.
-    pub fn hurry(&mut self) {
-        self.is_hurried = true;
+    /// A journal is running out of room. The entries that fill it may not even have been applied here yet.
+    pub fn hurry(&mut self, now: Time) {
+        self.hurried_until = Some(now + FLUSH_REQUEST_INTERVAL);
     }
 
     pub fn tick<E: Engine>(&mut self, store: &mut Store<E>, context: &mut Context) -> Result<Time> {
@@ -117,7 +118,7 @@ impl Flusher {
         }
         store.start_flush()?;
         (self.flushing, self.quiet_since, self.urgent) = (Some(Mark::of(store)), None, false);
-        self.is_hurried = false;
+        self.hurried_until.take_if(|until| *until <= context.now);
         Ok(context.now + POLL)
     }
 
@@ -131,7 +132,7 @@ impl Flusher {
             || (self.durable.epoch < self.awaited && self.awaited <= store.applied())
         {
             context.now
-        } else if self.urgent || self.is_hurried {
+        } else if self.urgent || (self.hurried_until.is_some() && store.applied() > self.durable.epoch) {
             // A flush for each of many small ranges, or for each journal that asks, would set off one compaction after another.
             since + self.config.flush_interval / 10
         } else if store.commits() > self.durable.commits {

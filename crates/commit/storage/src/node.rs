@@ -123,7 +123,14 @@ impl<E: Engine> Storage<E> {
         if self.store.commits() != commits {
             self.flusher.reconsider(&self.store);
         }
-        Ok(stream.min(copy).min(self.flusher.tick(&mut self.store, context)?))
+        let flushes = self.flusher.flushes;
+        let flush = self.flusher.tick(&mut self.store, context)?;
+        if self.flusher.flushes != flushes {
+            // A full journal refuses appends until it hears of this.
+            self.next_report = Time::ZERO;
+            self.subscriber.report_soon();
+        }
+        Ok(stream.min(copy).min(flush))
     }
 
     /// An empty replica cannot tell a new cluster from a lost disk. It replays from the very first
@@ -350,7 +357,7 @@ impl<E: Engine> Node for Storage<E> {
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology().version => {
                 context.send(from, FromRouter::Topology(self.topology().update_from(known)));
             }
-            Message::Admin(Admin::Flush) => self.flusher.hurry(),
+            Message::Admin(Admin::Flush) => self.flusher.hurry(context.now),
             Message::GetLoad(question) => context.send(from, self.load(question, context.now)),
             Message::Probe(probe) => {
                 let asker = Asker { node: from, id: probe.id, snapshot: probe.snapshot };

@@ -179,6 +179,11 @@ impl Subscriber {
         self.reporting = Reporting::Storage(ranges);
     }
 
+    /// Sends the latest report in this very turn.
+    pub fn report_soon(&mut self) {
+        self.next_report = Time::ZERO;
+    }
+
     pub fn metrics(&self) -> Vec<(String, u64)> {
         vec![
             ("subscriber_switches_total".into(), self.routers.switches),

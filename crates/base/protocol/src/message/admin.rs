@@ -3,6 +3,7 @@
 use crate::{NodeId, Report, Topology, TopologyUpdate};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Admin {
@@ -29,6 +30,10 @@ pub enum Admin {
         known: u64,
     },
     Update(TopologyUpdate),
-    /// From a journal that is running out of room. Storage is to make what it has applied durable soon.
+    /// From a journal that is running out of room. For the next [`FLUSH_REQUEST_INTERVAL`], storage is to make
+    /// whatever it applies durable soon.
     Flush,
 }
+
+/// How often a journal that is short of room repeats [`Admin::Flush`].
+pub const FLUSH_REQUEST_INTERVAL: Duration = Duration::from_millis(500);

@@ -82,7 +82,7 @@ pub struct Trim {
 pub enum ToJournal {
     Tail(Tail),
     Fetch(Fetch),
-    /// Sent to every replica about once a second. One whose topology is older asks for this one.
+    /// Sent to every replica whenever more can be trimmed, and at least once a second. One whose topology is older asks for this one.
     Notice {
         topology_version: u64,
         trim: Trim,
