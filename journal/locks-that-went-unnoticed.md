@@ -34,6 +34,25 @@ A gateway behind a link that was cut one way went on renewing its locks. One of 
 in the cluster waited. A gateway that has heard nothing for as long as a commit would wait now stops renewing. One second was the other choice, and
 would have cost clients their locks at every slow election.
 
+## A move is not a fault
+
+Placement moves keys between checkers for load, and that took their locks away. An idle transaction then failed twice over: its locks were gone, and the new checker knew only the last second,
+so it could not confirm what had been written before. Only the last option of each group was built.
+
+| for the locks | |
+|---|---|
+| Holders claim them again at the new checker | A waiter or a `SKIP LOCKED` gets there first, unless the checker waits for a fixed time |
+| Copy them while the new checker prepares | Misses those that are granted in the last moments |
+| **The old checker sends its queues when it sees the new generation** | The new one waits for that message, and only if the old one is known to be well, so a failover is no longer |
+
+| for the history | |
+|---|---|
+| Compare the rows in storage | A lock leaves no value to compare |
+| Send the history along | It is longest just where a move is for load, and traces of keys cannot be divided by range |
+| **The gateway has long holders confirmed twice a second** | It asks what a next statement would have asked. It also serves when a checker fails or forgets |
+
+A checker used to grant a lock on any key, its own or not. Now it answers that the key has moved, and tells those who wait so at once. They used to find out by a timeout of 100 ms.
+
 ## What is left
 
-A shared lock cannot be downgraded. After an upgrade that failed or was rolled back, others who want to share the row wait until the transaction ends.
+A lock that is given back early, in the one round trip of a transfer, may stay at the new checker until its transaction ends.

@@ -48,7 +48,7 @@ A child's hold on its parent and a writer's on its table stay plain reads, since
 
 ## Still open
 
-- A long transaction does not survive the replacement of a checker, unless its last statement was within about a second. On a machine with a load average of 400, that failed pretix's longest migration three times running.
+- A transaction of some thousands of writes is confirmed less often than once a second, and so may not survive the replacement of a checker. [Smaller ones do](locks-that-went-unnoticed.md#a-move-is-not-a-fault).
 - Deleting a parent whose foreign key has no index conflicts with every write to the child table.
 - What the level costs by itself has not been measured. pretix runs at [half of PostgreSQL's rate](real-applications.md#the-rate).
 - The simulator has no planted bug for the shared lock's rule, nor for the base of a transaction's outcome. One was tried for each, and survived the few hundred seeds that there was time for.

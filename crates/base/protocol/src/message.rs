@@ -88,6 +88,7 @@ impl Message {
                 | FromSequencer(_)
                 | FromRouter(_)
                 | FromChecker(_)
+                | ToChecker(check::ToChecker::Transfer(_))
                 | AppendReply(_)
                 | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)

@@ -241,7 +241,9 @@ impl World {
             }
             FromChecker::Checked { result, .. } => panic!("{result:?}"),
             FromChecker::Reply { id, reply } => (id, reply),
-            FromChecker::Wanted { .. } | FromChecker::Preview { .. } => return,
+            FromChecker::Wanted { .. } | FromChecker::Preview { .. } | FromChecker::Transferred { .. } => {
+                return;
+            }
         };
         let script = self.scripts.get_mut(&number).expect("it has asked");
         let wanted = script.needs.is_none_or(|(pair, sold)| self.sold[pair] == sold);

@@ -7,12 +7,13 @@ use crate::history::History;
 use crate::intents::Intent;
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{
-    self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Preview, Refusal, Reply, Waiter,
+    self, Access, Check, ClaimMode, FromChecker, LockQueue, News, Patience, Pick, Preview, Refusal, Reply,
+    Waiter,
 };
 use protocol::{Context, Epoch, HashMap, HashSet, Key, KeyRange, Time, TransactionId};
 use smallvec::SmallVec;
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -109,6 +110,14 @@ impl Queue {
         false
     }
 
+    /// Leaves the transaction only its first position, in `mode`.
+    fn downgrade(&mut self, transaction: TransactionId, mode: ClaimMode) {
+        if let Some(first) = self.places.iter().position(|(other, _)| *other == transaction) {
+            self.places.retain(|(other, _)| *other != transaction);
+            self.places.insert(first, (transaction, mode));
+        }
+    }
+
     fn leave(&mut self, transaction: TransactionId) {
         self.places.retain(|(other, _)| *other != transaction);
         if self.places.is_empty() {
@@ -201,6 +210,11 @@ impl Claimant {
         if slot.queue.borrow_mut().join(claim.transaction, claim.mode) {
             self.slots.push(slot.clone());
         }
+    }
+
+    /// Drops the claim that is held back if it is for any such key. Otherwise it would join that key's queue again.
+    fn stop_waiting_for(&mut self, is_key: impl Fn(&Key) -> bool) -> Option<Box<(u64, Claim, Patience)>> {
+        self.waiting.take_if(|waiting| waiting.1.slots.iter().any(|slot| is_key(&slot.key)))
     }
 
     /// Joins each queue only on having its turn in the one before, as PostgreSQL locks rows. A place
@@ -367,6 +381,7 @@ impl Claims {
         let mut released = std::mem::take(&mut claimant.get_mut().slots);
         if let Some(mut keys) = keys {
             keys.sort_unstable();
+            claimant.get_mut().stop_waiting_for(|key| keys.binary_search(key).is_ok());
             let is_kept = |slot: &Rc<Slot>| keys.binary_search(&slot.key).is_err();
             (claimant.get_mut().slots, released) = released.into_iter().partition(is_kept);
         }
@@ -379,9 +394,49 @@ impl Claims {
         }
     }
 
+    /// Takes back the upgrades of these locks.
+    pub fn downgrade(&mut self, transaction: TransactionId, keys: Vec<(Key, ClaimMode)>) {
+        let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
+        let modes = BTreeMap::from_iter(keys);
+        claimant.stop_waiting_for(|key| modes.contains_key(key));
+        for slot in claimant.slots.clone() {
+            if let Some(&mode) = modes.get(&slot.key) {
+                slot.queue.borrow_mut().downgrade(transaction, mode);
+                self.stir(&slot);
+            }
+        }
+    }
+
+    /// Every queue that has anybody in it.
+    pub fn queues(&self) -> BTreeMap<Key, LockQueue> {
+        let mut queues = BTreeMap::new();
+        for slot in self.claimants.values().flat_map(|claimant| &claimant.slots) {
+            queues.entry(slot.key.clone()).or_insert_with(|| slot.queue.borrow().places.clone().into());
+        }
+        queues
+    }
+
+    /// Takes over the queues of keys that have had none here.
+    pub fn adopt(&mut self, queues: Vec<(Key, LockQueue)>, keys: &mut Keys, now: Time) {
+        for (key, queue) in queues {
+            let slot = keys.slot(&key);
+            for transaction in BTreeSet::from_iter(queue.iter().map(|place| place.0)) {
+                let claimant = self.claimants.entry(transaction).or_default();
+                claimant.renewed = now;
+                claimant.slots.push(slot.clone());
+            }
+            slot.queue.borrow_mut().places = queue.into();
+        }
+    }
+
     /// Drops the claims on all other keys. Should those come back, another checker has had them meanwhile.
-    pub fn keep_only(&mut self, ranges: &[KeyRange]) {
+    pub fn keep_only(&mut self, ranges: &[KeyRange], context: &mut Context) {
         let is_gone = |key: &Key| !ranges.iter().any(|range| range.contains(key));
+        for (transaction, claimant) in &mut self.claimants {
+            if let Some(waiting) = claimant.stop_waiting_for(is_gone) {
+                context.send(transaction.gateway, FromChecker::Reply { id: waiting.0, reply: Reply::Moved });
+            }
+        }
         let gone = |(transaction, claimant): (&TransactionId, &Claimant)| {
             (*transaction, claimant.slots.iter().map(|slot| slot.key.clone()).filter(is_gone).collect())
         };

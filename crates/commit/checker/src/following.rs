@@ -6,6 +6,7 @@
 use crate::Checker;
 use protocol::message::load::Seating;
 use protocol::{CheckerSeat, Context, Epoch, KeyRange, NodeId, Time, Topology};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Keys that are not of its seats are followed for this long after they were last asked for.
@@ -20,7 +21,7 @@ pub struct Prospect {
 }
 
 impl Checker {
-    pub(crate) fn take_seats(&mut self, topology: &Topology, context: &Context) {
+    pub(crate) fn take_seats(&mut self, topology: Arc<Topology>, context: &mut Context) {
         let mine = Some(CheckerSeat { node: context.me, incarnation: self.incarnation });
         let seats = topology.checkers.pieces().iter().filter(|(_, seat)| *seat == mine);
         let ranges: Vec<KeyRange> = seats.map(|(range, _)| range.clone()).collect();
@@ -31,11 +32,14 @@ impl Checker {
             self.generation
         );
         self.generation = topology.generation;
+        let old = std::mem::replace(&mut self.seated_by, topology.clone());
         if ranges == self.ranges {
             return;
         }
+        self.send_locks(&old, &topology, context);
         self.ranges = ranges;
-        self.claims.keep_only(&self.ranges);
+        self.claims.keep_only(&self.ranges, context);
+        self.expect_locks(&old, &topology, context);
         if self.ranges.iter().all(|range| self.followed.iter().any(|followed| followed.covers(range))) {
             // Narrowing the subscription takes a round trip, and just now commits are waiting for the stream.
             self.prospect =

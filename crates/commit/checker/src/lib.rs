@@ -11,6 +11,7 @@ mod history;
 mod huge;
 mod intents;
 mod keys;
+mod lock_transfer;
 mod recent;
 mod traces;
 
@@ -21,6 +22,7 @@ use history::{History, Values};
 use huge::Huge;
 use intents::{Intent, Intents};
 use keys::{Footprint, Keys};
+use lock_transfer::Incoming;
 use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, ToChecker};
 use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
@@ -80,6 +82,9 @@ pub struct Checker {
     /// What it subscribes to: those, and the prospect's.
     followed: Vec<KeyRange>,
     prospect: Option<Prospect>,
+    /// The topology from which `ranges` were taken.
+    seated_by: Arc<Topology>,
+    incoming: Incoming,
     /// The newest generation known. No other is granted.
     generation: Generation,
     keys: Keys,
@@ -107,7 +112,7 @@ impl Checker {
     /// `incarnation` must be drawn at random for each life of the process.
     pub fn new(seed: Arc<Topology>, incarnation: u64, config: Config) -> Checker {
         let generation = seed.generation;
-        let mut subscriber = Subscriber::new(seed, config.subscriber.clone());
+        let mut subscriber = Subscriber::new(seed.clone(), config.subscriber.clone());
         subscriber.offer_checker(incarnation);
         Checker {
             incarnation,
@@ -116,6 +121,8 @@ impl Checker {
             ranges: Vec::new(),
             followed: Vec::new(),
             prospect: None,
+            seated_by: seed,
+            incoming: Incoming::default(),
             generation,
             keys: Keys::default(),
             next_tidying: Time::ZERO,
@@ -140,7 +147,7 @@ impl Checker {
         while let Some(event) = self.subscriber.poll() {
             (self.progressed, self.streamed) = (true, true);
             match event {
-                Event::Topology(topology) => self.take_seats(&topology, context),
+                Event::Topology(topology) => self.take_seats(topology, context),
                 Event::Batch { after, through, epochs, .. } => {
                     // With no keys to follow, it subscribes from the present.
                     let position = self.history.position();
@@ -214,6 +221,10 @@ impl Checker {
         }
         let caught_up = self.can_judge(footprint, footprint.snapshot)?;
         self.keys.sort_for(footprint)?;
+        if footprint.keys.iter().any(|(slot, _)| self.incoming.awaits(&slot.key)) {
+            // Somebody may have locked the key, which we cannot know yet.
+            return Ok(false);
+        }
         if !caught_up && self.claims.is_heir(intent.transaction) {
             // Its rival has committed, and would be gone a moment after we had refused.
             return Ok(false);
@@ -377,6 +388,14 @@ impl Node for Checker {
                 let footprint = self.keys.look_up(footprint);
                 self.refresh(from, id, footprint, to, context);
             }
+            ToChecker::Ask { id, question } if !question.locked_keys().iter().all(|key| self.serves(key)) => {
+                if let Question::Claim { check: Some(check), .. } = question {
+                    let (attempt, revision) = (check.attempt, check.revision);
+                    let result = Err(Refusal::NotNow);
+                    context.send(attempt.gateway, FromChecker::Checked { attempt, revision, result });
+                }
+                context.send(from, FromChecker::Reply { id, reply: Reply::Moved });
+            }
             ToChecker::Ask { id, question: Question::Claim { claim, wait, check } } => {
                 self.meter(claim.keys.iter(), context);
                 let mut claim = Claim::look_up(claim, &mut self.keys);
@@ -401,6 +420,8 @@ impl Node for Checker {
             ToChecker::Preview { holder, waiter, id, preview } => {
                 self.claims.pass_on(holder, waiter, id, preview, context)
             }
+            ToChecker::Downgrade { transaction, keys } => self.claims.downgrade(transaction, keys),
+            ToChecker::Transfer(transfer) => self.receive_locks(from, transfer, context),
             ToChecker::Renew(leases) => self.claims.renew(leases, context.now),
         }
     }
@@ -417,6 +438,7 @@ impl Node for Checker {
             self.keys.tidy();
             self.next_tidying = context.now + self.config.history_time;
         }
+        let next_expiry = self.expire_awaited_locks(context.now);
         if self.progressed {
             self.reconsider(context);
             self.progressed = false;
@@ -427,7 +449,7 @@ impl Node for Checker {
         self.detours.reroute(context);
         // A revision has dropped an intent, for which others may be waiting.
         let next_look = if self.progressed { context.now } else { Time::NEVER };
-        Ok(next_lapse.min(next_huge).min(next_look).min(self.subscriber.tick(context)))
+        Ok(next_lapse.min(next_expiry).min(next_huge).min(next_look).min(self.subscriber.tick(context)))
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {

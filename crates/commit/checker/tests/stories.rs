@@ -336,7 +336,7 @@ fn a_row_is_not_passed_on_if_it_may_have_changed_unseen() {
         seat p                  =>
         wait 2000               =>
         cut 20                  =>
-        claim b@10 x            => b turn at 20
+        claim b@10 x            => b Moved
         release b               =>
         prepare z               =>
         seat z                  =>
@@ -630,6 +630,7 @@ fn describe(message: FromChecker) -> String {
             },
         ),
         FromChecker::Wanted { holder, waiter } => (holder.number, format!("wanted by {}", letter(waiter.id))),
+        FromChecker::Transferred { transactions, .. } => (transactions[0].number, "is transferred".into()),
         FromChecker::Preview { id, has_turn, .. } => {
             (id, if has_turn { "is heir" } else { "previews" }.into())
         }

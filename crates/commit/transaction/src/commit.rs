@@ -43,6 +43,9 @@ impl Transaction {
 
     async fn make_attempts(&self) -> Result<Option<Epoch>> {
         self.state().schema.check_current()?;
+        if self.should_renew_snapshot() {
+            Box::pin(self.renew_snapshot()).await?;
+        }
         self.record_outcome();
         self.account_for_intention_locks();
         if !self.state().changes_anything() {
@@ -181,7 +184,7 @@ impl Transaction {
 }
 
 impl State {
-    fn changes_anything(&self) -> bool {
+    pub(crate) fn changes_anything(&self) -> bool {
         self.writes.changes_anything() || !self.loaded.is_empty()
     }
 

@@ -80,7 +80,7 @@ pub struct Config {
     pub hold_after: Duration,
     /// Must be well under storage's lease.
     pub renew_holds_every: Duration,
-    /// Under READ COMMITTED, what earlier statements wrote is confirmed again once it is about this old.
+    /// Under READ COMMITTED, what a transaction has written is confirmed again once it is about this old.
     pub confirm_statements_after: Duration,
 }
 
@@ -476,6 +476,9 @@ impl Node for Database {
             }
             Message::FromChecker(FromChecker::Reply { id, reply }) => {
                 parts.checkers.receive(from, id, reply, context.now)
+            }
+            Message::FromChecker(FromChecker::Transferred { to, transactions }) => {
+                parts.checkers.note_transfer(to, transactions)
             }
             Message::FromChecker(FromChecker::Wanted { holder, waiter }) => {
                 parts.checkers.note_waiter(from, holder, waiter)

@@ -16,7 +16,7 @@ use crate::locks::positions::Ahead;
 use crate::locks::request::Inquiry;
 use crate::locks::waiting::Waited;
 use crate::state::buffer::Target;
-use crate::{Error, LockMode, Reading, Result, Transaction};
+use crate::{Error, Isolation, LockMode, Reading, Result, Transaction};
 use futures_util::future::try_join_all;
 use protocol::message::check::{Claim, ClaimMode, News, Patience, Pick, Question, Reply};
 use protocol::row::Columns;
@@ -69,30 +69,32 @@ impl Transaction {
         } else {
             self.snapshot().await?
         };
-        let topology = self.database.seated_topology().await?;
+        let generation = self.database.stream(|stream| stream.topology().generation);
         self.settle_intention_locks(|key| keys.contains(key));
-        while let Some(awaited) = self.lock_in_key_order(keys, mode.claim_mode(), wait, &topology).await? {
+        while let Some(awaited) = self.lock_in_key_order(keys, mode.claim_mode(), wait).await? {
             // It waits for that row alone, so a cycle that remains is the client's own. To keep the row would
             // put it out of order with others who lock these rows at once.
             self.claim(&awaited, mode.claim_mode(), wait).await?;
             self.leave_unwritten_among(&mut self.state(), keys);
+        }
+        if self.isolation() == Isolation::ReadCommitted && self.database.topology().generation != generation {
+            // After a long wait, a new checker could not confirm writes that rest on the statement's snapshot.
+            return Err(Box::pin(self.catch_up_with_sharers()).await);
         }
         keys.iter().for_each(|key| self.note_locked(key, mode));
         Ok(())
     }
 
     /// Returns the row that it was waiting for, if it had to give the others back.
-    async fn lock_in_key_order(
-        &self,
-        statement: &[Key],
-        mode: ClaimMode,
-        wait: Wait,
-        topology: &Topology,
-    ) -> Result<Option<Key>> {
+    async fn lock_in_key_order(&self, statement: &[Key], mode: ClaimMode, wait: Wait) -> Result<Option<Key>> {
         let wanted = self.state().still_to_claim(statement, mode);
-        for keys in by_seat(&wanted, topology) {
+        let mut rest = &wanted[..];
+        while !rest.is_empty() {
+            let topology = self.database.seated_topology().await?;
+            let keys = by_seat(rest, &topology).next().expect("some keys are left");
             match self.claim_among(keys, statement, mode, wait).await? {
-                Waited::Granted => {}
+                Waited::Granted => rest = &rest[keys.len()..],
+                Waited::Divided => {}
                 Waited::GaveWay(awaited) => return Ok(Some(awaited)),
                 Waited::Changed(news) => {
                     self.prepare_rerun(keys, mode, news).await?;
@@ -150,12 +152,17 @@ impl Transaction {
         let mut taken = self.state().taken_in_earlier_run(candidates, want, mode.claim_mode());
         self.snapshot().await?;
         self.settle_intention_locks(|key| candidates.contains(key));
-        let mut seem_free = false;
+        let (mut seem_free, mut paused) = (false, Duration::ZERO);
         while taken.len() < want && !open.is_empty() {
             let wanted = want - taken.len();
             let picks = self.pick(candidates, &open, wanted, seem_free, mode.claim_mode()).await?;
-            let with =
-                |wanted| picks.iter().filter(move |(_, pick)| **pick == wanted).map(|(index, _)| *index);
+            if picks.values().any(Option::is_none) {
+                self.database.pause_for_move(&mut paused).await?;
+            }
+            let with = |wanted| {
+                let is_wanted = move |pick: &Option<Pick>| pick.unwrap_or(Pick::Free) == wanted;
+                picks.iter().filter(move |(_, pick)| is_wanted(pick)).map(|(index, _)| *index)
+            };
             taken.extend(with(Pick::Taken));
             (open, seem_free) = (with(Pick::Free).collect(), true);
         }
@@ -170,7 +177,7 @@ impl Transaction {
     /// One exchange. The first takes only keys that are sure to be among the first `want` free ones, and
     /// learns about the others. Once the `open` ones `seem_free`, each checker is asked for as many as it has of
     /// the first `want`, and may substitute. Otherwise all rivals would ask for the same key, and only one
-    /// would be served in each round trip.
+    /// would be served in each round trip. A key has no pick if it is between two checkers.
     async fn pick(
         &self,
         candidates: &[Key],
@@ -178,7 +185,7 @@ impl Transaction {
         want: usize,
         seem_free: bool,
         mode: ClaimMode,
-    ) -> Result<BTreeMap<usize, Pick>> {
+    ) -> Result<BTreeMap<usize, Option<Pick>>> {
         let mut groups = BTreeMap::<NodeId, Vec<usize>>::new();
         for &index in open {
             groups.entry(self.database.checker_of(&candidates[index]).await?).or_default().push(index);
@@ -190,7 +197,7 @@ impl Transaction {
             let share = indexes.partition_point(|&index| index <= last_eligible);
             let (eligible, want) = if seem_free { (indexes.len(), share) } else { (share, want) };
             if want == 0 {
-                return Ok(indexes.iter().copied().zip(vec![Pick::Free; indexes.len()]));
+                return Ok(indexes.iter().copied().zip(vec![Some(Pick::Free); indexes.len()]));
             }
             let keys = indexes.iter().map(|&index| candidates[index].clone()).collect();
             let claim = Claim { keys, ..self.enter_queues(checker, &[], mode) };
@@ -202,6 +209,7 @@ impl Transaction {
             let picks = match inquiry.reply_within(&self.database, self.database.config().read_patience).await
             {
                 Some(Reply::Picked(picks)) if picks.len() == indexes.len() => picks,
+                Some(Reply::Moved) => return Ok(indexes.iter().copied().zip(vec![None; indexes.len()])),
                 _ => return Err(Error::Unavailable("a checker")),
             };
             let places = &mut self.state().places;
@@ -209,7 +217,7 @@ impl Transaction {
                 places.queue(&candidates[index], checker, mode);
                 places.hold(&candidates[index], mode);
             }
-            Ok(indexes.iter().copied().zip(picks))
+            Ok(indexes.iter().copied().zip(picks.into_iter().map(Some).collect::<Vec<_>>()))
         });
         Ok(try_join_all(asks).await?.into_iter().flatten().collect())
     }

@@ -5,6 +5,7 @@
 //! after checkers confirm that. READ COMMITTED gives this up: see [`read_committed`].
 
 pub(crate) mod buffer;
+mod long_holders;
 pub(crate) mod precision;
 mod read_committed;
 mod refresh;
@@ -90,6 +91,8 @@ pub(crate) struct State {
     /// Others use this snapshot too, so it must not move.
     pub pinned: bool,
     tracking_stopped: bool,
+    /// Set if it is read-only: how many reads it remembers.
+    most_reads: Option<usize>,
     /// How much of the statement's patience its snapshot has used up.
     waited: Duration,
     /// See [`Transaction::expect_writes`].
@@ -126,6 +129,7 @@ impl State {
             Reading::Untracked => return,
         };
         self.reads.push(Read::new(target(), columns, required));
+        self.tracking_stopped |= self.most_reads.is_some_and(|most| self.reads.mark() >= most);
     }
 
     fn set_snapshot(&mut self, to: Epoch) {
@@ -143,6 +147,10 @@ impl State {
     pub fn can_refresh(&self) -> bool {
         let tracks_reads = !self.tracking_stopped && self.isolation != Isolation::ReadCommitted;
         !self.pinned && tracks_reads && self.reads.is_complete()
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.most_reads.is_some()
     }
 
     /// Whether it has written nothing, and earlier statements have read nothing.
@@ -194,6 +202,12 @@ impl Transaction {
     /// Saves the work of remembering reads, for a transaction that is not going to write or lock.
     pub fn stop_tracking(&self) {
         self.state().tracking_stopped = true;
+    }
+
+    /// For a transaction that will change no row. It may yet take an advisory lock, and its snapshot must then
+    /// move past the last holder's commit. So it remembers its reads, but only while they are few.
+    pub fn declare_read_only(&self) {
+        self.state().most_reads = Some(self.database.config().most_exact_reads);
     }
 
     /// Known once the transaction has a snapshot.
@@ -336,11 +350,13 @@ impl Transaction {
         // An imported snapshot is older than the one that the transaction began with.
         let first_snapshot = state.snapshot.map(|snapshot| snapshot.min(state.id.began));
         state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);
+        self.undo_upgrades_since(&mut state, savepoint.locks);
         if state.isolation == Isolation::ReadCommitted {
             state.reads.forget_since(savepoint.reads);
             state.statements.undo_to(savepoint);
             self.leave_places_since(&mut state, savepoint.locks);
         } else {
+            state.statements.undo_to(Savepoint { reads: usize::MAX, ..savepoint });
             self.leave_unwritten_places(&mut state, savepoint.locks);
         }
     }

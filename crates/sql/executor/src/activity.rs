@@ -9,6 +9,8 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use catalog::Catalog;
+use futures_util::future::join_all;
+use transaction::Database;
 use types::{Error, Result, code};
 
 pub(crate) use self::locks::blockers;
@@ -103,6 +105,17 @@ impl Sessions {
             self.0.borrow_mut().insert(key.process_id, Listed { context, canceller, key, client, started });
         assert!(known.is_none(), "two sessions have the process id {}", key.process_id);
         Listing { sessions: self.clone(), key }
+    }
+
+    /// Keeps the transactions that hold locks for long able to commit. Never returns.
+    pub async fn confirm_long_holders(&self, database: &Database) {
+        loop {
+            database.await_long_holder().await;
+            let transaction = |session: &Listed| session.context.activity.transaction.borrow().clone();
+            let open: Vec<_> =
+                self.0.borrow().values().map(transaction).filter(|it| it.strong_count() > 0).collect();
+            join_all(open.into_iter().map(|it| database.confirm_long_holder(it))).await;
+        }
     }
 
     /// Speaks for this engine's sessions alone, and never waits.

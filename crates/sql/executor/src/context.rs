@@ -307,7 +307,7 @@ impl Context {
 
     /// Fails if a statement itself writes, and the transaction is read-only. Its routines' statements are asked in turn.
     pub fn check_program(&self, program: &Program) -> Result<()> {
-        let writes = program.writes && !program.nesting.only_routines_write;
+        let writes = program.nesting.is_refused_if_read_only;
         if writes { self.check_writable(program.tag.trim_end_matches(" 0")) } else { Ok(()) }
     }
 

@@ -95,6 +95,8 @@ pub struct Binder<'a> {
     changes_rows: bool,
     /// It calls `pg_notify`, which writes although a read-only transaction may call it.
     notifies: bool,
+    /// The same goes for an advisory lock.
+    takes_advisory_lock: bool,
     row_uses: Vec<(Oid, RowUse)>,
     needs_literals: bool,
     allow_deltas: bool,
@@ -214,6 +216,7 @@ impl<'a> Binder<'a> {
             writes: false,
             changes_rows: false,
             notifies: false,
+            takes_advisory_lock: false,
             row_uses: Vec::new(),
             needs_literals: false,
             allow_deltas: false,
@@ -262,7 +265,10 @@ impl<'a> Binder<'a> {
         let nesting = Nesting {
             calls_volatile,
             is_interleaved: calls_volatile || self.has_before_triggers,
-            only_routines_write: (calls_volatile || self.notifies) && !self.writes,
+            only_routines_write: (calls_volatile || self.notifies)
+                && !self.writes
+                && !self.takes_advisory_lock,
+            is_refused_if_read_only: self.writes,
             tables: if calls_volatile { std::mem::take(&mut self.tables) } else { Vec::new() },
         };
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
@@ -277,7 +283,7 @@ impl<'a> Binder<'a> {
             ctes: self.ctes,
             slot_names: self.slots.into_iter().map(|slot| slot.name).collect(),
             tag,
-            writes: self.writes || calls_volatile || self.notifies,
+            writes: self.writes || calls_volatile || self.notifies || self.takes_advisory_lock,
             changes_rows: self.changes_rows,
             row_uses: self.row_uses,
             needs_literals: self.needs_literals,

@@ -2,7 +2,8 @@
 
 mod support;
 
-use protocol::Role;
+use futures_util::future::{Either, select};
+use protocol::{Role, Topology};
 use support::World;
 use support::story::{tell, tell_at};
 
@@ -21,6 +22,62 @@ fn an_idle_transaction_keeps_its_locks() {
     world.cluster.block_on(rival.wait(30_000));
     assert_eq!(world.ask(&mut rival, TAKE), "2");
     assert_eq!(world.ask(&mut worker, "COMMIT"), "COMMIT");
+}
+
+/// Planned changes after which every key has another checker.
+const MOVES: [fn(&mut Topology); 2] = [
+    |topology| {
+        let owners: Vec<_> = topology.checkers.values().flatten().map(|seat| seat.node).collect();
+        owners.into_iter().for_each(|owner| topology.drain(owner));
+    },
+    |topology| {
+        let mut owners: Vec<_> = topology.checkers.values().copied().collect();
+        topology.checkers.values_mut().for_each(|seat| *seat = owners.pop().unwrap());
+    },
+];
+
+const READ_COMMITTED: &str = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'";
+
+#[test]
+fn an_idle_transaction_outlasts_a_planned_move_of_its_keys() {
+    let write = "UPDATE jobs SET n = 1 WHERE id = 1; INSERT INTO jobs VALUES (3, 0)";
+    let cases = [
+        ("SELECT 1", TAKE, "COMMIT"),
+        (READ_COMMITTED, TAKE, "DELETE FROM jobs WHERE id = 1; COMMIT"),
+        (READ_COMMITTED, write, "COMMIT"),
+        (READ_COMMITTED, &format!("SELECT pg_advisory_xact_lock(1), txid_current(); {write}"), "COMMIT"),
+    ];
+    for (change, (setting, before, after)) in MOVES.into_iter().flat_map(|it| cases.map(|case| (it, case))) {
+        let mut world = World::new();
+        world.set_up(&format!("{SETUP}; CREATE INDEX ON jobs (n); {setting}"));
+        let (mut worker, mut rival) = (world.connect(), world.connect());
+        world.ask(&mut worker, &format!("BEGIN; {before}"));
+        world.tidy(&[&worker], 5);
+        world.cluster.rearrange(change);
+        assert_eq!(world.ask(&mut rival, TAKE), "2", "during the move, after {before}");
+        world.tidy(&[&worker], 5);
+        assert_eq!(world.ask(&mut rival, TAKE), "2", "after {before}");
+        assert!(world.ask(&mut worker, after).ends_with("COMMIT"), "{before}; {after}");
+    }
+}
+
+#[test]
+fn a_waiter_outlasts_a_planned_move_of_its_keys() {
+    for change in MOVES {
+        let mut world = World::new();
+        world.set_up(&format!("{SETUP}; {READ_COMMITTED}"));
+        let (mut holder, mut waiter) = (world.connect(), world.connect());
+        world.ask(&mut holder, "BEGIN; UPDATE jobs SET n = 1");
+        world.ask(&mut waiter, "BEGIN");
+        let mut waiting = Box::pin(waiter.ask("UPDATE jobs SET n = n + 2; COMMIT"));
+        for moves in [true, false] {
+            let waited = world.cluster.block_on(select(&mut waiting, Box::pin(holder.wait(3000))));
+            assert!(matches!(waited, Either::Right(_)), "it has passed the lock");
+            moves.then(|| world.cluster.rearrange(change));
+        }
+        world.ask(&mut holder, "ROLLBACK");
+        assert_eq!(world.cluster.block_on(waiting), "UPDATE 2; COMMIT");
+    }
 }
 
 #[test]
@@ -77,8 +134,57 @@ fn a_shared_lock_outlasts_the_rollback_of_its_upgrade() {
         a BEGIN; SELECT id FROM jobs WHERE id = 1 FOR SHARE
         a SAVEPOINT s; UPDATE jobs SET n = 7; ROLLBACK TO s
         b SELECT id FROM jobs FOR UPDATE SKIP LOCKED    => 2
+        b SELECT id FROM jobs FOR SHARE SKIP LOCKED     => 1; 2
         a COMMIT                                        => COMMIT",
     );
+}
+
+#[test]
+fn a_lock_is_shared_again_once_its_upgrade_has_failed() {
+    for (setting, upgrade) in [("lock_timeout = 0", "FOR UPDATE NOWAIT"), ("lock_timeout = 50", "FOR UPDATE")]
+    {
+        tell(
+            SETUP,
+            &format!(
+                "
+                a BEGIN; SET {setting}; SELECT id FROM jobs WHERE id = 1 FOR SHARE; SAVEPOINT s
+                b BEGIN; SELECT id FROM jobs WHERE id = 1 FOR SHARE
+                a SELECT id FROM jobs WHERE id = 1 {upgrade}    => ERROR 55P03
+                a ROLLBACK TO s
+                c SELECT id FROM jobs FOR SHARE NOWAIT          => 1; 2
+                b COMMIT                                        => COMMIT
+                c SELECT id FROM jobs FOR SHARE NOWAIT          => 1; 2
+                c SELECT id FROM jobs FOR UPDATE SKIP LOCKED    => 2
+                a UPDATE jobs SET n = 1 WHERE id = 1            => UPDATE 1
+                c SELECT id FROM jobs FOR SHARE SKIP LOCKED     => 2
+                a COMMIT                                        => COMMIT"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_read_only_transaction_takes_advisory_locks() {
+    for setup in [SETUP, &format!("{SETUP}; {READ_COMMITTED}")] {
+        for lock in ["pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_advisory_lock"] {
+            tell(
+                setup,
+                &format!(
+                    "
+                    a BEGIN READ ONLY; SELECT n FROM jobs WHERE id = 1
+                    b BEGIN; SELECT pg_advisory_xact_lock(1); UPDATE jobs SET n = 5 WHERE id = 2
+                    a SELECT 1 FROM {lock}(1)                   => …
+                    b COMMIT                                    => COMMIT
+                    a …                                         => 1
+                    a SELECT n FROM jobs WHERE id = 2           => 5
+                    b SELECT pg_try_advisory_xact_lock(1)       => f
+                    a COMMIT; SELECT pg_advisory_unlock_all()
+                    b SELECT 1 FROM pg_advisory_xact_lock(1)    => 1
+                    a BEGIN READ ONLY; SELECT {lock}(1) FROM jobs FOR SHARE => ERROR 25006"
+                ),
+            );
+        }
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use crate::plan::{Plan, Settings};
 use crate::trace::Trace;
 use crate::world::{Device, World};
 use futures_util::future::LocalBoxFuture;
+use protocol::message::stream::ToRouter;
 use protocol::{Fatal, Node, NodeId, Report, Role, Time, Topology};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -104,6 +105,19 @@ impl Cluster {
         for node in self.topology().nodes_in(role) {
             self.crash(node, true);
             self.start_node(node);
+        }
+    }
+
+    /// Proposes a change of the topology, as an operator would, and runs until the sequencer has made it.
+    pub fn rearrange(&mut self, change: impl FnOnce(&mut Topology)) {
+        let mut next = Topology::clone(&self.topology());
+        change(&mut next);
+        next.version += 1;
+        let (version, router) =
+            (next.version, next.nodes_in(Role::Router).next().expect("there is a router"));
+        self.world.inject(NodeId::visitor(1), router, &ToRouter::Propose(Arc::new(next)).into());
+        while self.topology().version < version {
+            self.block_on(self.clock().sleep(Duration::from_millis(1)));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::message::append::Appended;
 use crate::row::{Columns, Filter};
-use crate::{AttemptId, Epoch, Generation, Key, KeyRange, TransactionId};
+use crate::{AttemptId, Epoch, Generation, Key, KeyRange, NodeId, TransactionId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,24 @@ pub enum ToChecker {
         id: u64,
         preview: Box<Preview>,
     },
+    /// Takes back the upgrade of some locks, granted or not. The transaction keeps each in the mode given.
+    Downgrade {
+        transaction: TransactionId,
+        keys: Vec<(Key, ClaimMode)>,
+    },
+    /// From the checker that had some of the receiver's keys until now.
+    Transfer(LockTransfer),
+}
+
+/// Those who hold one key's lock or wait for it, in order.
+pub type LockQueue = Vec<(TransactionId, ClaimMode)>;
+
+/// The locks on keys that have moved to another checker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockTransfer {
+    /// The generation with which they moved.
+    pub generation: Generation,
+    pub queues: Vec<(Key, LockQueue)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +71,13 @@ pub enum FromChecker {
         id: u64,
         has_turn: bool,
         preview: Box<Preview>,
+    },
+    /// Locks of these transactions have been [transferred](LockTransfer), and are to be renewed or released at
+    /// `to`. The old checker says so because the gateway may have no connection to the new one. The new one says so
+    /// too, because a release may have reached it before the locks did.
+    Transferred {
+        to: NodeId,
+        transactions: Vec<TransactionId>,
     },
 }
 
@@ -299,6 +324,17 @@ pub enum Question {
     Holds { transaction: TransactionId, keys: Vec<Key> },
 }
 
+impl Question {
+    /// The keys whose locks it is about.
+    pub fn locked_keys(&self) -> &[Key] {
+        match self {
+            Question::Claim { claim, .. } | Question::Pick { claim, .. } => &claim.keys,
+            Question::Holds { keys, .. } => keys,
+            Question::Refresh { .. } | Question::Ping => &[],
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Claim {
     pub transaction: TransactionId,
@@ -348,6 +384,8 @@ pub enum Reply {
     },
     /// The error is a key whose lock has been lost.
     Held(Result<(), Key>),
+    /// A key's locks are another checker's, or are on their way. Ask its checker again soon.
+    Moved,
 }
 
 /// What a transaction needs to run its statement again without asking anyone.

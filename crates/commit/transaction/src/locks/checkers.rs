@@ -7,7 +7,7 @@ use crate::locks::hand_over::{self, Asked, Previews};
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::Appended;
-use protocol::message::check::{Preview, Question, Reply, ToChecker, Waiter};
+use protocol::message::check::{ClaimMode, Preview, Question, Reply, ToChecker, Waiter};
 use protocol::message::cut::Cut;
 use protocol::{Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, TransactionId};
 use smallvec::SmallVec;
@@ -45,6 +45,8 @@ pub struct Checkers {
 #[derive(Default)]
 struct Lease {
     checkers: SmallVec<[NodeId; 4]>,
+    /// Some of its locks have been transferred, so it no longer knows which of the checkers has which.
+    has_moved: bool,
     /// Whom it waits for. Passed on to those who wait for it, this is how a deadlock is found.
     chain: Vec<TransactionId>,
     /// Those who wait for it, and at which checker.
@@ -158,7 +160,38 @@ impl Checkers {
     }
 
     pub fn release(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<Key>) {
-        self.outbox.push((checker, ToChecker::Release { transaction, keys: Some(keys) }));
+        self.tell_of_locks(transaction, checker, ToChecker::Release { transaction, keys: Some(keys) });
+    }
+
+    pub fn downgrade(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<(Key, ClaimMode)>) {
+        self.tell_of_locks(transaction, checker, ToChecker::Downgrade { transaction, keys });
+    }
+
+    /// Sends `message` to the checker that granted some locks, and to any that may have them now.
+    fn tell_of_locks(&mut self, transaction: TransactionId, granter: NodeId, message: ToChecker) {
+        if let Some(lease) = self.leases.get(&transaction).filter(|lease| lease.has_moved) {
+            let others = lease.checkers.iter().filter(|&&checker| checker != granter);
+            self.outbox.extend(others.map(|&checker| (checker, message.clone())));
+        }
+        self.outbox.push((granter, message));
+    }
+
+    /// `checker` has taken over locks of these transactions, some of which may have ended meanwhile.
+    pub fn note_transfer(&mut self, checker: NodeId, transactions: Vec<TransactionId>) {
+        for transaction in transactions {
+            match self.leases.get_mut(&transaction) {
+                Some(lease) => {
+                    lease.has_moved = true;
+                    self.lease(transaction, checker);
+                }
+                None => self.send(checker, ToChecker::Release { transaction, keys: None }),
+            }
+        }
+    }
+
+    /// The first snapshot of the oldest transaction that has any lock.
+    pub fn oldest_holder(&self) -> Option<Epoch> {
+        self.leases.keys().map(|transaction| transaction.began).min()
     }
 
     /// Its time must be no sooner than that of any earlier one.

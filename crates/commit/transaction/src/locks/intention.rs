@@ -162,6 +162,7 @@ impl Transaction {
         let state = self.state();
         state.intentions.wish.is_some_and(|wish| key.table() == Some(wish.table))
             && state.can_refresh()
+            && !state.is_read_only()
             && state.writes.get(key).is_none()
             // A shared lock would be upgraded, and would then lapse.
             && !state.places.holds(key, LockMode::Share.claim_mode())

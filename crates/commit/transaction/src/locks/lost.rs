@@ -22,7 +22,7 @@ impl Transaction {
 
     /// Whether the client has asked for any lock on a key of `table`.
     pub fn has_promised_locks_in(&self, table: TableId) -> bool {
-        self.state().places.promised().any(|(key, _)| key.table() == Some(table))
+        self.state().places.promised().any(|key| key.table() == Some(table))
     }
 
     /// Stands in for the check at commit, when there is nothing to write.
@@ -38,22 +38,31 @@ impl Transaction {
 
     /// Fails unless the checkers still have the transaction down for all its promised locks.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
-        let confirm = async |(checker, keys): (NodeId, Vec<Key>)| {
-            // A checker that has been replaced may not know it yet.
-            let topology = self.database.topology();
-            let has_moved = |key: &&Key| topology.checkers.get(key).1.is_none_or(|it| it.node != checker);
-            if let Some(key) = keys.iter().find(has_moved) {
-                return Err(Error::LockLost(key.clone()));
-            }
-            match self.database.inquire(checker, Question::Holds { transaction: self.id(), keys }).await {
-                Some(Reply::Held(held)) => held.map_err(Error::LockLost),
-                _ => Err(Error::Unavailable("a checker")),
-            }
+        let confirm = async |(checker, keys): (NodeId, Vec<Key>)| match self
+            .database
+            .inquire(checker, Question::Holds { transaction: self.id(), keys })
+            .await
+        {
+            Some(Reply::Held(held)) => held.map(|()| true).map_err(Error::LockLost),
+            Some(Reply::Moved) => Ok(false),
+            _ => Err(Error::Unavailable("a checker")),
         };
-        let mut locks = BTreeMap::<NodeId, Vec<Key>>::new();
-        for (key, checker) in self.state().places.promised() {
-            locks.entry(checker).or_default().push(key.clone());
+        let mut paused = Duration::ZERO;
+        loop {
+            // Whoever has the keys now is asked, since a checker that has been replaced may not know it yet.
+            let topology = self.database.seated_topology().await?;
+            let mut locks = BTreeMap::<NodeId, Vec<Key>>::new();
+            for key in self.state().places.promised() {
+                let checker = topology.checkers.get(key).1.expect("every partition has a checker");
+                locks.entry(checker.node).or_default().push(key.clone());
+            }
+            match try_join_all(locks.into_iter().map(confirm)).await {
+                Ok(answered) if !answered.contains(&false) => return Ok(()),
+                Err(error) if self.database.topology().generation == topology.generation => {
+                    return Err(error);
+                }
+                _ => self.database.pause_for_move(&mut paused).await?,
+            }
         }
-        try_join_all(locks.into_iter().map(confirm)).await.map(drop)
     }
 }

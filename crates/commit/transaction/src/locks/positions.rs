@@ -17,6 +17,8 @@ pub struct Places {
     places: BTreeMap<Key, Place>,
     /// How many places are not held.
     queued: usize,
+    /// An upgrade has been asked for since [`Transaction::leave_unwanted_places`] last looked.
+    may_await_upgrade: bool,
     has_lease: bool,
     /// How many locks have been granted so far, upgrades included.
     grants: u32,
@@ -62,6 +64,8 @@ struct Place {
     checker: NodeId,
     /// `None` until its turn has come with the row unchanged.
     held: Option<ClaimMode>,
+    /// The mode in which it was first held.
+    first_held: Option<ClaimMode>,
     /// The mode that was last asked for.
     wanted: ClaimMode,
     saw_change: bool,
@@ -69,6 +73,12 @@ struct Place {
     /// The numbers of the grants by which it was first held, and by which it got its present mode.
     first_grant: u32,
     last_grant: u32,
+}
+
+impl Place {
+    fn awaits_upgrade(&self) -> bool {
+        self.held.is_some_and(|held| held != self.wanted && held != ClaimMode::Exclusive)
+    }
 }
 
 impl Places {
@@ -97,9 +107,9 @@ impl Places {
         self.places.get_mut(key).into_iter().for_each(|place| place.is_promised = true);
     }
 
-    /// The locks that the client has asked for, each with the checker that granted it.
-    pub fn promised(&self) -> impl Iterator<Item = (&Key, NodeId)> {
-        self.places.iter().filter(|(_, place)| place.is_promised).map(|(key, place)| (key, place.checker))
+    /// The locks that the client has asked for.
+    pub fn promised(&self) -> impl Iterator<Item = &Key> {
+        self.places.iter().filter(|(_, place)| place.is_promised).map(|(key, _)| key)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -133,6 +143,7 @@ impl Places {
             Place {
                 checker,
                 held: None,
+                first_held: None,
                 wanted,
                 saw_change: false,
                 is_promised: false,
@@ -142,6 +153,7 @@ impl Places {
         });
         place.checker = checker;
         place.wanted = wanted;
+        self.may_await_upgrade |= place.held.is_some();
     }
 
     pub fn hold(&mut self, key: &Key, mode: ClaimMode) {
@@ -153,6 +165,7 @@ impl Places {
             // The checker makes an exclusive lock of two modes together.
             let mode = if place.held.is_some_and(|held| held != mode) { ClaimMode::Exclusive } else { mode };
             if place.held.replace(mode).is_none() {
+                place.first_held = Some(mode);
                 place.first_grant = self.grants;
                 self.queued -= 1;
             }
@@ -217,10 +230,33 @@ impl Transaction {
             let left = state.places.remove_if(|_, place| place.held.is_none());
             self.leave(state, left);
         }
+        if std::mem::take(&mut state.places.may_await_upgrade) {
+            self.downgrade_if(state, Place::awaits_upgrade);
+        }
+    }
+
+    /// After a rollback to the savepoint at `mark`: a lock that was shared then is shared again.
+    pub(crate) fn undo_upgrades_since(&self, state: &mut State, mark: u32) {
+        self.downgrade_if(state, |place| place.first_grant <= mark && place.last_grant > mark);
+    }
+
+    /// Puts some locks back in the mode in which they were first held.
+    fn downgrade_if(&self, state: &mut State, is_unwanted: impl Fn(&Place) -> bool) {
+        let mut downgraded = BTreeMap::<NodeId, Vec<_>>::new();
+        for (key, place) in state.places.places.iter_mut().filter(|(_, place)| is_unwanted(place)) {
+            let mode = place.first_held.expect("only a lock that is held is upgraded");
+            (place.held, place.wanted) = (Some(mode), mode);
+            place.last_grant = place.first_grant;
+            downgraded.entry(place.checker).or_default().push((key.clone(), mode));
+        }
+        for (checker, keys) in downgraded {
+            self.abandon_early_checks(state);
+            self.database.checkers(|checkers| checkers.downgrade(state.id, checker, keys));
+        }
     }
 
     /// After a rollback to the savepoint at `mark`. The claim that tells others "in progress" stays, and so does a
-    /// lock that the client had asked for before then, even if it has been made exclusive since.
+    /// lock that the client had asked for before then.
     pub(crate) fn leave_unwritten_places(&self, state: &mut State, mark: u32) {
         let State { places, writes, .. } = state;
         let left = places.remove_if(|key, place| {

@@ -5,7 +5,7 @@
 //! and a late reply is as good as a prompt one.
 
 use crate::oneshot::{self, Receiver};
-use crate::{Config, Database};
+use crate::{Config, Database, Error, Result};
 use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
@@ -80,6 +80,19 @@ pub fn gap(waited: Duration, config: &Config) -> Duration {
 }
 
 impl Database {
+    /// Waits before a question that met [`Reply::Moved`] is asked again, and adds that to the time `paused` so far.
+    pub(crate) async fn pause_for_move(&self, paused: &mut Duration) -> Result<()> {
+        let config = self.config();
+        if *paused >= config.read_patience {
+            return Err(Error::Unavailable("a checker"));
+        }
+        // A transfer takes as long as its sender is late. Doubling the pause would add as much again.
+        let pause = (config.retry_after + *paused / 4).min(config.ask_again_after);
+        *paused += pause;
+        self.sleep(pause).await;
+        Ok(())
+    }
+
     /// For a question that does no harm if it is heard twice. `None` if the checker stays silent, or
     /// may have lost its seat.
     pub(crate) async fn inquire(&self, checker: NodeId, question: Question) -> Option<Reply> {

@@ -38,6 +38,8 @@ pub(super) enum Waited {
     Changed(News),
     /// The statement has left all of its rows, since it may have been in a cycle while it waited for this one.
     GaveWay(Key),
+    /// The keys no longer have the same checker.
+    Divided,
 }
 
 /// How long a claim has waited, and how long it may.
@@ -47,6 +49,8 @@ struct Vigil<'a> {
     waited: Duration,
     /// Since the checker last spoke.
     unanswered: Duration,
+    /// How long it has paused because its keys were between two checkers.
+    paused: Duration,
     /// Then nobody waits for it but in this queue, and it can be in no deadlock that others will not find.
     holds_nothing: bool,
     is_known_to_queue: bool,
@@ -103,7 +107,9 @@ impl Transaction {
         match self.claim_among(&[key], &[], mode, wait).await? {
             Waited::Granted => Ok(None),
             Waited::Changed(news) => Ok(Some(news)),
-            Waited::GaveWay(_) => unreachable!("a single key has no order"),
+            Waited::GaveWay(_) | Waited::Divided => {
+                unreachable!("a single key has no order, and one checker")
+            }
         }
     }
 
@@ -123,7 +129,7 @@ impl Transaction {
                 state.trace.note(format_args!("{} row locks are granted", keys.len()));
                 keys.iter().for_each(|key| state.places.hold(key, mode));
             }
-            Ok(Waited::GaveWay(_)) => {}
+            Ok(Waited::GaveWay(_) | Waited::Divided) => {}
             Ok(Waited::Changed(_)) => {
                 state.trace.note(format_args!("a row that it wants to lock has changed"));
                 state.places.note_change(keys[0]);
@@ -183,6 +189,7 @@ impl Transaction {
             wait,
             waited: Duration::ZERO,
             unanswered: Duration::ZERO,
+            paused: Duration::ZERO,
             holds_nothing: self.state().places.held() == 0,
             is_known_to_queue: came_back,
             suspicious_from: None,
@@ -204,6 +211,7 @@ impl Transaction {
                 }
                 Some(Reply::Blocked { key, chain }) => {
                     (vigil.unanswered, vigil.is_known_to_queue) = (Duration::ZERO, true);
+                    vigil.paused = Duration::ZERO;
                     // Whoever is ahead may be waiting for our intents, which no wait-for path would show.
                     self.abandon_early_checks(&mut self.state());
                     let is_in_cycle = chain.contains(&self.id());
@@ -217,6 +225,14 @@ impl Transaction {
                         }
                     }
                     patient
+                }
+                Some(Reply::Moved) => {
+                    self.database.pause_for_move(&mut vigil.paused).await?;
+                    let topology = self.database.topology();
+                    if !topology.checkers.get(keys[0]).0.contains(keys[keys.len() - 1]) {
+                        return Ok(Waited::Divided);
+                    }
+                    patience
                 }
                 _ => Patience::None,
             };

@@ -17,7 +17,7 @@ use protocol::{Epoch, Key, NodeId, Topology};
 use std::time::Duration;
 
 /// Bounds the questions that one transaction has at a checker.
-const ASKED_AT_ONCE: usize = 256;
+pub(super) const ASKED_AT_ONCE: usize = 256;
 
 /// Each write puts off the next confirmation by this much, so that a long transaction spends a small and constant
 /// share of its time on them.
@@ -38,6 +38,15 @@ pub(crate) struct Statements {
     has_moved_on: bool,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
     catch_ups: u32,
+    /// How often writes or reads have been undone, after which a mark may stand for others than it did.
+    undos: u64,
+}
+
+/// All that a transaction had done at some moment, and an epoch to which checkers are to confirm it.
+pub(super) struct Confirmation {
+    base: Base,
+    has_outcome: bool,
+    undos: u64,
 }
 
 /// The snapshot on which some writes and required reads rest: those after the previous base's, up to these marks.
@@ -65,6 +74,7 @@ impl Statements {
     }
 
     pub(super) fn undo_to(&mut self, savepoint: Savepoint) {
+        self.undos += 1;
         let is_kept = |base: &Base| base.writes <= savepoint.writes && base.reads <= savepoint.reads;
         self.bases.truncate(self.bases.partition_point(is_kept) + 1);
         if let Some(last) = self.bases.last_mut() {
@@ -77,7 +87,17 @@ impl Statements {
 impl State {
     /// Moves the snapshot, and leaves all that has been done so far based on the old one.
     pub(crate) fn leave_snapshot_for(&mut self, to: Epoch) {
-        let from = self.snapshot.expect("only a snapshot that has been taken is left");
+        let from = self.base_on_snapshot();
+        let statements = &mut self.statements;
+        statements.has_moved_on |= !statements.bases.is_empty() || statements.outcome_base.is_some();
+        self.schema.catalog_epoch.get_or_insert(from);
+        // News from a checker may have taken the snapshot further than the sequencer now vouches for.
+        self.move_snapshot(to.max(from));
+    }
+
+    /// Gives all that has no base yet the present snapshot, and returns that.
+    fn base_on_snapshot(&mut self) -> Epoch {
+        let from = self.snapshot.expect("only a snapshot that has been taken is a base");
         let base = Base { snapshot: from, writes: self.writes.mark(), reads: self.reads.mark() };
         let statements = &mut self.statements;
         let last = statements.bases.last().copied().unwrap_or_default();
@@ -89,10 +109,30 @@ impl State {
             statements.bases.push(base);
         }
         statements.outcome_base = statements.outcome_base.or(self.public_id.map(|_| from));
-        statements.has_moved_on |= !statements.bases.is_empty() || statements.outcome_base.is_some();
-        self.schema.catalog_epoch.get_or_insert(from);
-        // News from a checker may have taken the snapshot further than the sequencer now vouches for.
-        self.move_snapshot(to.max(from));
+        from
+    }
+
+    /// Returns what [`Self::earlier_footprints`] will now cover, which is to be confirmed to `to` or later.
+    pub(super) fn begin_confirmation(&mut self, to: Epoch) -> (Confirmation, Epoch) {
+        let snapshot = self.base_on_snapshot();
+        let to = self.statements.bases.iter().fold(to.max(snapshot), |to, base| to.max(base.snapshot));
+        let base = Base { snapshot: to, writes: self.writes.mark(), reads: self.reads.mark() };
+        (Confirmation { base, has_outcome: self.public_id.is_some(), undos: self.statements.undos }, to)
+    }
+
+    /// Gives what was confirmed its new base, which may be later than the snapshot.
+    pub(super) fn end_confirmation(&mut self, Confirmation { base, has_outcome, undos }: Confirmation) {
+        let statements = &mut self.statements;
+        if undos == statements.undos {
+            statements.bases.retain(|later| later.writes > base.writes || later.reads > base.reads);
+            statements.bases.insert(0, base);
+            statements.outcome_base = statements.outcome_base.max(has_outcome.then_some(base.snapshot));
+        }
+    }
+
+    /// The epoch on which the transaction's first writes rest.
+    pub(super) fn first_base(&self) -> Option<Epoch> {
+        self.statements.bases.first().map(|base| base.snapshot).or(self.snapshot)
     }
 
     /// One for each base and checker.
@@ -129,10 +169,10 @@ impl State {
     }
 
     /// Checkers forget, and a new one knows only the last second. So bases must not grow old.
-    fn has_old_base(&self, limit: Duration) -> bool {
+    pub(super) fn has_old_base(&self, present: Epoch, limit: Duration) -> bool {
         let limit = limit + DELAY_FOR_EACH_WRITE * self.writes.mark().try_into().unwrap_or(u32::MAX);
-        let oldest = self.statements.bases.first().zip(self.snapshot);
-        oldest.is_some_and(|(base, snapshot)| snapshot.since(base.snapshot) > limit)
+        let oldest = self.statements.bases.iter().map(|base| base.snapshot).min().or(self.snapshot);
+        oldest.is_some_and(|oldest| present.since(oldest) > limit)
     }
 }
 
@@ -144,7 +184,8 @@ impl Transaction {
         // A table that has only been read may change from here on.
         self.state().schema.guards.retain(|guard| guard.required);
         self.take_fresh_snapshot().await?;
-        if self.state().has_old_base(self.database.config().confirm_statements_after) {
+        let snapshot = self.working_snapshot().await?;
+        if self.state().has_old_base(snapshot, self.database.config().confirm_statements_after) {
             self.confirm_earlier_statements().await?;
         }
         Ok(())
@@ -229,7 +270,7 @@ impl Transaction {
             let mut footprints = self.state().earlier_footprints(&topology);
             while !footprints.is_empty() {
                 let some = footprints.split_off(footprints.len().saturating_sub(ASKED_AT_ONCE));
-                if let Err(refusal) = self.confirm_footprints(some, to).await {
+                if let Err(refusal) = self.database.confirm_footprints(some, to).await {
                     self.pause_after(refusal, give_up).await?;
                     continue 'asking;
                 }

@@ -7,7 +7,7 @@
 
 use crate::state::State;
 use crate::state::buffer::{Read, Target, Write};
-use crate::{Error, Result, Transaction};
+use crate::{Database, Error, Result, Transaction};
 use cache::Budget;
 use futures_util::future::try_join_all;
 use protocol::message::check::{Counter, Footprint, Question, RangeRead, Refusal, Reply};
@@ -51,6 +51,7 @@ impl Transaction {
         compared.into_iter().for_each(|(key, counters)| state.writes.rebase(&key, counters));
         state.schema.catalog_epoch.get_or_insert(from);
         assert!(state.snapshot <= Some(to), "a refresh to {to} would move the snapshot back");
+        state.statements.forget_bases();
         state.move_snapshot(to);
         state.trace.note(format_args!("the snapshot is refreshed to {to}"));
         self.database.count(|counters| counters.refreshes += 1);
@@ -94,7 +95,7 @@ impl Transaction {
             footprint.counters.retain(|(key, _)| !except.contains_key(key));
             except.keys().for_each(|key| leave_out(key, &mut footprint.ranges));
         }
-        Ok(self.confirm_footprints(footprints, to).await)
+        Ok(self.database.confirm_footprints(footprints, to).await)
     }
 
     /// Waits before checkers are asked again, or fails if that is of no use.
@@ -106,28 +107,6 @@ impl Transaction {
             _ => self.database.sleep(self.database.config().retry_after).await,
         }
         Ok(())
-    }
-
-    /// Has each checker confirm that nothing in its footprint changed between that footprint's snapshot and `to`.
-    pub(super) async fn confirm_footprints(
-        &self,
-        footprints: impl IntoIterator<Item = (NodeId, Footprint)>,
-        to: Epoch,
-    ) -> std::result::Result<(), Refusal> {
-        let confirm = async |(checker, footprint)| {
-            for footprint in in_parts(footprint, self.database.config().most_exact_reads) {
-                match self.database.inquire(checker, Question::Refresh { footprint, to }).await {
-                    Some(Reply::Refreshed(Ok(()))) => {}
-                    Some(Reply::Refreshed(Err(last @ (Refusal::Changed(_) | Refusal::TooOld)))) => {
-                        return Err(last);
-                    }
-                    _ => return Ok(false),
-                }
-            }
-            Ok(true)
-        };
-        let confirmed = try_join_all(footprints.into_iter().map(confirm)).await;
-        confirmed.and_then(|each| if each.contains(&false) { Err(Refusal::NotNow) } else { Ok(()) })
     }
 
     /// The row's counters as of `to`, or `None` if its change matters.
@@ -148,6 +127,30 @@ impl Transaction {
             };
         let is_same = reads.iter().all(|read| read.ignores_change(Some(&old), Some(&new)));
         Ok(counters.into_iter().map(rebased).collect::<Option<_>>().filter(|_| is_same))
+    }
+}
+
+impl Database {
+    /// Has each checker confirm that nothing in its footprint changed between that footprint's snapshot and `to`.
+    pub(super) async fn confirm_footprints(
+        &self,
+        footprints: impl IntoIterator<Item = (NodeId, Footprint)>,
+        to: Epoch,
+    ) -> std::result::Result<(), Refusal> {
+        let confirm = async |(checker, footprint)| {
+            for footprint in in_parts(footprint, self.config().most_exact_reads) {
+                match self.inquire(checker, Question::Refresh { footprint, to }).await {
+                    Some(Reply::Refreshed(Ok(()))) => {}
+                    Some(Reply::Refreshed(Err(last @ (Refusal::Changed(_) | Refusal::TooOld)))) => {
+                        return Err(last);
+                    }
+                    _ => return Ok(false),
+                }
+            }
+            Ok(true)
+        };
+        let confirmed = try_join_all(footprints.into_iter().map(confirm)).await;
+        confirmed.and_then(|each| if each.contains(&false) { Err(Refusal::NotNow) } else { Ok(()) })
     }
 }
 

@@ -137,7 +137,7 @@ impl Transaction {
                 .iter_mut()
                 .try_for_each(|(_, it)| known.settle(it))
                 .map_err(|_| Error::SchemaChanged)?;
-            match self.confirm_footprints(footprints, to).await {
+            match self.database.confirm_footprints(footprints, to).await {
                 Ok(()) => break,
                 Err(Refusal::Changed(key)) => return Err(Error::changed(key)),
                 Err(Refusal::TooOld) => return Err(Error::SnapshotTooOld),

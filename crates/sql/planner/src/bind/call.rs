@@ -233,7 +233,7 @@ impl Binder<'_> {
             let ty = if arguments.len() == 1 { Type::INT8 } else { Type::INT4 };
             let coerce = |argument| self.pass(argument, ty, name);
             let arguments = arguments.into_iter().map(coerce).collect::<Result<_>>()?;
-            self.writes |= matches!(request, Request::Lock { .. } | Request::Share { .. });
+            self.takes_advisory_lock |= matches!(request, Request::Lock { .. } | Request::Share { .. });
             return Ok(Expr::new(Op::Effect(Effect::Advisory(request)), arguments, result));
         }
         if let ("pg_typeof", [Expr { op: Op::Constant(_), ty: Type::UNKNOWN, .. }]) = (name, &arguments[..]) {

@@ -25,6 +25,8 @@ pub struct Nesting {
     pub is_interleaved: bool,
     /// [`super::Program::writes`] is set only on account of its routines or its notifications.
     pub only_routines_write: bool,
+    /// It changes or locks rows itself.
+    pub is_refused_if_read_only: bool,
     /// The tables that it uses, if it `calls_volatile`. Its routines must not redefine them.
     pub tables: Vec<Rc<Layout>>,
 }

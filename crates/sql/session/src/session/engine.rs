@@ -9,7 +9,7 @@ use executor::client::Host;
 use executor::failure::stoppable;
 use executor::services::Services;
 use executor::survey::{Answer, Question};
-use futures_util::future::{join3, join4};
+use futures_util::future::{join, join3, join4};
 use parser::parse;
 use protocol::{HashMap, HashSet};
 use transaction::Database;
@@ -63,7 +63,8 @@ impl Engine {
     pub async fn tidy(self: Rc<Self>) {
         let services = &self.services;
         let leases = join3(services.renew_leases(), services.reclaim_leases(), services.reap_slots());
-        join4(services.empty_retired(), services.tend_locks(), leases, services.restock_sequences()).await;
+        let locks = join(services.tend_locks(), self.sessions.confirm_long_holders(&services.database));
+        join4(services.empty_retired(), locks, leases, services.restock_sequences()).await;
     }
 
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {

@@ -93,7 +93,7 @@ impl Session {
                 if transaction.isolation() == Isolation::Serializable {
                     transaction.set_isolation(Isolation::Snapshot);
                 }
-                transaction.stop_tracking();
+                transaction.declare_read_only();
             }
             self.read_catalog().await?;
             self.context.activity.transaction.replace(Rc::downgrade(&transaction));

@@ -420,7 +420,8 @@ impl Tally {
                     ToChecker::Abandon(_) => "abandons",
                     ToChecker::Ask { question: Question::Claim { .. }, .. } => "claims",
                     ToChecker::Ask { .. } => "other questions",
-                    ToChecker::Release { .. } => "releases",
+                    ToChecker::Release { .. } | ToChecker::Downgrade { .. } => "releases",
+                    ToChecker::Transfer(_) => "transfers of locks",
                     ToChecker::Renew(_) => "renewals",
                     ToChecker::Preview { .. } => "previews",
                 };
@@ -433,7 +434,7 @@ impl Tally {
                     FromChecker::Checked { .. } => "refusals",
                     FromChecker::Reply { reply: Reply::Turn, .. } => "turns",
                     FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
-                    FromChecker::Reply { .. } => "other replies",
+                    FromChecker::Reply { .. } | FromChecker::Transferred { .. } => "other replies",
                     FromChecker::Wanted { .. } => "requests for previews",
                     FromChecker::Preview { .. } => "previews",
                 };

@@ -10,11 +10,12 @@ use protocol::{Epoch, Key, KeyRange, TableId, Time, TransactionId};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use transaction::{Addition, Error, Expected, Isolation, LockMode, Reading, Result, Transaction, Wait};
 
 pub struct Audited<'a> {
     client: &'a Client,
-    inner: Transaction,
+    inner: Rc<Transaction>,
     conduct: RefCell<Conduct>,
     /// While the snapshot is tentative: the newest epoch that any client had seen when the transaction began.
     owed: Cell<Option<Epoch>>,
@@ -56,7 +57,7 @@ impl<'a> Audited<'a> {
         );
         client.note(format_args!("begins {:?} at {snapshot}, {isolation:?}", inner.id()));
         let conduct = blank_conduct(isolation, snapshot);
-        Ok(Audited { client, inner, conduct: RefCell::new(conduct), owed: Cell::new(None) })
+        Ok(Audited { client, inner: Rc::new(inner), conduct: RefCell::new(conduct), owed: Cell::new(None) })
     }
 
     /// Leaves the snapshot to the first [`Self::statement`], by whose end it must be fresh.
@@ -66,7 +67,22 @@ impl<'a> Audited<'a> {
         let snapshot = inner.working_snapshot().await?;
         client.note(format_args!("begins {:?} tentatively at {snapshot}, {isolation:?}", inner.id()));
         let conduct = blank_conduct(isolation, snapshot);
-        Ok(Audited { client, inner, conduct: RefCell::new(conduct), owed: Cell::new(Some(floor)) })
+        Ok(Audited {
+            client,
+            inner: Rc::new(inner),
+            conduct: RefCell::new(conduct),
+            owed: Cell::new(Some(floor)),
+        })
+    }
+
+    /// Does for this transaction what a gateway does in the background. Never returns.
+    pub async fn keep_confirmed(&self) -> Result<()> {
+        loop {
+            self.client.database.await_long_holder().await;
+            if self.client.database.confirm_long_holder(Rc::downgrade(&self.inner)).await.is_some() {
+                self.client.stage.count("background_confirmations_total");
+            }
+        }
     }
 
     /// A tentative snapshot moves without a rerun, if all that has been read is the same at the fresh one.

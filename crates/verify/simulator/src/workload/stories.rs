@@ -5,10 +5,12 @@ use super::audited::Audited;
 use super::{ACCOUNTS, CATALOG, Client, ORDERS, SCRATCH, SEATS, STOCK, key, seat};
 use crate::oracle::conduct::number;
 use bytes::Bytes;
+use futures_util::future::select;
 use protocol::message::check::{Access, Allowance};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns, Filter, Test};
 use protocol::{Key, KeyRange, TableId, TransactionId};
+use std::pin::pin;
 use std::time::Duration;
 use transaction::{Expected, Isolation, LockMode, Outcome, Reading, Result, Wait};
 
@@ -108,6 +110,12 @@ impl Client {
             true => Audited::begin_tentatively(self, isolation).await?,
             false => Audited::begin(self, isolation).await?,
         };
+        let story = pin!(self.tell_in(transaction, story, is_tentative));
+        select(story, pin!(transaction.keep_confirmed())).await.factor_first().0
+    }
+
+    async fn tell_in(&self, transaction: &Audited<'_>, story: Story, is_tentative: bool) -> Result<()> {
+        let mix = &self.stage.mix;
         if is_tentative {
             self.open_with_lock(transaction).await?;
             transaction.advance_schema();

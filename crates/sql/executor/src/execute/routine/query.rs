@@ -165,7 +165,7 @@ impl Activation<'_> {
         if program.writes && !program.nesting.only_routines_write {
             let what = program.tag.trim_end_matches(" 0");
             self.require_volatile(what)?;
-            self.caller.context.check_writable(what)?;
+            self.caller.context.check_program(program)?;
         }
         let is_query =
             !matches!(program.plan.node, Node::Unit) || program.outputs.iter().any(Expr::has_subquery);

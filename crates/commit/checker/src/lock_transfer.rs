@@ -1,0 +1,115 @@
+//! Passing locks on to the next checker, when keys move by plan and not for a fault.
+//!
+//! The checker that loses keys sends their queues to the one that gains them. That one grants nothing on those keys
+//! until the queues have come. If they do not come within a lease, the locks are lost, as they are in a fault.
+//!
+//! Invariant: a transaction is in a queue here on another checker's word only if that checker had the key in the
+//! generation just before, and nothing has been granted on the key since.
+
+use crate::Checker;
+use protocol::message::check::{FromChecker, LockQueue, LockTransfer, ToChecker};
+use protocol::{CheckerSeat, Context, Generation, Key, KeyRange, NodeId, Time, Topology, TransactionId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The locks that are on their way to this checker.
+#[derive(Default)]
+pub struct Incoming {
+    awaited: Vec<Awaited>,
+    /// Transfers that came before the topology that calls for them. One for each checker at most.
+    early: BTreeMap<NodeId, LockTransfer>,
+}
+
+/// Keys whose queues have yet to come.
+struct Awaited {
+    range: KeyRange,
+    from: NodeId,
+    /// The generation in which the keys became ours.
+    generation: Generation,
+    deadline: Time,
+}
+
+impl Incoming {
+    pub fn awaits(&self, key: &Key) -> bool {
+        self.awaited.iter().any(|awaited| awaited.range.contains(key))
+    }
+}
+
+impl Checker {
+    /// Whether locks on `key` are ours to grant.
+    pub(crate) fn serves(&self, key: &Key) -> bool {
+        self.ranges.iter().any(|range| range.contains(key)) && !self.incoming.awaits(key)
+    }
+
+    /// Tells each checker that gains some of our keys who is queued for them. `self.ranges` is still as in `old`.
+    pub(crate) fn send_locks(&self, old: &Topology, new: &Topology, context: &mut Context) {
+        let pieces = self.ranges.iter().flat_map(|range| new.checkers.divide(range));
+        let heirs = pieces.filter_map(|(_, seat)| seat.map(|seat| seat.node)).filter(|it| *it != context.me);
+        let mut transfers: BTreeMap<NodeId, Vec<_>> = heirs.map(|heir| (heir, Vec::new())).collect();
+        // In a version that we have missed, a third checker may have granted these locks to others.
+        if new.version == old.version + 1 && !transfers.is_empty() {
+            for (key, queue) in self.claims.queues() {
+                if let Some(queues) = new.checkers.get(&key).1.and_then(|it| transfers.get_mut(&it.node)) {
+                    queues.push((key, queue));
+                }
+            }
+        }
+        for (heir, queues) in transfers {
+            tell_gateways(&queues, heir, context);
+            context.send(heir, ToChecker::Transfer(LockTransfer { generation: new.generation, queues }));
+        }
+    }
+
+    /// Notes which of our new keys come from a checker that is well. To wait for any other would prolong a failover.
+    pub(crate) fn expect_locks(&mut self, old: &Topology, new: &Topology, context: &mut Context) {
+        let is_ours = |part: &KeyRange| self.ranges.iter().any(|range| range.covers(part));
+        self.incoming.awaited.retain(|awaited| is_ours(&awaited.range));
+        for (range, seat) in self.ranges.iter().flat_map(|range| old.checkers.divide(range)) {
+            let is_planned = |seat: &CheckerSeat| {
+                let was_prepared = self.followed.iter().any(|followed| followed.covers(&range));
+                let is_leaving = new.nodes.get(&seat.node).is_some_and(|spec| spec.draining);
+                was_prepared || is_leaving || new.checkers.values().any(|kept| *kept == Some(*seat))
+            };
+            if let Some(seat) = seat.filter(|seat| seat.node != context.me && is_planned(seat)) {
+                let deadline = context.now + self.config.lease;
+                let awaited = Awaited { range, from: seat.node, generation: new.generation, deadline };
+                self.incoming.awaited.push(awaited);
+            }
+        }
+        for (from, transfer) in std::mem::take(&mut self.incoming.early) {
+            self.receive_locks(from, transfer, context);
+        }
+    }
+
+    pub(crate) fn receive_locks(&mut self, from: NodeId, mut transfer: LockTransfer, context: &mut Context) {
+        if transfer.generation > self.generation {
+            self.incoming.early.insert(from, transfer);
+            return;
+        }
+        let is_answered = |it: &mut Awaited| it.from == from && it.generation == transfer.generation;
+        let answered: Vec<Awaited> = self.incoming.awaited.extract_if(.., is_answered).collect();
+        transfer.queues.retain(|(key, _)| answered.iter().any(|awaited| awaited.range.contains(key)));
+        tell_gateways(&transfer.queues, context.me, context);
+        self.claims.adopt(transfer.queues, &mut self.keys, context.now);
+        self.progressed = true;
+    }
+
+    /// Stops waiting for transfers that are overdue, and returns when the next will be.
+    pub(crate) fn expire_awaited_locks(&mut self, now: Time) -> Time {
+        for Awaited { from, .. } in self.incoming.awaited.extract_if(.., |it| it.deadline <= now) {
+            tracing::warn!(%from, "the last checker of some keys has not sent their locks, which are lost");
+            self.progressed = true;
+        }
+        self.incoming.awaited.iter().map(|awaited| awaited.deadline).min().unwrap_or(Time::NEVER)
+    }
+}
+
+/// Tells the gateway of each transaction in `queues` that its locks are now at `to`.
+fn tell_gateways(queues: &[(Key, LockQueue)], to: NodeId, context: &mut Context) {
+    let mut by_gateway = BTreeMap::<NodeId, BTreeSet<TransactionId>>::new();
+    for (transaction, _) in queues.iter().flat_map(|(_, queue)| queue) {
+        by_gateway.entry(transaction.gateway).or_default().insert(*transaction);
+    }
+    for (gateway, transactions) in by_gateway {
+        context.send(gateway, FromChecker::Transferred { to, transactions: Vec::from_iter(transactions) });
+    }
+}
