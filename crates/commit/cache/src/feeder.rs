@@ -13,15 +13,12 @@ use protocol::{
 };
 use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
 
 /// While this many fills are under way, further misses are forgotten.
 const MOST_FILLS: usize = 128;
-/// Buckets that nobody has missed yet are filled only while fewer fills than this are under way.
-const MOST_EAGER_FILLS: usize = MOST_FILLS / 4;
 /// A fill is given up after this long, or once this much of the stream has gone by. The next miss starts another.
 const FILL_TIMEOUT: Duration = Duration::from_millis(250);
 const MOST_RECENT_BYTES: u64 = 8 << 20;
@@ -34,8 +31,6 @@ pub struct Feeder {
     subscription: Option<SubscriptionId>,
     /// The tables that the subscription is to.
     tables: BTreeSet<TableId>,
-    /// For each of those, the buckets to fill without waiting for a miss, should the table turn out to be small.
-    unvisited: BTreeMap<TableId, RangeInclusive<u8>>,
     policy: Policy,
     next_review: Time,
     /// By the id of their requests, and so oldest first.
@@ -71,7 +66,6 @@ impl Feeder {
             cache,
             subscription: None,
             tables: BTreeSet::new(),
-            unvisited: BTreeMap::new(),
             policy: Policy::default(),
             next_review: Time::ZERO,
             fills: BTreeMap::new(),
@@ -150,8 +144,6 @@ impl Feeder {
         let old = std::mem::replace(&mut self.tables, self.policy.followed().collect());
         self.subscription.take().into_iter().for_each(|id| self.subscriber.unsubscribe(id));
         self.fills.retain(|_, fill| self.tables.contains(&fill.table));
-        self.unvisited.retain(|table, _| self.tables.contains(table));
-        self.unvisited.extend(self.tables.difference(&old).map(|table| (*table, every_bucket())));
         for bucket in every_bucket() {
             let mut parts = self.cache.bucket_mut(bucket);
             let dropped: Vec<_> = old.difference(&self.tables).map(|table| parts.remove(table)).collect();
@@ -171,21 +163,6 @@ impl Feeder {
             };
             let ranges = every_bucket().flat_map(of_bucket).collect();
             self.subscription = Some(self.subscriber.subscribe(ranges, Some(self.cache.position())));
-        }
-    }
-
-    /// Brings in the rest of small tables. By misses alone it would take a thousand lookups to meet nearly every bucket.
-    fn fill_eagerly(&mut self, context: &mut Context) {
-        while self.fills.len() < MOST_EAGER_FILLS
-            && let Some((&table, buckets)) =
-                self.unvisited.iter_mut().find(|it| self.policy.seems_small(*it.0))
-        {
-            match buckets.next() {
-                Some(bucket) => {
-                    self.start_fills(Miss { table, bucket, place: whole_part(bucket, table).start }, context)
-                }
-                None => _ = self.unvisited.remove(&table),
-            }
         }
     }
 
@@ -308,7 +285,6 @@ impl Node for Feeder {
             self.review(newest, now);
         }
         misses.into_iter().for_each(|miss| self.start_fills(miss, context));
-        self.fill_eagerly(context);
         let next_review = if self.policy.is_idle() { Time::NEVER } else { self.next_review };
         Ok(next_review.min(self.subscriber.tick(context)))
     }

@@ -107,13 +107,7 @@ impl Policy {
 
     pub fn may_fill(&self, table: TableId) -> bool {
         let has_credit = |table: &Table| table.is_followed && table.credit_bytes > 0;
-        self.tables.get(&table).is_some_and(has_credit) || self.seems_small(table)
-    }
-
-    /// Whether three fills in four close their gaps. All of such a table is then hardly more than one fill for each bucket.
-    pub fn seems_small(&self, table: TableId) -> bool {
-        let is_small = |table: &Table| table.is_followed && 4 * table.closing_fills > 3 * (table.fills + 1);
-        self.tables.get(&table).is_some_and(is_small)
+        self.tables.get(&table).is_some_and(has_credit)
     }
 
     /// Counts what has been brought in. A request costs as much as a miss, even if it brings nothing.
