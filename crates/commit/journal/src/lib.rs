@@ -247,9 +247,7 @@ impl Node for Journal {
         if let Some(id) = self.id {
             self.outlet.keep_pace(&self.group, &self.topology);
             self.outlet.serve(id, self.intake.servable(&self.group), &self.group, context)?;
-            // Under load another batch follows within this time. Where batches are not spaced, nobody waits.
-            let out_of_turn = 4 * self.batch_spacing;
-            next = next.min(self.reporter.tick(id, &self.group, &self.topology, out_of_turn, context)?);
+            next = next.min(self.reporter.tick(id, &self.group, &self.topology, context)?);
         }
         self.detours.reroute(context);
         Ok(next)
