@@ -7,6 +7,9 @@ const SMOOTHING: u64 = 8;
 /// No timeout is shorter, since no timer is finer. It also lets an estimate that is next to nothing grow.
 const RESOLUTION_MICROS: u64 = 1_000;
 
+/// More requests than this in one round trip would cost more in packets than they save in waiting.
+const REQUESTS_PER_ROUND_TRIP: u32 = 4;
+
 /// The mean and the mean deviation of recent samples. Both are zero until the first.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Latency {
@@ -35,6 +38,12 @@ impl Latency {
 
     pub fn mean(&self) -> Duration {
         Duration::from_micros(self.mean_micros)
+    }
+
+    /// The pace of requests that many callers share, such as those for snapshots: while one is in flight, the next
+    /// waits this long for company.
+    pub fn request_spacing(&self, at_least: Duration) -> Duration {
+        (self.mean() / REQUESTS_PER_ROUND_TRIP).max(at_least)
     }
 
     /// Hardly anything takes longer than this, unless something is wrong.

@@ -2,7 +2,7 @@
 //!
 //! | question | answer |
 //! |---|---|
-//! | How long does this usually take? | [`Latency`] |
+//! | How long does this usually take, and how often is it worth asking? | [`Latency`] |
 //! | Which replica should be asked? | [`ReplicaSelector`] |
 //! | When should it be tried again? | [`Backoff`] |
 //! | May this stream run further ahead? | [`credit`] |

@@ -6,12 +6,13 @@
 use crate::part::Part;
 use crate::policy::Policy;
 use crate::{Cache, Miss, every_bucket, table_of};
+use flow::ReplicaSelector;
 use protocol::message::read::{Answer, Lookup, Page, Read, ReadReply, Scan};
 use protocol::{
     Change, Changes, Context, Epoch, Fatal, Key, KeyRange, Message, Node, NodeId, Operation, Report, Role,
     TableId, Time, Topology,
 };
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +37,7 @@ pub struct Feeder {
     /// By the id of their requests, and so oldest first.
     fills: BTreeMap<u64, Fill>,
     last_fill: u64,
+    selector: ReplicaSelector<NodeId>,
     /// The epochs since the oldest fill was asked for.
     recent: VecDeque<(Epoch, Changes)>,
     recent_bytes: u64,
@@ -70,6 +72,7 @@ impl Feeder {
             next_review: Time::ZERO,
             fills: BTreeMap::new(),
             last_fill: 0,
+            selector: ReplicaSelector::default(),
             recent: VecDeque::new(),
             recent_bytes: 0,
             to_trim: VecDeque::new(),
@@ -187,12 +190,13 @@ impl Feeder {
     fn start_fill(&mut self, table: TableId, keys: KeyRange, reverse: bool, context: &mut Context) {
         let pieces: Vec<_> = self.subscriber.topology().ranges.divide(&keys).collect();
         let first = if reverse { pieces.last() } else { pieces.first() };
-        let Some(&replica) = first.and_then(|(_, range)| range.replicas.choose(&mut context.random)) else {
-            return;
-        };
+        let mut replicas = first.map(|(_, range)| range.replicas.clone()).unwrap_or_default();
+        replicas.shuffle(&mut context.random);
+        let Some(replica) = self.selector.choose(&replicas, context.now) else { return };
         let epoch = self.cache.position();
         let scan = Scan { reverse, limit: self.cache.config().fill_rows, ..Scan::whole(keys.clone()) };
         self.last_fill += 1;
+        self.selector.sent(replica, self.last_fill, context.now);
         context.send(replica, Read { id: self.last_fill, snapshot: epoch, lookup: Lookup::Scan(scan) });
         self.policy.charge_for_fill(table, 0);
         self.fills.insert(
@@ -261,6 +265,10 @@ impl Node for Feeder {
                 self.follow_stream();
             }
             Message::ReadReply(ReadReply { id, answer }) => {
+                match answer {
+                    Answer::Elsewhere => self.selector.failed(from),
+                    _ => self.selector.answered(from, id, context.now),
+                }
                 if let (Some(fill), Answer::Page(page)) = (self.fills.remove(&id), answer) {
                     self.finish_fill(fill, page);
                 }
@@ -290,6 +298,7 @@ impl Node for Feeder {
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        self.selector.failed(peer);
         self.subscriber.disconnected(peer, context);
     }
 

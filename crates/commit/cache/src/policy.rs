@@ -7,9 +7,9 @@
 //! are, the smaller and quieter a table must be.
 
 use crate::{Config, Usage};
+use flow::Backoff;
 use protocol::{TableId, Time};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 /// Applying this many changes costs about as much processor time as one lookup at storage.
 const CHANGES_PER_LOOKUP: u64 = 4;
@@ -24,9 +24,9 @@ const MOST_TABLES: usize = 128;
 const BYTES_PER_MISS: i64 = 4 << 10;
 /// So many hits are taken for granted, or a table would be judged before it had a chance.
 const ASSUMED_SUCCESSES: u64 = 8;
-/// A table that was not worth following is left alone for this many reviews, and each further time for twice as long.
+/// A table that was not worth following is left alone for this many reviews, and each further time for twice as long,
+/// up to the square of it.
 const FIRST_BAN_REVIEWS: u32 = 32;
-const MOST_BAN_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
 pub struct Policy {
@@ -71,8 +71,8 @@ impl Table {
     }
 
     fn ban(&mut self, table: TableId, reason: &str, config: &Config, now: Time) {
-        let length: Duration =
-            config.review_interval * (FIRST_BAN_REVIEWS << self.bans.min(MOST_BAN_DOUBLINGS));
+        let first = config.review_interval * FIRST_BAN_REVIEWS;
+        let length = Backoff { first, longest: first * FIRST_BAN_REVIEWS }.after_tries(self.bans);
         tracing::debug!(table = table.0, ?length, "no longer caching a table: {reason}");
         *self = Table { bans: self.bans + 1, banned_until: now + length, ..Table::default() };
     }

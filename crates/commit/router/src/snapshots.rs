@@ -15,8 +15,6 @@ use protocol::{Context, Epoch, NodeId, Time, Topology};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 
-/// More requests in a round trip would cost more in packets than they save in waiting.
-const REQUESTS_PER_ROUND_TRIP: u32 = 4;
 /// Beyond this many in flight, the next waits for an answer or for the retry interval. It is ample, because a request
 /// that is held back during a stall needs a whole round trip of its own afterwards.
 const MOST_IN_FLIGHT: usize = 16;
@@ -113,7 +111,7 @@ impl Snapshots {
     /// The earliest time for the next request.
     fn due(&self, askers: usize, config: &Config) -> Time {
         let spacing = if self.in_flight.len() < MOST_IN_FLIGHT {
-            config.snapshot_spacing(askers).max(self.latency.mean() / REQUESTS_PER_ROUND_TRIP)
+            self.latency.request_spacing(config.snapshot_spacing(askers))
         } else {
             config.retry_interval
         };

@@ -18,8 +18,6 @@ use std::time::Duration;
 const MOST_IN_FLIGHT: usize = 64;
 /// Beyond this many the oldest request is forgotten, and a later one answers its tickets.
 const MOST_REMEMBERED: usize = 2 * MOST_IN_FLIGHT;
-/// More requests to routers in one round trip would cost more in packets than they save in waiting.
-const REQUESTS_PER_ROUND_TRIP: u32 = 4;
 
 struct Request {
     number: u64,
@@ -100,12 +98,12 @@ impl Snapshots {
         }
         let is_healthy = |proxy| self.selector.silence(proxy, now) < self.patience(&routers.config);
         let proxy_alone = self.proxy.is_some_and(is_healthy);
-        let usual = self.selector.usual().mean();
+        let usual = self.selector.usual();
         let spacing = match proxy_alone {
             // Requests to a proxy cost no packets, and it spaces its own.
             true if self.in_flight.len() < MOST_IN_FLIGHT / 2 => Duration::ZERO,
-            true => 2 * usual / MOST_IN_FLIGHT as u32,
-            false => routers.config.snapshot_spacing.max(usual / REQUESTS_PER_ROUND_TRIP),
+            true => 2 * usual.mean() / MOST_IN_FLIGHT as u32,
+            false => usual.request_spacing(routers.config.snapshot_spacing),
         };
         if let Some(due) = last.map(|request| request.sent + spacing).filter(|due| now < *due) {
             return due;
