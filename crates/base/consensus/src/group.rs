@@ -20,14 +20,14 @@ use peer::Peer;
 use protocol::message::replication::{
     Base, Body, Content, LogEntry, Members, Raft, Replication, Stamp, Transfer,
 };
-use protocol::{Context, Fatal, NodeId, Position, Time};
+use protocol::{Context, Fatal, NodeId, Position, Time, limits};
 use raft::{ProgressState, StateRole};
 use rand::Rng;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
 /// Votes and acknowledgements that wait for a sync. Any more are dropped, as a network might.
-const HELD_MESSAGES: usize = 1024;
+const HELD_MESSAGES: usize = limits::BACKLOG;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {

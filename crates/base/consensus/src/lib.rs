@@ -20,7 +20,7 @@ pub use group::{Event, Group};
 
 use bytes::Bytes;
 use protocol::message::replication::{Content, LogEntry, Members};
-use protocol::{Fatal, NodeId};
+use protocol::{Fatal, NodeId, limits, timing};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -53,7 +53,7 @@ impl Config {
             followers_announce: false,
             segment_bytes: 8 << 20,
             cache_bytes: 4 << 20,
-            message_bytes: 512 << 10,
+            message_bytes: limits::CHUNK_BYTES as u64,
             messages_in_flight: 16,
         }
     }
@@ -68,11 +68,13 @@ pub struct Timing {
 
 impl Timing {
     /// For a group whose silence everyone feels. It still sits out a stall of 100 ms.
-    pub const URGENT: Timing =
-        Timing { heartbeat: Duration::from_millis(25), election: Duration::from_millis(200) };
+    pub const URGENT: Timing = Timing {
+        heartbeat: timing::RETRY_INTERVAL,
+        election: timing::FAILURE_TIMEOUT.saturating_sub(timing::HEARTBEAT),
+    };
     /// For one of many groups that stand in for each other, and should cost little while idle.
     pub const RELAXED: Timing =
-        Timing { heartbeat: Duration::from_millis(75), election: Duration::from_millis(250) };
+        Timing { heartbeat: Duration::from_millis(75), election: timing::FAILURE_TIMEOUT };
 }
 
 /// Founds a group: called once for each of its first `voters`, with the same `genesis`, which is

@@ -1,11 +1,12 @@
 //! A moving average of how long something takes, smoothed as TCP smooths its round trips (RFC 6298).
 
+use protocol::timing;
 use std::time::Duration;
 
 /// Each sample makes up one part in this many.
 const SMOOTHING: u64 = 8;
 /// No timeout is shorter, since no timer is finer. It also lets an estimate that is next to nothing grow.
-const RESOLUTION_MICROS: u64 = 1_000;
+const RESOLUTION_MICROS: u64 = timing::RESOLUTION.as_micros() as u64;
 
 /// More requests than this in one round trip would cost more in packets than they save in waiting.
 const REQUESTS_PER_ROUND_TRIP: u32 = 4;

@@ -10,7 +10,7 @@
 //! The idea is that of FoundationDB's queue model, and the probes are those of Google's Prequal.
 
 use crate::{Backoff, Latency};
-use protocol::{HashMap, Time};
+use protocol::{HashMap, Time, timing};
 use smallvec::SmallVec;
 use std::hash::Hash;
 use std::time::Duration;
@@ -22,11 +22,11 @@ const NOISE: Duration = Duration::from_micros(200);
 /// The pause between probes of a peer that is passed over, which grows while it stays silent. Each refusal adds the
 /// first pause to what a peer is expected to take. None is expected to take longer than the longest, so those that
 /// have all failed get equal chances.
-const BACKOFF: Backoff = Backoff { first: Duration::from_millis(25), longest: Duration::from_secs(1) };
+const BACKOFF: Backoff = Backoff { first: timing::RETRY_INTERVAL, longest: timing::RENEWAL_INTERVAL };
 /// How often one of the peers that are not preferred is probed, so that there is something to compare with.
-const EXPLORE_INTERVAL: Duration = Duration::from_millis(100);
+const EXPLORE_INTERVAL: Duration = timing::REVIEW_INTERVAL;
 /// A peer that has not been asked for this long is taken to be like the others.
-const MEMORY: Duration = Duration::from_secs(5);
+const MEMORY: Duration = timing::IDLE_TIMEOUT;
 
 /// What one asker knows of its peers, which are named by `P`.
 ///

@@ -1,10 +1,10 @@
 //! A limit on the rate of background work, such as replays and copies.
 
-use protocol::Time;
+use protocol::{Time, timing};
 use std::time::Duration;
 
 /// A full bucket holds the tokens of this much time.
-const BURST: Duration = Duration::from_millis(20);
+const BURST: Duration = timing::RETRY_INTERVAL;
 
 /// Work is paid for afterwards, since its size is seldom known before. So the bucket may go into debt.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +48,7 @@ mod tests {
     #[test]
     fn a_long_rest_saves_up_only_one_burst() {
         let (mut bucket, now) = (TokenBucket::new(1_000), Time::ZERO + Duration::from_secs(60));
-        bucket.spend(20, now);
+        bucket.spend(BURST.as_millis() as u64, now);
         assert_eq!(bucket.ready_at(), now);
         bucket.spend(500, now);
         assert_eq!(bucket.ready_at(), now + Duration::from_millis(500));

@@ -10,15 +10,14 @@
 use crate::message::check::ToChecker;
 use crate::message::cut::ToSequencer;
 use crate::message::detour::Detour;
-use crate::{Context, HashMap, Message, NodeId, Time, Topology};
+use crate::{Context, HashMap, Message, NodeId, Time, Topology, timing};
 use rand::seq::IteratorRandom;
 use std::time::Duration;
 
-const PING_INTERVAL: Duration = Duration::from_millis(50);
 /// The search for a peer ends after this many pings. The next question to it starts another.
-const MOST_PINGS: u32 = 20;
+const MOST_PINGS: u32 = (timing::STEP_TIMEOUT.as_millis() / timing::HEARTBEAT.as_millis()) as u32;
 /// A detour on which nothing arrives for this long is forgotten.
-const LIFETIME: Duration = Duration::from_secs(10);
+const LIFETIME: Duration = timing::IDLE_TIMEOUT;
 
 /// The part of a node that is asked. It holds the peers that are spoken to through a relay, each with
 /// when it was last heard that way.
@@ -122,7 +121,7 @@ impl Scout {
     /// To be called last in a turn.
     pub fn tick(&mut self, topology: &Topology, context: &mut Context) -> Time {
         if context.now >= self.next_round {
-            self.next_round = context.now + PING_INTERVAL;
+            self.next_round = context.now + timing::HEARTBEAT;
             self.ping(topology, context);
         }
         for (to, message) in &context.outbox {

@@ -10,6 +10,7 @@ mod detours;
 mod id;
 mod key;
 mod key_set;
+pub mod limits;
 pub mod message;
 mod meter;
 mod node;
@@ -18,6 +19,7 @@ pub mod reduce;
 pub mod row;
 pub mod term;
 mod throttled;
+pub mod timing;
 mod topology;
 
 pub use access::{LockMode, Reading};

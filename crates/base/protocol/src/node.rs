@@ -1,6 +1,6 @@
 //! The shape of every role: a state machine that real sockets and the simulator drive alike.
 
-use crate::{Epoch, Message, NodeId, Topology};
+use crate::{Epoch, Message, NodeId, Topology, timing};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -133,6 +133,6 @@ impl Report {
     pub fn lateness(&self) -> Option<Duration> {
         let micros = self.metric(Report::LATENESS)?;
         // It is multiplied and added up, and may be nonsense.
-        Some(Duration::from_micros(micros).min(Duration::from_secs(1)))
+        Some(Duration::from_micros(micros).min(timing::STEP_TIMEOUT))
     }
 }

@@ -1,12 +1,12 @@
 //! The keys whose storage is falling behind, so that commits which write them should wait.
 
-use crate::{Changes, KeyRange};
+use crate::{Changes, KeyRange, limits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// It travels with every cut and every batch. So beyond this many spans, neighbours are joined, and writes
 /// to the keys between them wait too.
-const MOST_SPANS: usize = 64;
+const MOST_SPANS: usize = limits::SHORT_LIST;
 
 /// Spans in key order. Nearly always there are none, which costs one byte and no allocation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use crate::cell::{Cell, MAX_DATA_BYTES};
 use crate::connection::{Connection, KEPT_BUFFER_BYTES};
 use crate::frame::invalid;
 use crate::transport::Transport;
-use protocol::HashMap;
+use protocol::{HashMap, limits};
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
@@ -16,8 +16,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-const INSTALMENT_BYTES: usize = 64 << 10;
-const WINDOW_BYTES: usize = 4 * INSTALMENT_BYTES;
+const WINDOW_BYTES: usize = 4 * limits::FULL_BUFFER_BYTES;
 
 /// Serves one connection only, because the switch numbers its circuits afresh on the next.
 #[derive(Clone, Default)]
@@ -109,7 +108,9 @@ impl Line {
                 }
             }),
             Cell::Credit(number) => {
-                update(number, &|end| end.spent_bytes = end.spent_bytes.saturating_sub(INSTALMENT_BYTES));
+                update(number, &|end| {
+                    end.spent_bytes = end.spent_bytes.saturating_sub(limits::FULL_BUFFER_BYTES)
+                });
             }
             Cell::Close(number) => update(number, &|end| end.is_closed = true),
             Cell::Name(_) | Cell::Pace(_) => return Err(invalid("the switch takes us for another switch")),
@@ -146,8 +147,8 @@ impl AsyncRead for Circuit {
         if end.unread.is_empty() {
             end.unread.shrink_to(KEPT_BUFFER_BYTES);
         }
-        let instalments = (end.owed_bytes + length) / INSTALMENT_BYTES;
-        end.owed_bytes = (end.owed_bytes + length) % INSTALMENT_BYTES;
+        let instalments = (end.owed_bytes + length) / limits::FULL_BUFFER_BYTES;
+        end.owed_bytes = (end.owed_bytes + length) % limits::FULL_BUFFER_BYTES;
         (0..instalments).for_each(|_| shared.send(Cell::Credit(self.number)));
         Poll::Ready(Ok(()))
     }

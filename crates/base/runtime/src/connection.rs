@@ -10,7 +10,7 @@ use crate::transport::Stream;
 use crate::{Access, Security};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::codec::PROTOCOL_VERSION;
-use protocol::{Message, NodeId};
+use protocol::{Message, NodeId, limits, timing};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::pin::Pin;
@@ -22,21 +22,19 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 /// TCP repeats a lost first packet only after a second, so we dial again this often meanwhile.
-const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
-const CONNECT_TIME: Duration = Duration::from_secs(1);
-pub const GREETING_TIME: Duration = Duration::from_secs(3);
+const REDIAL_INTERVAL: Duration = timing::FAILURE_TIMEOUT;
+pub const GREETING_TIME: Duration = timing::LEASE;
 /// A connection whose bytes go unacknowledged for this long is dead. Left alone, TCP would back off
 /// for minutes, and sleep through the end of a partition.
-const SILENCE_TIME: Duration = Duration::from_secs(2);
+const SILENCE_TIME: Duration = timing::MAX_DELAY;
 /// An idle connection is probed this often, so that those of vanished peers do not pile up.
-const IDLE_TIME: Duration = Duration::from_secs(10);
+const IDLE_TIME: Duration = timing::IDLE_TIMEOUT;
 
 /// To decode a larger message on the node's thread would silence it for long enough to look dead.
 const HUGE_BYTES: usize = 4 << 20;
-const MIN_BUFFER_BYTES: usize = 4 << 10;
 /// A buffer that a burst or a large message grew beyond this is given back once it is empty. A node
 /// may have hundreds of connections, and each has three buffers.
-pub const KEPT_BUFFER_BYTES: usize = 64 << 10;
+pub const KEPT_BUFFER_BYTES: usize = limits::FULL_BUFFER_BYTES;
 
 /// What each end says first. Its layout never changes, so any two versions can refuse each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -181,7 +179,7 @@ impl Connection {
     pub fn new(stream: Stream) -> Connection {
         Connection {
             stream,
-            input: vec![0; MIN_BUFFER_BYTES],
+            input: vec![0; limits::IDLE_BUFFER_BYTES],
             received: 0,
             decoding: None,
             output: Vec::new(),
@@ -192,7 +190,7 @@ impl Connection {
     }
 
     pub async fn dial(address: &str, access: &Access, hello: Hello) -> io::Result<Connection> {
-        let socket = timeout(CONNECT_TIME, connect(&access.route.locate(address))).await??;
+        let socket = timeout(timing::STEP_TIMEOUT, connect(&access.route.locate(address))).await??;
         tune(&socket)?;
         let stream = timeout(GREETING_TIME, access.security.as_caller(Box::new(socket))).await??;
         Connection::greet(stream, hello).await
@@ -274,7 +272,7 @@ impl Connection {
     fn receive_huge(&mut self, filled: usize, length: usize) {
         self.received = filled;
         if filled == length {
-            let frame = std::mem::replace(&mut self.input, vec![0; MIN_BUFFER_BYTES]);
+            let frame = std::mem::replace(&mut self.input, vec![0; limits::IDLE_BUFFER_BYTES]);
             self.decoding = Some(tokio::task::spawn_blocking(move || frame::take(&mut &frame[..])));
             self.received = 0;
         } else if filled == self.input.len() {

@@ -9,7 +9,7 @@ use crate::tasks::wake_after_sockets;
 use crate::transport::Stream;
 use crate::{Access, Route, SwitchAddress, lateness, machine, metrics};
 use protocol::message::admin::Admin;
-use protocol::{Context, Fatal, HashMap, Message, Node, NodeId, Report, Role, Time};
+use protocol::{Context, Fatal, HashMap, Message, Node, NodeId, Report, Role, Time, timing};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
@@ -22,11 +22,11 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 /// How long a node that is asked to stop may take to find another leader for its group, or to finish its work.
-const HANDOVER_TIME: Duration = Duration::from_secs(1);
+const HANDOVER_TIME: Duration = timing::STEP_TIMEOUT;
 /// How long it stays after that, to vote for its successor and point the way there.
-const PARTING_TIME: Duration = Duration::from_millis(50);
+const PARTING_TIME: Duration = timing::HEARTBEAT;
 /// A turn that comes this much later than it was wanted follows a stall.
-const STALL_TIME: Duration = Duration::from_millis(10);
+const STALL_TIME: Duration = timing::JITTER;
 /// How long it then listens first. The whole machine may have stalled, its switch too.
 const RECOVERY_TIME: Duration = Duration::from_millis(2);
 
@@ -251,7 +251,7 @@ async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
         };
         crate::complain(&error, format_args!("lost the line to the switch"));
         network.line.take().close();
-        tokio::time::sleep(Duration::from_millis(20)).await;
+        tokio::time::sleep(timing::RETRY_INTERVAL).await;
     }
 }
 

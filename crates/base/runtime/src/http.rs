@@ -4,12 +4,11 @@ use http_body_util::Full;
 use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response, header};
 use hyper_util::rt::TokioIo;
+use protocol::limits;
 use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 pub use hyper::StatusCode;
-
-const MAX_REQUEST_BYTES: usize = 8 << 10;
 
 /// The answer to an HTTP request.
 pub struct Page {
@@ -40,7 +39,7 @@ pub async fn answer(
     hyper::server::conn::http1::Builder::new()
         .keep_alive(false)
         .half_close(true)
-        .max_buf_size(MAX_REQUEST_BYTES)
+        .max_buf_size(limits::SHORT_MESSAGE_BYTES)
         .serve_connection(TokioIo::new(tokio::io::join(consumed.chain(reader), writer)), service)
         .await
         .map_err(io::Error::other)

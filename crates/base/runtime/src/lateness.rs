@@ -5,7 +5,7 @@
 //!
 //! Only one process of each machine measures, and reports: the one that [`Topology::lookout`] names.
 
-use protocol::{NodeId, Role, Topology};
+use protocol::{NodeId, Role, Topology, limits, timing};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -15,11 +15,11 @@ use std::time::{Duration, Instant};
 /// Where there is a role that should leave a starved machine within a second.
 const SHORT_NAP: Duration = Duration::from_millis(5);
 /// Elsewhere the figure is only for operators, and each wake-up costs processor time.
-const LONG_NAP: Duration = Duration::from_millis(40);
+const LONG_NAP: Duration = timing::HEARTBEAT;
 /// One long pause is not starvation, so no wake-up counts as later than this.
-const MAX_LATENESS: Duration = Duration::from_millis(10);
+const MAX_LATENESS: Duration = timing::JITTER;
 /// The mean is of this many naps.
-const SAMPLES: usize = 64;
+const SAMPLES: usize = limits::SHORT_LIST;
 
 struct Watch {
     /// `None` while this process is not the lookout.

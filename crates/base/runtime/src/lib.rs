@@ -36,7 +36,8 @@ pub use security::{Security, tls_for_clients};
 pub use switch::{Switch, SwitchAddress};
 pub use transport::Transport;
 
-use std::time::{Duration, Instant};
+use protocol::timing;
+use std::time::Instant;
 
 /// Runs `future` on this thread, with everything that it starts by `tokio::task::spawn_local`.
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
@@ -62,9 +63,9 @@ pub fn abort_on_panic(is_contained: fn() -> bool) {
 /// Connections break all the time. Only a peer that says something wrong is worth a warning, and not
 /// each time, since one that is misconfigured keeps redialling.
 fn complain(error: &std::io::Error, what: std::fmt::Arguments) {
-    const INTERVAL: Duration = Duration::from_secs(10);
     thread_local!(static LAST: std::cell::Cell<Option<Instant>> = Default::default());
-    if error.kind() == std::io::ErrorKind::InvalidData && LAST.get().is_none_or(|it| it.elapsed() > INTERVAL)
+    if error.kind() == std::io::ErrorKind::InvalidData
+        && LAST.get().is_none_or(|it| it.elapsed() > timing::IDLE_TIMEOUT)
     {
         LAST.set(Some(Instant::now()));
         tracing::warn!(%error, "{what}");

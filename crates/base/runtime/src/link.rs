@@ -7,21 +7,18 @@ use crate::circuit::Line;
 use crate::connection::{Connection, Hello, Offer};
 use crate::tasks::Tasks;
 use crate::{Access, Route, frame, machine};
-use protocol::{HashMap, Message, NodeId, Report, Role, Topology};
+use protocol::{HashMap, Message, NodeId, Report, Role, Topology, limits, timing};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 use tokio::sync::oneshot;
 
 /// What may wait for one peer, besides room for two of its largest messages. Beyond that the peer
 /// is taken for frozen, and its connection is dropped with all that waits.
-const MAX_QUEUE_BYTES: usize = 64 << 20;
-const MIN_BACK_OFF: Duration = Duration::from_millis(5);
-const MAX_BACK_OFF: Duration = Duration::from_millis(100);
+const MAX_QUEUE_BYTES: usize = limits::UNREAD_BYTES;
 
 pub enum Event {
     Received(NodeId, Message),
@@ -156,11 +153,11 @@ struct Tender {
 
 impl Tender {
     async fn run(self) {
-        let mut back_off = MIN_BACK_OFF;
+        let mut back_off = timing::ROUND_TRIP;
         while self.is_wanted() {
             let error = match self.connect().await {
                 Ok(mut connection) => {
-                    back_off = MIN_BACK_OFF;
+                    back_off = timing::ROUND_TRIP;
                     poll_fn(|context| self.poll_exchange(context, &mut connection)).await
                 }
                 Err(error) => error,
@@ -169,7 +166,7 @@ impl Tender {
             self.forget_queue();
             self.network.notify(Event::Disconnected(self.peer));
             let _ = tokio::time::timeout(back_off, self.offered()).await;
-            back_off = (back_off * 2).min(MAX_BACK_OFF);
+            back_off = (back_off * 2).min(timing::STALL);
         }
         self.network.links.borrow_mut().remove(&self.peer);
     }

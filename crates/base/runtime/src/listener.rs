@@ -2,12 +2,12 @@
 
 use crate::connection::GREETING_TIME;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use protocol::{limits, timing};
 use std::io;
-use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 
 /// Callers that have yet to say who they are. Any more wait in the kernel's backlog.
-const MAX_STRANGERS: usize = 1024;
+const MAX_STRANGERS: usize = limits::BACKLOG;
 
 /// Also deepens the backlog as far as the system allows: a caller that finds it full waits a second.
 pub fn register(listener: std::net::TcpListener) -> io::Result<TcpListener> {
@@ -36,7 +36,7 @@ pub async fn listen<F: Future<Output = io::Result<()>>>(
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    tokio::time::sleep(timing::STALL).await;
                 }
             }
         }

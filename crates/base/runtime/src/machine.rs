@@ -5,13 +5,14 @@
 
 use crate::frame::invalid;
 use crate::transport::Stream;
+use protocol::timing;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::io;
 use std::time::Duration;
 use tokio::net::{UnixListener, UnixStream};
 
 /// How long a listener rests when it cannot accept, as when the process is out of descriptors.
-const REST: Duration = Duration::from_millis(100);
+const REST: Duration = timing::STALL;
 
 fn socket_for(address: &str) -> io::Result<(Socket, SockAddr)> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;

@@ -1,11 +1,11 @@
 //! Messages between two nodes in one process, which need no encoding and no socket.
 
-use protocol::{Message, NodeId};
+use protocol::{Message, NodeId, limits};
 use std::sync::{Mutex, MutexGuard};
 use std::task::Waker;
 
 /// While this many wait for a thread that is stuck, more are dropped, as a network might.
-const MOST_WAITING: usize = 1 << 14;
+const MOST_WAITING: usize = limits::LONG_QUEUE;
 
 /// Where other threads leave messages for one node.
 #[derive(Default)]

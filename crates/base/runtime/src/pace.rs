@@ -6,12 +6,12 @@
 //! The budget is a guess, and a fast network can take many times as much. So the gap is also held to a few of
 //! the network's own round trips: where those are short, hardly anything waits.
 
-use protocol::Time;
+use protocol::{Time, timing};
 use std::time::Duration;
 
-const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
+const REVIEW_INTERVAL: Duration = timing::RETRY_INTERVAL;
 /// A shorter wait saves less than the timer costs.
-const LEAST_GAP: Duration = Duration::from_micros(100);
+pub const LEAST_GAP: Duration = Duration::from_micros(100);
 /// Beyond this the budget gives way.
 pub const WIDEST_GAP: Duration = Duration::from_millis(4);
 /// It also gives way beyond this many of the shortest round trip that has been seen.

@@ -14,7 +14,7 @@ use crate::frame::invalid;
 use crate::listener::listen;
 use crate::pace::{Pace, WIDEST_GAP};
 use crate::{Access, machine, register};
-use protocol::{HashMap, NodeId, Report, Time};
+use protocol::{HashMap, NodeId, Report, Time, limits};
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -30,11 +30,11 @@ use tokio::task::spawn_local;
 /// Circuits' windows keep a queue far below this. A line that passes it is dropped.
 const MAX_QUEUE_BYTES: usize = 128 << 20;
 /// This much is worth a write of its own, however recent the last.
-const FULL_BYTES: usize = 32 << 10;
+const FULL_BYTES: usize = limits::FULL_BUFFER_BYTES;
 /// Each wakes a thread of this machine.
 const LOCAL_WRITES_PER_SECOND: u32 = 30_000;
 /// Lines that are due this soon share one ring of the alarm.
-const ALARM_SLACK: Duration = Duration::from_micros(150);
+const ALARM_SLACK: Duration = crate::pace::LEAST_GAP;
 
 /// Where a switch is. All the switches of a cluster have the same port.
 #[derive(Clone, Debug)]

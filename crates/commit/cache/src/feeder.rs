@@ -10,7 +10,7 @@ use flow::ReplicaSelector;
 use protocol::message::read::{Answer, Lookup, Page, Read, ReadReply, Scan};
 use protocol::{
     Change, Changes, Context, Epoch, Fatal, Key, KeyRange, Message, Node, NodeId, Operation, Report, Role,
-    TableId, Time, Topology,
+    TableId, Time, Topology, timing,
 };
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,7 +21,7 @@ use subscriber::{Event, Subscriber, SubscriptionId};
 /// While this many fills are under way, further misses are forgotten.
 const MOST_FILLS: usize = 128;
 /// A fill is given up after this long, or once this much of the stream has gone by. The next miss starts another.
-const FILL_TIMEOUT: Duration = Duration::from_millis(250);
+const FILL_TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 const MOST_RECENT_BYTES: u64 = 8 << 20;
 
 /// The node that keeps a [`Cache`] current. It is a visitor, with a thread of its own.

@@ -21,7 +21,7 @@ pub use feeder::Feeder;
 pub use reader::{Budget, Found, Reader};
 
 use part::Part;
-use protocol::{BUCKETS, Epoch, HashMap, Key, TableId};
+use protocol::{BUCKETS, Epoch, HashMap, Key, TableId, limits, timing};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -29,7 +29,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 /// The most misses that wait for the feeder. Further ones are forgotten, and will come again if they matter.
-const MOST_MISSES: usize = 2 * BUCKETS;
+const MOST_MISSES: usize = limits::BACKLOG;
 
 /// The cache's settings.
 #[derive(Clone, Debug)]
@@ -53,7 +53,7 @@ impl Default for Config {
             subscriber: subscriber::Config::default(),
             capacity_bytes: 256 << 20,
             retention: Duration::from_millis(500),
-            review_interval: Duration::from_millis(100),
+            review_interval: timing::REVIEW_INTERVAL,
             least_lookups: 32,
             fill_rows: 256,
         }

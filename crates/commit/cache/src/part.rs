@@ -9,12 +9,12 @@ use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
 use protocol::reduce::{Fate, Reducer};
 use protocol::row::Filter;
-use protocol::{Epoch, Key, KeyRange, KeySet, Operation};
+use protocol::{Epoch, Key, KeyRange, KeySet, Operation, limits};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
 
 /// A scan that begins with this many rows that fail its filters is left to storage, which remembers such stretches.
-const MOST_LEADING_FAILURES: usize = 1024;
+const MOST_LEADING_FAILURES: usize = limits::KEYS_PER_TURN;
 
 /// What a version takes besides its row's bytes, with its share of the tree.
 const OVERHEAD_BYTES: usize = 160;

@@ -2,12 +2,12 @@
 //!
 //! A turn takes all that has gathered, so a backlog shows as long turns, one after another.
 
-use protocol::{Context, Time};
+use protocol::{Context, Time, timing};
 use std::time::Duration;
 
 const LONG_TURN: Duration = Duration::from_millis(2);
 /// Longer than it takes to get over a stall of the machine.
-const PERIOD: Duration = Duration::from_millis(100);
+const PERIOD: Duration = timing::REVIEW_INTERVAL;
 
 #[derive(Default)]
 pub struct Backlog {

@@ -10,7 +10,7 @@ use protocol::message::check::{
     self, Access, Check, ClaimMode, FromChecker, LockQueue, News, Patience, Pick, Preview, Refusal, Reply,
     Waiter,
 };
-use protocol::{Context, Epoch, HashMap, HashSet, Key, KeyRange, Time, TransactionId};
+use protocol::{Context, Epoch, HashMap, HashSet, Key, KeyRange, Time, TransactionId, timing};
 use smallvec::SmallVec;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,7 +19,7 @@ use std::time::Duration;
 
 /// A check that has queued gets a later deadline, but by no more than this. Should its gateway die, the row is
 /// closed to everybody until that deadline.
-const LONGEST_EXTENSION: Duration = Duration::from_millis(250);
+const LONGEST_EXTENSION: Duration = timing::FAILURE_TIMEOUT;
 
 /// A deadlock of more than half as many transactions goes unnoticed.
 const LONGEST_CHAIN: usize = 128;

@@ -5,12 +5,12 @@
 
 use crate::Checker;
 use protocol::message::load::Seating;
-use protocol::{CheckerSeat, Context, Epoch, KeyRange, NodeId, Time, Topology};
+use protocol::{CheckerSeat, Context, Epoch, KeyRange, NodeId, Time, Topology, timing};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Keys that are not of its seats are followed for this long after they were last asked for.
-const LAPSE: Duration = Duration::from_secs(1);
+const LAPSE: Duration = timing::LINGER;
 
 /// Keys that may be about to come.
 pub struct Prospect {

@@ -13,17 +13,17 @@ use crate::traces::Traces;
 use bytes::Bytes;
 use protocol::message::check::{Access, Allowance, Counter, RangeRead, Refusal};
 use protocol::row::Columns;
-use protocol::{Epoch, Key, KeyRange, Operation, RangeMap};
+use protocol::{Epoch, Key, KeyRange, Operation, RangeMap, limits};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 /// Past this many floors, all are merged into one.
-const MAX_FLOORS: usize = 1 << 16;
+const MAX_FLOORS: usize = limits::LONG_QUEUE;
 /// A turn forgets this many more changes than it recorded, at most. A bulk load's all grow old in
 /// the same epoch, and forgetting them at once would take long enough to lose the seat.
-const FORGOTTEN_AT_ONCE: usize = 1024;
+const FORGOTTEN_AT_ONCE: usize = limits::KEYS_PER_TURN;
 
 /// Those of a footprint's counters.
 pub type Values = SmallVec<[i128; 2]>;

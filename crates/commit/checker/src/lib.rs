@@ -26,14 +26,11 @@ use lock_transfer::Incoming;
 use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, ToChecker};
 use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
-    NodeId, Report, Time, Topology,
+    NodeId, Report, Time, Topology, limits, timing,
 };
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
-
-/// A key that is sampled may become the bound of a seat, so no more than this much of it is kept.
-const LONGEST_BOUND: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -63,10 +60,10 @@ impl Default for Config {
             small_history: 100_000,
             max_history: 2_000_000,
             traces: 1_800_000,
-            takeover_history: Duration::from_secs(1),
-            max_pending: 65_536,
+            takeover_history: timing::STEP_TIMEOUT,
+            max_pending: limits::LONG_QUEUE,
             huge_keys: 20_000,
-            lease: Duration::from_millis(400),
+            lease: timing::STALL + timing::FAILURE_TIMEOUT + timing::HEARTBEAT,
         }
     }
 }
@@ -306,7 +303,7 @@ impl Checker {
     fn meter<'a>(&mut self, mut keys: impl ExactSizeIterator<Item = &'a Key>, context: &mut Context) {
         let turn = (self.grants as usize).checked_rem(keys.len());
         if let Some(key) = turn.and_then(|turn| keys.nth(turn)) {
-            self.meter.count(|| key[..key.len().min(LONGEST_BOUND)].into(), &mut context.random);
+            self.meter.count(|| key[..key.len().min(limits::BOUND_BYTES)].into(), &mut context.random);
         }
     }
 

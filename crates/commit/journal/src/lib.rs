@@ -19,7 +19,9 @@ use outlet::Outlet;
 use protocol::message::admin::{Admin, FLUSH_REQUEST_INTERVAL};
 use protocol::message::cut::FromSequencer;
 use protocol::message::tail::{FromJournal, ToJournal, Trim};
-use protocol::{Context, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology};
+use protocol::{
+    Context, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology, limits, timing,
+};
 use report::Reporter;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,10 +58,10 @@ impl Default for Config {
             backlog_bytes: 32 << 20,
             batches_in_flight: 2,
             batch_spacing: None,
-            batch_bytes: 512 << 10,
-            piece_bytes: 512 << 10,
+            batch_bytes: limits::CHUNK_BYTES as u64,
+            piece_bytes: limits::CHUNK_BYTES as u64,
             replay_bytes_per_second: 256 << 20,
-            tail_lifetime: Duration::from_secs(10),
+            tail_lifetime: timing::IDLE_TIMEOUT,
         }
     }
 }
@@ -78,7 +80,7 @@ fn journal_of(node: NodeId, topology: &Topology) -> Option<JournalId> {
 /// Each batch costs a sync on every replica and a message to every router, and the cuts cannot
 /// use many more than one a tick. A wait too short for a timer to keep is not worth having.
 fn batch_spacing(topology: &Topology) -> Duration {
-    Some(topology.tick() / 2).filter(|wait| *wait >= Duration::from_millis(1)).unwrap_or_default()
+    Some(topology.tick() / 2).filter(|wait| *wait >= timing::RESOLUTION).unwrap_or_default()
 }
 
 pub struct Journal {

@@ -7,11 +7,11 @@
 use crate::batch;
 use consensus::Group;
 use protocol::message::cut::ToSequencer;
-use protocol::{Context, Fatal, JournalId, NodeId, Position, Time, Topology};
+use protocol::{Context, Fatal, JournalId, NodeId, Position, Time, Topology, timing};
 use std::time::Duration;
 
 /// Every replica repeats its report to every sequencer this often, which makes up for lost messages.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(150);
+const REPEAT_INTERVAL: Duration = timing::STALL.saturating_add(timing::HEARTBEAT);
 
 #[derive(Default)]
 pub struct Reporter {

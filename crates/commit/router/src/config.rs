@@ -1,6 +1,6 @@
 //! A router's settings.
 
-use protocol::Topology;
+use protocol::{Topology, timing};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -38,17 +38,17 @@ impl Default for Config {
         Config {
             memory_bytes: 256 << 20,
             ring_time: Duration::from_secs(20),
-            most_lag: Duration::from_secs(3),
+            most_lag: timing::LEASE,
             replay_bytes_per_second: 64 << 20,
             chunk_entries: 20_000,
             report_spacing: None,
-            heartbeat_interval: Duration::from_millis(50),
+            heartbeat_interval: timing::HEARTBEAT,
             snapshot_spacing: Duration::from_micros(50),
-            renew_interval: Duration::from_secs(1),
-            session_lease: Duration::from_secs(4),
-            repair_delay: Duration::from_millis(5),
-            retry_interval: Duration::from_millis(25),
-            replica_patience: Duration::from_millis(250),
+            renew_interval: timing::RENEWAL_INTERVAL,
+            session_lease: timing::LEASE,
+            repair_delay: timing::ROUND_TRIP,
+            retry_interval: timing::RETRY_INTERVAL,
+            replica_patience: timing::FAILURE_TIMEOUT,
         }
     }
 }

@@ -5,11 +5,11 @@ use crate::fetch::Fetcher;
 use crate::merge::Merger;
 use crate::run::Run;
 use protocol::message::cut::{Cut, ToSequencer};
-use protocol::{Context, Epoch, JournalId, KeyRange, NodeId, Time};
+use protocol::{Context, Epoch, JournalId, KeyRange, NodeId, Time, limits};
 use std::sync::Arc;
 
 /// Merging more than this in one turn would keep our subscribers and the sequencer waiting.
-const TURN_BYTES: u64 = 1 << 20;
+const TURN_BYTES: u64 = limits::BYTES_PER_TURN as u64;
 
 /// Marks our requests for cuts that we missed. A replay's are numbered at random.
 pub const MISSED_CUTS: u64 = 0;

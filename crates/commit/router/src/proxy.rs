@@ -12,13 +12,14 @@ use protocol::message::cut::FromSequencer;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
     Context, Difference, Epoch, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, TopologyUpdate,
+    timing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// A thread is sent the cuts for this long after it last asked for a snapshot.
-const LISTENING_TIME: Duration = Duration::from_secs(1);
+const LISTENING_TIME: Duration = timing::LINGER;
 
 /// Gets snapshots and cuts from the sequencer for the threads of one gateway.
 pub struct Proxy {

@@ -7,12 +7,12 @@ use crate::Config;
 use crate::run::Run;
 use flow::credit;
 use protocol::message::stream::{Batch, FromRouter, Place, Stride, Subscribe};
-use protocol::{Context, Epoch, KeyRange, NodeId, Time, Topology};
+use protocol::{Context, Epoch, KeyRange, NodeId, Time, Topology, limits};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Beyond this many, new sessions are ignored, and their subscribers try the twin.
-const MOST_SESSIONS: usize = 1 << 16;
+const MOST_SESSIONS: usize = limits::LONG_QUEUE;
 
 pub struct Cursor {
     ranges: Vec<KeyRange>,

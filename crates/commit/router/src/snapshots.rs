@@ -11,7 +11,7 @@ use crate::Config;
 use flow::Latency;
 use protocol::message::cut::{ReadIndex, Snapshot, ToSequencer};
 use protocol::message::stream::FromRouter;
-use protocol::{Context, Epoch, NodeId, Time, Topology};
+use protocol::{Context, Epoch, NodeId, Time, Topology, limits};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,8 +19,8 @@ use std::collections::{BTreeMap, VecDeque};
 /// that is held back during a stall needs a whole round trip of its own afterwards.
 const MOST_IN_FLIGHT: usize = 16;
 /// Beyond these, the oldest request or the newest asker is forgotten. Subscribers ask again.
-const MOST_REMEMBERED: usize = 64;
-const MOST_WAITING: usize = 1 << 14;
+const MOST_REMEMBERED: usize = limits::SHORT_LIST;
+const MOST_WAITING: usize = limits::LONG_QUEUE;
 
 struct Request {
     number: u64,

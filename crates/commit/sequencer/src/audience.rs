@@ -1,13 +1,13 @@
 //! The routers and proxies to which a replica pushes each cut, as soon as it knows that the cut is committed.
 
 use protocol::message::cut::{Cut, FromSequencer};
-use protocol::{Context, NodeId, Time};
+use protocol::{Context, NodeId, Time, timing};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// A router that has been silent for longer is sent no cuts, so that none pile up for it.
-const PUSH_TIME: Duration = Duration::from_secs(1);
+const PUSH_TIME: Duration = timing::LINGER;
 
 /// When each was last heard. Only members are listed, so it cannot outgrow the topology.
 #[derive(Default)]

@@ -1,6 +1,7 @@
 //! The sequencer's settings. Except for Raft's, its times are counted only while it runs.
 
 use consensus::Timing;
+use protocol::{limits, timing};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -32,14 +33,14 @@ impl Default for Config {
             timing: Timing::URGENT,
             segment_bytes: 4 << 20,
             tick: None,
-            router_patience: Duration::from_millis(150),
-            checker_patience: Duration::from_millis(250),
-            checker_probation: Duration::from_secs(2),
-            most_storage_lag: Duration::from_secs(1),
-            least_retention: Duration::from_secs(10),
+            router_patience: timing::STALL + timing::HEARTBEAT,
+            checker_patience: timing::FAILURE_TIMEOUT,
+            checker_probation: timing::MAX_DELAY,
+            most_storage_lag: timing::STEP_TIMEOUT,
+            least_retention: timing::IDLE_TIMEOUT,
             most_retention: Duration::from_secs(60),
-            trim_interval: Duration::from_secs(1),
-            cuts_bytes: 256 << 10,
+            trim_interval: timing::RENEWAL_INTERVAL,
+            cuts_bytes: limits::CHUNK_BYTES as u64,
         }
     }
 }

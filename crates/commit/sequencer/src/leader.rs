@@ -14,6 +14,7 @@ use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
     CheckerSeat, Context, Difference, Epoch, Fatal, JournalId, NodeId, Position, Role, Time, Topology, codec,
+    timing,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use std::time::Duration;
 /// With this many cuts uncommitted, the next waits, and the clock with it.
 pub const MOST_CUTS_IN_FLIGHT: u64 = 5;
 /// The longest sleep while commits are flowing, which is how much of a pause can go unnoticed.
-const BUSY_SLEEP: Duration = Duration::from_millis(10);
+const BUSY_SLEEP: Duration = timing::JITTER;
 
 pub struct Leader {
     pub term: u64,

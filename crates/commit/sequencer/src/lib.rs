@@ -31,13 +31,13 @@ use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
     Context, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role,
-    Time, Topology, codec,
+    Time, Topology, codec, limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// Beyond this many, requests for old cuts are dropped, and routers ask another replica.
-const MOST_QUESTIONS: usize = 256;
+const MOST_QUESTIONS: usize = limits::SHORT_QUEUE;
 
 /// Prepares the disk of one of a new cluster's first replicas. One that joins later starts empty.
 pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<(), Fatal> {

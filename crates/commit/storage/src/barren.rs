@@ -8,7 +8,7 @@
 
 use crate::engine::{Result, Snapshot, Walk};
 use protocol::row::Filter;
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, Key, KeyRange, limits, timing};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Included, Unbounded};
@@ -18,12 +18,9 @@ use std::time::Duration;
 /// Every write is tested against each set of filters. Beyond the most, no more is learned.
 const MOST_FILTER_SETS: usize = 8;
 /// For each set. Beyond the most, it starts afresh.
-const MOST_STRETCHES: usize = 1024;
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+const MOST_STRETCHES: usize = limits::HINTS;
 /// Stretches are joined once they are so old that short transactions can use both.
-const JOINED_AFTER: Duration = Duration::from_millis(200);
-const ROWS_PER_LESSON: usize = 4096;
-const MOST_SIGHTINGS: usize = 64;
+const JOINED_AFTER: Duration = crate::SHORT_TRANSACTION;
 
 #[derive(Clone)]
 struct Stretch {
@@ -114,7 +111,7 @@ impl Barren {
         if sightings.iter().any(|(start, seen)| *start == keys.start && seen == filters) {
             self.wish.borrow_mut().get_or_insert_with(|| (keys.clone(), filters.to_vec()));
         } else {
-            sightings.truncate(MOST_SIGHTINGS - 1);
+            sightings.truncate(limits::SHORT_LIST - 1);
             sightings.push_front((keys.start.clone(), filters.to_vec()));
         }
     }
@@ -143,7 +140,7 @@ impl Barren {
         if let Some((next, _)) = set.by_start.range::<Key, _>(&keys.start..&keys.end).next() {
             keys.end = next.clone();
         }
-        let (mut end, mut budget) = (keys.end.clone(), 0..ROWS_PER_LESSON);
+        let (mut end, mut budget) = (keys.end.clone(), 0..limits::KEYS_PER_TURN);
         rows.scan(&keys, Walk::default(), |key, row| {
             if budget.next().is_some() && !passes(&filters, row) {
                 return ControlFlow::Continue(());
@@ -161,7 +158,7 @@ impl Barren {
     }
 
     pub fn forget_unused(&mut self, now: Epoch) {
-        self.sets.retain(|set| now.since(set.used_at.get()) < FORGOTTEN_AFTER);
+        self.sets.retain(|set| now.since(set.used_at.get()) < timing::IDLE_TIMEOUT);
     }
 
     /// For when keys are dropped, since their writes will no longer be seen.

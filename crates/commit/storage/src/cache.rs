@@ -14,7 +14,7 @@ mod block;
 use crate::engine::{Result, Snapshot, Walk};
 use block::{Block, Entry};
 use bytes::Bytes;
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, Key, KeyRange, limits};
 use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -24,8 +24,7 @@ use std::time::Duration;
 
 /// A deleted key is remembered for about as long as a short transaction's snapshot lasts, and while
 /// there are not too many. Then readers with an older snapshot lose the use of its block.
-const MOURNING: Duration = Duration::from_millis(200);
-const MOST_MOURNED: usize = 4096;
+const MOURNING: Duration = crate::SHORT_TRANSACTION;
 /// A fill costs as much as a few misses, so one miss in so many makes one. Whatever is hot soon gets in.
 const MISSES_PER_FILL: u64 = 8;
 const MISSES_PER_FILL_WHEN_FULL: u64 = 64;
@@ -178,7 +177,7 @@ impl Cache {
     }
 
     fn keep_within_bounds(&mut self, now: Epoch) {
-        while self.deleted.len() > MOST_MOURNED
+        while self.deleted.len() > limits::HINTS
             || self.deleted.front().is_some_and(|it| it.0 < now.before(MOURNING))
         {
             let (epoch, key) = self.deleted.pop_front().expect("it is not empty");

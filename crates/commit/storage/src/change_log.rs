@@ -10,18 +10,18 @@ use crate::engine::{Engine, Result, Snapshot};
 use crate::record::Record;
 use protocol::codec::{Malformed, put_bytes, take_bytes};
 use protocol::message::probe::LogPosition;
-use protocol::{Changes, Epoch, Key, KeyRange, KeySet};
+use protocol::{Changes, Epoch, Key, KeyRange, KeySet, timing};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
 /// A large epoch is divided into entries of about this size, so that a reader can begin in the middle of it.
-const ENTRY_BYTES: usize = 4 << 10;
+const ENTRY_BYTES: usize = crate::LOG_ENTRY_BYTES;
 /// Each trimming is a range deletion, which the engine does not want many of. So the log is trimmed
 /// in steps of this fraction of its length.
 const TRIMMING_STEPS: u32 = 16;
 /// How often, at least, the log's size is looked at.
-const TRIMMING_POLL: Duration = Duration::from_secs(30);
+const TRIMMING_POLL: Duration = timing::IDLE_TIMEOUT;
 
 /// What the entries cover.
 #[derive(Default, Serialize, Deserialize)]

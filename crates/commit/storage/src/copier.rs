@@ -14,13 +14,13 @@ use crate::store::{Gap, Replica, Store};
 use flow::{ReplicaSelector, TokenBucket};
 use protocol::message::probe::{Finding, Probe, Question};
 use protocol::message::read::{Lookup, Page, Read, Scan};
-use protocol::{Changes, Context, Epoch, KeyRange, KeySet, Message, NodeId, Time, Topology};
+use protocol::{Changes, Context, Epoch, KeyRange, KeySet, Message, NodeId, Time, Topology, timing};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::time::Duration;
 
 /// After a refusal, so that peers who cannot help yet are not asked in a tight loop.
-const PAUSE: Duration = Duration::from_millis(20);
+const PAUSE: Duration = timing::RETRY_INTERVAL;
 /// A page is installed in one go, and reads wait meanwhile. So only one is installed in each turn.
 pub const PAGE_ROWS: u32 = 512;
 /// Each is about other keys. With only one, the node would stand idle while a peer reads and the page travels.

@@ -7,13 +7,13 @@ use crate::Config;
 use crate::engine::{Engine, Result};
 use crate::store::Store;
 use protocol::message::admin::FLUSH_REQUEST_INTERVAL;
-use protocol::{Context, Epoch, JournalId, KeySet, Time, Topology};
+use protocol::{Context, Epoch, JournalId, KeySet, Time, Topology, timing};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How often a flush in progress is asked whether it has finished.
-const POLL: Duration = Duration::from_millis(10);
+const POLL: Duration = timing::RETRY_INTERVAL;
 
 #[derive(Clone, Default)]
 pub struct Mark {

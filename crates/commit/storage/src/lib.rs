@@ -38,7 +38,13 @@ pub use engine::rocks;
 pub use node::Storage;
 pub use verifier::{RangeVerdict, Verdict, Verifier};
 
+use protocol::{limits, timing};
 use std::time::Duration;
+
+/// The change log and the row log divide a large epoch into entries of about this size.
+const LOG_ENTRY_BYTES: usize = 16 << 10;
+/// For about how long a short transaction uses its snapshot.
+const SHORT_TRANSACTION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -106,13 +112,13 @@ impl Default for Config {
         Config {
             subscriber: subscriber::Config::default(),
             retention: Duration::from_secs(300),
-            snapshot_lifetime: Duration::from_secs(24 * 3600),
+            snapshot_lifetime: timing::CLIENT_ABSENCE,
             hold_lease: Duration::from_secs(60),
             change_log_retention: Duration::from_secs(6 * 3600),
             change_log_bytes: 1 << 30,
-            row_log_retention: Duration::from_secs(24 * 3600),
+            row_log_retention: timing::CLIENT_ABSENCE,
             row_log_bytes: 16 << 30,
-            row_log_trim_interval: Duration::from_secs(10),
+            row_log_trim_interval: timing::IDLE_TIMEOUT,
             apply_bytes_per_turn: 16 << 10,
             cache_bytes: 64 << 20,
             cache_block_bytes: 1024,
@@ -121,16 +127,16 @@ impl Default for Config {
             flush_interval: Duration::from_secs(20),
             idle_flush_interval: Duration::from_secs(60),
             most_lag: Duration::from_millis(500),
-            most_waiting_reads: 1 << 15,
+            most_waiting_reads: limits::LONG_QUEUE,
             reader_bytes_per_turn: 2 << 20,
             short_scan_rows: 64,
             long_scan_rows_per_turn: 512,
-            most_long_scans: 256,
-            page_rows: 2048,
+            most_long_scans: limits::SHORT_QUEUE,
+            page_rows: limits::KEYS_PER_TURN,
             page_bytes: 256 << 10,
             least_barren_rows: 16,
             copy_bytes_per_second: 96 << 20,
-            copy_patience: Duration::from_secs(1),
+            copy_patience: timing::STEP_TIMEOUT,
             copy_buffer_bytes: 16 << 20,
         }
     }

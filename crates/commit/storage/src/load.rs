@@ -2,10 +2,9 @@
 
 use crate::engine::{Engine, Result, Snapshot, Walk};
 use protocol::message::read::{Lookup, Scan};
-use protocol::{Key, KeyRange};
+use protocol::{Key, KeyRange, limits};
 use std::ops::ControlFlow;
 
-const LONGEST_MIDDLE: usize = 256;
 /// The engine's estimate is in whole blocks of files, and so is of no use for less than this.
 const LEAST_ESTIMATED_BYTES: u64 = 4 << 10;
 
@@ -37,7 +36,7 @@ pub fn middle(engine: &impl Engine, keys: &KeyRange) -> Key {
     let extended = |key: &Key, byte: u8| Key::from(&[&key[..], &[byte]].concat()[..]);
     let bytes: Vec<u8> = (1..=u8::MAX).collect();
     let mut middle = Key::start();
-    while middle.len() < LONGEST_MIDDLE && size_before(&middle) < total * 2 / 5 {
+    while middle.len() < limits::BOUND_BYTES && size_before(&middle) < total * 2 / 5 {
         let byte = bytes.partition_point(|byte| size_before(&extended(&middle, *byte)) <= total / 2);
         middle = extended(&middle, byte as u8);
     }

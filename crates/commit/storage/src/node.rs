@@ -14,6 +14,7 @@ use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{
     Changes, Context, Epoch, Fatal, KeyRange, KeySet, Message, Meter, Node, NodeId, Report, Time, Topology,
+    timing,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,11 +22,11 @@ use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
 
 /// How often the engine is asked whether it is congested.
-const CONGESTION_POLL: Duration = Duration::from_millis(20);
+const CONGESTION_POLL: Duration = timing::RETRY_INTERVAL;
 /// A node that has applied nothing new for this long does not call itself ready.
-const STALE: Duration = Duration::from_secs(2);
+const STALE: Duration = timing::MAX_DELAY;
 /// How often the disk's free space is measured.
-const SPACE_POLL: Duration = Duration::from_secs(5);
+const SPACE_POLL: Duration = timing::RENEWAL_INTERVAL;
 /// Compaction needs room to work in: this much, and a tenth of what is stored.
 const LEAST_RESERVE_BYTES: u64 = 256 << 20;
 

@@ -13,7 +13,7 @@ use crate::scan::{Cursor, Sink};
 use crate::store::{Gap, PageLimit, Store};
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
-use protocol::{Context, Epoch, Key, KeyRange, NodeId, Time};
+use protocol::{Context, Epoch, Key, KeyRange, NodeId, Time, limits, timing};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -22,12 +22,11 @@ const LONG_ANSWER_BYTES: usize = 4 << 10;
 
 /// An answer of this size is slow enough on its way that the reader asks again meanwhile. Each copy would
 /// make it slower still, so for a while the question is not heard again.
-const HUGE_ANSWER_BYTES: usize = 1 << 20;
-const HUGE_ANSWER_TRAVELS: Duration = Duration::from_secs(2);
-const MOST_HUGE_ANSWERS: usize = 64;
+const HUGE_ANSWER_BYTES: usize = limits::BYTES_PER_TURN;
+const HUGE_ANSWER_TRAVELS: Duration = timing::MAX_DELAY;
 
 /// A long scan that has been here for this long gets one more slice, and is then answered.
-const LONG_SCAN_WAIT: Duration = Duration::from_millis(100);
+const LONG_SCAN_WAIT: Duration = timing::STALL;
 
 pub enum Subject {
     Read(Lookup),
@@ -234,7 +233,7 @@ impl Reader {
 
     fn charge(&mut self, asker: Asker, bytes: usize, now: Time) {
         if bytes >= HUGE_ANSWER_BYTES {
-            self.huge_answers.drain(..self.huge_answers.len().saturating_sub(MOST_HUGE_ANSWERS - 1));
+            self.huge_answers.drain(..self.huge_answers.len().saturating_sub(limits::SHORT_LIST - 1));
             self.huge_answers.push_back((now, asker));
         }
         if bytes >= LONG_ANSWER_BYTES {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow::{Break, Continue};
 
 /// A large epoch is divided into entries of about this size, so that a page can end in the middle of it.
-const ENTRY_BYTES: usize = 16 << 10;
+const ENTRY_BYTES: usize = crate::LOG_ENTRY_BYTES;
 
 /// Some keys, and the epochs for which the node had their rows and logged their changes.
 #[derive(Serialize, Deserialize)]

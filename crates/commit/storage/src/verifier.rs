@@ -4,7 +4,9 @@
 //! outstanding at a time.
 
 use protocol::message::probe::{Contents, Finding, Probe, ProbeReply, Question};
-use protocol::{Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, RangeId, Report, Time, Topology};
+use protocol::{
+    Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, RangeId, Report, Time, Topology, timing,
+};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -12,11 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber};
 
-const ASK_AGAIN_AFTER_SILENCE: Duration = Duration::from_secs(1);
-const ASK_AGAIN_AFTER_REFUSAL: Duration = Duration::from_millis(100);
+const ASK_AGAIN_AFTER_SILENCE: Duration = timing::STEP_TIMEOUT;
+const ASK_AGAIN_AFTER_REFUSAL: Duration = timing::STALL;
 /// A round ends when nobody has answered for this long. A replica that restarted or is still being
 /// copied may do better in the next round, at a newer epoch.
-const ROUND_PATIENCE: Duration = Duration::from_secs(3);
+const ROUND_PATIENCE: Duration = timing::LEASE;
 const MOST_ROUNDS: u32 = 10;
 
 #[derive(Clone, Debug, Default)]

@@ -4,13 +4,13 @@ use crate::change_log::{self, ChangeLog};
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::record::Record;
 use protocol::message::probe::LogPosition;
-use protocol::{Epoch, HashMap, HashSet, Key, KeyRange, KeySet};
+use protocol::{Epoch, HashMap, HashSet, Key, KeyRange, KeySet, limits};
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 /// Rewinding commits after about this much, which bounds its memory.
-const REWOUND_KEYS_PER_COMMIT: usize = 256;
-const REWOUND_BYTES_PER_COMMIT: usize = 1 << 20;
+const REWOUND_KEYS_PER_COMMIT: usize = limits::KEYS_PER_TURN;
+const REWOUND_BYTES_PER_COMMIT: usize = limits::BYTES_PER_TURN;
 
 /// The store from one epoch until the next version's.
 pub struct Version<S> {

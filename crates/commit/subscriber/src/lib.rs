@@ -18,7 +18,10 @@ mod subscription;
 use flow::Latency;
 use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, Stride, ToRouter};
-use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate};
+use protocol::{
+    Changes, Context, Epoch, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate, limits,
+    timing,
+};
 use rand::seq::IteratorRandom;
 use routers::Routers;
 use snapshots::Snapshots;
@@ -45,12 +48,12 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
-            window_bytes: 1 << 20,
-            renew_interval: Duration::from_secs(1),
-            least_patience: Duration::from_millis(10),
-            most_patience: Duration::from_millis(250),
+            window_bytes: limits::BYTES_PER_TURN as u64,
+            renew_interval: timing::RENEWAL_INTERVAL,
+            least_patience: timing::JITTER,
+            most_patience: timing::FAILURE_TIMEOUT,
             snapshot_spacing: Duration::from_micros(500),
-            checker_report_interval: Duration::from_millis(50),
+            checker_report_interval: timing::HEARTBEAT,
             storage_report_interval: Duration::from_millis(400),
         }
     }

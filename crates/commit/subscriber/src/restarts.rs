@@ -5,12 +5,12 @@
 //! Left alone, that never ends. So a batch for a closed session teaches the feed to wait longer.
 
 use crate::Config;
-use protocol::Time;
+use protocol::{Time, limits};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How many closed sessions are remembered. It is enough for a few seconds of restarts.
-const MOST_REMEMBERED: usize = 64;
+const MOST_REMEMBERED: usize = limits::SHORT_LIST;
 /// The longest wait, in multiples of the usual one.
 const MOST_SLOWDOWN: u32 = 16;
 /// Each batch that does arrive in time takes one part in this many off the wait.

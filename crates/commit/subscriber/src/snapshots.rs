@@ -10,12 +10,12 @@ use crate::Config;
 use crate::routers::Routers;
 use flow::{Backoff, ReplicaSelector};
 use protocol::message::stream::ToRouter;
-use protocol::{Context, NodeId, Time};
+use protocol::{Context, NodeId, Time, limits};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Beyond this many, new tickets wait for an answer or for the next hedge.
-const MOST_IN_FLIGHT: usize = 64;
+const MOST_IN_FLIGHT: usize = limits::SHORT_LIST;
 /// Beyond this many the oldest request is forgotten, and a later one answers its tickets.
 const MOST_REMEMBERED: usize = 2 * MOST_IN_FLIGHT;
 

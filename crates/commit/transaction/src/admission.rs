@@ -12,7 +12,7 @@ pub(crate) mod backlog;
 pub(crate) mod limiter;
 
 use crate::admission::limiter::Limiter;
-use protocol::Time;
+use protocol::{Time, timing};
 use std::time::Duration;
 
 /// A query by itself costs the thread about half of what a writer's statement does, with its share of the commit.
@@ -40,8 +40,8 @@ impl Default for Config {
         Config {
             permits: 256,
             statements_per_turn: 32,
-            permit_lifetime: Duration::from_secs(1),
-            patience: Duration::from_secs(1),
+            permit_lifetime: timing::STEP_TIMEOUT,
+            patience: timing::STEP_TIMEOUT,
         }
     }
 }

@@ -29,7 +29,7 @@ use protocol::message::read::{Answer, Lookup};
 use protocol::message::stream::Stride;
 use protocol::{
     AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Scout, Time, Topology,
-    TransactionId,
+    TransactionId, limits, timing,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -50,8 +50,6 @@ pub struct Config {
     pub shapes: Shapes,
     /// The rows that this process keeps at hand, if something feeds them.
     pub cache: Option<cache::Cache>,
-    /// How long a read waits for a cache that is behind, before it goes to storage.
-    pub cache_patience: Duration,
     pub subscriber: subscriber::Config,
     /// How often the gateway's own subscription is sent a batch, while nobody waits for it.
     pub stream_stride: Stride,
@@ -59,6 +57,7 @@ pub struct Config {
     /// A read fails after this long, the wait for its snapshot included.
     pub read_patience: Duration,
     /// A lookup is hedged once its replica has said nothing for much longer than usual, and at least this long.
+    /// A read also waits this long for a cache that is behind, before it goes to storage.
     pub hedge_after: Duration,
     /// A request that may have been lost is repeated after this long.
     pub ask_again_after: Duration,
@@ -91,22 +90,21 @@ impl Default for Config {
             proxy: None,
             shapes: Shapes::default(),
             cache: None,
-            cache_patience: Duration::from_millis(10),
             subscriber: subscriber::Config::default(),
             stream_stride: Stride(32),
             admission: admission::Config::default(),
-            read_patience: Duration::from_millis(1950),
-            hedge_after: Duration::from_millis(10),
-            ask_again_after: Duration::from_millis(100),
-            retry_after: Duration::from_millis(1),
+            read_patience: timing::MAX_DELAY - timing::HEARTBEAT,
+            hedge_after: timing::JITTER,
+            ask_again_after: timing::STALL,
+            retry_after: timing::RESOLUTION,
             least_deadline: Duration::from_millis(40),
             commit_patience: Duration::from_secs(5),
             large_commit_bytes: 256 << 10,
             most_exact_reads: 16_384,
             row_piece_bytes: 128 << 10,
-            renew_claims_every: Duration::from_millis(100),
+            renew_claims_every: timing::STALL,
             hold_after: Duration::from_secs(20),
-            renew_holds_every: Duration::from_secs(5),
+            renew_holds_every: timing::IDLE_TIMEOUT,
             confirm_statements_after: Duration::from_millis(500),
         }
     }
@@ -157,7 +155,7 @@ pub(crate) struct Counters {
     contended: HashMap<Key, u64>,
 }
 
-const MAX_CONTENDED_KEYS: usize = 1024;
+const MAX_CONTENDED_KEYS: usize = limits::HINTS;
 
 impl Parts {
     fn next_number(&mut self) -> u64 {

@@ -24,7 +24,7 @@ use crate::state::State;
 use crate::state::buffer::{Target, Write};
 use forecast::{Forecast, Sequel};
 use protocol::message::check::Access;
-use protocol::{HashMap, Key, Time};
+use protocol::{HashMap, Key, Time, limits};
 use std::hash::BuildHasher;
 use std::sync::{Arc, RwLock};
 
@@ -35,7 +35,7 @@ const LESSON_EVERY: u64 = 16;
 /// Only so many of a transaction's last moments are learned from.
 const MOST_MOMENTS: usize = 32;
 /// Beyond this many shapes, all are forgotten and learned again.
-const MOST_SHAPES: usize = 8192;
+const MOST_SHAPES: usize = limits::HINTS;
 
 /// What a gateway has learned. Clones share it, so what one thread learns all of them know.
 #[derive(Clone, Default)]

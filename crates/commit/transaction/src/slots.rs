@@ -12,13 +12,13 @@ pub use reader::{LogBatch, LogQuery, LogReader, RowChange};
 use crate::{Database, Error, Result};
 use bytes::Bytes;
 use protocol::message::stream::ToRouter;
-use protocol::{Epoch, Node, Role, Slot, Topology};
+use protocol::{Epoch, Node, Role, Slot, Topology, timing};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// How often a proposer looks whether the topology has changed.
-const POLL: Duration = Duration::from_millis(2);
+const POLL: Duration = timing::RESOLUTION;
 
 impl Database {
     /// Every slot, as of some moment after this call began.

@@ -37,13 +37,13 @@ use cache::{Budget, Found};
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
 use protocol::row::{Columns, Filter};
-use protocol::{AttemptId, Changes, Epoch, Key, KeyRange, Time, TransactionId};
+use protocol::{AttemptId, Changes, Epoch, Key, KeyRange, Time, TransactionId, limits};
 use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
 
 /// The most lookups that one transaction has in flight.
-const LOOKUPS_AT_ONCE: usize = 2048;
+const LOOKUPS_AT_ONCE: usize = limits::KEYS_PER_TURN;
 
 /// One for each item that was looked up. `None` if it needed no lookup, or has no answer yet.
 type Answers = SmallVec<[Option<Answer>; 2]>;

@@ -22,6 +22,7 @@ use protocol::message::cut::{Cut, Snapshot};
 use protocol::message::stream::Stride;
 use protocol::{
     Changes, Context, Epoch, Generation, Key, KeyRange, NodeId, Operation, Role, TableId, Time, Topology,
+    timing,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,7 +33,7 @@ use subscriber::{Event, Subscriber, SubscriptionId};
 const MOST_PROXIES: usize = 64;
 
 /// Once somebody has had to wait for the subscription, it is sent every cut for this long.
-const EAGER_TIME: Duration = Duration::from_secs(1);
+const EAGER_TIME: Duration = timing::LINGER;
 
 pub struct Stream {
     pub subscriber: Subscriber,

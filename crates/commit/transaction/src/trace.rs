@@ -1,11 +1,12 @@
 //! A record of what one transaction waited for, and when each wait ended.
 
+use protocol::limits;
 use std::cell::RefCell;
 use std::fmt::Arguments;
 use std::rc::Rc;
 
 /// Later events are left out, until the earlier ones have been taken.
-const MOST_EVENTS: usize = 256;
+const MOST_EVENTS: usize = limits::SHORT_QUEUE;
 
 /// A handle to which a transaction adds its events. The default one records nothing, and costs next to nothing.
 #[derive(Clone, Default)]

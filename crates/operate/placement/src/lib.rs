@@ -20,7 +20,7 @@ mod survey;
 pub use groups::{checkers_for, seats_for, spares};
 pub use node::Placement;
 
-use protocol::{BUCKETS, NodeId, ROUTERS_PER_SHARD, Role, Topology};
+use protocol::{BUCKETS, NodeId, ROUTERS_PER_SHARD, Role, Topology, timing};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -57,15 +57,15 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
-            round: Duration::from_secs(1),
+            round: timing::RENEWAL_INTERVAL,
             rounds_until_dead: 30,
             rounds_until_hot: 2,
             rounds_until_cool: 60,
-            glance: Duration::from_millis(100),
+            glance: timing::REVIEW_INTERVAL,
             glances_until_starved: 5,
-            between_moves: Duration::from_secs(1),
+            between_moves: timing::RENEWAL_INTERVAL,
             rounds_of_grace: 5,
-            most_lag: Duration::from_secs(2),
+            most_lag: timing::MAX_DELAY,
             most_range_bytes: 512 << 20,
             least_node_bytes: 1 << 30,
             least_excess_reads: 100,

@@ -16,7 +16,7 @@ use protocol::message::admin::Admin;
 use protocol::message::cut::ToSequencer;
 use protocol::message::load::Seating;
 use protocol::{
-    CheckerSeat, Context, Epoch, Generation, KeyRange, NodeId, RangeMap, Report, Role, Time, Topology,
+    CheckerSeat, Context, Epoch, Generation, KeyRange, NodeId, RangeMap, Report, Role, Time, Topology, timing,
 };
 use starvation::{Move, Starvation};
 use std::collections::BTreeSet;
@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A hand-over for which the checkers are not prepared by then is given up.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDOVER_TIMEOUT: Duration = timing::LEASE;
 
 type SeatMap = RangeMap<Option<CheckerSeat>>;
 

@@ -1,5 +1,6 @@
 //! The messages that we send, written straight into the socket's buffer.
 
+use protocol::limits;
 use std::task::{Context, Poll};
 
 use bytes::{BufMut, Bytes};
@@ -12,7 +13,7 @@ use crate::frontend::{self, MAX_MESSAGE_BYTES, Reader};
 use crate::socket::Socket;
 
 /// The consumer of a replication stream sends only short messages.
-const MAX_FEEDBACK_BYTES: usize = 1024;
+const MAX_FEEDBACK_BYTES: usize = limits::SHORT_MESSAGE_BYTES;
 
 /// The messages that have no body.
 #[derive(Clone, Copy)]

@@ -16,6 +16,7 @@ mod probe;
 mod share;
 mod weight;
 
+use protocol::limits;
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
@@ -29,9 +30,9 @@ use crate::worker::Crew;
 use share::ServerState;
 pub use weight::Weight;
 
-const MAX_LINE_BYTES: u64 = 8 << 10;
+const MAX_LINE_BYTES: u64 = limits::SHORT_MESSAGE_BYTES as u64;
 /// The most connections that one check may close, so that their logins elsewhere are spread over time.
-const MAX_SHED_PER_CHECK: usize = 256;
+const MAX_SHED_PER_CHECK: usize = limits::SHORT_QUEUE;
 
 /// Answers checks until the process ends.
 pub async fn serve(

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use protocol::NodeId;
+use protocol::{NodeId, limits, timing};
 use tokio::sync::oneshot;
 use types::{Error, Result, code};
 
@@ -17,9 +17,9 @@ pub const MOST_SESSIONS: u16 = 60_000;
 const RESERVED_SESSIONS: usize = 3;
 /// How many sockets may be open beyond the limit on sessions: as many again, within these bounds.
 const LEAST_EXTRA_SOCKETS: usize = 64;
-const MOST_EXTRA_SOCKETS: usize = 1024;
+const MOST_EXTRA_SOCKETS: usize = limits::BACKLOG;
 /// A socket has this long to log in before it may be closed to make room. New ones wait in the kernel's backlog.
-const LEAST_LOGIN_TIME: Duration = Duration::from_secs(1);
+const LEAST_LOGIN_TIME: Duration = timing::STEP_TIMEOUT;
 
 /// A process id is its gateway's node id and then a number of this many bits. Node ids are taken modulo
 /// 32,768, so two gateways would share their process ids only if that many nodes were added between them.

@@ -4,6 +4,7 @@
 //! extended protocol nothing is done until the next Sync. However the connection ends, the session is
 //! dropped, which rolls back its transaction.
 
+use protocol::limits;
 use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
@@ -22,7 +23,6 @@ use crate::socket::Socket;
 use crate::startup::{self, STARTUP_TIME};
 use crate::worker::{Arrival, Shedding, Worker};
 
-const NOTIFICATIONS_AT_ONCE: usize = 65_536;
 /// Serves a client in a task of its own, on this thread.
 pub fn spawn(arrival: Arrival, worker: Rc<Worker>) {
     tokio::task::spawn_local(serve(arrival, worker));
@@ -171,7 +171,7 @@ impl Conversation<'_> {
 
     /// Sends what has come, but only so much that a flood cannot keep the client from being answered.
     async fn send_notifications(&mut self) -> Result<()> {
-        for _ in 0..NOTIFICATIONS_AT_ONCE {
+        for _ in 0..limits::LONG_QUEUE {
             let Some(notification) = self.session.take_notification()? else { break };
             self.socket.notification(&notification);
             if self.socket.is_full() {

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use types::{Error, Result, code};
 
 /// A larger message ends the connection. A bulk load in one statement should be a COPY.
-pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+pub const MAX_MESSAGE_BYTES: usize = protocol::codec::MAX_WRITE_SET_BYTES;
 
 pub const SYNC: u8 = b'S';
 pub const FLUSH: u8 = b'H';

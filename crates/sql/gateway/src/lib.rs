@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::message::admin::Admin;
-use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology};
+use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology, timing};
 use router::Proxy;
 use runtime::Endpoint;
 pub use tokio_rustls::TlsAcceptor;
@@ -137,7 +137,7 @@ async fn accept(next: impl AsyncFn() -> io::Result<Caller>, crew: &Arc<Crew>) ->
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                tokio::time::sleep(timing::STALL).await;
             }
         }
     }

@@ -9,21 +9,22 @@ use std::fmt::Write;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use protocol::HashMap;
+use protocol::{HashMap, limits};
 use session::{Costs, Runner, Session, StatementReport, Status};
 
 /// Shapes that one worker tells apart at a time. Further ones count only toward the histograms.
-const MAX_SHAPES: usize = 4096;
+const MAX_SHAPES: usize = limits::HINTS;
 /// Once the shapes have this many rows in `pg_stat_statements`, the half that has run least is forgotten.
 const MAX_STATISTICS: usize = MAX_SHAPES / 2;
 const MAX_SHAPE_BYTES: usize = 1024;
-const MAX_LABEL_BYTES: usize = 160;
+/// How much of a client's text gets into a label or the log.
+pub const MAX_LABEL_BYTES: usize = 160;
 /// Stands for a literal in the key of a shape. No statement can hold it.
 const LITERAL: &str = "\0";
 /// An overload makes every statement slow, and logging them all would add to it. The rest are only counted.
 const SLOW_LINES_PER_SECOND: u32 = 20;
 /// The statements, or rows, that a gateway reports on. It keeps the heaviest lately.
-const MAX_RANKED: usize = 24;
+pub const MAX_RANKED: usize = 24;
 const BOUNDS_MICROS: [u64; 20] = [
     250, 500, 1_000, 1_500, 2_000, 3_000, 5_000, 7_000, 10_000, 15_000, 20_000, 30_000, 50_000, 70_000,
     100_000, 200_000, 500_000, 1_000_000, 2_000_000, 10_000_000,

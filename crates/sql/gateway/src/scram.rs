@@ -1,6 +1,7 @@
 //! The server's side of SCRAM-SHA-256, without channel binding.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use protocol::limits;
 use session::Verifier;
 use types::{Error, Result};
 
@@ -10,7 +11,6 @@ use crate::socket::Socket;
 
 const MECHANISM: &str = "SCRAM-SHA-256";
 const RESPONSE: u8 = b'p';
-const MAX_RESPONSE_BYTES: usize = 2048;
 
 fn malformed() -> Error {
     violation("malformed SCRAM message")
@@ -19,7 +19,9 @@ fn malformed() -> Error {
 /// Whether the client knows the password.
 pub async fn challenge(socket: &mut Socket, verifier: &Verifier) -> Result<bool> {
     socket.authentication(Authentication::Mechanisms, format!("{MECHANISM}\0\0").as_bytes());
-    let (RESPONSE, body) = socket.receive(MAX_RESPONSE_BYTES).await? else { return Err(malformed()) };
+    let (RESPONSE, body) = socket.receive(limits::SHORT_MESSAGE_BYTES).await? else {
+        return Err(malformed());
+    };
     let mut body = Reader(&body);
     let (MECHANISM, Some(first)) = (body.text()?, body.value()?) else { return Err(malformed()) };
     let Some((header @ ("n,," | "y,,"), first)) = types::utf8(first)?.split_at_checked(3) else {
@@ -31,7 +33,9 @@ pub async fn challenge(socket: &mut Socket, verifier: &Verifier) -> Result<bool>
     let nonce = their_nonce.to_owned() + &BASE64_STANDARD.encode(rand::random::<[u8; 18]>());
     let ours = format!("r={nonce},s={},i={}", BASE64_STANDARD.encode(&verifier.salt), verifier.iterations);
     socket.authentication(Authentication::Challenge, ours.as_bytes());
-    let (RESPONSE, body) = socket.receive(MAX_RESPONSE_BYTES).await? else { return Err(malformed()) };
+    let (RESPONSE, body) = socket.receive(limits::SHORT_MESSAGE_BYTES).await? else {
+        return Err(malformed());
+    };
     let (last, proof) = types::utf8(&body)?.rsplit_once(",p=").ok_or_else(malformed)?;
     if last != format!("c={},r={nonce}", BASE64_STANDARD.encode(header)) {
         return Err(malformed());

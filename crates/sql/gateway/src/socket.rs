@@ -3,6 +3,7 @@
 //! Invariant: a round trip costs one read and one write, however many messages it has. Buffers grow
 //! only as bytes really arrive, and shrink again. Any wait here may be abandoned without losing a byte.
 
+use protocol::{limits, timing};
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
@@ -20,14 +21,12 @@ use types::{Error, Result, code};
 
 use crate::TlsAcceptor;
 
-/// What an idle connection keeps for each direction.
-const RESTING_BYTES: usize = 4 << 10;
 /// Once this much output is waiting, the session stops until the client has taken it.
-const FULL_BYTES: usize = 64 << 10;
+const FULL_BYTES: usize = limits::FULL_BUFFER_BYTES;
 /// While the gateway is short of memory, a longer message is refused.
-const LARGE_MESSAGE_BYTES: usize = 1 << 20;
+const LARGE_MESSAGE_BYTES: usize = limits::BYTES_PER_TURN;
 /// A client whose machine has vanished is noticed after about four of these.
-const PROBE_EVERY: Duration = Duration::from_secs(10);
+const PROBE_EVERY: Duration = timing::IDLE_TIMEOUT;
 
 /// A connection that no thread has taken up yet.
 pub enum Caller {
@@ -187,7 +186,7 @@ impl Socket {
     }
 
     async fn fill(&mut self) -> Result<()> {
-        self.input.reserve(self.input.len().max(RESTING_BYTES));
+        self.input.reserve(self.input.len().max(limits::IDLE_BUFFER_BYTES));
         let read = poll_fn(|task| pin!(self.stream.0.borrow_mut().read_buf(&mut self.input)).poll(task));
         match read.await.map_err(lost)? {
             0 => Err(lost(io::ErrorKind::UnexpectedEof.into())),
@@ -231,7 +230,7 @@ impl Socket {
         }
         poll_fn(|task| Pin::new(&mut *self.stream.0.borrow_mut()).poll_flush(task)).await.map_err(lost)?;
         // A buffer that was full is likely to fill again at once.
-        let keep = if self.is_full() { 2 * FULL_BYTES } else { RESTING_BYTES };
+        let keep = if self.is_full() { 2 * FULL_BYTES } else { limits::IDLE_BUFFER_BYTES };
         self.retired += std::mem::take(&mut self.sent) as u64;
         self.output.clear();
         self.output.shrink_to(keep);

@@ -16,8 +16,6 @@ use crate::worker::survey;
 
 pub const STARTUP_TIME: Duration = Duration::from_secs(20);
 const MAX_STARTUP_BYTES: usize = 10_000;
-/// How much of a stranger's text gets into the log.
-const LOGGED_CHARACTERS: usize = 200;
 
 /// What a first message may hold in place of a version.
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
@@ -83,7 +81,7 @@ fn log_refusal(parameters: &[(String, String)], address: Option<SocketAddr>, err
     if error.code == code::CONNECTION_FAILURE {
         return;
     }
-    let short = |text: &str| text.chars().take(LOGGED_CHARACTERS).collect::<String>();
+    let short = |text: &str| text.chars().take(crate::metrics::MAX_LABEL_BYTES).collect::<String>();
     let given =
         |name| parameters.iter().find(|pair| pair.0 == name).map_or(String::new(), |pair| short(&pair.1));
     let client = address.map_or("local".into(), |address| address.to_string());

@@ -12,7 +12,7 @@ use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::LocalBoxFuture;
-use protocol::{Fatal, Node, NodeId, Report, Topology};
+use protocol::{Fatal, Node, NodeId, Report, Topology, limits, timing};
 use runtime::Endpoint;
 use session::{Answer, Canceller, Engine, Question, Survey};
 use tokio::sync::{mpsc, oneshot};
@@ -24,12 +24,10 @@ use crate::socket::{Caller, Stream};
 use crate::{Config, Guard};
 
 /// When a worker's queue is full, whoever has a command for it waits.
-const QUEUED_COMMANDS: usize = 256;
-pub const PUBLISH_EVERY: Duration = Duration::from_millis(100);
-/// How many of its most contended rows a worker names each time.
-const RANKED_ROWS: usize = 8;
+const QUEUED_COMMANDS: usize = limits::SHORT_QUEUE;
+pub const PUBLISH_EVERY: Duration = timing::REVIEW_INTERVAL;
 /// A statement whose client has hung up is cancelled after one to two of these.
-const SWEEP_EVERY: Duration = Duration::from_millis(250);
+const SWEEP_EVERY: Duration = timing::FAILURE_TIMEOUT;
 
 /// Starts a task on this thread that talks with a client until it leaves.
 pub type Serve = fn(Arrival, Rc<Worker>);
@@ -330,7 +328,7 @@ impl Worker {
         contended.sort_unstable_by_key(|(_, count)| std::cmp::Reverse(*count));
         let named = contended
             .iter()
-            .take(RANKED_ROWS)
+            .take(crate::metrics::MAX_RANKED)
             .filter_map(|(key, count)| Some((self.engine.name_row(key)?, *count)));
         let named: Vec<_> = named.collect();
         let mut rankings = self.crew.rankings();

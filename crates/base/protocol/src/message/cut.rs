@@ -2,7 +2,9 @@
 
 use super::stream::Progress;
 use super::tail::Trim;
-use crate::{Difference, Epoch, Generation, JournalId, KeyRange, NodeId, Position, Throttled, Topology};
+use crate::{
+    Difference, Epoch, Generation, JournalId, KeyRange, NodeId, Position, Throttled, Topology, timing,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +45,7 @@ impl Snapshot {
 
 impl Cut {
     /// The time between cuts when there is nothing new.
-    pub const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+    pub const IDLE_INTERVAL: Duration = timing::STALL;
 
     pub fn snapshot(&self) -> Snapshot {
         Snapshot { epoch: self.epoch, generation: self.generation, schema_changed: self.schema_changed }

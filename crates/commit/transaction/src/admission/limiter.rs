@@ -9,18 +9,18 @@
 //! steps of those who hold one are never held up, and leave that much less room for newcomers.
 
 use crate::oneshot::Sender;
-use protocol::Time;
+use protocol::{Time, timing};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub const PERIOD: Duration = Duration::from_millis(100);
+pub const PERIOD: Duration = timing::REVIEW_INTERVAL;
 /// Congestion never takes the share below this…
 const LEAST_SHARE_PERCENT: usize = 10;
 /// …and each period without it adds this much.
 const RECOVERY_PERCENT: usize = 3;
 /// Permits come back unseen, so a queue is looked at this often.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Duration = timing::RESOLUTION;
 
 /// Counts against its limiter until it is dropped. The default one counts against none.
 #[derive(Clone, Default)]

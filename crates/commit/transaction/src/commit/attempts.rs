@@ -16,16 +16,16 @@ use protocol::message::check::{Footprint, Grant, Refusal, ToChecker};
 use protocol::message::cut::Cut;
 use protocol::{
     AttemptId, Changes, Context, Epoch, Generation, HashMap, JournalId, NodeId, Position, Throttled, Time,
-    TransactionId,
+    TransactionId, timing,
 };
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-const LONGEST_DEADLINE: Duration = Duration::from_secs(2);
+const LONGEST_DEADLINE: Duration = timing::MAX_DELAY;
 /// A slow guess at how fast a large entry gets through checkers, a journal and routers.
 const BYTES_PER_MILLISECOND: usize = 8 << 10;
-const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+const REVIEW_INTERVAL: Duration = timing::HEARTBEAT;
 
 pub struct Attempt {
     pub id: AttemptId,

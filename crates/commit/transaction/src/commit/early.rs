@@ -13,11 +13,11 @@ use crate::commit::grants::Grants;
 use crate::commit::machine::Validation;
 use crate::state::State;
 use protocol::message::check::{Access, Check, ClaimMode, ToChecker};
-use protocol::{Key, Node, NodeId, Topology};
+use protocol::{Key, Node, NodeId, Topology, limits};
 
 /// A transaction that uses more keys than this waits for its checks at COMMIT. A round trip is then a small
 /// part of its time, and its intents would be in many others' way.
-const MOST_KEYS: usize = 64;
+const MOST_KEYS: usize = limits::SHORT_LIST;
 
 impl Transaction {
     /// Says that the transaction is expected to do this much more, and then to commit promptly.

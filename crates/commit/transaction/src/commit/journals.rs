@@ -10,23 +10,24 @@ use crate::Config;
 use crate::stopwatch::Stopwatch;
 use flow::ReplicaSelector;
 use protocol::message::append::{Append, AppendReply, Entry};
-use protocol::{AttemptId, Context, JournalId, JournalSpec, NodeId, Time, Topology};
+use protocol::{AttemptId, Context, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing};
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// A journal is given appends only if it has answered this recently.
-const KNOWN_AWAKE_FOR: Duration = Duration::from_millis(60);
-const SURVEY_INTERVAL: Duration = Duration::from_millis(25);
+/// A journal is given appends only if it has answered one of the last two surveys.
+const KNOWN_AWAKE_FOR: Duration =
+    SURVEY_INTERVAL.saturating_add(SURVEY_INTERVAL).saturating_add(timing::JITTER);
+const SURVEY_INTERVAL: Duration = timing::RETRY_INTERVAL;
 /// While no journal is known to be awake.
-const URGENT_SURVEY_INTERVAL: Duration = Duration::from_millis(5);
+const URGENT_SURVEY_INTERVAL: Duration = timing::ROUND_TRIP;
 const JOURNALS_SURVEYED: usize = 2;
 /// Moving on now and then evens out the load.
-const LONGEST_STAY: Duration = Duration::from_millis(200);
+const LONGEST_STAY: Duration = timing::FAILURE_TIMEOUT;
 /// An append makes a second round trip, to the followers, which a probe does not.
 const PROBES_PER_APPEND: u32 = 2;
 /// A journal with this many unanswered appends gets no more.
-const MAX_UNANSWERED: usize = 4096;
+const MAX_UNANSWERED: usize = limits::BACKLOG;
 
 pub struct Journals {
     journals: BTreeMap<JournalId, Journal>,

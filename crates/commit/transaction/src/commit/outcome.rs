@@ -9,17 +9,16 @@ use crate::{Database, Error, Isolation, LockMode, Reading, Result, Transaction, 
 use bytes::Bytes;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key, KeyRange, TableId};
+use protocol::{Epoch, Key, KeyRange, TableId, limits, timing};
 use std::ops::Range;
 use std::time::Duration;
 
 /// An id is the epoch at which its block was reserved, then this many bits of counter.
 const COUNTER_BITS: u32 = 22;
 const BLOCK_LIFETIME: Duration = Duration::from_secs(600);
-const RETENTION: Duration = Duration::from_secs(24 * 3600);
+const RETENTION: Duration = timing::CLIENT_ABSENCE;
 /// One id in this many also pays for deleting expired outcomes, four times as many.
 const SWEEP_EVERY: u64 = 256;
-const TRIES: u32 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -47,7 +46,7 @@ impl Transaction {
         if let Some(id) = self.public_id_if_assigned() {
             return Ok(id);
         }
-        for _ in 0..TRIES {
+        for _ in 0..limits::RETRIES {
             let id = self.database.next_public_id(self.snapshot().await?).await?;
             let key = [key_of(id)];
             // While the lock lasts, whoever asks hears "in progress" and leaves this transaction be.
@@ -151,7 +150,7 @@ impl Database {
 
     /// Runs a transaction of our own, which is safe to repeat, until it gets past its rivals.
     async fn retry<T>(&self, body: impl AsyncFn(&Transaction) -> Result<T>) -> Result<T> {
-        for _ in 1..TRIES {
+        for _ in 1..limits::RETRIES {
             match body(&self.begin_errand()).await {
                 Err(Error::Rerun | Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => {}
                 // The caller's own transaction has not been sent anywhere.

@@ -14,7 +14,7 @@ use crate::state::buffer::{Target, Write};
 use crate::{Error, LockMode, Result, Transaction, Wait};
 use futures_util::future::{Either, select};
 use protocol::row::Columns;
-use protocol::{HashMap, Key, TableId, Time};
+use protocol::{HashMap, Key, TableId, Time, limits, timing};
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::ops::Range;
@@ -24,9 +24,9 @@ use std::time::Duration;
 
 /// How long an intention lock lasts, and how long one is waited for by a transaction that holds other locks.
 /// No deadlock is declared in less than 400 ms.
-const LIFETIME: Duration = Duration::from_millis(250);
+const LIFETIME: Duration = timing::FAILURE_TIMEOUT;
 /// How long any other transaction waits. That leaves a query half of its two seconds.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const LONGEST_WAIT: Duration = timing::STEP_TIMEOUT;
 
 /// A query earns credit, which is a span of time and runs out by itself. Each conflict that it suffers or is
 /// spared is worth this much…
@@ -35,12 +35,12 @@ const CONFLICT_CREDIT: Duration = Duration::from_secs(1);
 const WASTE_COST: Duration = Duration::from_millis(250);
 /// It takes locks while it has more than this, so a conflict now and then changes nothing.
 const LEAST_CREDIT: Duration = Duration::from_secs(3);
-const MOST_CREDIT: Duration = Duration::from_secs(10);
+const MOST_CREDIT: Duration = timing::IDLE_TIMEOUT;
 
 /// Beyond this many queries with credit, those whose credit has run out are forgotten, and new ones wait.
-const MOST_CONTESTED: usize = 1024;
+const MOST_CONTESTED: usize = limits::HINTS;
 /// Only so many of a transaction's first queries can be blamed for a conflict.
-const MOST_QUERIES: usize = 32;
+const MOST_QUERIES: usize = limits::SHORT_LIST;
 
 /// A thread's queries whose rows have lately been lost to rivals, by the names of their shapes.
 #[derive(Default)]

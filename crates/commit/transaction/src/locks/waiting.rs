@@ -14,13 +14,13 @@ use crate::state::buffer::Write;
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
 use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
-use protocol::{Key, Node, TransactionId};
+use protocol::{Key, Node, TransactionId, limits};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
 /// After giving way this often, a transaction fails with a conflict, so that two cannot swap rows for ever.
-const MOST_TIMES_TO_GIVE_WAY: u32 = 32;
+const MOST_TIMES_TO_GIVE_WAY: u32 = limits::RETRIES;
 
 /// Why a wait is for another row than the client's own order of locking would have it.
 #[derive(Clone, Copy)]

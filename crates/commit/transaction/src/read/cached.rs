@@ -40,7 +40,7 @@ impl Cached {
         }
         let waited_before = self.waiters.len();
         for (epoch, give_up, sender) in std::mem::take(&mut self.waiters) {
-            let give_up = give_up.unwrap_or(context.now + config.cache_patience);
+            let give_up = give_up.unwrap_or(context.now + config.hedge_after);
             if self.reader.has_reached(epoch) {
                 sender.send(());
             } else if context.now >= give_up {

@@ -5,13 +5,13 @@
 
 use crate::Config;
 use protocol::message::read::Hold;
-use protocol::{Context, Epoch, Role, Time, Topology};
+use protocol::{Context, Epoch, Role, Time, Topology, limits};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
 /// Only this many of one thread's snapshots are held, the oldest. The others have storage's retention.
-const MOST_HELD: usize = 64;
+const MOST_HELD: usize = limits::SHORT_LIST;
 
 /// A transaction's snapshot, which counts as in use until this is dropped.
 pub struct InUse(Rc<Cell<Epoch>>);

@@ -10,15 +10,13 @@ use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use flow::{Backoff, ReplicaSelector};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
-use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Time, Topology};
+use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Time, Topology, limits};
 use rand::Rng;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
-
-const MOST_TOPOLOGIES: usize = 32;
 
 /// A lookup has timed out, and may well be answered if it is made again.
 pub const STORAGE_IS_SLOW: Error = Error::Unavailable("storage");
@@ -295,7 +293,7 @@ impl Reads {
             let mut newer = self.topologies.len();
             self.topologies.retain(|topology| {
                 newer -= 1;
-                newer < MOST_TOPOLOGIES || in_use.contains(&topology.version)
+                newer < limits::SHORT_LIST || in_use.contains(&topology.version)
             });
             self.homes = config.machine.as_ref().map(|machine| homes(topology, machine)).unwrap_or_default();
         }

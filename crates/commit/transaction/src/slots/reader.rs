@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use protocol::message::probe::{Finding, LogPosition, Question};
 use protocol::message::row_log::{FOUND, LogPage, ReadLog, Tables};
 use protocol::{
-    AttemptId, Change, Changes, Epoch, Key, KeyRange, KeySet, Node, NodeId, Operation, Role, Topology,
+    AttemptId, Change, Changes, Epoch, Key, KeyRange, KeySet, Node, NodeId, Operation, Role, Topology, timing,
 };
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -21,8 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How long a node is first given for a page. It doubles with each failure, since a page may have a very long row.
-const PAGE_TIMEOUT: Backoff =
-    Backoff { first: Duration::from_millis(600), longest: Duration::from_millis(9_600) };
+const PAGE_TIMEOUT: Backoff = Backoff { first: Duration::from_millis(600), longest: timing::IDLE_TIMEOUT };
 
 /// The part of the stream that a reader wants.
 #[derive(Clone, Debug)]

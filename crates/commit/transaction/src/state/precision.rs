@@ -15,16 +15,16 @@ use bytes::Bytes;
 use protocol::message::check::{Footprint, LONGEST_IMAGE};
 use protocol::message::read::{Page, Scan};
 use protocol::row::Filter;
-use protocol::{HashSet, Key, NodeId, TableId};
+use protocol::{HashSet, Key, NodeId, TableId, limits};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 /// A page with more matches than this counts as read whole. Its filters spare it little, and each key costs.
-const MOST_MATCHES: usize = 64;
+const MOST_MATCHES: usize = limits::SHORT_LIST;
 /// A transaction that writes more keys than this is a bulk load, and shows no images.
 const MOST_IMAGES: usize = 256;
 /// Beyond this many tables, all are forgotten and learned again.
-const MOST_TABLES: usize = 1024;
+const MOST_TABLES: usize = limits::HINTS;
 
 /// Narrows a [`Read`] to some of its rows. It is always safe to ignore.
 #[derive(Debug)]

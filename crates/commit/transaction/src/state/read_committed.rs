@@ -13,11 +13,11 @@ use crate::state::{Savepoint, State};
 use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Access, ClaimMode, Footprint};
 use protocol::row::Columns;
-use protocol::{Epoch, Key, NodeId, Topology};
+use protocol::{Epoch, Key, NodeId, Topology, limits};
 use std::time::Duration;
 
 /// Bounds the questions that one transaction has at a checker.
-pub(super) const ASKED_AT_ONCE: usize = 256;
+pub(super) const ASKED_AT_ONCE: usize = limits::SHORT_QUEUE;
 
 /// Each write puts off the next confirmation by this much, so that a long transaction spends a small and constant
 /// share of its time on them.

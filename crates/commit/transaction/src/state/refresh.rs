@@ -13,14 +13,14 @@ use futures_util::future::try_join_all;
 use protocol::message::check::{Counter, Footprint, Question, RangeRead, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key, KeyRange, NodeId, Time};
+use protocol::{Epoch, Key, KeyRange, NodeId, Time, limits};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Each costs two round trips. With more changed rows than this, the transaction fails.
 const MOST_COMPARED: usize = 16;
 /// More reads and writes than this would keep the gateway's thread busy for too long.
-const MOST_CONFIRMED_IN_CACHE: usize = 2048;
+const MOST_CONFIRMED_IN_CACHE: usize = limits::KEYS_PER_TURN;
 
 /// The rows that have changed harmlessly, each with its counters as of the new snapshot.
 type Compared = BTreeMap<Key, Vec<Counter>>;

@@ -14,11 +14,11 @@ use super::{State, row_beside};
 use crate::{Database, Error, Result, Transaction};
 use futures_util::future::try_join;
 use protocol::row::Columns;
-use protocol::{Epoch, Key};
+use protocol::{Epoch, Key, limits};
 use std::time::Duration;
 
 /// Bounds the rows that are in memory at once.
-const COMPARED_AT_ONCE: usize = 1024;
+const COMPARED_AT_ONCE: usize = limits::KEYS_PER_TURN;
 
 /// How the transaction depends on one key.
 #[derive(Clone, Copy)]

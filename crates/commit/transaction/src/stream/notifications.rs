@@ -8,7 +8,7 @@
 
 use crate::{Database, Error, Result, Transaction};
 use futures_util::future::select;
-use protocol::{Changes, Epoch, HashMap, Key, KeyRange, TableId};
+use protocol::{Changes, Epoch, HashMap, Key, KeyRange, TableId, limits, timing};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
@@ -19,9 +19,9 @@ use std::time::Duration;
 use subscriber::{Subscriber, SubscriptionId};
 
 /// A listener whose unread notifications come to more than this fails.
-const MOST_UNREAD_BYTES: usize = 64 << 20;
+const MOST_UNREAD_BYTES: usize = limits::UNREAD_BYTES;
 /// How long [`Listener::catch_up`] waits. It only makes notifications prompt, and none is lost if it gives up.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
+const CATCH_UP_TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 
 /// Notifications in different scopes have nothing to do with each other. SQL has one for each database.
 pub type Scope = u32;

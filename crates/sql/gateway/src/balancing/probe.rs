@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use protocol::message::admin::Admin;
-use protocol::{Context, NodeId, Time, Topology};
+use protocol::{Context, NodeId, Time, Topology, limits, timing};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -18,9 +18,9 @@ const TARGETS: usize = 3;
 /// The longest rest between two probes. Each is random, so that none keeps in step with a scheduler's period.
 const MAX_REST: Duration = Duration::from_millis(40);
 /// After this long without an answer, other machines are chosen.
-const TIMEOUT: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 /// The delay is the mean of this many probes, which take a little over a second.
-const SAMPLES: usize = 64;
+const SAMPLES: usize = limits::SHORT_LIST;
 /// A pause or two are not starvation, so this many of the slowest are left out.
 const OUTLIERS: usize = 2;
 

@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::message::admin::Admin;
-use protocol::{Context, NodeId, Report, Role, Time, Topology};
+use protocol::{Context, NodeId, Report, Role, Time, Topology, timing};
 
 use super::probe::Prober;
 
 const DELAY_METRIC: &str = "gateway_probe_delay_microseconds";
 /// How many other gateways one compares itself with, however many there are.
 const PEERS: usize = 8;
-const ASK_EVERY: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = timing::RENEWAL_INTERVAL;
 /// A peer's answer counts for this long.
-const MEMORY: Duration = Duration::from_secs(3);
+const MEMORY: Duration = timing::LEASE;
 /// A gateway probes and asks its peers only for this long after a balancer has wanted its weight.
 const ATTENTION_SPAN: Duration = Duration::from_secs(60);
 /// A delay of twice the median is tolerated, or this if it is more. At one and a half times that, the weight is nil.

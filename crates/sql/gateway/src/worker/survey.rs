@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use protocol::message::survey::Survey as Message;
-use protocol::{Context, NodeId, Role, Time, Topology, codec};
+use protocol::{Context, NodeId, Role, Time, Topology, codec, limits, timing};
 use session::{Answer, Question, Survey};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -20,11 +20,11 @@ use super::{Command, Crew};
 use crate::connections::belongs_to;
 
 /// A gateway that is frozen or cut off costs a survey this long. One that is dead refuses the connection.
-const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
+const GATEWAY_TIMEOUT: Duration = timing::STEP_TIMEOUT;
 /// Shorter, so that one stuck worker does not hide the sessions of the others.
-const WORKER_TIMEOUT: Duration = Duration::from_millis(700);
+const WORKER_TIMEOUT: Duration = GATEWAY_TIMEOUT.saturating_sub(timing::FAILURE_TIMEOUT);
 /// When so many events wait for the first thread, whoever has another waits too.
-const QUEUED_EVENTS: usize = 256;
+const QUEUED_EVENTS: usize = limits::SHORT_QUEUE;
 /// Any further question from another gateway is told at once that we cannot answer.
 const MOST_BEING_ANSWERED: usize = 4096;
 
