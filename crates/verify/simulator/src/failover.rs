@@ -8,10 +8,11 @@ use protocol::{NodeId, Time};
 use std::time::Duration;
 
 const LIMIT: Duration = Duration::from_secs(1);
-const BUCKETS: [(u64, &str); 4] = [
+const BUCKETS: [(u64, &str); 5] = [
     (100, "failovers_within_100_ms_total"),
     (300, "failovers_within_300_ms_total"),
-    (600, "failovers_within_600_ms_total"),
+    (400, "failovers_within_400_ms_total"),
+    (500, "failovers_within_500_ms_total"),
     (1000, "failovers_within_1000_ms_total"),
 ];
 

@@ -12,7 +12,7 @@ use crate::plan::{Fleet, Plan};
 use futures_util::FutureExt;
 use protocol::message::check::{FromChecker, Question, Reply, ToChecker};
 use protocol::message::stream::{FromRouter, ToRouter};
-use protocol::{Message, NodeId, NodeSpec, Role, Time};
+use protocol::{Message, NodeId, NodeSpec, Role, Time, Topology};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -72,7 +72,10 @@ pub struct Contention {
     round_trip_micros: u64,
     #[arg(long, default_value_t = 300)]
     client_round_trip_micros: u64,
-    /// The share of its time for which each process is frozen
+    /// What is frozen. With journals, each of the first is led from a gateway's machine
+    #[arg(long, value_enum, default_value_t)]
+    frozen: Frozen,
+    /// The share of its time for which each of those is frozen
     #[arg(long, default_value_t = 0.0)]
     frozen_percent: f64,
     /// The mean length of a freeze. Each is up to a third more or less
@@ -97,6 +100,17 @@ pub struct Contention {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
+enum Frozen {
+    /// Every process, each by itself
+    #[default]
+    Processes,
+    /// The leader of each journal
+    Leaders,
+    /// All three replicas of each journal at once
+    Journals,
 }
 
 #[derive(Clone, Copy)]
@@ -217,6 +231,12 @@ impl Contention {
 
     fn plan(&self, scale: f64) -> Plan {
         let mut plan = Plan::wide(self.checkers, self.round_trip_micros / 3);
+        if self.frozen != Frozen::Processes {
+            let Topology { journals, nodes, .. } = Arc::make_mut(&mut plan.topology);
+            for (journal, machine) in journals.values().zip(&plan.machines) {
+                nodes.entry(journal.replicas[0]).and_modify(|leader| leader.machine = machine.clone());
+            }
+        }
         if self.placement {
             let (topology, shipped) = (Arc::make_mut(&mut plan.topology), placement::Config::default());
             for standby in self.checkers..placement::checkers_for(self.checkers) {
@@ -283,13 +303,23 @@ impl Contention {
         let mut thaws: BTreeMap<NodeId, Time> = BTreeMap::new();
         let chance_per_million = (self.frozen_percent / 100.0 / self.freeze_millis as f64 * 1e6) as u32;
         let lengths = self.freeze_millis * 2 / 3..=self.freeze_millis * 4 / 3;
+        let groups: Vec<Vec<NodeId>> = match self.frozen {
+            Frozen::Processes => cluster.world.running().into_iter().map(|id| vec![id]).collect(),
+            _ => cluster.topology().journals.values().map(|journal| journal.replicas.clone()).collect(),
+        };
         while cluster.world.now() < end || !thaws.is_empty() {
             let now = cluster.world.now();
             thaws.extract_if(.., |_, thaw| *thaw <= now).for_each(|(id, _)| cluster.world.pause(id, false));
-            for id in cluster.world.running() {
+            for group in &groups {
                 if now < end && dice.between(1..=1_000_000) <= chance_per_million {
-                    thaws.insert(id, now + Duration::from_millis(dice.between(lengths.clone())));
-                    cluster.world.pause(id, true);
+                    let thaw = now + Duration::from_millis(dice.between(lengths.clone()));
+                    let leads = |id: &NodeId| cluster.world.report(*id).is_some_and(|report| report.leader);
+                    let victims =
+                        group.iter().copied().filter(|id| self.frozen != Frozen::Leaders || leads(id));
+                    for id in Vec::from_iter(victims) {
+                        thaws.insert(id, thaw);
+                        cluster.world.pause(id, true);
+                    }
                 }
             }
             cluster.block_on(cluster.clock().sleep(Duration::from_millis(1)));
