@@ -286,7 +286,7 @@ fn a_bulk_load_is_forgotten_over_many_turns() {
         let mut metrics = world.checker.report().metrics.into_iter();
         metrics.find(|(name, _)| name == "checker_history_changes").unwrap().1
     };
-    assert!((8000..10_000).contains(&remembered(&world)));
+    assert!((10_000 - protocol::limits::KEYS_PER_TURN as u64..10_000).contains(&remembered(&world)));
     world.tell(&"wait 1 =>\n".repeat(10));
     assert_eq!(remembered(&world), 10);
 }

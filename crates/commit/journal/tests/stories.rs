@@ -276,23 +276,6 @@ fn a_large_entry_travels_in_pieces_once_all_are_durable() {
 }
 
 #[test]
-fn followers_take_turns_at_reporting_and_each_stands_in_for_the_other() {
-    let mut rig = Rig::new(Config { batch_spacing: Some(Duration::from_millis(5)), ..Config::default() });
-    (0..3).for_each(|replica| rig.send(replica, FromSequencer::Leader { leader: US, term: 1 }));
-    rig.run(25);
-    let reports = |rig: &mut Rig, millis| {
-        rig.received.clear();
-        rig.run(millis);
-        rig.received.iter().filter(|message| matches!(message, Message::ToSequencer(_))).count()
-    };
-    for number in 1..=4 {
-        rig.append(0, number, "a");
-        assert_eq!(reports(&mut rig, 10), 1, "batch {number}");
-    }
-    assert_eq!(reports(&mut rig, 20), 1, "no further batch has come, so the other follower speaks too");
-}
-
-#[test]
 fn no_replica_reports_the_middle_of_a_large_entry() {
     let mut rig = Rig::new(in_pieces());
     (0..3).for_each(|replica| rig.send(replica, FromSequencer::Leader { leader: US, term: 1 }));

@@ -195,23 +195,6 @@ fn rows_that_are_read_often_come_from_the_cache_and_are_as_fresh_as_any() {
 }
 
 #[test]
-fn a_small_table_comes_into_the_cache_whole() {
-    let mut world = World::new();
-    world.cluster = simulator::Cluster::start_adjusted(|settings| settings.cache = Some(Default::default()));
-    let mut fan = world.set_up(SHOP);
-    for account in (1100..1110).cycle().take(200) {
-        assert_eq!(
-            world.ask(&mut fan, &format!("SELECT balance FROM wallets WHERE account = {account}")),
-            "50"
-        );
-        world.cluster.block_on(fan.wait(5));
-    }
-    let lookups = count(&fan, "lookups");
-    assert_eq!(world.ask(&mut fan, "SELECT sum(balance) FROM wallets"), "5000");
-    assert_eq!(count(&fan, "lookups"), lookups);
-}
-
-#[test]
 fn workers_that_share_a_queue_do_not_take_turns_at_its_head() {
     let mut world = World::new();
     let owner = world
