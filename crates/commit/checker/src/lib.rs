@@ -279,6 +279,8 @@ impl Checker {
         let result = match self.judge(&mut intent) {
             Ok(granted) => {
                 intent.granted = granted;
+                let asked = intent.footprint.generation;
+                assert_eq!(asked, self.generation, "{attempt:?} would hold intents in another generation");
                 self.intents.insert(intent);
                 if !granted {
                     return self.undecided.push(attempt);

@@ -3,7 +3,8 @@
 //! One *chunk* is built at a time, from the sequencer's old cuts and the journals' followers, under
 //! a quota. A chunk serves every laggard that is passing through it, so when hundreds restart
 //! together the journals are read about once for each router, and not once for each of them.
-//! Chunks share a fixed amount of memory, and the oldest makes way for the newest.
+//! Chunks share a fixed amount of memory, and the oldest makes way for the newest. But none is begun while those that
+//! are being read fill half of it.
 
 use crate::Config;
 use crate::fetch::{Fetcher, Gone};
@@ -178,6 +179,16 @@ impl Replay {
             self.state = State::Idle;
             return Time::NEVER;
         };
+        // Two laggards in two large epochs would evict each other's chunk, and build it again for every batch.
+        let is_being_read = |chunk: &&Run| {
+            let mut readers = sessions.laggards(ring).filter(|it| chunk.has_next(it.place.epoch, &it.span));
+            readers.any(|reader| context.now < reader.served_at + config.replica_patience)
+        };
+        let busy_bytes: u64 = self.chunks.iter().filter(is_being_read).map(|chunk| chunk.size_bytes).sum();
+        if busy_bytes > config.replay_bytes() / 2 {
+            self.state = State::Resting;
+            return context.now + config.retry_interval;
+        }
         // Two that took turns all the way would never meet, and everything would be built twice.
         let is_short = ring.after.since(newest) < newest.since(oldest);
         let after = if is_short && !self.oldest_next { newest } else { oldest };

@@ -19,6 +19,8 @@ pub struct Cursor {
     /// From the first key of `ranges` to the last.
     pub span: KeyRange,
     pub place: Place,
+    /// When it was last sent a batch.
+    pub served_at: Time,
     credit: credit::Sender,
     may_replay: bool,
     stride: Stride,
@@ -69,6 +71,7 @@ impl Sessions {
             ranges,
             span,
             place: after,
+            served_at: Time::ZERO,
             credit: credit::Sender::new(credit),
             is_storage,
             may_replay,
@@ -147,7 +150,7 @@ impl Sessions {
                 };
                 run.fill(&mut batch, &cursor.ranges, cursor.credit.available_bytes());
                 assert!(cursor.place < batch.end(), "a batch would leave {node} at {:?}", cursor.place);
-                cursor.place = batch.end();
+                (cursor.place, cursor.served_at) = (batch.end(), context.now);
                 cursor.credit.note_sent(batch.cost_bytes());
                 batch.exhausted = !cursor.has_credit();
                 self.batches += 1;

@@ -56,7 +56,7 @@ fn seeds_that_once_failed_keep_every_promise() {
         [205_083, 5_012_619, 5_015_398, 5_038_975, 5_057_547, 5_060_562, 6_000_440, 6_004_946],
     );
     check(Scenario::Storm, [1_460_141_807]);
-    check(Scenario::Loads, [2_943_363_980, 3_652_079_042, 671_698_468, 286_173_569]);
+    check(Scenario::Loads, [2_943_363_980, 3_652_079_042, 671_698_468, 286_173_569, 1_405_615_693]);
     check(Scenario::Failover, [3389]);
     check(Scenario::Nonsense, [116, 1253, 1691, 400_040]);
 }

@@ -98,6 +98,37 @@ fn a_laggard_that_is_a_little_ahead_of_another_waits_for_it() {
 }
 
 #[test]
+fn a_laggard_catches_up_with_writes_that_outrun_the_quota_for_replays() {
+    let mut cluster = Cluster::with(router::Config {
+        memory_bytes: MEMORY_BYTES,
+        replay_bytes_per_second: 10_000,
+        ..Default::default()
+    });
+    cluster.frozen.insert(STORAGE[0]);
+    cluster.sell_for(1000);
+    cluster.frozen.clear();
+    cluster.sell_for(1500);
+    let sold = cluster.listener(STORAGE[0]).keys.len();
+    assert!(sold > 2450, "it has {sold} of 2500");
+}
+
+#[test]
+fn two_laggards_in_two_large_epochs_do_not_evict_each_other() {
+    let mut cluster = with_small_routers();
+    let keys: Vec<_> = (0..2000u16).map(u16::to_be_bytes).collect();
+    for (laggard, keys, pause) in [(STORAGE[0], &keys[..1000], 2000), (STORAGE[2], &keys[1000..], 200)] {
+        cluster.frozen.insert(laggard);
+        cluster.write(0, &keys.iter().map(|key| &key[..]).collect::<Vec<_>>());
+        cluster.run_for(pause);
+    }
+    SHARDS.as_flattened().iter().for_each(|node| cluster.boot(*node));
+    cluster.frozen.clear();
+    wait_until_storage_agrees(&mut cluster, 2000);
+    let replayed: u64 = SHARDS[0].iter().map(|it| cluster.metric(*it, "router_replay_bytes_total")).sum();
+    assert!(replayed < 5 * 1_100_000, "{replayed} bytes for two epochs of 1.1 MB");
+}
+
+#[test]
 fn a_dead_subscriber_does_not_stop_trimming_and_is_told_so() {
     let mut cluster = with_small_routers();
     cluster.frozen.insert(STORAGE[0]);
