@@ -30,6 +30,15 @@ const CONGESTED_BYTES: u64 = 16 << 30;
 const PREFETCHERS: usize = 16;
 /// On a busy core, this gives a thread for bulk scans a third of the share of any other.
 const SCANNERS_NICENESS: i32 = 5;
+/// Zstandard at its quickest. A block is too small to show what a table's rows have in common, so each file has a
+/// dictionary, which is trained on its beginning.
+const COLD_COMPRESSION: [(&str, &str); 2] = [
+    ("bottommost_compression", "kZSTD"),
+    (
+        "bottommost_compression_opts",
+        "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=1048576;max_dict_buffer_bytes=4194304}",
+    ),
+];
 const PREFETCHED_ROWS: usize = 16;
 /// Scans have to step over deleted rows, so a file is compacted out of turn if nearly all of this many
 /// neighbouring keys in it are deleted.
@@ -120,10 +129,16 @@ impl Rocks {
     }
 
     /// The page cache is taken to hold a few times as much as we do.
-    fn start_prefetchers(&mut self) -> Result<()> {
+    /// Beyond that, most of the store is cold and is read from the disk. The last level, which has nine tenths
+    /// of it, is then worth a slower compression.
+    fn adapt_to_size(&mut self) -> Result<()> {
         if self.prefetchers.is_none()
             && self.property(properties::LIVE_SST_FILES_SIZE)? > 4 * self.memory_bytes
         {
+            tracing::info!("the store has outgrown its memory, so its oldest rows will be compressed harder");
+            self.database().set_options(&COLD_COMPRESSION)?;
+            let by_name = COLD_COMPRESSION.map(|(name, value)| format!("{name}={value}")).join(";");
+            self.options = self.options.get_options_from_string(by_name)?;
             let pool = ThreadPoolBuilder::new().num_threads(PREFETCHERS).thread_name(|_| "prefetch".into());
             self.prefetchers = pool.build().ok();
         }
@@ -222,7 +237,7 @@ impl Engine for Rocks {
 
     fn is_congested(&mut self) -> Result<bool> {
         self.check_background()?;
-        self.start_prefetchers()?;
+        self.adapt_to_size()?;
         // Once it is behind, it waits for every flush, or `is_flushed` might never see them all done.
         let most_unflushed = if self.is_congested { 0 } else { WRITE_BUFFERS - 3 };
         self.is_congested = self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? > most_unflushed
