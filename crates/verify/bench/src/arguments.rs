@@ -48,6 +48,9 @@ pub(crate) struct Load {
     /// Drop the benchmark's four tables first
     #[arg(long)]
     pub replace: bool,
+    /// Go on with a history whose load was interrupted. Give the same accounts, history and details as before
+    #[arg(long, conflicts_with = "replace")]
+    pub resume: bool,
     /// Connections to each URL
     #[arg(long, default_value = "4")]
     pub connections: NonZeroUsize,
@@ -160,6 +163,9 @@ pub(crate) struct Audit {
     /// Connections of this part. All share one snapshot
     #[arg(long, default_value = "8")]
     pub connections: NonZeroUsize,
+    /// When to give up. It reads every order, so a large history needs more
+    #[arg(long, value_name = "SECONDS", default_value_t = crate::session::PATIENCE.as_secs())]
+    pub time_limit: u64,
     #[command(flatten)]
     pub company: Company,
     #[arg(long)]

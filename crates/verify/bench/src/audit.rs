@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use client::{Connection, Row, Statement, Url};
@@ -202,22 +202,23 @@ impl Terms {
 }
 
 /// May run during a sale.
-pub async fn audit(urls: &[Url], connections: usize) -> Result<Findings> {
+async fn audit(urls: &[Url], connections: usize, limit: Duration) -> Result<Findings> {
     let once = async |first: &mut Connection| {
         let terms = Terms::set(first, connections > 1).await?;
         read_share(first, urls, connections, &terms, Part::ONLY).await
     };
-    Ok(Session::new(urls, 0, &[]).persist(once).await.context("auditing")?.close())
+    Ok(Session::new(urls, 0, &[]).persist_for(limit, once).await.context("auditing")?.close())
 }
 
 /// Each part that is present reads a share. Only the chair's findings mean anything.
 pub(crate) async fn audit_together(
     urls: &[Url],
     connections: usize,
+    limit: Duration,
     meeting: &mut Meeting<'_>,
 ) -> Result<Findings> {
     if meeting.is_chair() && meeting.share().count == 1 {
-        return audit(urls, connections).await;
+        return audit(urls, connections, limit).await;
     }
     let (began, mut keeper, mut terms) = (Instant::now(), Session::new(urls, 0, &[]), Terms::default());
     if meeting.is_chair() {
@@ -228,7 +229,7 @@ pub(crate) async fn audit_together(
         terms.adopt(first).await?;
         read_share(first, urls, connections, &terms, share).await
     };
-    let own = Session::new(urls, 0, &[]).persist(once).await.context("auditing")?;
+    let own = Session::new(urls, 0, &[]).persist_for(limit, once).await.context("auditing")?;
     let shares = meeting.report(own, 3 * began.elapsed()).await?;
     ensure!(!meeting.is_chair() || shares.len() == share.count as usize, "the audit is incomplete");
     let mut books = Books::default();

@@ -72,9 +72,18 @@ impl History {
         lines
     }
 
-    fn write_order(&self, number: i64, random: &mut SmallRng, line: &mut String) -> std::fmt::Result {
+    /// The id of the first order of the batch that begins with `number`.
+    pub fn first_id(&self, number: i64) -> i64 {
+        self.id(number, &mut SmallRng::seed_from_u64(number as u64))
+    }
+
+    fn id(&self, number: i64, random: &mut SmallRng) -> i64 {
         let ids_each = ORDER_ID_MAX / self.orders;
-        let id = 1 + number * ids_each + random.random_range(0..ids_each);
+        1 + number * ids_each + random.random_range(0..ids_each)
+    }
+
+    fn write_order(&self, number: i64, random: &mut SmallRng, line: &mut String) -> std::fmt::Result {
+        let id = self.id(number, random);
         let share = 1.0 - (1.0 - number as f64 / self.orders as f64).sqrt();
         let account = (share * self.accounts as f64) as i64;
         let (year, month) = (random.random_range(YEARS), random.random_range(1..=12));

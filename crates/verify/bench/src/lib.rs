@@ -48,7 +48,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Rush(rush) => once(Plan::rush(&rush), &rush.client),
         Command::BestAvailable(best) => once(Plan::best_available(&best), &best.client),
         Command::Audit(audit) => block_on(Meeting::hold(&audit.urls, audit.company, async |meeting| {
-            let findings = audit::audit_together(&audit.urls, audit.connections.get(), meeting).await?;
+            let limit = std::time::Duration::from_secs(audit.time_limit);
+            let findings =
+                audit::audit_together(&audit.urls, audit.connections.get(), limit, meeting).await?;
             if meeting.is_chair() {
                 println!(
                     "{}",

@@ -51,7 +51,7 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
     meeting.ensure_nobody_is_absent()?;
     let mut first = Session::open(&load.urls, 0, &[]).await?;
     let history = History::new(load);
-    if meeting.is_chair() {
+    if meeting.is_chair() && !load.resume {
         create_tables(&mut first, load.replace).await?;
         if history.has_details() {
             apply(&mut first, "ALTER TABLE orders ADD COLUMN IF NOT EXISTS details text", None).await?;
@@ -61,11 +61,18 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
 
     let firsts = (0..load.accounts).step_by(WALLETS_PER_BATCH as usize);
     let stock = (firsts.map(|first| wallets(first, load.accounts)))
-        .chain((0..load.events).map(|id| event(id, SEATS_PER_EVENT)));
+        .chain((0..load.events).map(|id| event(id, SEATS_PER_EVENT)))
+        .take_while(|_| !load.resume);
     let part = load.company.part;
-    let batches =
-        part.of(stock).chain(part.of(history.batches()).map(|numbers| past_orders(&history, numbers)));
-    let total = load.accounts + load.events * SEATS_PER_EVENT + load.history;
+    let mut unloaded: Vec<_> = part.of(history.batches()).collect();
+    if load.resume {
+        unloaded = without_loaded(&mut first, &history, unloaded).await?;
+    }
+    let total = match load.resume {
+        true => unloaded.iter().map(|it| it.end - it.start).sum::<i64>() * i64::from(part.count),
+        false => load.accounts + load.events * SEATS_PER_EVENT + load.history,
+    };
+    let batches = part.of(stock).chain(unloaded.into_iter().map(|numbers| past_orders(&history, numbers)));
     let (batches, done, shown) = (RefCell::new(batches), Cell::new(0), Cell::new(began));
     let next = || batches.borrow_mut().next();
     let work = async |number| {
@@ -93,6 +100,22 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
     let seconds = began.elapsed().as_secs_f64();
     println!("Loaded {total} rows in {seconds:.1} s ({:.0} a second).", total as f64 / seconds);
     Ok(())
+}
+
+/// Those of `batches` that are not in the database. A batch is one transaction, so its first order stands for all.
+async fn without_loaded(
+    session: &mut Session<'_>,
+    history: &History,
+    batches: Vec<Range<i64>>,
+) -> Result<Vec<Range<i64>>> {
+    let mut unloaded = Vec::new();
+    for numbers in batches {
+        let query = format!("SELECT 1 FROM orders WHERE order_id = {}", history.first_id(numbers.start));
+        let mut is_loaded = false;
+        session.persist(async |connection| connection.query(&query, |_| is_loaded = true).await).await?;
+        unloaded.extend((!is_loaded).then_some(numbers));
+    }
+    Ok(unloaded)
 }
 
 async fn create_tables(session: &mut Session<'_>, replace: bool) -> Result<()> {

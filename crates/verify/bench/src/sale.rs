@@ -112,7 +112,10 @@ async fn close(
             closing.seats_sold = driver.catalogue().seats_sold(&client.urls).await?;
         }
         if !client.no_audit {
-            closing.audit = Some(audit::audit_together(&client.urls, audit::CONNECTIONS, meeting).await?);
+            closing.audit = Some(
+                audit::audit_together(&client.urls, audit::CONNECTIONS, crate::session::PATIENCE, meeting)
+                    .await?,
+            );
         }
         anyhow::Ok(())
     };

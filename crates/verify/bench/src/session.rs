@@ -9,7 +9,7 @@ pub const CONNECT_LIMIT: Duration = Duration::from_secs(10);
 const CONNECT_PAUSE: Duration = Duration::from_millis(50);
 const HOMESICK_AFTER: Duration = Duration::from_secs(2);
 /// How long work that is not measured keeps trying: enough for a whole cluster to restart.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Session<'a> {
     urls: &'a [Url],
@@ -81,16 +81,25 @@ impl<'a> Session<'a> {
     /// Repeats `work`, which must be safe to repeat, through conflicts and lost connections.
     pub async fn persist<T>(
         &mut self,
+        work: impl AsyncFnMut(&mut Connection) -> client::Result<T>,
+    ) -> client::Result<T> {
+        self.persist_for(PATIENCE, work).await
+    }
+
+    /// As [`Self::persist`], for work that may take up to `limit`.
+    pub async fn persist_for<T>(
+        &mut self,
+        limit: Duration,
         mut work: impl AsyncFnMut(&mut Connection) -> client::Result<T>,
     ) -> client::Result<T> {
         let began = Instant::now();
         loop {
-            let error = match within(PATIENCE, async { work(self.connection().await?).await }).await {
+            let error = match within(limit, async { work(self.connection().await?).await }).await {
                 Ok(value) => return Ok(value),
                 Err(error) => error,
             };
             self.recover(&error).await;
-            if !(error.is_retryable() || error.leaves_doubt()) || began.elapsed() > PATIENCE {
+            if !(error.is_retryable() || error.leaves_doubt()) || began.elapsed() > limit {
                 return Err(error);
             }
             tokio::time::sleep(CONNECT_PAUSE * 2).await;

@@ -13,6 +13,11 @@ fn every_scenario_runs_and_no_seat_is_sold_twice() {
         ledgerline(&format!("bench {line} --timeout 120 --connections 16")).args(&cluster.urls).succeeds()
     };
     ledgerline(&format!("{LOAD} --history 25000")).args(&cluster.urls).succeeds();
+    // As if the load had been interrupted before its last batch.
+    let last_batch = "SELECT order_id FROM orders ORDER BY order_id DESC LIMIT 7000";
+    query(&cluster.urls[0], &format!("DELETE FROM orders WHERE order_id IN ({last_batch})"));
+    let resumed = ledgerline(&format!("{LOAD} --history 25000 --resume")).args(&cluster.urls).succeeds();
+    assert!(resumed.contains("Loaded 7000 rows"), "{resumed}");
     assert!(ledgerline("bench audit").args(&cluster.urls).succeeds().contains("clean: 25000 orders"));
     bench("peak --rate 20 --ramp-to 40 --steps 2 --seconds 1 --warm-up 0");
     bench("hot --seconds 1 --warm-up 0");
