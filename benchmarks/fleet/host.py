@@ -118,6 +118,10 @@ def ledgerline(*arguments):
     return run(*arguments, "--dir", DATA) if is_leading() else 0
 
 
+def reason(metric):
+    return metric.split('"')[1]
+
+
 def watch(seconds):
     """Times the healing of a lost machine, or follows a load."""
     began, was_healthy, next_line = time.monotonic(), None, 0
@@ -127,9 +131,11 @@ def watch(seconds):
             stores = [process["metrics"] for process in status["processes"] if process["role"] == "storage"]
             stored, copied, copying = ([it.get(f"storage_{name}", 0) for it in stores] for name in STORAGE_TOTALS)
             free = min((it["storage_disk_free_bytes"] for it in stores if "storage_disk_free_bytes" in it), default=0)
+            metrics = (item for process in status["processes"] for item in process["metrics"].items())
+            reasons = [f"{reason(name)} {size / 1e9:.1f}" for name, size in metrics if name.startswith("placement_copy_bytes")]
             line = (
                 f"{time.time():.0f} {elapsed:4.0f} s: {sum(stored) / 1e9:.1f} GB stored, {max(stored) / 1e9:.1f} on the fullest, "
-                f"{free / 1e9:.1f} free on the tightest; {sum(copied) / 1e9:.1f} GB copied, {sum(copying)} ranges to go; "
+                f"{free / 1e9:.1f} free on the tightest; {sum(copied) / 1e9:.1f} GB copied {reasons}, {sum(copying)} ranges to go; "
                 f"{next(iter(status['problems']), 'healthy')[:80]}"
             )
             print(line, flush=True)

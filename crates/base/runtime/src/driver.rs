@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::{self, Poll};
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
@@ -39,7 +39,13 @@ pub struct Endpoint {
     mailbox: Arc<Mailbox>,
     /// The nodes on other threads of this process that this one talks with.
     siblings: HashMap<NodeId, Arc<Mailbox>>,
+    /// Where this node leaves its metrics, if it is a [`Self::reporting_visitor`].
+    outgoing_metrics: Option<SharedMetrics>,
+    /// Where such a visitor leaves them for this node.
+    incoming_metrics: SharedMetrics,
 }
+
+type SharedMetrics = Arc<Mutex<Vec<(String, u64)>>>;
 
 impl Endpoint {
     fn new(me: NodeId, listener: Option<std::net::TcpListener>, access: Access) -> Endpoint {
@@ -50,6 +56,8 @@ impl Endpoint {
             direct_roles: &[],
             mailbox: Arc::default(),
             siblings: HashMap::default(),
+            outgoing_metrics: None,
+            incoming_metrics: Arc::default(),
         }
     }
 
@@ -69,6 +77,13 @@ impl Endpoint {
         sibling.siblings.insert(self.me, self.mailbox.clone());
         self.siblings.insert(sibling.me, sibling.mailbox.clone());
         sibling
+    }
+
+    /// A visitor for another thread of this process, whose metrics appear among this node's, since nobody can dial
+    /// a visitor to ask. They are gathered in each of its turns, so it should have few.
+    pub fn reporting_visitor(&self) -> Endpoint {
+        let outgoing_metrics = Some(self.incoming_metrics.clone());
+        Endpoint { outgoing_metrics, ..Endpoint::visitor(self.access.clone()) }
     }
 
     /// Dials nodes in these roles itself, and not through the switch. That saves two wake-ups for each message,
@@ -112,6 +127,8 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         mailbox: endpoint.mailbox,
         mail: Vec::new(),
         siblings: endpoint.siblings,
+        outgoing_metrics: endpoint.outgoing_metrics,
+        incoming_metrics: endpoint.incoming_metrics,
         started: Instant::now(),
         due: Time::NEVER,
         recovered: Time::ZERO,
@@ -134,6 +151,8 @@ struct Driver<N> {
     /// Swapped with the mailbox's contents.
     mail: Vec<(NodeId, Message)>,
     siblings: HashMap<NodeId, Arc<Mailbox>>,
+    outgoing_metrics: Option<SharedMetrics>,
+    incoming_metrics: SharedMetrics,
     started: Instant,
     /// When the node wants its next turn.
     due: Time,
@@ -172,7 +191,9 @@ impl<N: Node> Driver<N> {
     }
 
     fn turn(&mut self, task: &mut task::Context) -> Result<Time, Fatal> {
-        let Driver { node, context, network, events, mailbox, mail, siblings, stop_by, .. } = self;
+        let Driver {
+            node, context, network, events, mailbox, mail, siblings, stop_by, incoming_metrics, ..
+        } = self;
         mailbox.collect(mail);
         mail.drain(..).for_each(|(from, message)| node.receive(from, message, context));
         std::mem::swap(events, &mut network.events.borrow_mut());
@@ -180,7 +201,8 @@ impl<N: Node> Driver<N> {
             match event {
                 Event::Received(from, Message::Admin(Admin::Inspect)) => {
                     let (pid, topology_version) = (std::process::id(), node.topology().version);
-                    context.send(from, Admin::Report { report: report(node), pid, topology_version });
+                    let report = report(node, incoming_metrics);
+                    context.send(from, Admin::Report { report, pid, topology_version });
                 }
                 Event::Received(from, Message::Admin(Admin::Ping(ping))) => {
                     context.send(from, Admin::Pong(ping))
@@ -198,11 +220,14 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, message) if !message.may_come_from(from) => {}
                 Event::Received(from, message) => node.receive(from, message, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
-                Event::WantsReport(asker) => drop(asker.send(report(node))),
+                Event::WantsReport(asker) => drop(asker.send(report(node, incoming_metrics))),
             }
         }
         network.driver.set(Some(task.waker().clone()));
         let wanted = node.tick(context)?;
+        if let Some(metrics) = &self.outgoing_metrics {
+            *metrics.lock().expect("a panic ends the process") = node.report().metrics;
+        }
         let topology = node.topology();
         if network.topology.replace(topology.clone()).version != topology.version && !context.me.is_visitor()
         {
@@ -302,8 +327,9 @@ async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
     Ok(())
 }
 
-fn report(node: &impl Node) -> Report {
+fn report(node: &impl Node, of_visitor: &SharedMetrics) -> Report {
     let mut report = node.report();
+    report.metrics.extend_from_slice(&of_visitor.lock().expect("a panic ends the process"));
     report.metrics.extend(metrics::of_process());
     report
 }

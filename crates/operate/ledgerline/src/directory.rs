@@ -47,6 +47,7 @@ pub struct Site {
 
 /// What only the operator knows about a machine.
 #[derive(Clone, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
 pub struct Tuning {
     /// How many packets a second, in and out together, this machine can take before they queue
     #[arg(long, value_name = "N", default_value_t = Tuning::default().packets, value_parser = clap::value_parser!(u32).range(1..))]
@@ -66,6 +67,9 @@ pub struct Tuning {
     /// How fast each storage process may copy ranges from others, in MB a second
     #[arg(long, value_name = "MB", default_value_t = Tuning::default().copy_rate, value_parser = clap::value_parser!(u32).range(1..))]
     pub copy_rate: u32,
+    /// A range that takes more disk than this is split. Give the sequencer's machines the same
+    #[arg(long, value_name = "MB", default_value_t = Tuning::default().range_size, value_parser = clap::value_parser!(u32).range(1..))]
+    pub range_size: u32,
     /// How old a snapshot that is in use may get, such as that of a pg_dump or a backup
     #[arg(long, value_name = "MINUTES", default_value_t = Tuning::default().snapshot_lifetime, value_parser = clap::value_parser!(u32).range(5..))]
     pub snapshot_lifetime: u32,
@@ -84,6 +88,7 @@ impl Default for Tuning {
         Tuning {
             storage_memory: None,
             copy_rate: (storage.copy_bytes_per_second >> 20) as u32,
+            range_size: (placement::Config::default().most_range_bytes >> 20) as u32,
             snapshot_lifetime: (storage.snapshot_lifetime.as_secs() / 60) as u32,
             slot_disk: (storage.row_log_bytes >> 20) as u32,
             packets: 5_000 * crate::node::cores() as u32,

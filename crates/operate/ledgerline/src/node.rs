@@ -54,8 +54,8 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let data = directory.node(spec.role, me);
     std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
     let share = Share::of(&seed, &site);
-    let endpoint = Endpoint::member(me, listener, access.clone())
-        .dialling_directly(runtime::direct_peers(spec.role, &seed));
+    let endpoint =
+        Endpoint::member(me, listener, access).dialling_directly(runtime::direct_peers(spec.role, &seed));
     Ok(match spec.role {
         Role::Gateway => {
             // The supervisor keeps the port open across our restarts.
@@ -97,11 +97,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
         }
         Role::Sequencer => {
             let disk = Box::new(FileDisk::open(&data)?);
-            let placement = placement::Placement::new(me, seed.clone(), Default::default());
+            let config = placement::Config::with_range_bytes(u64::from(site.tuning.range_size) << 20);
+            let placement = placement::Placement::new(me, seed.clone(), config);
+            let visitor = endpoint.reporting_visitor();
             // On a thread of its own, so that no cut waits for a plan.
-            std::thread::Builder::new()
-                .name("placement".into())
-                .spawn(|| drive(placement, Endpoint::visitor(access)))?;
+            std::thread::Builder::new().name("placement".into()).spawn(|| drive(placement, visitor))?;
             drive(sequencer::Sequencer::open(me, seed, disk, Default::default())?, endpoint)
         }
         Role::Router => drive(router::Router::new(me, seed, Default::default()), endpoint),

@@ -76,6 +76,13 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The default settings, with every size scaled to that of the largest range.
+    pub fn with_range_bytes(most_range_bytes: u64) -> Config {
+        let usual = Config::default();
+        let least_node_bytes = most_range_bytes * (usual.least_node_bytes / usual.most_range_bytes);
+        Config { most_range_bytes, least_node_bytes, ..usual }
+    }
+
     fn cooling_time(&self) -> Duration {
         self.round * self.rounds_until_cool
     }

@@ -12,11 +12,30 @@ use std::sync::Arc;
 
 /// How many times each kind of step has been proposed.
 #[derive(Default)]
-pub struct Steps(BTreeMap<&'static str, u64>);
+pub struct Steps {
+    counts: BTreeMap<&'static str, u64>,
+    /// For the steps that start a copy: how large their ranges were.
+    copy_bytes: BTreeMap<&'static str, u64>,
+}
 
 impl Steps {
     pub fn count(&mut self, step: &'static str) {
-        *self.0.entry(step).or_default() += 1;
+        *self.counts.entry(step).or_default() += 1;
+    }
+
+    pub fn count_copy_bytes(&mut self, step: &'static str, bytes: u64) {
+        *self.copy_bytes.entry(step).or_default() += bytes;
+    }
+
+    fn add(&mut self, other: Steps) {
+        other.counts.into_iter().for_each(|(step, count)| *self.counts.entry(step).or_default() += count);
+        other.copy_bytes.into_iter().for_each(|(step, bytes)| self.count_copy_bytes(step, bytes));
+    }
+
+    fn metrics(&self) -> Vec<(String, u64)> {
+        let counts = self.counts.iter().map(|(step, count)| (format!("placement_{step}_total"), *count));
+        let name = |step| format!("placement_copy_bytes_total{{reason=\"{step}\"}}");
+        counts.chain(self.copy_bytes.iter().map(|(step, bytes)| (name(step), *bytes))).collect()
     }
 }
 
@@ -105,13 +124,13 @@ impl Placement {
             // Only the sequencer knows whether it is time, so this must not hold up anything else.
             groups::remove_closed_journals(&mut next);
         } else {
-            tracing::info!(version = next.version + 1, steps = ?steps.0, "proposing a topology");
+            tracing::info!(version = next.version + 1, steps = ?steps.counts, "proposing a topology");
         }
         if next != *self.topology {
             next.version += 1;
             context.send(self.host, ToSequencer::Propose(Arc::new(next)));
         }
-        steps.0.into_iter().for_each(|(step, count)| *self.steps.0.entry(step).or_default() += count);
+        self.steps.add(steps);
     }
 }
 
@@ -163,7 +182,6 @@ impl Node for Placement {
     }
 
     fn report(&self) -> Report {
-        let metrics = self.steps.0.iter().map(|(step, count)| (format!("placement_{step}_total"), *count));
-        Report { ready: true, leader: self.survey.is_some(), epoch: None, metrics: metrics.collect() }
+        Report { ready: true, leader: self.survey.is_some(), epoch: None, metrics: self.steps.metrics() }
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Each step works on one [`Draft`], which already counts every copy in progress as done, so nothing
 //! is remedied twice. Repairs come first, and tidying last.
+//!
+//! Measurements waver while storage is busy, and copies make it busier. So a copy has to be earned by an imbalance that
+//! has lasted, in proportion to its size. Otherwise each round's copies would call for the next.
 
 mod bulk;
 mod draft;
@@ -19,12 +22,22 @@ use std::ops::RangeInclusive;
 /// What earlier rounds showed. Losing it only delays a decision.
 #[derive(Default)]
 pub struct History {
-    hot_rounds: HashMap<NodeId, u32>,
+    hot_spells: HashMap<NodeId, HotSpell>,
+    /// For how many rounds in a row each node has had too many bytes, or too few.
+    uneven_rounds: HashMap<NodeId, u32>,
     /// The nodes that have lately been relieved, each with the rounds for which it is still spared.
     spared_rounds: HashMap<NodeId, u32>,
     /// Where the middle half of each busy range's reads fell in the last round.
     hot_spots: HashMap<RangeId, RangeInclusive<Key>>,
     cool_rounds: HashMap<RangeId, u32>,
+}
+
+/// An unbroken run of rounds in which a node has been hot.
+#[derive(Clone, Copy, Default)]
+struct HotSpell {
+    rounds: u32,
+    /// The size of the ranges that have been moved off the node in those rounds.
+    moved_bytes: f64,
 }
 
 impl History {

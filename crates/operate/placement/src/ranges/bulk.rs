@@ -39,15 +39,24 @@ fn bucket_start(bucket: usize) -> Key {
     Key::from(&[bucket as u8][..])
 }
 
-pub fn even_out(draft: &mut Draft, history: &History) {
+pub fn even_out(draft: &mut Draft, history: &mut History) {
     // A range that no replica has reported, as just after a cut, would count as empty and attract others. Those moves
     // cut more ranges and make storage lag, so they would never end.
     if draft.pieces.iter().any(|piece| piece.safe.is_empty()) {
         return;
     }
     let (mean, margin) = (draft.mean_bulk, draft.mean_bulk * TOLERANCE);
-    let is_uneven = |node: &NodeId| (draft.keepers[node].bulk - mean).abs() > margin;
-    let mut uneven: Vec<_> = draft.fit_by(|keeper| keeper.bulk).into_iter().filter(is_uneven).collect();
+    let deviation = |node: &NodeId| (draft.keepers[node].bulk - mean).abs();
+    let mut uneven = draft.fit_by(|keeper| keeper.bulk);
+    uneven.retain(|node| deviation(node) > margin);
+    let streak =
+        |node: &NodeId| (*node, history.uneven_rounds.get(node).map_or(1, |rounds| rounds.saturating_add(1)));
+    history.uneven_rounds = uneven.iter().map(streak).collect();
+    // Compaction that is behind explains a modest difference for a while. It does not explain a new node.
+    let has_lasted = |node: &NodeId| history.uneven_rounds[node] >= draft.config.rounds_until_cool;
+    if !uneven.iter().any(|node| deviation(node) > 2.0 * margin || has_lasted(node)) {
+        return;
+    }
     // They take turns, so that each gets something before any has all.
     while !uneven.is_empty() {
         uneven.retain(|node| trade(draft, *node, history));

@@ -200,6 +200,7 @@ impl<'a> Draft<'a> {
 
     pub fn start_copy(&mut self, index: usize, join: Join, step: &'static str) {
         self.edit(index, step, |piece| piece.spec.joining.push(join));
+        self.steps.count_copy_bytes(step, self.pieces[index].size_bytes as u64);
     }
 
     /// Cuts a piece in two at a key inside it, and returns the place of the upper part.

@@ -3,9 +3,12 @@
 //! A hot range is cut into slivers, which are then moved to cool nodes. That is better than more
 //! replicas of the whole, each of which would have to apply all its writes. Only what cannot be cut,
 //! such as one row or what one scan covers, gets more replicas.
+//!
+//! Invariant: no more bytes are moved off a node than its heat has earned, which is one range of the largest size
+//! for each cooling time that it has lasted. So slivers move at once, and a burst of reads moves nothing large.
 
-use super::History;
 use super::draft::{Draft, Piece};
+use super::{History, HotSpell};
 use protocol::{Join, Key, NodeId, REPLICAS};
 
 /// A node is hot above this many times the mean, and is then relieved until it is below…
@@ -32,20 +35,22 @@ pub fn spread(draft: &mut Draft, history: &mut History) {
     let threshold = hot_reads(draft);
     let hot: Vec<_> =
         draft.fit_by(|it| -it.reads).into_iter().filter(|it| draft.keepers[it].reads > threshold).collect();
-    let streak =
-        |node: &NodeId| (*node, history.hot_rounds.get(node).map_or(1, |rounds| rounds.saturating_add(1)));
-    history.hot_rounds = hot.iter().map(streak).collect();
+    let spell = |node: &NodeId| {
+        let before = history.hot_spells.get(node).copied().unwrap_or_default();
+        (*node, HotSpell { rounds: before.rounds.saturating_add(1), ..before })
+    };
+    history.hot_spells = hot.iter().map(spell).collect();
     history.spared_rounds.retain(|_, rounds| {
         *rounds = rounds.saturating_sub(1);
         *rounds > 0
     });
-    for node in hot
-        .into_iter()
-        .filter(|node| history.hot_rounds[node] >= draft.config.rounds_until_hot)
-        .collect::<Vec<_>>()
-    {
-        history.spared_rounds.insert(node, draft.config.rounds_until_cool);
-        relieve(draft, node, history);
+    for node in hot {
+        let mut spell = history.hot_spells[&node];
+        if spell.rounds >= draft.config.rounds_until_hot {
+            history.spared_rounds.insert(node, draft.config.rounds_until_cool);
+            relieve(draft, node, &mut spell, history);
+            history.hot_spells.insert(node, spell);
+        }
     }
     let busy = draft.pieces.iter().filter(|piece| piece.reads_each() > sliver_reads(draft));
     history.hot_spots =
@@ -62,7 +67,9 @@ fn quantile(piece: &Piece, share: f64) -> Key {
     found.map_or(&piece.keys.start, |(asked, _)| &asked.start).clone()
 }
 
-fn relieve(draft: &mut Draft, node: NodeId, history: &History) {
+fn relieve(draft: &mut Draft, node: NodeId, spell: &mut HotSpell, history: &History) {
+    let cooling_times = f64::from(spell.rounds) / f64::from(draft.config.rounds_until_cool);
+    let earned_bytes = draft.config.most_range_bytes as f64 * cooling_times;
     // The most reads for the fewest bytes come first.
     let mut pieces = draft.keepers[&node].pieces.clone();
     let density = |index: usize| draft.pieces[index].reads_each() / (1e6 + draft.bulk(index));
@@ -83,7 +90,10 @@ fn relieve(draft: &mut Draft, node: NodeId, history: &History) {
         } else if reads < sliver / 8.0 || piece.safe.is_empty() {
             continue;
         } else if reads <= 2.0 * sliver {
-            move_to_coolest(draft, index, node);
+            let moved_bytes = spell.moved_bytes + piece.size_bytes;
+            if moved_bytes <= earned_bytes && move_to_coolest(draft, index, node) {
+                spell.moved_bytes = moved_bytes;
+            }
         } else if has_stayed(piece) && coolest_for(draft, index, node, sliver).is_some() && !cut(draft, index)
         {
             widen(draft, index);
@@ -102,9 +112,10 @@ fn coolest_for(draft: &Draft, index: usize, from: NodeId, reads: f64) -> Option<
     able.min_by_key(|node| draft.keepers[node].reads as u64).copied()
 }
 
-fn move_to_coolest(draft: &mut Draft, index: usize, from: NodeId) {
+/// Returns false if no node could take it.
+fn move_to_coolest(draft: &mut Draft, index: usize, from: NodeId) -> bool {
     let reads = draft.pieces[index].reads_each();
-    let Some(coolest) = coolest_for(draft, index, from, reads) else { return };
+    let Some(coolest) = coolest_for(draft, index, from, reads) else { return false };
     let mirrors = draft.mirrors(coolest);
     draft.start_copy(index, Join { node: coolest, replaces: Some(from) }, "moves_for_load");
     // The other replicas are about as hot. If they go along, the machines still mirror each other.
@@ -117,6 +128,7 @@ fn move_to_coolest(draft: &mut Draft, index: usize, from: NodeId) {
             draft.start_copy(index, Join { node, replaces: leaver }, "moves_for_load");
         }
     }
+    true
 }
 
 /// Returns false if cutting would not help.

@@ -61,6 +61,10 @@ pub struct Fleet {
     pub overload: Option<f64>,
     /// Machines whose storage is behind the stream, and so tells nothing of a range until two seconds after it was cut.
     pub lagging: BTreeSet<String>,
+    /// Machines whose storage answers, but has applied nothing for several seconds.
+    pub stalled: BTreeSet<String>,
+    /// Machines whose compaction is behind, and how many times their true size their ranges take.
+    pub bloat: BTreeMap<String, f64>,
     /// What each storage node served in the last second.
     pub served: BTreeMap<NodeId, f64>,
     /// The bytes that each joiner has yet to copy, by the range's first key.
@@ -319,6 +323,8 @@ impl Fleet {
         let idle = |node| {
             let room_bytes = self.full.contains(&topology.nodes[&node].machine).then_some(0);
             let holds_history = self.holds_history;
+            let is_stalled = self.stalled.contains(&topology.nodes[&node].machine);
+            let epoch = if is_stalled { epoch.before(Duration::from_secs(5)) } else { epoch };
             (node, Load { applied: epoch, durable: epoch, room_bytes, holds_history, ..Load::default() })
         };
         let mut loads: BTreeMap<_, _> =
@@ -333,7 +339,9 @@ impl Fleet {
             let is_new = epoch.since(range.since) <= Duration::from_secs(2);
             let knows = |node: &NodeId| !(is_new && self.lagging.contains(&topology.nodes[node].machine));
             for node in range.keepers().filter(knows).filter(|node| !self.is_copying(*node, keys)) {
-                loads.entry(node).and_modify(|load| load.ranges.push(kept.clone()));
+                let bloat = self.bloat.get(&topology.nodes[&node].machine).unwrap_or(&1.0);
+                let kept = KeptRange { size_bytes: (size_bytes as f64 * bloat) as u64, ..kept.clone() };
+                loads.entry(node).and_modify(|load| load.ranges.push(kept));
             }
         }
         let random = &mut SmallRng::seed_from_u64(self.seconds);

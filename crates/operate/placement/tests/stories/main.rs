@@ -83,6 +83,56 @@ fn an_even_load_moves_nothing_although_storage_is_slow_to_report_the_ranges_that
     assert_eq!(fleet.copied_bytes, 0.0, "{:?}", fleet.steps());
 }
 
+/// Loads 120 GB into nine trios of machines, and calls `disturb` before every fifth second. Returns the bytes copied.
+fn copied_during_a_load(mut disturb: impl FnMut(&mut Fleet, &mut SmallRng)) -> f64 {
+    let (mut fleet, mut random) = (Fleet::new(27, 4, 1), SmallRng::seed_from_u64(0));
+    fleet.reads_per_second = 20_000.0;
+    for _ in 0..240 {
+        disturb(&mut fleet, &mut random);
+        fleet.data_bytes += 0.5 * GB;
+        fleet.run(5);
+    }
+    (fleet.stalled, fleet.bloat) = Default::default();
+    fleet.settle(120);
+    println!("{:.1} GB copied: {:?}", fleet.copied_bytes / GB, fleet.steps());
+    fleet.copied_bytes
+}
+
+fn machines_of_trio(trio: usize) -> [String; 3] {
+    [0, 1, 2].map(|member| format!("m{}", 3 * trio + member))
+}
+
+#[test]
+fn a_load_moves_little_although_stalls_make_the_other_nodes_look_hot() {
+    let copied_bytes = copied_during_a_load(|fleet, random| {
+        fleet.stalled = (0..9).filter(|_| random.random_bool(0.3)).flat_map(machines_of_trio).collect();
+    });
+    assert!(copied_bytes < 1.0 * GB);
+}
+
+#[test]
+fn a_load_moves_little_although_compaction_falls_behind_here_and_there() {
+    let copied_bytes = copied_during_a_load(|fleet, random| {
+        let trio = machines_of_trio(random.random_range(0..9));
+        fleet.bloat.retain(|_, _| random.random_bool(0.8));
+        fleet.bloat.extend(trio.map(|machine| (machine, 1.45)));
+    });
+    assert!(copied_bytes < 1.0 * GB);
+}
+
+#[test]
+fn a_sale_on_a_large_history_moves_only_its_hot_keys() {
+    let mut fleet = Fleet::new(27, 4, 1);
+    for _ in 0..20 {
+        fleet.data_bytes += 2.0 * GB;
+        fleet.run(3);
+    }
+    (fleet.reads_per_second, fleet.hot_share) = (80_000.0, 0.25);
+    fleet.run(30);
+    println!("{:.1} GB copied, busiest {:.2}: {:?}", fleet.copied_bytes / GB, fleet.busiest(), fleet.steps());
+    assert!(fleet.busiest() < 2.0 && fleet.copied_bytes < 1.0 * GB);
+}
+
 #[test]
 fn a_pause_moves_nothing_however_often_it_comes() {
     let mut fleet = selling(12, 0, GB);
