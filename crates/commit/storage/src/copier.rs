@@ -6,15 +6,23 @@
 //!
 //! So a copy pins nothing at the peer and holds no journal back, however long it takes. Each page
 //! may come from another peer, and a crash loses only the pages that were not flushed.
+//!
+//! The first pages of a range are written like any other rows, which also warms the cache. Once the range has
+//! proved to be large, many pages are asked for at the same epoch, and gathered into a [`file`].
+
+mod file;
 
 use crate::Config;
 use crate::engine::{Engine, Result};
 use crate::scan;
 use crate::store::{Gap, Replica, Store};
+use file::Gathering;
 use flow::{ReplicaSelector, TokenBucket};
 use protocol::message::probe::{Finding, Probe, Question};
 use protocol::message::read::{Lookup, Page, Read, Scan};
-use protocol::{Changes, Context, Epoch, KeyRange, KeySet, Message, NodeId, Time, Topology, timing};
+use protocol::{
+    Changes, Context, Epoch, HashMap, Key, KeyRange, KeySet, Message, NodeId, Time, Topology, timing,
+};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::time::Duration;
@@ -25,7 +33,9 @@ const PAUSE: Duration = timing::RETRY_INTERVAL;
 pub const PAGE_ROWS: u32 = 512;
 /// Each is about other keys. With only one, the node would stand idle while a peer reads and the page travels.
 const MOST_REQUESTS: usize = 8;
-/// Small rows cost more processor than disk, so the throttle takes each to be at least this large.
+/// A range is large once this share of a file's bytes have been copied of it.
+const LARGE_RANGE_SHARE: usize = 32;
+/// Small rows cost more processor than disk. So the throttle takes each to be at least this large, unless it goes to a file.
 const LEAST_ROW_BYTES: u64 = 64;
 
 pub enum Delivery {
@@ -46,12 +56,72 @@ impl Want {
             Want::Changes(gap) => gap.keys.ranges(),
         }
     }
+}
 
-    fn message(&self, id: u64, snapshot: Epoch) -> Message {
-        let question = match self {
+/// One question to a peer, or a series of them whose answers fill one file.
+struct Request<E: Engine> {
+    want: Want,
+    /// The range whose replicas are asked.
+    about: KeyRange,
+    snapshot: Epoch,
+    /// Every epoch applied since `snapshot`. If they grow too many, it is given up.
+    missed: Vec<(Epoch, Changes)>,
+    missed_bytes: usize,
+    /// The question whose answer has yet to be dealt with.
+    asked: Option<Asked>,
+    file: Option<Gathering<E::File>>,
+}
+
+struct Asked {
+    id: u64,
+    peer: NodeId,
+    sent: Time,
+    delivery: Option<Delivery>,
+}
+
+impl<E: Engine> Request<E> {
+    /// The keys that it has yet to add to its file.
+    fn rest(&self) -> Option<KeyRange> {
+        let (Want::Rows(keys), Some(file)) = (&self.want, &self.file) else { return None };
+        Some(KeyRange { start: file.end.clone(), end: keys.end.clone() })
+    }
+
+    /// A file takes so long to fill that it is worth picking out the changes that bear on it.
+    fn what_matters_of(&self, changes: &Changes) -> Changes {
+        let (Want::Rows(keys), Some(_)) = (&self.want, &self.file) else { return changes.clone() };
+        changes.iter().filter(|it| keys.contains(it.key) || KeyRange::emptied_by(it.key).is_some()).collect()
+    }
+
+    fn is_writing(&self) -> bool {
+        self.file.as_ref().is_some_and(Gathering::is_busy)
+    }
+
+    /// Whether its file is open, and its next page has not been asked for.
+    fn wants_page(&self) -> bool {
+        self.asked.is_none() && self.file.as_ref().is_some_and(|file| !file.is_closed && !file.is_busy())
+    }
+
+    fn is_ready_to_install(&self) -> bool {
+        match &self.file {
+            Some(file) => file.is_closed && !file.is_busy(),
+            None => self.asked.as_ref().is_some_and(|asked| asked.delivery.is_some()),
+        }
+    }
+
+    /// The question that the peer has yet to answer.
+    fn unanswered(&self) -> Option<&Asked> {
+        self.asked.as_ref().filter(|asked| asked.delivery.is_none())
+    }
+
+    fn message(&self, id: u64) -> Message {
+        let snapshot = self.snapshot;
+        let question = match &self.want {
             Want::Rows(keys) => {
-                let lookup = Lookup::Scan(Scan { limit: PAGE_ROWS, bulk: true, ..Scan::whole(keys.clone()) });
-                return Read { id, snapshot, lookup }.into();
+                let scan = match self.rest() {
+                    Some(rest) => Scan::whole(rest),
+                    None => Scan { limit: PAGE_ROWS, ..Scan::whole(keys.clone()) },
+                };
+                return Read { id, snapshot, lookup: Lookup::Scan(Scan { bulk: true, ..scan }) }.into();
             }
             Want::Changes(Gap { keys, from, through }) => {
                 Question::Changes { keys: keys.ranges().to_vec(), from: from.clone(), through: *through }
@@ -62,26 +132,17 @@ impl Want {
     }
 }
 
-struct Request {
-    id: u64,
-    peer: NodeId,
-    want: Want,
-    sent: Time,
-    /// Every epoch applied since the one that was asked for. If they grow too many, it is given up.
-    missed: Vec<(Epoch, Changes)>,
-    missed_bytes: usize,
-    delivery: Option<Delivery>,
-}
-
-pub struct Copier {
+pub struct Copier<E: Engine> {
     config: Config,
     /// Oldest first. No two are about the same key.
-    requests: Vec<Request>,
+    requests: Vec<Request<E>>,
     selector: ReplicaSelector<NodeId>,
     /// Ids rise from a random start, so that an answer to an earlier incarnation is not taken for ours.
     last_id: Option<u64>,
     /// Keys whose changes one peer has forgotten. If the next has too, they are copied in full.
     forgotten: KeySet,
+    /// What has been copied page by page of each unfinished range, by its first key.
+    paged_bytes: HashMap<Key, usize>,
     throttle: TokenBucket,
     /// Nothing is asked before this, because nobody could help.
     paused_until: Time,
@@ -89,11 +150,12 @@ pub struct Copier {
     is_idle: bool,
     pub copied_bytes: u64,
     pub copied_pages: u64,
+    pub copied_files: u64,
     pub caught_up_bytes: u64,
 }
 
-impl Copier {
-    pub fn new(config: Config) -> Copier {
+impl<E: Engine> Copier<E> {
+    pub fn new(config: Config) -> Copier<E> {
         Copier {
             throttle: TokenBucket::new(config.copy_bytes_per_second),
             config,
@@ -101,44 +163,69 @@ impl Copier {
             selector: ReplicaSelector::default(),
             last_id: None,
             forgotten: KeySet::default(),
+            paged_bytes: HashMap::default(),
             paused_until: Time::ZERO,
             is_idle: false,
             copied_bytes: 0,
             copied_pages: 0,
+            copied_files: 0,
             caught_up_bytes: 0,
         }
     }
 
-    /// To be called when the store is erased, skips, or has its assignment changed.
-    pub fn reconsider(&mut self) {
+    /// To be called when the store is erased, salvaged or skips, after which it has not seen every epoch.
+    pub fn start_over(&mut self) {
         (self.requests, self.forgotten, self.paused_until, self.is_idle) = Default::default();
+    }
+
+    /// To be called when the store's assignment has changed. A file takes long to fill, so it goes on if it can.
+    pub fn reconsider(&mut self, store: &Store<E>) {
+        let (mut requests, assigned) = (std::mem::take(&mut self.requests), store.assigned());
+        requests.retain(|request| request.file.is_some() && assigned.covers(&request.want.keys()[0]));
+        self.start_over();
+        self.requests = requests;
+        self.paged_bytes.retain(|start, _| {
+            store.replicas().iter().any(|replica| replica.keys.start == *start && !store.is_whole(replica))
+        });
     }
 
     pub fn note_applied(&mut self, epoch: Epoch, changes: Changes) {
         for request in &mut self.requests {
-            request.missed_bytes += changes.as_bytes().len();
-            request.missed.push((epoch, changes.clone()));
+            let changes = request.what_matters_of(&changes);
+            if !changes.is_empty() {
+                request.missed_bytes += changes.as_bytes().len();
+                request.missed.push((epoch, changes));
+            }
         }
     }
 
     /// `None` is a refusal.
     pub fn receive(&mut self, id: u64, delivery: Option<Delivery>, now: Time) {
+        let mut questions = self.requests.iter_mut().filter_map(|request| request.asked.as_mut());
         if delivery.is_none() {
-            self.give_up(|request| request.id == id, now);
-        } else if let Some(request) = self.requests.iter_mut().find(|request| request.id == id) {
-            request.delivery = delivery;
-            self.selector.answered(request.peer, id, now);
+            self.give_up(|_, asked| asked.id == id, now);
+        } else if let Some(asked) = questions.find(|asked| asked.id == id) {
+            asked.delivery = delivery;
+            self.selector.answered(asked.peer, id, now);
         }
     }
 
     pub fn disconnected(&mut self, peer: NodeId, now: Time) {
-        self.give_up(|request| request.peer == peer, now);
+        self.give_up(|_, asked| asked.peer == peer, now);
     }
 
-    fn give_up(&mut self, has_failed: impl Fn(&Request) -> bool, now: Time) {
-        while let Some(place) = self.requests.iter().position(&has_failed) {
-            let peer = self.requests.remove(place).peer;
-            self.note_failure(peer, now);
+    /// Stops waiting for the answers that `has_failed`. A file then ends with the pages that it has.
+    fn give_up(&mut self, has_failed: impl Fn(&Request<E>, &Asked) -> bool, now: Time) {
+        let has_failed =
+            |request: &Request<E>| request.unanswered().is_some_and(|it| has_failed(request, it));
+        while let Some(place) = self.requests.iter().position(has_failed) {
+            let request = &mut self.requests[place];
+            let asked = request.asked.take().expect("it was unanswered");
+            match (&mut request.want, &request.file) {
+                (Want::Rows(keys), Some(file)) if file.end > keys.start => keys.end = file.end.clone(),
+                _ => drop(self.requests.remove(place)),
+            }
+            self.note_failure(asked.peer, now);
         }
     }
 
@@ -148,42 +235,91 @@ impl Copier {
         self.is_idle = false;
     }
 
-    pub fn tick<E: Engine>(
-        &mut self,
-        store: &mut Store<E>,
-        topology: &Topology,
-        context: &mut Context,
-    ) -> Result<Time> {
-        let (now, Config { copy_patience, copy_buffer_bytes, .. }) = (context.now, &self.config);
-        let (timeout, most_missed_bytes) = (*copy_patience, *copy_buffer_bytes);
-        if let Some(place) = self.requests.iter().position(|request| request.delivery.is_some()) {
+    pub fn tick(&mut self, store: &mut Store<E>, topology: &Topology, context: &mut Context) -> Result<Time> {
+        let (now, Config { copy_patience: timeout, copy_buffer_bytes, .. }) =
+            (context.now, self.config.clone());
+        self.give_up(
+            |request, asked| now >= asked.sent + timeout || request.missed_bytes > copy_buffer_bytes,
+            now,
+        );
+        for place in 0..self.requests.len() {
+            self.fill_file(place, &store.engine, context)?;
+        }
+        if let Some(place) = self.requests.iter().position(Request::is_ready_to_install) {
             let request = self.requests.remove(place);
             self.is_idle = false;
-            self.install(request, store, now)?;
+            self.install(request, store, topology, now)?;
         }
-        let due = |request: &Request| if request.delivery.is_some() { now } else { request.sent + timeout };
-        let is_late =
-            |it: &Request| it.delivery.is_none() && (now >= due(it) || it.missed_bytes > most_missed_bytes);
-        self.give_up(is_late, now);
-        while now >= self.next_request() {
+        // The disk is too slow for the stream. Later files will be no quicker, but each page is a new chance.
+        for request in
+            self.requests.extract_if(.., |it| it.is_writing() && it.missed_bytes > copy_buffer_bytes)
+        {
+            self.paged_bytes.remove(&topology.ranges.get(&request.want.keys()[0].start).0.start);
+            self.is_idle = false;
+        }
+        while now >= self.next_question() {
             self.ask(store, topology, context);
         }
-        Ok(self.requests.iter().map(due).fold(self.next_request(), Time::min))
+        let due = |request: &Request<E>| match request.unanswered() {
+            Some(asked) => asked.sent + timeout,
+            None if request.is_ready_to_install() => now,
+            None => Time::NEVER,
+        };
+        Ok(self.requests.iter().map(due).fold(self.next_question(), Time::min))
     }
 
-    fn next_request(&self) -> Time {
-        if self.is_idle || self.requests.len() >= MOST_REQUESTS {
+    /// Adds the page that has come to a request's file, and closes the file if that is to be its last.
+    fn fill_file(&mut self, place: usize, engine: &E, context: &Context) -> Result<()> {
+        let request = &mut self.requests[place];
+        let (Some(rest), Some(file)) = (request.rest(), &mut request.file) else { return Ok(()) };
+        let last_end = rest.end.clone();
+        if let Some(Asked { sent, delivery, .. }) = request.asked.take_if(|asked| asked.delivery.is_some())
+            && let Some(Delivery::Rows(page)) = delivery
+        {
+            let (covered, before) = (scan::covered(rest, &page), file.rows_bytes);
+            file.add(page.rows, covered, engine, &context.waker);
+            self.throttle.spend((file.rows_bytes - before) as u64, sent);
+            self.copied_bytes += (file.rows_bytes - before) as u64;
+            self.copied_pages += 1;
+        }
+        file.poll()?;
+        let is_complete = file.end >= last_end
+            || file.rows_bytes >= self.config.copy_file_bytes
+            || request.missed_bytes > self.config.copy_buffer_bytes / 2;
+        if is_complete && request.asked.is_none() && !file.is_busy() && !file.is_closed {
+            file.close(engine, &context.waker);
+        }
+        file.poll()
+    }
+
+    fn next_question(&self) -> Time {
+        let may_begin = !self.is_idle && self.requests.len() < MOST_REQUESTS;
+        if !may_begin && !self.requests.iter().any(Request::wants_page) {
             return Time::NEVER;
         }
         self.paused_until.max(self.throttle.ready_at())
     }
 
-    fn install<E: Engine>(&mut self, request: Request, store: &mut Store<E>, now: Time) -> Result<()> {
-        let Request { peer, want, sent, missed, delivery, .. } = request;
+    fn install(
+        &mut self,
+        request: Request<E>,
+        store: &mut Store<E>,
+        topology: &Topology,
+        now: Time,
+    ) -> Result<()> {
+        let Request { want, missed, asked, file, .. } = request;
+        if let (Want::Rows(keys), Some(file)) = (&want, file) {
+            self.copied_files += 1;
+            let keys = KeyRange { start: keys.start.clone(), end: file.end.clone() };
+            return store.install_file(keys, file.into_file(), &missed);
+        }
+        let Asked { peer, sent, delivery, .. } = asked.expect("it has been answered");
         match (want, delivery) {
             (Want::Rows(keys), Some(Delivery::Rows(page))) => {
-                let sizes = page.rows.iter().map(|(key, row)| key.len() + row.len());
-                self.copied_bytes += self.throttle(sizes, sent);
+                let bytes = self.throttle(page.rows.iter().map(|(key, row)| key.len() + row.len()), sent);
+                let range = &topology.ranges.get(&keys.start).0;
+                *self.paged_bytes.entry(range.start.clone()).or_default() += bytes as usize;
+                self.copied_bytes += bytes;
                 self.copied_pages += 1;
                 store.install_rows(scan::covered(keys, &page), page.rows, &missed)
             }
@@ -218,34 +354,58 @@ impl Copier {
         bytes
     }
 
-    fn ask<E: Engine>(&mut self, store: &Store<E>, topology: &Topology, context: &mut Context) {
-        let Some((replica, want)) = self.next_want(store, context) else {
+    /// Asks for the next page of a file, or else begins a request.
+    fn ask(&mut self, store: &mut Store<E>, topology: &Topology, context: &mut Context) {
+        let wanting = self.requests.iter().position(Request::wants_page);
+        let Some(place) = wanting.or_else(|| self.begin_request(store, context)) else {
             self.is_idle = true;
             return;
         };
-        let mut peers = topology.ranges.get(&replica.keys.start).1.replicas.clone();
+        let request = &mut self.requests[place];
+        let rest = request.rest().unwrap_or_else(|| request.about.clone());
+        let mut peers = topology.ranges.get(&rest.start).1.replicas.clone();
         peers.retain(|node| *node != context.me);
         peers.shuffle(&mut context.random);
         let Some(peer) = self.selector.choose(&peers, context.now) else {
+            self.requests.remove(place);
+            self.is_idle = false;
             self.paused_until = context.now + self.config.copy_patience;
             return;
         };
         let id = self.last_id.unwrap_or_else(|| context.random.random::<u64>() >> 1) + 1;
         self.last_id = Some(id);
         self.selector.sent(peer, id, context.now);
-        context.send(peer, want.message(id, store.applied()));
-        let (missed, missed_bytes, delivery) = Default::default();
-        self.requests.push(Request { id, peer, want, sent: context.now, missed, missed_bytes, delivery });
+        context.send(peer, request.message(id));
+        request.asked = Some(Asked { id, peer, sent: context.now, delivery: None });
+    }
+
+    /// Returns its place, unless nothing more is wanted.
+    fn begin_request(&mut self, store: &mut Store<E>, context: &mut Context) -> Option<usize> {
+        let (replica, want) = self.next_want(store, context)?;
+        let (about, paged_bytes) = (replica.keys.clone(), self.paged_bytes.get(&replica.keys.start));
+        let file = match &want {
+            Want::Rows(keys) if paged_bytes > Some(&(self.config.copy_file_bytes / LARGE_RANGE_SHARE)) => {
+                Some(Gathering::new(store.engine.new_file(), keys.start.clone()))
+            }
+            _ => None,
+        };
+        let (missed, missed_bytes, asked) = Default::default();
+        self.requests.push(Request {
+            want,
+            about,
+            snapshot: store.applied(),
+            missed,
+            missed_bytes,
+            asked,
+            file,
+        });
+        Some(self.requests.len() - 1)
     }
 
     /// The next thing to ask for, and the range whose peers to ask. Half of the requests are about the first range
     /// that has none, so that ranges are finished one after another. The rest are about any, so that none waits
     /// long for a large one or a stuck one.
-    fn next_want<'a, E: Engine>(
-        &self,
-        store: &'a Store<E>,
-        context: &mut Context,
-    ) -> Option<(&'a Replica, Want)> {
+    fn next_want<'a>(&self, store: &'a Store<E>, context: &mut Context) -> Option<(&'a Replica, Want)> {
         let busy: KeySet = self.requests.iter().flat_map(|request| request.want.keys()).cloned().collect();
         let is_wanted = |replica: &&Replica| !store.is_whole(replica) && !busy.overlaps(&replica.keys);
         let mut wanted = store.replicas().iter().filter(is_wanted);

@@ -1,7 +1,7 @@
 //! What storage needs of a disk: an ordered map with atomic writes and cheap snapshots.
 //!
 //! Invariant: after a crash an engine holds exactly the commits up to some point, and that point is
-//! no earlier than the start of the last flush that finished.
+//! no earlier than the start of the last flush that finished. It may also hold files that were ingested after that point.
 
 pub mod memory;
 #[cfg(feature = "rocksdb")]
@@ -52,6 +52,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 
 pub trait Engine: Sized + 'static {
     type Snapshot: Snapshot + Send + Sync + 'static;
+    type File: SortedFile;
 
     /// Like the other writes, it takes effect at the next [`Self::commit`].
     fn put(&mut self, key: &[u8], value: &[u8]);
@@ -60,6 +61,12 @@ pub trait Engine: Sized + 'static {
 
     /// Applies the writes made since the last commit, all or none, without waiting for the disk.
     fn commit(&mut self) -> Result<Self::Snapshot>;
+
+    /// An empty file, for [`Self::ingest`].
+    fn new_file(&mut self) -> Self::File;
+    /// Adds the rows of a finished file, for the snapshots of later commits. They are durable at once, whatever becomes
+    /// of earlier commits, unless those wrote among these keys: then those are made durable first.
+    fn ingest(&mut self, file: Self::File) -> Result<()>;
 
     /// Starts to make every commit so far durable.
     fn start_flush(&mut self) -> Result<()>;
@@ -70,7 +77,20 @@ pub trait Engine: Sized + 'static {
     fn is_congested(&mut self) -> Result<bool>;
 
     /// A hint that these are about to be read, one after another.
-    fn prefetch<'a>(&self, _lookups: impl Iterator<Item = &'a Lookup>) {}
+    fn prefetch<'a>(&self, _keys: impl Iterator<Item = &'a [u8]>) {}
+
+    /// Whether it is worth asking [`Self::is_on_disk`]. While a store is small, all of it is in some cache.
+    fn may_be_on_disk(&self) -> bool {
+        true
+    }
+
+    /// Whether `lookup` would probably have to wait for the disk.
+    fn is_on_disk(&self, rows: &Self::Snapshot, lookup: &Lookup) -> bool;
+
+    /// Runs `job`, which is such a lookup, beside the node's own thread. Many can wait for the disk at once.
+    fn read_from_disk(&self, job: impl FnOnce() + Send + 'static) {
+        job();
+    }
 
     /// Runs `job` beside the node's own thread, and at a lower priority. It may read snapshots, and wait for the disk.
     fn run_in_background(&self, job: impl FnOnce() + Send + 'static) {
@@ -113,6 +133,14 @@ pub trait Engine: Sized + 'static {
 
     /// Forgets everything, saved snapshots too. Every snapshot must have been dropped.
     fn erase(&mut self) -> Result<()>;
+}
+
+/// Rows that are written outside the engine, on any thread.
+pub trait SortedFile: Send + 'static {
+    /// Their keys must rise, and come after all that it has.
+    fn append(&mut self, rows: &[(Key, Bytes)]) -> Result<()>;
+    /// Makes it durable. It must have some rows.
+    fn finish(&mut self) -> Result<()>;
 }
 
 /// The engine as one commit left it. Tens of thousands are open at once.

@@ -105,6 +105,8 @@ pub struct Config {
     pub copy_patience: Duration,
     /// So is one that has not answered by the time this much of the stream has gone by.
     pub copy_buffer_bytes: usize,
+    /// A long copy is gathered into files with this many bytes of rows.
+    pub copy_file_bytes: usize,
 }
 
 impl Default for Config {
@@ -138,6 +140,7 @@ impl Default for Config {
             copy_bytes_per_second: 96 << 20,
             copy_patience: timing::STEP_TIMEOUT,
             copy_buffer_bytes: 16 << 20,
+            copy_file_bytes: 128 << 20,
         }
     }
 }

@@ -42,7 +42,7 @@ pub struct Storage<E: Engine> {
     batch: Option<(VecDeque<(Epoch, Changes)>, Epoch)>,
     store: Store<E>,
     reader: Reader,
-    copier: Copier,
+    copier: Copier<E>,
     flusher: Flusher,
     meter: Meter<KeyRange>,
     /// The engine's last word on whether it is congested, and when to ask again.
@@ -138,7 +138,9 @@ impl<E: Engine> Storage<E> {
     /// epoch, which is right in both cases, unless it is told that this history is gone.
     fn open(&mut self) -> Result<()> {
         let topology = self.subscriber.topology().clone();
-        if self.store.load()? {
+        let has_begun = self.store.load()?;
+        self.store.delete_stray_rows()?;
+        if has_begun {
             self.store.assign(&topology)?;
             self.store.holds.load(&mut self.store.engine)?;
         } else if topology.ranges.values().any(|range| range.replicas.contains(&self.me)) {
@@ -152,7 +154,7 @@ impl<E: Engine> Storage<E> {
     fn mend(&mut self, complaint: &str) -> Result<()> {
         tracing::error!(complaint, "throwing away damaged rows, to get them again from others");
         self.corruptions += 1;
-        self.reader.background.abandon_all();
+        self.reader.abandon_jobs();
         match self.store.salvage(complaint) {
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!(%error, "erasing this replica altogether");
@@ -167,7 +169,7 @@ impl<E: Engine> Storage<E> {
     fn start_over(&mut self) {
         (self.batch, self.is_skipping) = (None, false);
         self.flusher.start_from(&self.store);
-        self.copier.reconsider();
+        self.copier.start_over();
         self.next_report = Time::ZERO;
         self.unsubscribe();
     }
@@ -229,7 +231,7 @@ impl<E: Engine> Storage<E> {
             }
             // A store that has applied nothing has no rows worth keeping.
             Event::Trimmed { .. } if self.store.applied() == Epoch(0) => {
-                self.reader.background.abandon_all();
+                self.reader.abandon_jobs();
                 self.store.erase()?;
                 self.start_over();
                 self.subscribe();
@@ -250,6 +252,7 @@ impl<E: Engine> Storage<E> {
         self.is_skipping = false;
         if present > self.store.applied() {
             self.store.skip_to(present)?;
+            self.copier.start_over();
         } else {
             // That router is itself behind us, so its stream is of no use.
             self.unsubscribe();
@@ -288,7 +291,7 @@ impl<E: Engine> Storage<E> {
     }
 
     fn reassigned(&mut self) {
-        self.copier.reconsider();
+        self.copier.reconsider(&self.store);
         self.flusher.reconsider(&self.store);
         self.next_report = Time::ZERO;
         self.subscribe();
@@ -417,6 +420,8 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_reads_sent_elsewhere_total", counters.elsewhere),
             ("storage_reads_too_old_total", counters.too_old),
             ("storage_long_scans_total", counters.long_scans),
+            ("storage_reads_from_disk_total", counters.from_disk),
+            ("storage_copied_files_total", self.copier.copied_files),
             ("storage_copied_pages_total", self.copier.copied_pages),
             ("storage_copied_bytes_total", self.copier.copied_bytes),
             ("storage_caught_up_bytes_total", self.copier.caught_up_bytes),

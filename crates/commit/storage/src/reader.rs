@@ -3,14 +3,16 @@
 //! Invariant: an answer comes from the version of the request's own snapshot, and covers only keys
 //! that version holds. Each turn answers all that is short, and then one slice of what is long, so a long
 //! scan delays a point read by a slice at most. Long rows are rationed to each reader likewise. What is known to be bulk
-//! work is left to the [`Background`].
+//! work is left to the [`Background`], and so is a short read that has to wait for the disk.
 
 use crate::Config;
-use crate::background::{Background, PageWork};
+use crate::background::{Background, Done, Work};
 use crate::engine::{Engine, Result, Snapshot};
 use crate::load;
 use crate::scan::{Cursor, Sink};
 use crate::store::{Gap, PageLimit, Store};
+use crate::version::Version;
+use bytes::Bytes;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
 use protocol::{Context, Epoch, Key, KeyRange, NodeId, Time, limits, timing};
@@ -90,6 +92,7 @@ pub struct Counters {
     pub elsewhere: u64,
     pub too_old: u64,
     pub long_scans: u64,
+    pub from_disk: u64,
 }
 
 pub struct Reader {
@@ -103,7 +106,9 @@ pub struct Reader {
     long_scans: VecDeque<LongScan>,
     /// Those that wait for a thread in the background. They count as long scans.
     bulk_scans: VecDeque<LongScan>,
-    pub background: Background,
+    background: Background,
+    /// Short reads that wait for the disk. When there are too many, the node's own thread waits for the next.
+    disk_reads: Background,
     /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
     rations_used: BTreeMap<(NodeId, Epoch), usize>,
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
@@ -122,10 +127,17 @@ impl Reader {
             long_scans,
             bulk_scans: VecDeque::new(),
             background: Background::default(),
+            disk_reads: Background::default(),
             rations_used,
             huge_answers,
             counters,
         }
+    }
+
+    /// Waits until no other thread is reading the engine. Those readers will ask again.
+    pub fn abandon_jobs(&mut self) {
+        self.background.abandon_all();
+        self.disk_reads.abandon_all();
     }
 
     pub fn receive(&mut self, asker: Asker, subject: Subject) {
@@ -150,12 +162,9 @@ impl Reader {
             self.waiting_count -= first.get().requests.len();
             due.extend(first.remove().requests);
         }
-        store.engine.prefetch(due.iter().filter_map(|(_, subject)| match subject {
-            Subject::Read(lookup) if !store.cache.knows(first_key(lookup)) => Some(lookup),
-            _ => None,
-        }));
         due.drain(..).try_for_each(|(asker, subject)| self.serve(asker, subject, store, context))?;
         self.arrived = due;
+        self.finish_disk_reads(store, context)?;
         self.rations_used.clear();
         self.continue_long_scan(store, context)?;
         self.tend_bulk_scans(store, context)?;
@@ -186,10 +195,19 @@ impl Reader {
             (Subject::Read(_), _) if self.has_had_its_ration(asker) => {
                 asker.answer(Answer::AskAgain, context)
             }
+            (Subject::Read(lookup), Some(version))
+                if let Some(work) = self.disk_work(asker, &lookup, version, store) =>
+            {
+                // A read that is slow gets asked for again, and doing it twice would not help.
+                if !self.is_under_way(asker) {
+                    self.counters.from_disk += 1;
+                    let job = self.disk_reads.job(asker, work, version.clone(), context.waker.clone());
+                    store.engine.read_from_disk(job);
+                }
+            }
             (Subject::Read(Lookup::Key(key)), Some(version)) if version.held.around(&key).is_some() => {
                 let row = store.rows(version, asker.snapshot).get(&key)?;
-                self.charge(asker, row.as_ref().map_or(0, |row| row.len()), context.now);
-                asker.answer(Answer::Row(row), context);
+                self.answer_with_row(asker, row, context);
             }
             (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
                 let sink = Sink::of(&scan);
@@ -224,6 +242,61 @@ impl Reader {
             (Subject::Probe(_), None) => asker.tell(None, context),
         }
         Ok(())
+    }
+
+    /// What another thread is to do for a short read, if it would keep this one waiting for the disk.
+    fn disk_work<E: Engine>(
+        &self,
+        asker: Asker,
+        lookup: &Lookup,
+        version: &Version<E::Snapshot>,
+        store: &Store<E>,
+    ) -> Option<Work> {
+        let is_bulk = matches!(lookup, Lookup::Scan(scan) if scan.bulk);
+        let has_room = self.disk_reads.running().len() < limits::BACKLOG;
+        if is_bulk || !has_room || !store.engine.may_be_on_disk() || store.cache.knows(first_key(lookup)) {
+            return None;
+        }
+        let work = match lookup {
+            Lookup::Key(key) => version.held.around(key).map(|_| Work::Row(key.clone()))?,
+            Lookup::Scan(scan) => {
+                let mut cursor = Cursor::new(scan.clone(), Sink::of(scan));
+                cursor.jump(&store.barren, asker.snapshot);
+                let Config { short_scan_rows, page_rows, page_bytes: most_bytes, .. } = self.config;
+                let (keys, most_rows) = (cursor.next_keys(&version.held)?, short_scan_rows.min(page_rows));
+                Work::Page { cursor: cursor.into(), keys, most_rows, most_bytes }
+            }
+            Lookup::Size(_) => return None,
+        };
+        store.engine.is_on_disk(&version.rows, lookup).then_some(work)
+    }
+
+    fn finish_disk_reads<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+        while let Some((asker, outcome)) = self.disk_reads.poll() {
+            match outcome {
+                Ok(_) if self.has_had_its_ration(asker) => asker.answer(Answer::AskAgain, context),
+                Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
+                Ok(Done::Page(cursor)) => {
+                    let version = store.at(asker.snapshot);
+                    let wants_more = version.is_some_and(|version| self.wants_more(&cursor, version));
+                    self.end_short_slice(asker, cursor, wants_more, context);
+                }
+                // The files of a saved snapshot have been removed under it. Its reader will ask again.
+                Err(_) if store.at(asker.snapshot).is_none() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn answer_with_row(&mut self, asker: Asker, row: Option<Bytes>, context: &mut Context) {
+        self.charge(asker, row.as_ref().map_or(0, |row| row.len()), context.now);
+        asker.answer(Answer::Row(row), context);
+    }
+
+    fn is_under_way(&self, asker: Asker) -> bool {
+        let queued = self.long_scans.iter().chain(&self.bulk_scans).map(|scan| &scan.asker);
+        queued.chain(self.background.running()).chain(self.disk_reads.running()).any(|other| *other == asker)
     }
 
     fn has_had_its_ration(&self, asker: Asker) -> bool {
@@ -268,27 +341,36 @@ impl Reader {
         context: &mut Context,
     ) -> Result<()> {
         // A scan that is slow gets asked for again. Doing it twice would make the next one slower still.
-        let queued = self.long_scans.iter().chain(&self.bulk_scans).map(|scan| &scan.asker);
-        if queued.chain(self.background.running()).any(|other| *other == asker) {
+        if self.is_under_way(asker) {
             return Ok(());
         }
         let is_held =
             store.at(asker.snapshot).is_some_and(|version| cursor.next_keys(&version.held).is_some());
-        let has_room = self.long_scans.len() + self.bulk_scans.len() < self.config.most_long_scans;
-        let due = context.now + LONG_SCAN_WAIT;
         if !is_held && cursor.rest().is_some() {
             self.refuse_scan(asker, &cursor, store.applied(), context);
-        } else if is_held && has_room && cursor.is_bulk() {
+        } else if is_held && self.has_room_for_long_scan() && cursor.is_bulk() {
             self.counters.long_scans += 1;
-            self.bulk_scans.push_back(LongScan { asker, cursor, due });
-        } else if self.advance(asker, &mut cursor, self.config.short_scan_rows, store)? && has_room {
+            self.bulk_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });
+        } else {
+            let wants_more = self.advance(asker, &mut cursor, self.config.short_scan_rows, store)?;
+            self.end_short_slice(asker, cursor, wants_more, context);
+        }
+        Ok(())
+    }
+
+    fn has_room_for_long_scan(&self) -> bool {
+        self.long_scans.len() + self.bulk_scans.len() < self.config.most_long_scans
+    }
+
+    /// A scan that `wants_more` than its first slice goes on as a long one.
+    fn end_short_slice(&mut self, asker: Asker, cursor: Cursor, wants_more: bool, context: &mut Context) {
+        if wants_more && self.has_room_for_long_scan() {
             self.counters.long_scans += 1;
-            self.long_scans.push_back(LongScan { asker, cursor, due });
+            self.long_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });
         } else {
             self.charge(asker, cursor.seen_bytes, context.now);
             asker.finish(cursor, context);
         }
-        Ok(())
     }
 
     fn continue_long_scan<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
@@ -327,8 +409,8 @@ impl Reader {
             let Config { page_rows, page_bytes: most_bytes, long_scan_rows_per_turn, .. } = self.config;
             let most_rows =
                 if context.now < due { page_rows } else { page_rows.min(long_scan_rows_per_turn) };
-            let work = PageWork { asker, cursor, version, keys, most_rows, most_bytes };
-            store.engine.run_in_background(self.background.job(work, context.waker.clone()));
+            let work = Work::Page { cursor: cursor.into(), keys, most_rows, most_bytes };
+            store.engine.run_in_background(self.background.job(asker, work, version, context.waker.clone()));
             self.send_bulk_pages(store, context)?;
         }
         Ok(())
@@ -337,7 +419,8 @@ impl Reader {
     fn send_bulk_pages<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         while let Some((asker, outcome)) = self.background.poll() {
             match outcome {
-                Ok(cursor) => asker.finish(cursor, context),
+                Ok(Done::Page(cursor)) => asker.finish(cursor, context),
+                Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
                 // The files of a saved snapshot have been removed under it. Its reader will ask again.
                 Err(_) if store.at(asker.snapshot).is_none() => {}
                 Err(error) => return Err(error),
@@ -370,7 +453,11 @@ impl Reader {
             // It is the disk that is to be checked.
             Sink::Checksum(_) => cursor.advance(&version.rows, &keys, most_rows, page_bytes, None)?,
         }
-        let has_room = cursor.seen_rows < page_rows && cursor.seen_bytes < page_bytes;
-        Ok(has_room && cursor.next_keys(&version.held).is_some())
+        Ok(self.wants_more(cursor, version))
+    }
+
+    fn wants_more<S>(&self, cursor: &Cursor, version: &Version<S>) -> bool {
+        let has_room = cursor.seen_rows < self.config.page_rows && cursor.seen_bytes < self.config.page_bytes;
+        has_room && cursor.next_keys(&version.held).is_some()
     }
 }

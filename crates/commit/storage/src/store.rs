@@ -145,6 +145,19 @@ impl<E: Engine> Store<E> {
         Ok(true)
     }
 
+    /// Must follow [`Self::load`], whatever that returned. A crash may have kept an ingested file, and lost the commit
+    /// by which its keys were held.
+    pub fn delete_stray_rows(&mut self) -> Result<()> {
+        let (rows, all) = (self.engine.commit()?, KeySet::from_iter([KeyRange::all()]));
+        for strays in all.without(&self.held).without(self.gaps.keys()).ranges() {
+            if !rows.first_keys(strays, 1)?.is_empty() {
+                tracing::info!(?strays, "deleting copied rows that a crash has left unaccounted for");
+                self.engine.delete_range(strays);
+            }
+        }
+        self.engine.commit().map(drop)
+    }
+
     /// Forgets everything, until [`Self::begin`].
     pub fn erase(&mut self) -> Result<()> {
         self.unload();
@@ -438,6 +451,41 @@ impl<E: Engine> Store<E> {
         if !self.cache.is_full() {
             self.cache.cover(keys.clone(), rows, self.applied);
         }
+        self.set_held(self.held.with(keys));
+        self.publish_between_epochs()
+    }
+
+    /// Like [`Self::install_rows`], for rows that are in a finished file, if there are any.
+    pub fn install_file(
+        &mut self,
+        keys: KeyRange,
+        file: Option<E::File>,
+        missed: &[(Epoch, Changes)],
+    ) -> Result<()> {
+        let Some(file) = file else { return self.install_rows(keys, Vec::new(), missed) };
+        let is_new = !self.held.overlaps(&keys) && !self.gaps.keys().overlaps(&keys);
+        assert!(is_new, "a file of {keys:?} is copied over old rows");
+        self.engine.ingest(file)?;
+        let (copied, wanted) = (self.commit()?, KeySet::from_iter([keys.clone()]));
+        let mut rows = BTreeMap::new();
+        for (key, operations) in missed.iter().flat_map(|(_, changes)| by_key(changes)) {
+            for table in wanted.within(emptied(key, &operations)).ranges() {
+                self.engine.delete_range(table);
+            }
+            if keys.contains(key) && !rows.contains_key(key) {
+                let needs_row = !matches!(operations[0], Operation::Put(_) | Operation::Load(_));
+                rows.insert(Key::from(key), if needs_row { copied.get(key)? } else { None });
+            }
+        }
+        bring_up_to_date(&mut rows, |key| keys.contains(key), missed)?;
+        for (key, row) in rows {
+            match row {
+                Some(row) => self.engine.put(&key, &row),
+                None => self.engine.delete(&key),
+            }
+        }
+        // The cache may have blocks of them from an earlier stay.
+        self.cache.forget(&keys);
         self.set_held(self.held.with(keys));
         self.publish_between_epochs()
     }

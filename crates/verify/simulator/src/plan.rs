@@ -404,6 +404,7 @@ impl Shrinker {
             copy_bytes_per_second: count 50_000..=500_000,
             copy_patience: millis 50..=300,
             copy_buffer_bytes: count 256..=4_096,
+            copy_file_bytes: count 1..=1_024,
         }
     }
 

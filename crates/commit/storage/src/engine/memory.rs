@@ -1,7 +1,8 @@
 //! The engine in memory, with a disk's faults at the simulator's command.
 
-use super::{Engine, Error, Result, Snapshot, Space, Walk};
+use super::{Engine, Error, Result, Snapshot, SortedFile, Space, Walk};
 use bytes::Bytes;
+use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -19,6 +20,8 @@ struct Platter {
     keys: BTreeMap<Key, Vec<(u64, Option<Bytes>)>>,
     commits: u64,
     durable: u64,
+    /// The last commit that deleted a range.
+    range_deleted: u64,
     flushing: Option<u64>,
     flushes_held: bool,
     full: bool,
@@ -90,6 +93,7 @@ impl Platter {
             !values.is_empty()
         });
         (self.commits, self.durable, self.flushing) = (last, last, None);
+        self.range_deleted = self.range_deleted.min(last);
     }
 
     fn value(&self, key: &[u8], values: &[(u64, Option<Bytes>)], commit: u64) -> Result<Option<Bytes>> {
@@ -109,6 +113,7 @@ pub struct Memory {
 
 impl Engine for Memory {
     type Snapshot = MemorySnapshot;
+    type File = Vec<(Key, Bytes)>;
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.staged.push((key.into(), Some(Bytes::copy_from_slice(value))));
@@ -120,7 +125,8 @@ impl Engine for Memory {
 
     fn delete_range(&mut self, keys: &KeyRange) {
         self.staged.retain(|(key, _)| !keys.contains(key));
-        let platter = self.disk.lock();
+        let mut platter = self.disk.lock();
+        platter.range_deleted = platter.commits + 1;
         let doomed = platter.keys.range::<Key, _>(&keys.start..&keys.end);
         let doomed = doomed.filter(|(_, values)| values.last().is_some_and(|(_, value)| value.is_some()));
         self.staged.extend(doomed.map(|(key, _)| (key.clone(), None)));
@@ -134,6 +140,31 @@ impl Engine for Memory {
             platter.keys.entry(key).or_default().push((commit, value));
         }
         Ok(MemorySnapshot { disk: self.disk.clone(), commit })
+    }
+
+    fn new_file(&mut self) -> Self::File {
+        Vec::new()
+    }
+
+    fn ingest(&mut self, file: Self::File) -> Result<()> {
+        let mut platter = self.disk.lock();
+        let among = platter.keys.range::<Key, _>(&file[0].0..=&file[file.len() - 1].0);
+        let last_write = among.filter_map(|(_, values)| Some(values.last()?.0)).max().unwrap_or(0);
+        if last_write.max(platter.range_deleted) > platter.durable {
+            platter.durable = platter.commits;
+        }
+        // As part of the last durable commit they outlive a crash. Snapshots since then see them too early, but
+        // none of those holds these keys.
+        let commit = platter.durable;
+        for (key, row) in file {
+            platter.keys.entry(key).or_default().push((commit, Some(row)));
+        }
+        Ok(())
+    }
+
+    /// Some snapshots are taken to be on the disk, so that both ways of reading are used.
+    fn is_on_disk(&self, rows: &MemorySnapshot, _lookup: &Lookup) -> bool {
+        rows.commit.is_multiple_of(5)
     }
 
     fn start_flush(&mut self) -> Result<()> {
@@ -211,9 +242,22 @@ impl Engine for Memory {
     fn erase(&mut self) -> Result<()> {
         self.staged.clear();
         let mut platter = self.disk.lock();
+        platter.keys.clear();
         platter.roll_back(0);
         platter.corrupt.clear();
         platter.saved.clear();
+        Ok(())
+    }
+}
+
+impl SortedFile for Vec<(Key, Bytes)> {
+    fn append(&mut self, rows: &[(Key, Bytes)]) -> Result<()> {
+        self.extend_from_slice(rows);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        assert!(self.is_sorted_by(|left, right| left.0 < right.0), "a file's keys do not rise: {self:?}");
         Ok(())
     }
 }

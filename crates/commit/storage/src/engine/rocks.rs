@@ -3,22 +3,26 @@
 //! The journals are the write-ahead log, so RocksDB's own is off. With a single column family, a
 //! flush takes whole write batches in order, which is the engine's invariant.
 
+mod file;
+mod pool;
 mod saved;
 
 use super::{Engine, Error, Result, Snapshot, Space, Walk};
 use bytes::Bytes;
+use file::RocksFile;
+use pool::Pool;
 use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, ErrorKind,
-    FlushOptions, LiveFile, LogLevel, Options, ReadOptions, WriteBatch, WriteOptions, properties,
+    FlushOptions, IngestExternalFileOptions, LiveFile, LogLevel, Options, ReadOptions, ReadTier, WriteBatch,
+    WriteOptions, properties,
 };
 use saved::Saved;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::channel;
 
 const MIB: usize = 1 << 20;
 const WRITE_BUFFERS: u64 = 4;
@@ -27,7 +31,7 @@ const CONGESTED_FILES: i32 = 16;
 /// Of compaction that is overdue, which takes disk space as well.
 const CONGESTED_BYTES: u64 = 16 << 30;
 /// How many reads may wait for the disk at once.
-const PREFETCHERS: usize = 16;
+const DISK_READERS: usize = 16;
 /// On a busy core, this gives a thread for bulk scans a third of the share of any other.
 const SCANNERS_NICENESS: i32 = 5;
 /// Zstandard at its quickest. A block is too small to show what a table's rows have in common, so each file has a
@@ -39,7 +43,8 @@ const COLD_COMPRESSION: [(&str, &str); 2] = [
         "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=1048576;max_dict_buffer_bytes=4194304}",
     ),
 ];
-const PREFETCHED_ROWS: usize = 16;
+/// A scan is taken to be in memory if this many of its first rows are.
+const PROBED_ROWS: usize = 16;
 /// Scans have to step over deleted rows, so a file is compacted out of turn if nearly all of this many
 /// neighbouring keys in it are deleted.
 const DELETED_RUN_KEYS: usize = 16_384;
@@ -56,10 +61,12 @@ pub struct Rocks {
     is_congested: bool,
     memory_bytes: u64,
     /// Started once the store has outgrown its memory.
-    prefetchers: Option<ThreadPool>,
+    disk_readers: Option<Pool>,
     /// Without them, jobs for the background are run at once.
-    scanners: Option<ThreadPool>,
+    scanners: Option<Pool>,
     saved: Saved,
+    /// How many files have been begun for ingestion, which names them.
+    files_begun: u64,
 }
 
 impl Rocks {
@@ -67,6 +74,7 @@ impl Rocks {
     /// is too damaged to open is erased.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Rocks> {
         let mut rocks = Rocks::closed(directory.join("rows"), options(memory_bytes), memory_bytes);
+        _ = std::fs::remove_dir_all(rocks.incoming_directory());
         match rocks.open_database() {
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!(%error, "starting afresh");
@@ -79,11 +87,7 @@ impl Rocks {
 
     /// Gives it `threads` for bulk scans.
     pub fn with_scanners(self, threads: usize) -> Result<Rocks> {
-        // On Linux this changes only the calling thread.
-        let be_nice = |_| _ = rustix::process::nice(SCANNERS_NICENESS);
-        let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "scanner".into());
-        let pool = pool.start_handler(be_nice).build().map_err(|error| Error::Failed(error.to_string()))?;
-        Ok(Rocks { scanners: Some(pool), ..self })
+        Ok(Rocks { scanners: Some(Pool::start("scanner", threads, SCANNERS_NICENESS)?), ..self })
     }
 
     fn closed(directory: PathBuf, options: Options, memory_bytes: usize) -> Rocks {
@@ -98,9 +102,14 @@ impl Rocks {
             staged: WriteBatch::new(),
             is_congested: false,
             memory_bytes: memory_bytes as u64,
-            prefetchers: None,
+            disk_readers: None,
             scanners: None,
+            files_begun: 0,
         }
+    }
+
+    fn incoming_directory(&self) -> PathBuf {
+        self.directory.with_extension("incoming")
     }
 
     fn open_database(&mut self) -> Result<()> {
@@ -132,15 +141,14 @@ impl Rocks {
     /// Beyond that, most of the store is cold and is read from the disk. The last level, which has nine tenths
     /// of it, is then worth a slower compression.
     fn adapt_to_size(&mut self) -> Result<()> {
-        if self.prefetchers.is_none()
+        if self.disk_readers.is_none()
             && self.property(properties::LIVE_SST_FILES_SIZE)? > 4 * self.memory_bytes
         {
             tracing::info!("the store has outgrown its memory, so its oldest rows will be compressed harder");
             self.database().set_options(&COLD_COMPRESSION)?;
             let by_name = COLD_COMPRESSION.map(|(name, value)| format!("{name}={value}")).join(";");
             self.options = self.options.get_options_from_string(by_name)?;
-            let pool = ThreadPoolBuilder::new().num_threads(PREFETCHERS).thread_name(|_| "prefetch".into());
-            self.prefetchers = pool.build().ok();
+            self.disk_readers = Some(Pool::start("disk reader", DISK_READERS, 0)?);
         }
         Ok(())
     }
@@ -190,7 +198,8 @@ fn options(memory_bytes: usize) -> Options {
     options.set_target_file_size_base(write_buffer.clamp(16 * MIB, 64 * MIB) as u64);
     options.set_level_zero_slowdown_writes_trigger(2 * CONGESTED_FILES);
     options.set_level_zero_stop_writes_trigger(3 * CONGESTED_FILES);
-    options.set_max_background_jobs((memory_bytes / (512 * MIB)).clamp(2, 8) as i32);
+    // One job is for flushes. With only one more, level 0 would take it all during a load, and the next level would swell.
+    options.set_max_background_jobs((memory_bytes / (512 * MIB)).clamp(3, 8) as i32);
     options.set_max_file_opening_threads(1);
     // A journal may share the disk, and its syncs must not queue behind a whole file of ours.
     options.set_bytes_per_sync(MIB as u64);
@@ -205,6 +214,7 @@ fn options(memory_bytes: usize) -> Options {
 
 impl Engine for Rocks {
     type Snapshot = RocksSnapshot;
+    type File = RocksFile;
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.staged.put(key, value);
@@ -222,6 +232,20 @@ impl Engine for Rocks {
         let staged = std::mem::take(&mut self.staged);
         self.database().write_opt(staged, &self.unlogged)?;
         Ok(RocksSnapshot::new(self.database().clone(), |database| database.snapshot()))
+    }
+
+    fn new_file(&mut self) -> RocksFile {
+        self.files_begun += 1;
+        RocksFile::new(
+            self.incoming_directory().join(format!("{}.sst", self.files_begun)),
+            self.options.clone(),
+        )
+    }
+
+    fn ingest(&mut self, file: RocksFile) -> Result<()> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        Ok(self.database().ingest_external_file_opts(&options, vec![&file.path])?)
     }
 
     fn start_flush(&mut self) -> Result<()> {
@@ -248,36 +272,54 @@ impl Engine for Rocks {
 
     /// A turn then waits for its slowest read from the disk, and not for the sum of them. Errors are
     /// left for the real reads to find.
-    fn prefetch<'a>(&self, lookups: impl Iterator<Item = &'a Lookup>) {
-        let Some(prefetchers) = &self.prefetchers else { return };
-        let (lookups, database) = (lookups.collect::<Vec<_>>(), self.database());
-        let fetch = |lookup: &Lookup| match lookup {
-            Lookup::Key(key) => _ = database.get_pinned(&key[..]),
-            Lookup::Size(_) => {}
-            Lookup::Scan(scan) => {
-                let (mut rows, walk) = (
-                    1..PREFETCHED_ROWS.min(scan.limit as usize),
-                    Walk { reverse: scan.reverse, bulk: false },
-                );
-                _ = walk_through(&database.snapshot(), &scan.range, walk, |_, _| {
-                    rows.next().map_or(Break(()), |_| Continue(()))
-                });
-            }
-        };
-        if lookups.len() > 2 {
-            prefetchers.install(|| lookups.into_par_iter().with_max_len(1).for_each(fetch));
+    fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let Some(readers) = &self.disk_readers else { return };
+        let (keys, (unfinished, all_finished)) = (Vec::from_iter(keys.map(Key::from)), channel::<()>());
+        for share in keys.chunks(keys.len().div_ceil(readers.threads()).max(1)) {
+            let (share, database, unfinished) = (share.to_vec(), self.database().clone(), unfinished.clone());
+            readers.run(move || {
+                share.iter().for_each(|key| _ = database.get_pinned(&key[..]));
+                // In this order, since the engine may be closed as soon as all have finished.
+                drop(database);
+                drop(unfinished);
+            });
         }
+        drop(unfinished);
+        _ = all_finished.recv();
+    }
+
+    fn may_be_on_disk(&self) -> bool {
+        self.disk_readers.is_some()
+    }
+
+    /// It cannot see the page cache, so it errs on the side of the disk.
+    fn is_on_disk(&self, rows: &RocksSnapshot, lookup: &Lookup) -> bool {
+        let (rows, mut options) = (rows.borrow_dependent(), ReadOptions::default());
+        options.set_read_tier(ReadTier::BlockCache);
+        match lookup {
+            Lookup::Key(key) => rows.get_pinned_opt(&key[..], options).is_err(),
+            Lookup::Size(_) => false,
+            Lookup::Scan(scan) => {
+                let mut left = 1..PROBED_ROWS.min(scan.limit as usize);
+                let visit = |_: &[u8], _: &[u8]| left.next().map_or(Break(()), |_| Continue(()));
+                walk_through(rows, options, &scan.range, scan.reverse, visit).is_err()
+            }
+        }
+    }
+
+    fn read_from_disk(&self, job: impl FnOnce() + Send + 'static) {
+        self.disk_readers.as_ref().expect("without them nothing is said to be on the disk").run(job);
     }
 
     fn run_in_background(&self, job: impl FnOnce() + Send + 'static) {
         match &self.scanners {
-            Some(scanners) => scanners.spawn_fifo(job),
+            Some(scanners) => scanners.run(job),
             None => job(),
         }
     }
 
     fn background_threads(&self) -> usize {
-        self.scanners.as_ref().map_or(1, ThreadPool::current_num_threads)
+        self.scanners.as_ref().map_or(1, Pool::threads)
     }
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {
@@ -380,27 +422,28 @@ impl Snapshot for RocksSnapshot {
         walk: Walk,
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        walk_through(self.borrow_dependent(), keys, walk, visit)
+        let mut options = ReadOptions::default();
+        options.fill_cache(!walk.bulk);
+        walk_through(self.borrow_dependent(), options, keys, walk.reverse, visit)
     }
 }
 
 fn walk_through(
     snapshot: &Borrowed,
+    mut options: ReadOptions,
     keys: &KeyRange,
-    walk: Walk,
+    reverse: bool,
     mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
 ) -> Result<()> {
-    let mut options = ReadOptions::default();
     options.set_iterate_range(&keys.start[..]..&keys.end[..]);
-    options.fill_cache(!walk.bulk);
     let mut rows = snapshot.raw_iterator_opt(options);
-    if walk.reverse {
+    if reverse {
         rows.seek_to_last()
     } else {
         rows.seek(&keys.start[..])
     }
     while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
-        if walk.reverse { rows.prev() } else { rows.next() }
+        if reverse { rows.prev() } else { rows.next() }
     }
     Ok(rows.status()?)
 }

@@ -13,7 +13,6 @@ use crate::engine::{Engine, Result, Snapshot};
 use crate::fold::bring_up_to_date;
 use crate::record::Record;
 use protocol::message::probe::{Changed, Finding, LogPosition};
-use protocol::message::read::Lookup;
 use protocol::{Changes, Epoch, HashSet, Key, KeyRange, KeySet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -136,8 +135,7 @@ impl<E: Engine> Store<E> {
             return Ok(Some(Finding::Forgotten(held.ranges().to_vec())));
         }
         let (named, rest) = named_in_log(&newest.rows, &gap, &keys, limit.rows)?;
-        let lookups: Vec<_> = named.iter().map(|position| Lookup::Key(position.key.clone())).collect();
-        self.engine.prefetch(lookups.iter());
+        self.engine.prefetch(named.iter().map(|position| &position.key[..]));
 
         let mut changed = Changed { keys: keys.ranges().to_vec(), rest, ..Changed::default() };
         let mut bytes = 0;

@@ -2,7 +2,6 @@
 
 use super::Store;
 use crate::engine::{Engine, Result, Snapshot};
-use protocol::message::read::Lookup;
 use protocol::message::row_log::{LogPage, ReadLog};
 use protocol::{Changes, Epoch};
 
@@ -20,8 +19,7 @@ impl<E: Engine> Store<E> {
     pub(super) fn log_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<()> {
         let logged = changes.iter().filter(|change| self.row_log.takes(change));
         let uncached = logged.filter(|change| !self.cache.knows(change.key));
-        let lookups: Vec<_> = uncached.map(|change| Lookup::Key(change.key.into())).collect();
-        self.engine.prefetch(lookups.iter());
+        self.engine.prefetch(uncached.map(|change| change.key));
         let rows = self.cache.over(self.newest(), epoch);
         for (key, entry) in self.row_log.entries(epoch, changes, |key| rows.get(key))? {
             self.engine.put(&key, entry.as_bytes());

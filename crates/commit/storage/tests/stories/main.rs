@@ -207,6 +207,48 @@ fn a_range_moves_while_it_is_written_and_the_copy_survives_a_crash() {
 }
 
 #[test]
+fn a_large_range_is_copied_as_files_through_writes_and_crashes() {
+    let (mut world, disks) = stocked();
+    let random = &mut SmallRng::seed_from_u64(2);
+    (world.config.copy_file_bytes, world.config.copy_bytes_per_second) = (100, 2_000);
+    world.start(3, disks[3].open());
+    world.run_millis(50);
+    world.rearrange(&[(0, &[0, 1, 2], &[3])]);
+    while world.metric(3, "storage_copied_files_total") < 2 {
+        world.commit(random_writes(random));
+        world.run_millis(5);
+    }
+    // The files are on disk, and the commits that tell of them are not. Their rows must not come back to life.
+    let crashed = disks[3].copy();
+    world.stop(3);
+    world.commit((0..100).step_by(2).map(|number| (number, Delete)));
+    world.start(3, crashed.open());
+    while world.load(3, 0).ranges.is_empty() {
+        world.commit(random_writes(random));
+    }
+    world.rearrange(&[(0, &[1, 2, 3], &[])]);
+    assert!(world.verify().agrees() && world.metric(3, "storage_copied_files_total") > 0);
+}
+
+#[test]
+fn a_table_that_is_emptied_while_it_is_copied_as_a_file_stays_empty() {
+    for delay_millis in (0..300).step_by(10) {
+        let (mut world, disks) = stocked();
+        world.commit_to_table((0..100).map(|number| (number, Put(1))));
+        world.config.copy_file_bytes = 2_000;
+        world.start(3, disks[3].open());
+        world.run_millis(50);
+        world.rearrange(&[(0, &[0, 1, 2], &[3])]);
+        world.run_millis(delay_millis);
+        world.commit([(0, Empty)]);
+        world.commit_to_table([(7, Put(2))]);
+        world.run_millis(2_000);
+        world.rearrange(&[(0, &[1, 2, 3], &[])]);
+        assert!(world.verify().agrees() && world.metric(3, "storage_copied_files_total") > 0);
+    }
+}
+
+#[test]
 fn a_range_that_comes_back_is_not_read_from_what_the_cache_kept_of_it() {
     let (mut world, disks) = stocked();
     world.config.swept_blocks_per_turn = 0;
@@ -356,6 +398,40 @@ mod on_rocksdb {
         let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());
         restart(&mut world, directory.path());
         scans_match_the_model(&mut world, 0, |world, _| restart(world, directory.path()));
+    }
+
+    #[test]
+    fn a_replica_is_rebuilt_from_files_through_writes_and_restarts() {
+        let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());
+        let random = &mut SmallRng::seed_from_u64(3);
+        (world.config.copy_file_bytes, world.trimmed) = (100, Epoch(10));
+        for _ in 0..3 {
+            restart(&mut world, directory.path());
+            while world.metric(0, "storage_copied_files_total") == 0 {
+                world.commit(random_writes(random));
+                world.run_millis(5);
+            }
+        }
+        assert!(world.verify().agrees());
+    }
+
+    #[test]
+    fn a_store_that_outgrows_its_memory_knows_which_reads_need_the_disk() {
+        use storage::engine::{Engine, Snapshot};
+        let directory = tempfile::tempdir().unwrap();
+        let mut engine = Rocks::open(directory.path(), 1).unwrap();
+        engine.put(&key(1), &row(1));
+        drop(engine.commit().unwrap());
+        assert!(!engine.is_congested().unwrap() && !engine.may_be_on_disk());
+        engine.start_flush().unwrap();
+        while !engine.is_flushed().unwrap() {
+            std::thread::yield_now();
+        }
+        assert!(!engine.is_congested().unwrap() && engine.may_be_on_disk());
+        let (rows, lookup) = (engine.commit().unwrap(), Lookup::Key(key(1)));
+        assert!(engine.is_on_disk(&rows, &lookup));
+        assert_eq!(rows.get(&key(1)).unwrap(), Some(row(1)));
+        assert!(!engine.is_on_disk(&rows, &lookup));
     }
 
     #[test]
