@@ -6,7 +6,7 @@ build:
 	@scripts/install-packages build
 	cargo build --release --locked --workspace
 
-# The binary to deploy, target/dist/ledgerline. It needs pgbench, and the llvm-profdata of rustc's LLVM.
+# The binary to deploy, target/dist/ledgerline. It needs Python, pgbench, and the llvm-profdata of rustc's LLVM.
 dist: build
 	scripts/optimize
 

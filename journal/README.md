@@ -28,6 +28,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A grant is a refresh](a-grant-is-a-refresh.md): tentative snapshots, and checks ahead of COMMIT
 - [Hand-over by preview](hand-over-by-preview.md): a waiter reads the holder's verdict off the cuts
 - [Fewer wake-ups](fewer-wake-ups.md): threads taken out of a commit's way, and five things that gained nothing
+- [Cold caches](cold-caches.md): why a statement costs what it does, and the three of twelve remedies that stayed
 - [The price of the shorter path](the-price-of-the-shorter-path.md): 204 commits a second for each core on calm hosts, and why starved ones give less than before
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards

@@ -28,6 +28,7 @@ mod checkpoint;
 mod fiber;
 mod helper;
 mod memory;
+mod working_set;
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -38,7 +39,10 @@ pub use checkpoint::{
 };
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, offload};
-pub use memory::{Allocator, process_bytes, process_has_room, release_free_memory, set_process_limit};
+pub use memory::{
+    Allocator, process_bytes, process_has_room, recycle_small_blocks, release_free_memory, set_process_limit,
+};
+pub use working_set::WorkingSet;
 
 /// A wait that the [`Host`] provides.
 pub type Pause = Pin<Box<dyn Future<Output = ()>>>;

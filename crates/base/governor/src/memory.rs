@@ -7,12 +7,15 @@
 
 #![expect(unsafe_code, reason = "an allocator is unsafe to implement")]
 
+mod recycling;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering};
 
 use mimalloc::MiMalloc;
 
+pub use self::recycling::recycle_small_blocks;
 use crate::{Stop, checkpoint};
 
 /// A thread adds to the process's count in steps of this size. Each step up also brings on a checkpoint.
@@ -48,17 +51,26 @@ thread_local! {
 /// The global allocator that makes memory limits work. It never refuses: the next checkpoint does.
 pub struct Allocator;
 
-// SAFETY: a block's size alone decides which allocator has it, and counting neither allocates nor unwinds.
+// SAFETY: a block's layout alone decides which allocator has it, and counting neither allocates nor unwinds.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         charge(layout.size());
+        if let Some(block) = recycling::take(layout) {
+            return block.as_ptr();
+        }
+        let layout = recycling::padded(layout);
         unsafe { if layout.size() < HUGE_BYTES { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         charge(layout.size());
+        if let Some(block) = recycling::take(layout) {
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block.as_ptr();
+        }
+        let layout = recycling::padded(layout);
         unsafe {
             if layout.size() < HUGE_BYTES {
                 MiMalloc.alloc_zeroed(layout)
@@ -70,9 +82,11 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        if (layout.size() < HUGE_BYTES) != (new_size < HUGE_BYTES) {
+        let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
+        let changes_allocator = (layout.size() < HUGE_BYTES) != (new_size < HUGE_BYTES);
+        if changes_allocator || recycling::class(new_layout).is_some() {
             return unsafe {
-                let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                let moved = self.alloc(new_layout);
                 if !moved.is_null() {
                     moved.copy_from_nonoverlapping(block, layout.size().min(new_size));
                     self.dealloc(block, layout);
@@ -86,7 +100,7 @@ unsafe impl GlobalAlloc for Allocator {
         }
         unsafe {
             if new_size < HUGE_BYTES {
-                MiMalloc.realloc(block, layout, new_size)
+                MiMalloc.realloc(block, recycling::padded(layout), new_size)
             } else {
                 System.realloc(block, layout, new_size)
             }
@@ -96,9 +110,12 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         refund(layout.size());
+        if unsafe { recycling::keep(block, layout) } {
+            return;
+        }
         unsafe {
             if layout.size() < HUGE_BYTES {
-                MiMalloc.dealloc(block, layout)
+                MiMalloc.dealloc(block, recycling::padded(layout))
             } else {
                 System.dealloc(block, layout)
             }

@@ -45,6 +45,7 @@ fn within_file_limit(max_connections: u16) -> u16 {
 }
 
 fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
+    governor::recycle_small_blocks();
     let seed = directory.topology()?;
     let site = directory.running()?.site;
     let switch = site.switch();

@@ -51,9 +51,15 @@ async fn serve(Arrival { caller, seat: _seat, mut slot, eviction }: Arrival, wor
     let mut conversation =
         Conversation { socket, session, worker: &worker, shedding, bound: None, is_busy: false };
     let outcome = {
+        let mut working_set = conversation.session.working_set();
+        conversation.socket.add_to(&mut working_set);
+        working_set.add(shedding);
+        working_set.add(&conversation);
         let run = pin!(conversation.run());
+        working_set.add(&*run);
         let mut run = pin!(AssertUnwindSafe(governor.run(run)).catch_unwind());
         poll_fn(move |task| {
+            working_set.prefetch();
             // Before the session is polled, so that it is as idle as when the worker chose it.
             if shedding.is_shed.get() {
                 return Poll::Ready(Err(shed()));

@@ -237,6 +237,11 @@ impl Socket {
         Ok(())
     }
 
+    pub fn add_to(&self, working_set: &mut governor::WorkingSet) {
+        working_set.add(&*self.stream.0);
+        working_set.add(&**self.stream.0.borrow());
+    }
+
     pub fn is_full(&self) -> bool {
         self.output.len() >= FULL_BYTES
     }

@@ -120,6 +120,7 @@ impl Crew {
             let core = config.first_core.map(|first| first + index);
             thread.spawn(move || {
                 let _span = span.entered();
+                governor::recycle_small_blocks();
                 if let Some(Err(error)) = core.map(runtime::keep_to_core) {
                     tracing::warn!(%error, "a worker cannot keep to its core");
                 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use executor::failure::Outcome;
 use executor::services::Services;
-use governor::{Governor, Limits, Pause, Stop};
+use governor::{Governor, Limits, Pause, Stop, WorkingSet};
 use protocol::HashMap;
 
 use super::Session;
@@ -44,6 +44,16 @@ impl Session {
     /// Execution is always governed. Run all of the session's calls under this, and parsing and planning are too.
     pub fn governor(&self) -> Rc<Governor> {
         self.governor.clone()
+    }
+
+    /// What nearly every statement touches, apart from this struct itself.
+    pub fn working_set(&self) -> WorkingSet {
+        let mut set = WorkingSet::default();
+        set.add(&*self.context);
+        set.add(&*self.context.locks);
+        set.add(&*self.governor);
+        set.add(&*self.canceller.0);
+        set
     }
 
     /// For each message that asks for work. A cancel that came before it is forgotten.
