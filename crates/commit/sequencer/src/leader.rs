@@ -5,7 +5,7 @@
 use crate::clock::Clock;
 use crate::history::{History, State};
 use crate::retention::{Retention, Verdict};
-use crate::seating::Seating;
+use crate::seating::{LastLeader, Seating};
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
 use consensus::Group;
@@ -49,7 +49,13 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: u64, state: State, config: &Config, context: &mut Context) -> Leader {
+    pub fn new(
+        term: u64,
+        state: State,
+        last_leader: Option<LastLeader>,
+        config: &Config,
+        context: &mut Context,
+    ) -> Leader {
         let journals = state.topology.journals.values().map(|journal| &journal.replicas);
         for &reporter in state.topology.shards.values().chain(journals).flatten() {
             context.send(reporter, FromSequencer::Leader { leader: context.me, term });
@@ -65,7 +71,7 @@ impl Leader {
             covered_at: None,
             has_news: false,
             watermark: Watermark::new(&state.topology, config.router_patience),
-            seating: Seating::new(&state.topology, config),
+            seating: Seating::new(&state.topology, epoch, last_leader, config),
             retention: Retention::new(epoch),
             verdict: Verdict { throttled: state.cut.throttled.clone(), unwanted, unneeded: unwanted },
             next_topology: None,

@@ -33,6 +33,7 @@ use protocol::{
     Context, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role,
     Time, Topology, codec, limits,
 };
+use seating::LastLeader;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -62,6 +63,8 @@ pub struct Sequencer {
     /// `None` until the log has been read or copied.
     history: Option<History>,
     leader: Option<Leader>,
+    /// The last other replica that we have followed, and when it last spoke.
+    followed: Option<(NodeId, Time)>,
     audience: Audience,
     /// Requests for old cuts. One is answered in each turn, so that they hold up no new cut.
     questions: VecDeque<(NodeId, u64, Epoch)>,
@@ -92,6 +95,7 @@ impl Sequencer {
             topology: seed,
             history: None,
             leader: None,
+            followed: None,
             audience: Audience::default(),
             questions,
             askers: Vec::new(),
@@ -202,7 +206,12 @@ impl Node for Sequencer {
             Message::Admin(Admin::Stop) => self.group.hand_over(),
             Message::Admin(Admin::HandOver(heir)) => self.group.hand_over_to(heir),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
-            Message::Replication(message) => self.group.receive(from, message, context),
+            Message::Replication(message) => {
+                self.group.receive(from, message, context);
+                if self.group.leader() == Some(from) {
+                    self.followed = Some((from, context.now));
+                }
+            }
             Message::ToSequencer(ToSequencer::Committed { journal, position, sequencer_term }) => {
                 let Some(leader) = &mut self.leader else { return };
                 leader.hear_journal(from, journal, position);
@@ -228,9 +237,11 @@ impl Node for Sequencer {
         let Some(history) = &mut self.history else { return Ok(self.group.flush(context)) };
         let mut wake = Time::NEVER;
         if let Some(term) = self.group.leading() {
-            let leader = self
-                .leader
-                .get_or_insert_with(|| Leader::new(term, history.newest.clone(), &self.config, context));
+            let leader = self.leader.get_or_insert_with(|| {
+                let last =
+                    self.followed.take().map(|(node, at)| LastLeader { node, silence: context.now - at });
+                Leader::new(term, history.newest.clone(), last, &self.config, context)
+            });
             leader.clock.advance(context.now);
             wake = leader.tick(&mut self.group, history, context)?;
         }

@@ -7,7 +7,7 @@
 
 use crate::Config;
 use protocol::message::cut::Cut;
-use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Time, Topology};
+use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Time, Topology, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -24,24 +24,49 @@ struct Checker {
     trusted_at: Time,
 }
 
+/// The replica that led before an election.
+#[derive(Clone, Copy)]
+pub struct LastLeader {
+    pub node: NodeId,
+    /// For how long it had said nothing when its successor took office.
+    pub silence: Duration,
+}
+
 pub struct Seating {
     checkers: BTreeMap<NodeId, Checker>,
+    /// That of the newest cut when this leader took office.
+    first_epoch: Epoch,
 }
 
 impl Seating {
     /// Whoever is seated starts with the benefit of the doubt. But only half of it, since it may
     /// have failed together with the last leader, an election ago.
-    pub fn new(topology: &Topology, config: &Config) -> Seating {
+    ///
+    /// A checker on that leader's machine most likely has. Its time has run for as long as the leader has been
+    /// silent, and it is left at least enough for one report.
+    pub fn new(
+        topology: &Topology,
+        first_epoch: Epoch,
+        last_leader: Option<LastLeader>,
+        config: &Config,
+    ) -> Seating {
+        let machine = |node| topology.nodes.get(&node).map(|spec| &spec.machine);
+        let benefit = |checker| {
+            let beside = last_leader.filter(|leader| machine(leader.node) == machine(checker));
+            let left = config.checker_patience.saturating_sub(beside.map_or(Duration::ZERO, |it| it.silence));
+            left.max(timing::HEARTBEAT + timing::JITTER).min(config.checker_patience / 2)
+        };
         let checker = |seat: &CheckerSeat| Checker {
             incarnation: seat.incarnation,
             epoch: None,
             arriving_bytes: 0,
-            healthy_until: Time::ZERO + config.checker_patience / 2,
+            healthy_until: Time::ZERO + benefit(seat.node),
             grace: Duration::ZERO,
             trusted_at: Time::ZERO,
         };
         Seating {
             checkers: topology.checkers.values().flatten().map(|seat| (seat.node, checker(seat))).collect(),
+            first_epoch,
         }
     }
 
@@ -70,11 +95,14 @@ impl Seating {
         if checker.incarnation != seat.incarnation {
             *checker = newcomer();
         }
-        // It also moves back, when it is given a seat and replays that seat's recent history.
-        if epoch.unwrap_or_default() >= streamed
-            || epoch != checker.epoch
-            || arriving_bytes > checker.arriving_bytes
-        {
+        // It also moves back, when it is given a seat and replays that seat's recent history. A first report shows
+        // no movement, and may come from a machine that can still send but has heard nothing since before the election.
+        let has_moved = match checker.epoch {
+            Some(_) => epoch != checker.epoch,
+            None => epoch >= Some(self.first_epoch),
+        };
+        let is_level = epoch.unwrap_or_default() >= streamed.max(self.first_epoch);
+        if is_level || has_moved || arriving_bytes > checker.arriving_bytes {
             if now > checker.healthy_until {
                 checker.trusted_at = now + config.checker_probation;
             }
@@ -153,4 +181,45 @@ fn idlest(
     let mut machines = BTreeMap::<_, usize>::new();
     loads.iter().for_each(|(node, load)| *machines.entry(machine(node)).or_default() += load);
     candidates.min_by_key(|node| (loads[node], machines[machine(node)]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::NodeSpec;
+
+    const FIRST_EPOCH: Epoch = Epoch(1_000);
+
+    /// For how many milliseconds after an election a seated checker on machine "a" keeps its seat, if the last
+    /// leader was on `machine` and had been `silent` for so many, and the checker goes on reporting `stuck_at`.
+    fn millis_seated(machine: &str, silent: u64, stuck_at: Option<Epoch>) -> u64 {
+        let (mut topology, config) = (Topology::empty(1), Config::default());
+        let mut add = |role, machine| topology.add_node(NodeSpec::new(role, "", machine));
+        let [seat, standby] =
+            ["a", "c"].map(|it| CheckerSeat { node: add(Role::Checker, it), incarnation: 1 });
+        let leader =
+            LastLeader { node: add(Role::Sequencer, machine), silence: Duration::from_millis(silent) };
+        topology.checkers = RangeMap::even(vec![Some(seat)]);
+        let mut seating = Seating::new(&topology, FIRST_EPOCH, Some(leader), &config);
+        let is_seated = |millis: &u64| {
+            let now = Time::ZERO + Duration::from_millis(*millis);
+            seating.hear(standby, Some(FIRST_EPOCH), 0, Epoch(0), &config, now);
+            stuck_at.into_iter().for_each(|epoch| seating.hear(seat, Some(epoch), 0, Epoch(0), &config, now));
+            seating.review(&topology, now).is_none()
+        };
+        (1..=1_000).take_while(is_seated).count() as u64
+    }
+
+    #[test]
+    fn a_checker_is_given_less_time_only_if_its_machine_has_already_been_silent() {
+        assert_eq!(millis_seated("a", 200, None), 60);
+        assert_eq!(millis_seated("a", 5, None), 125, "the leader has handed over");
+        assert_eq!(millis_seated("b", 200, None), 125);
+    }
+
+    #[test]
+    fn a_checker_that_can_send_but_not_hear_gains_no_time_by_an_election() {
+        assert_eq!(millis_seated("b", 200, Some(Epoch(800))), 125);
+        assert_eq!(millis_seated("b", 200, Some(FIRST_EPOCH)), 1_000);
+    }
 }

@@ -506,7 +506,7 @@ impl Node for Database {
         }
         let next = [
             parts.admission.tick(&config.admission, context.now),
-            parts.checkers.tick(parts.stream.topology().generation, early_deadline, config, context),
+            parts.checkers.tick(parts.stream.topology(), early_deadline, config, context),
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.questions.tick(context),

@@ -9,7 +9,7 @@ use crate::stopwatch::Stopwatch;
 use protocol::message::append::Appended;
 use protocol::message::check::{ClaimMode, Preview, Question, Reply, ToChecker, Waiter};
 use protocol::message::cut::Cut;
-use protocol::{Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, TransactionId};
+use protocol::{Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, Topology, TransactionId};
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -223,7 +223,7 @@ impl Checkers {
     /// `deadline` is for the early checks that are waiting to be sent.
     pub fn tick(
         &mut self,
-        generation: Generation,
+        topology: &Topology,
         deadline: Epoch,
         config: &Config,
         context: &mut Context,
@@ -241,9 +241,10 @@ impl Checkers {
             context.send(checker, message);
         }
         self.asked.extend(self.unstamped.drain(..).map(|(question, sender)| (question, (now, sender))));
-        if std::mem::replace(&mut self.generation, generation) != generation {
+        if std::mem::replace(&mut self.generation, topology.generation) != topology.generation {
             // Their keys may have another checker now.
             self.backlogs.values_mut().for_each(|backlog| _ = backlog.limiter.turn_away(|_| true, now));
+            self.answer_for_unseated(topology);
         }
         if now >= self.next_review {
             self.next_review = now + limiter::PERIOD;
@@ -255,6 +256,14 @@ impl Checkers {
             next = next.min(backlog.tick(checker, config.read_patience, context));
         }
         next
+    }
+
+    /// A checker that has lost its seats may be dead, and then would never say that the keys have moved.
+    fn answer_for_unseated(&mut self, topology: &Topology) {
+        let is_seated = |checker| topology.checkers.values().flatten().any(|seat| seat.node == checker);
+        for (_, (_, sender)) in self.asked.extract_if(|(checker, _), _| !is_seated(*checker)) {
+            sender.send(Reply::Moved);
+        }
     }
 
     fn renew(&mut self, config: &Config, context: &mut Context) -> Time {
