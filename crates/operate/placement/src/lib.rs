@@ -33,10 +33,10 @@ pub struct Config {
     /// A range must be cool for this many before it gives back replicas or is merged. A machine that was
     /// starved must be calm for as long before it is given seats just to even them out.
     pub rounds_until_cool: u32,
-    /// How often the checkers and the sequencer's replicas are asked how starved their machines are.
+    /// How often the checkers and the sequencer's replicas are asked how busy they are, and how starved their machines.
     pub glance: Duration,
-    /// A machine must be starved at this many glances in a row before anything leaves it.
-    pub glances_until_starved: u32,
+    /// A machine must be starved, or a checker nearly full, at this many glances in a row before anything leaves it.
+    pub glances_until_move: u32,
     /// The least time between two moves off starved machines, since each voids the commits in flight.
     pub between_moves: Duration,
     /// A draining gateway has this many in which to finish its transactions.
@@ -62,15 +62,15 @@ impl Default for Config {
             rounds_until_hot: 2,
             rounds_until_cool: 60,
             glance: timing::REVIEW_INTERVAL,
-            glances_until_starved: 5,
+            glances_until_move: 5,
             between_moves: timing::RENEWAL_INTERVAL,
             rounds_of_grace: 5,
             most_lag: timing::MAX_DELAY,
             most_range_bytes: 512 << 20,
             least_node_bytes: 1 << 30,
             least_excess_reads: 100,
-            // About a tenth of a core, and as much again for the sockets.
-            least_checker_requests: 50_000,
+            // With its sockets, a checker on a small virtual machine is full at about two and a half times this.
+            least_checker_requests: 20_000,
         }
     }
 }

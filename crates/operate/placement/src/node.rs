@@ -81,7 +81,6 @@ impl Placement {
         context.send(self.host, Admin::Inspect);
         self.awaits_host = true;
         survey.open_round(&self.topology);
-        self.seats.review_load(&self.topology, &self.config, context);
         self.plan_at = context.now + self.config.round / 2;
         for (&node, spec) in self.topology.nodes.iter().filter(|(node, _)| **node != self.host) {
             match spec.role {

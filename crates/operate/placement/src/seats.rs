@@ -91,8 +91,8 @@ impl Seats {
         }
     }
 
-    /// To be called once a round. It weighs the last round's answers, and asks again.
-    pub fn review_load(&mut self, topology: &Topology, config: &Config, context: &mut Context) {
+    /// Weighs what the checkers have said of their load, and asks again.
+    fn review_load(&mut self, topology: &Topology, config: &Config, context: &mut Context) {
         if let Some(seats) = self.heat.plan(topology, config).filter(|_| self.handover.is_none()) {
             self.handover = Some(Handover::new("seat_reshapes", seats, topology, context.now));
         }
@@ -127,6 +127,7 @@ impl Seats {
                 None => {}
             }
         }
+        self.review_load(topology, config, context);
         if let Some(handover) = &mut self.handover {
             // Those that are prepared are asked again too, or they would soon stop following.
             for checker in gainers(&handover.seats, topology) {

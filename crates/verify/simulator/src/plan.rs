@@ -429,7 +429,7 @@ impl Shrinker {
             most_range_bytes: dice.spread(500..=50_000),
             least_node_bytes: dice.spread(500..=50_000),
             least_excess_reads: dice.spread(2..=500),
-            glances_until_starved: dice.between(1..=3),
+            glances_until_move: dice.between(1..=3),
             between_moves: dice.millis(100..=1_000),
             glance: dice.millis(20..=100),
             least_checker_requests: dice.spread(2..=1_000),

@@ -3,8 +3,8 @@
 //! A bucket holds all the rows of one event or one account, and the guards of their tables. It is divided only if
 //! it would come near to filling a checker by itself, because a transaction may then have to ask one checker more.
 //!
-//! Invariant: bounds move only for a plan that would have relieved the busiest checker by a fifth in each of
-//! several rounds. So a load that wanders is not chased.
+//! Invariant: bounds move only for a plan that would have relieved the busiest checker by a fifth at every
+//! glance for a few rounds, or at a few glances if it is nearly full. So a load that wanders is not chased.
 
 use super::{SeatMap, owners};
 use crate::Config;
@@ -14,8 +14,9 @@ use std::collections::BTreeMap;
 
 /// The busiest checker must be left with no more than this part of its load. A move voids the attempts in flight.
 const WORTHWHILE: f64 = 0.8;
-/// A bucket may be divided at this multiple of the least load for which bounds move at all.
-const DIVISIBLE: f64 = 2.0;
+/// At this multiple of the least load for which bounds move at all, a checker is relieved without delay, and a
+/// bucket may be divided.
+const NEARLY_FULL: f64 = 2.0;
 /// This part of the load is imagined on top, spread evenly, so that idle buckets are shared out too.
 const PADDING: f64 = 0.05;
 /// Within a bucket, bounds are considered at about this many places for each seat's worth of load.
@@ -26,12 +27,12 @@ type Samples = Vec<(Key, f64)>;
 
 #[derive(Default)]
 pub struct Heat {
-    /// This round's answers.
+    /// Each checker's latest answer. A busy one misses a glance now and then.
     heard: BTreeMap<NodeId, Samples>,
-    /// Better seats than that generation's, and for how many rounds they have been.
+    /// Better seats than that generation's, and for how many glances they have been.
     candidate: Option<(Generation, SeatMap, u32)>,
-    /// The rounds for which no checker has been busy.
-    cool_rounds: u32,
+    /// The glances for which no checker has been busy.
+    cool_glances: u32,
 }
 
 impl Heat {
@@ -40,35 +41,37 @@ impl Heat {
         self.heard.insert(checker, keys.into_iter().map(|key| (key, share)).collect());
     }
 
-    /// To be called once a round. Returns new seats, if it is time for them.
+    /// To be called at each glance. Returns new seats, if it is time for them.
     pub fn plan(&mut self, topology: &Topology, config: &Config) -> Option<SeatMap> {
         let candidate = self.candidate.take().filter(|(generation, ..)| *generation == topology.generation);
         let (seats, least) = (&topology.checkers, config.least_checker_requests as f64);
-        let samples = self.take_samples(seats)?;
+        let samples = self.samples(seats)?;
         let present = busiest(seats, &samples);
-        self.cool_rounds = if present < least { self.cool_rounds.saturating_add(1) } else { 0 };
+        self.cool_glances = if present < least { self.cool_glances.saturating_add(1) } else { 0 };
         if present < least {
             let divides_a_bucket = seats.pieces().iter().any(|(range, _)| range.start.len() > 1);
-            let may_join = divides_a_bucket && self.cool_rounds >= config.rounds_until_cool;
+            let may_join = divides_a_bucket && config.glance * self.cool_glances >= config.cooling_time();
             return may_join.then(|| redraw(seats, &samples, f64::INFINITY));
         }
         let is_better = |other: &SeatMap| busiest(other, &samples) <= present * WORTHWHILE;
-        let (better, rounds) = match candidate {
-            Some((_, better, rounds)) if is_better(&better) => (better, rounds + 1),
-            _ => (Some(redraw(seats, &samples, least * DIVISIBLE)).filter(is_better)?, 0),
+        let (better, glances) = match candidate {
+            Some((_, better, glances)) if is_better(&better) => (better, glances + 1),
+            _ => (Some(redraw(seats, &samples, least * NEARLY_FULL)).filter(is_better)?, 0),
         };
-        if rounds >= config.rounds_until_hot {
+        let is_urgent = present >= least * NEARLY_FULL && glances >= config.glances_until_move;
+        if is_urgent || config.glance * glances > config.round * config.rounds_until_hot {
             return Some(better);
         }
-        self.candidate = Some((topology.generation, better, rounds));
+        self.candidate = Some((topology.generation, better, glances));
         None
     }
 
     /// `None` unless every seat has a checker of its own, and each has answered.
-    fn take_samples(&mut self, seats: &SeatMap) -> Option<Samples> {
-        let (mut heard, owners, mut samples) = (std::mem::take(&mut self.heard), owners(seats), Vec::new());
+    fn samples(&mut self, seats: &SeatMap) -> Option<Samples> {
+        let (owners, mut samples) = (owners(seats), Vec::new());
+        self.heard.retain(|checker, _| owners.contains(checker));
         for owner in &owners {
-            samples.extend(heard.remove(owner)?.into_iter().filter(|(key, _)| *key < Key::end()));
+            samples.extend(self.heard.get(owner)?.iter().filter(|(key, _)| *key < Key::end()).cloned());
         }
         samples.sort_by(|one, other| one.0.cmp(&other.0));
         (owners.len() == seats.pieces().len() && owners.len() <= BUCKETS).then_some(samples)

@@ -37,7 +37,7 @@ pub struct Starvation {
 struct Machine {
     /// Its lateness, if it has said since the last glance.
     heard: Option<Duration>,
-    /// The last `glances_until_starved` readings, newest first.
+    /// The last `glances_until_move` readings, newest first.
     recent: VecDeque<Duration>,
     /// The glances since the newest of them.
     silence: u32,
@@ -143,7 +143,7 @@ impl Starvation {
                 may_take: *silence == 0,
                 is_trusted: *silence == 0 && now >= *distrusted_until,
             };
-            (recent.len() == config.glances_until_starved as usize).then_some(record)
+            (recent.len() == config.glances_until_move as usize).then_some(record)
         };
         self.machines.iter().filter_map(|(name, machine)| Some((&name[..], record(machine)?))).collect()
     }
@@ -154,7 +154,7 @@ impl Machine {
         // A machine that is badly starved misses a glance now and then.
         self.silence = if self.heard.is_some() { 0 } else { self.silence.saturating_add(1) };
         self.heard.take().into_iter().for_each(|lateness| self.recent.push_front(lateness));
-        let window = config.glances_until_starved;
+        let window = config.glances_until_move;
         self.recent.truncate(if self.silence < window { window as usize } else { 0 });
         if self.recent.len() == window as usize && self.recent.iter().all(|it| *it >= Report::STARVED) {
             self.distrusted_until = now + config.cooling_time();

@@ -172,7 +172,7 @@ fn a_hot_bucket_keeps_its_checker_and_gets_it_to_itself_in_one_move() {
     let mut fleet = calm();
     let owner = |fleet: &Fleet| fleet.topology().checkers.get(&[77]).1;
     let before = (owner(&fleet), seats(&fleet));
-    sell(&mut fleet, 77, 2_000);
+    sell(&mut fleet, 77, 800);
     fleet.run(5);
     let widths = widths(&fleet);
     assert_eq!(widths[fleet.topology().checkers.index_of(&[77])], 1, "{widths:?}");
@@ -185,13 +185,13 @@ fn a_hot_bucket_keeps_its_checker_and_gets_it_to_itself_in_one_move() {
 #[test]
 fn bounds_stay_while_the_load_is_light_or_even_or_wanders() {
     let mut fleet = calm();
-    sell(&mut fleet, 77, 1_000);
+    sell(&mut fleet, 77, 400);
     fleet.run(20);
     fleet.checked_keys.truncate(256);
     fleet.checks_per_key = 100_000;
     fleet.run(20);
     for second in 0..100 {
-        sell(&mut fleet, (second / 2 * 37) as u8, 2_000);
+        sell(&mut fleet, (second / 2 * 37) as u8, 800);
         fleet.run(1);
     }
     assert_eq!(fleet.topology().generation, Generation(1));
@@ -202,7 +202,7 @@ fn keys_are_not_handed_to_a_checker_that_is_not_prepared() {
     let mut fleet = calm();
     let neighbour = fleet.topology().checkers.get(&[80]).1.unwrap().node;
     fleet.unready = vec![neighbour];
-    sell(&mut fleet, 77, 2_000);
+    sell(&mut fleet, 77, 800);
     fleet.run(30);
     assert_eq!(fleet.topology().generation, Generation(1));
     fleet.unready.clear();
@@ -215,9 +215,10 @@ fn a_bucket_that_would_fill_a_checker_is_divided_until_it_has_been_cool_for_a_mi
     let mut fleet = calm();
     let pieces =
         |fleet: &Fleet| fleet.topology().checkers.divide(&KeyRange::with_prefix([77][..].into())).count();
-    sell(&mut fleet, 77, 10_000);
+    sell(&mut fleet, 77, 4_000);
+    fleet.run(1);
+    assert!(pieces(&fleet) > 1, "a checker that is nearly full is relieved within a second");
     fleet.run(100);
-    assert!(pieces(&fleet) > 1);
     assert_eq!(fleet.topology().generation, Generation(2));
     fleet.checks_per_key = 10;
     fleet.run(50);
