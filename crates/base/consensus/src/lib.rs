@@ -73,8 +73,7 @@ impl Timing {
         election: timing::FAILURE_TIMEOUT.saturating_sub(timing::HEARTBEAT),
     };
     /// For one of many groups that stand in for each other, and should cost little while idle.
-    pub const RELAXED: Timing =
-        Timing { heartbeat: Duration::from_millis(75), election: timing::FAILURE_TIMEOUT };
+    pub const RELAXED: Timing = Timing { heartbeat: timing::HEARTBEAT, election: timing::FAILURE_TIMEOUT };
 }
 
 /// Founds a group: called once for each of its first `voters`, with the same `genesis`, which is

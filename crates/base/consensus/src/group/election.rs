@@ -139,7 +139,7 @@ impl Group {
     /// Whether a leader has gone without this replica's answer for longer than a stall explains.
     pub(super) fn is_silent(&self, replica: NodeId) -> bool {
         let limit = self.heartbeats_in(self.config.timing.election);
-        self.peers.get(&replica).is_some_and(|peer| peer.unanswered > limit)
+        self.peers.get(&replica).is_some_and(|peer| peer.unanswered >= limit)
     }
 
     /// Whether a follower answers, and lacks no more of the log than one message holds.
