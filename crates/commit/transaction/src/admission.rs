@@ -26,8 +26,6 @@ pub struct Config {
     /// No more transactions start than keep one turn of the thread to about this many statements. A turn comes once
     /// every session that was ready has run, so this keeps the thread's run queue short. A transaction stands in that
     /// queue a dozen times while it holds its locks. Readers are allowed [`READS_PER_STATEMENT`] times as many.
-    ///
-    /// Long turns make large batches, though. So while few wait for row locks, up to ten times as many are allowed.
     pub statements_per_turn: usize,
     /// A permit stops counting after this long, so that idle sessions, long scans and reads of a lost range
     /// cannot shut others out.
@@ -83,14 +81,6 @@ impl Admission {
 
     pub fn limiter(&mut self, class: Class) -> &mut Limiter {
         &mut self.limiters[class as usize]
-    }
-
-    /// So many of the thread's transactions stand in the queue for a row. Beyond a third of all writers, more of
-    /// them only make the queues longer (Thomasian, "Two-phase locking performance and its thrashing behavior").
-    pub fn note_blocked(&mut self, blocked: usize) {
-        if 3 * blocked > self.limiter(Class::Writer).in_use() {
-            self.limiters.iter_mut().for_each(Limiter::note_congestion);
-        }
     }
 
     pub fn tick(&mut self, config: &Config, now: Time) -> Time {

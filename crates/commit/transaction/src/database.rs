@@ -504,7 +504,6 @@ impl Node for Database {
         if parts.stream.is_flowing(context.now) {
             parts.checkers.heard_cluster_at = context.now;
         }
-        parts.checkers.blocked.take().into_iter().for_each(|blocked| parts.admission.note_blocked(blocked));
         let next = [
             parts.admission.tick(&config.admission, context.now),
             parts.checkers.tick(parts.stream.topology(), early_deadline, config, context),

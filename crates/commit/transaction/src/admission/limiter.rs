@@ -6,8 +6,7 @@
 //! and comes back slowly.
 //!
 //! A limiter also allows only so many *steps* in each turn of its thread. Getting a permit is a step. The further
-//! steps of those who hold one are never held up, and leave that much less room for newcomers. The
-//! number of steps rises and falls with the same share.
+//! steps of those who hold one are never held up, and leave that much less room for newcomers.
 
 use crate::oneshot::Sender;
 use protocol::{Time, timing};
@@ -33,8 +32,7 @@ pub type Waiter = Sender<Option<(Permit, Duration)>>;
 /// Hands out permits first come first served.
 pub struct Limiter {
     least: usize,
-    /// At the least share.
-    least_steps_per_turn: usize,
+    steps_per_turn: usize,
     /// The permits of one period are clones of one original. These are the originals, newest first.
     originals: VecDeque<Permit>,
     next_period: Time,
@@ -55,11 +53,11 @@ pub struct Limiter {
 
 impl Limiter {
     /// It always allows the `least` number of permits to be out. One stops counting within its `lifetime`.
-    pub fn new(least: usize, least_steps_per_turn: usize, lifetime: Duration) -> Limiter {
+    pub fn new(least: usize, steps_per_turn: usize, lifetime: Duration) -> Limiter {
         let periods = lifetime.div_duration_f64(PERIOD).ceil().max(1.0) as usize;
         Limiter {
             least,
-            least_steps_per_turn,
+            steps_per_turn,
             originals: (0..periods).map(|_| Permit::default()).collect(),
             next_period: Time::ZERO,
             issued: 0,
@@ -111,12 +109,8 @@ impl Limiter {
         self.least + returned.max(self.returned_before) * self.share_percent / 100
     }
 
-    fn steps_per_turn(&self) -> usize {
-        self.least_steps_per_turn.saturating_mul(self.share_percent) / LEAST_SHARE_PERCENT
-    }
-
     fn issue(&mut self) -> Option<Permit> {
-        if self.steps_taken >= self.steps_per_turn() || self.in_use() >= self.limit() {
+        if self.steps_taken >= self.steps_per_turn || self.in_use() >= self.limit() {
             return None;
         }
         self.issued += 1;
@@ -144,7 +138,7 @@ impl Limiter {
             *since = Some(now);
         }
         // Those under way are taken to need as much of this turn as of the last. They never shut everybody out.
-        self.steps_taken = std::mem::take(&mut self.steps_of_holders).min(self.steps_per_turn() - 1);
+        self.steps_taken = std::mem::take(&mut self.steps_of_holders).min(self.steps_per_turn - 1);
         while self.has_waiters() {
             let Some(permit) = self.issue() else { return now + POLL_INTERVAL };
             let (since, waiter) = self.queue.pop_front().expect("there is a waiter");

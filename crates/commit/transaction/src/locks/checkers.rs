@@ -32,8 +32,6 @@ pub struct Checkers {
     pub hand_overs: u64,
     generation: Generation,
     next_review: Time,
-    /// How many claims stood in a queue at the last review, until that is taken.
-    pub blocked: Option<usize>,
     leases: HashMap<TransactionId, Lease>,
     next_renewal: Time,
     /// When the gateway's stream was last seen to flow.
@@ -252,9 +250,6 @@ impl Checkers {
             self.next_review = now + limiter::PERIOD;
             self.asked.retain(|_, (_, sender)| !sender.is_abandoned());
             self.previews.keep_only(|question| self.asked.contains_key(question));
-            // A checker answers at once unless the claim has to queue.
-            let is_held_back = |(checker, id): &&Asked| self.backlogs[checker].has_read(*id);
-            self.blocked = Some(self.asked.keys().filter(is_held_back).count());
         }
         let mut next = self.renew(config, context).min(next_lapse);
         for (&checker, backlog) in &mut self.backlogs {
