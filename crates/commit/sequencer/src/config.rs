@@ -20,7 +20,8 @@ pub struct Config {
     pub most_storage_lag: Duration,
     /// History is kept this long even if no storage wants it, for checkers and gateways that pause.
     pub least_retention: Duration,
-    /// History is kept no longer than this for a lone laggard, which must then copy a sister.
+    /// A lone laggard has this long to catch up from the journals, and may be this far behind. Then it must fetch
+    /// what it missed from another replica.
     pub most_retention: Duration,
     pub trim_interval: Duration,
     /// The size of one answer to a request for old cuts.

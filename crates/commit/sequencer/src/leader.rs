@@ -95,7 +95,9 @@ impl Leader {
         let (now, topology) = (self.clock.now, &self.proposed.topology);
         for (node, progress) in std::mem::take(&mut holdings.progress) {
             match progress {
-                Progress::Storage(ranges) => self.retention.hear(node, ranges, self.proposed.cut.epoch),
+                Progress::Storage(ranges) => {
+                    self.retention.hear(node, ranges, &self.config, self.proposed.cut.epoch)
+                }
                 Progress::Checker { incarnation, epoch, arriving_bytes, grace } => {
                     let streamed = self.watermark.streamed(topology, now).unwrap_or_default();
                     self.seating.hear(

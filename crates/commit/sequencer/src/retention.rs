@@ -21,13 +21,23 @@ pub struct Verdict {
 struct Replica {
     lag: Duration,
     durable: Epoch,
+    /// It has been behind for so long that it had better fetch what it missed from another replica.
+    is_given_up: bool,
+}
+
+/// A storage node's latest word.
+struct Report {
+    heard: Epoch,
+    /// In key order.
+    ranges: Vec<RangeReport>,
+    /// When it was last heard to keep up.
+    kept_up: Epoch,
 }
 
 pub struct Retention {
     /// When this leader began to listen.
     since: Epoch,
-    /// Each node's ranges in key order, and when they were heard.
-    reports: BTreeMap<NodeId, (Epoch, Vec<RangeReport>)>,
+    reports: BTreeMap<NodeId, Report>,
 }
 
 impl Retention {
@@ -35,9 +45,11 @@ impl Retention {
         Retention { since, reports: BTreeMap::new() }
     }
 
-    pub fn hear(&mut self, node: NodeId, mut ranges: Vec<RangeReport>, now: Epoch) {
+    pub fn hear(&mut self, node: NodeId, mut ranges: Vec<RangeReport>, config: &Config, now: Epoch) {
         ranges.sort_by(|left, right| left.keys.cmp(&right.keys));
-        self.reports.insert(node, (now, ranges));
+        let is_behind = ranges.iter().any(|range| now.since(range.applied) > config.most_storage_lag);
+        let kept_up = self.reports.get(&node).filter(|_| is_behind).map_or(now, |last| last.kept_up);
+        self.reports.insert(node, Report { heard: now, ranges, kept_up });
     }
 
     pub fn judge(&self, topology: &Topology, config: &Config, now: Epoch) -> Verdict {
@@ -59,7 +71,8 @@ impl Retention {
             }
             replicas.sort_by_key(|replica| Reverse(replica.durable));
             unneeded = unneeded.min(replicas[last.min(1)].durable);
-            slowest = slowest.min(replicas[last].durable);
+            let awaited = replicas.iter().filter(|replica| !replica.is_given_up);
+            slowest = awaited.map(|replica| replica.durable).fold(slowest, Epoch::min);
         }
         let wanted = slowest.max(now.before(config.most_retention)).min(now.before(config.least_retention));
         Verdict { throttled: Throttled::new(lagging), unwanted: wanted.min(unneeded), unneeded }
@@ -67,18 +80,20 @@ impl Retention {
 
     /// A joiner that has not reported the range may have finished its copy a moment ago.
     fn durable_when_copied(&self, node: NodeId, keys: &KeyRange, config: &Config, now: Epoch) -> Epoch {
-        let progress = self.reports.get(&node).and_then(|(_, ranges)| least_progress(ranges, keys));
+        let progress = self.reports.get(&node).and_then(|report| least_progress(&report.ranges, keys));
         progress.map_or(now.before(config.least_retention + config.most_storage_lag), |(_, durable)| durable)
     }
 
     fn replica(&self, node: NodeId, keys: &KeyRange, config: &Config, now: Epoch) -> Replica {
         // Reports are rare, so some silence is not yet lag.
         let overdue = |heard: Epoch| now.since(heard).saturating_sub(config.most_storage_lag);
-        let known = self.reports.get(&node).and_then(|(heard, ranges)| {
+        let known = self.reports.get(&node).and_then(|Report { heard, ranges, kept_up }| {
             let (applied, durable) = least_progress(ranges, keys)?;
-            Some(Replica { lag: heard.since(applied) + overdue(*heard), durable })
+            // One that is a little slower than the writes would take far longer to fall that far behind.
+            let is_given_up = now.since(*kept_up) > config.most_retention;
+            Some(Replica { lag: heard.since(applied) + overdue(*heard), durable, is_given_up })
         });
-        known.unwrap_or(Replica { lag: overdue(self.since), durable: Epoch(0) })
+        known.unwrap_or(Replica { lag: overdue(self.since), durable: Epoch(0), is_given_up: false })
     }
 }
 
