@@ -71,11 +71,15 @@ impl Transaction {
         };
         let generation = self.database.stream(|stream| stream.topology().generation);
         self.settle_intention_locks(|key| keys.contains(key));
+        let mut last_awaited = None;
         while let Some(awaited) = self.lock_in_key_order(keys, mode.claim_mode(), wait).await? {
-            // It waits for that row alone, so a cycle that remains is the client's own. To keep the row would
-            // put it out of order with others who lock these rows at once.
+            // It waits for that row alone, so a cycle that remains is the client's own.
             self.claim(&awaited, mode.claim_mode(), wait).await?;
-            self.leave_unwritten_among(&mut self.state(), keys);
+            // To keep the row puts it out of order with others who lock these rows at once. But if it has lost the
+            // same row before, a queue of rivals may be waiting to take it in turn, each to end in a deadlock.
+            if last_awaited.replace(awaited.clone()) != Some(awaited) {
+                self.leave_unwritten_among(&mut self.state(), keys);
+            }
         }
         if self.isolation() == Isolation::ReadCommitted && self.database.topology().generation != generation {
             // After a long wait, a new checker could not confirm writes that rest on the statement's snapshot.
