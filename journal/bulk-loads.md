@@ -44,8 +44,11 @@ load that then commits. So a *lease* is a row that lists the hidden storage. Eve
 requires its parent, so renewals do not disturb it. The load's commit removes the row, and so does whoever finds it expired, who also retires the
 storage. The checkers let only one of them win. Time decides when a load is given up, and never whether rows are lost.
 
-A lease lasted five minutes, until the check of the promises found a shrinking cluster waiting that long: an abandoned load keeps every slot's log, and so every drained storage node.
-It now lasts 45 s. The price is that a load fails if its gateway is cut off for that long, or if its commit takes that long, which we have not measured at size.
+The check of the promises found a shrinking cluster waiting 318 s for an abandoned load, which kept every slot's log, and so every drained storage node. Our first answer
+was to cut the lease from five minutes to 45 s (814e2e9). That left both causes, and failed loads and temporary tables after a short cut. The lease has its five minutes back, and:
+
+- It says what it is for. A slot keeps the log only for the rows of a lasting table in its own database, and only those make a new slot wait.
+- Once it has missed a renewal, all gateways are asked whether they hold it. If all answer and none does, it is reclaimed at once. Only silence is given the full time.
 
 An index or a constraint that is built beside writers has a lease too, written by the commit that adds it. Whoever reclaims that one removes the part if it is unfinished.
 

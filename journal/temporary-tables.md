@@ -20,6 +20,6 @@ The applications that we know use them in migrations and bulk updates, which are
 A gateway may die, so somebody else must be able to remove the schema without a session. Leases already did that for loads and online builds.
 To keep the removal that simple, nothing permanent may depend on a temporary object. PostgreSQL allows a few such links, as from a table to a temporary type, and drops them by cascade.
 
-A session whose gateway was cut off for longer than the lease, which is 45 s, has lost its tables. It gets 55000, and not "relation does not exist", which `IF NOT EXISTS` would quietly mend with an empty table.
+A session whose gateway was cut off for longer than the lease, which is five minutes, has lost its tables. It gets 55000, and not "relation does not exist", which `IF NOT EXISTS` would quietly mend with an empty table.
 
 Since their rows are committed like any others, a read-only transaction cannot write them, and the change feed and backups have to leave them out.

@@ -1,6 +1,8 @@
 //! Undoes the loads and builds that will never be finished, by reclaiming their [leases](crate::services::leases).
 //!
-//! An engine reclaims its own leases as soon as they are dropped, and anybody's once they have expired.
+//! An engine reclaims its own leases as soon as they are dropped, and anybody's once they have expired. It does not
+//! wait for that if every gateway says that it does not hold the lease, as one that has been restarted does. So only the
+//! lease of a gateway that is silent, and may be alive, lasts its full time.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -16,17 +18,19 @@ use crate::catalog_store::retire;
 use crate::ddl;
 use crate::failure::{Failure, Outcome};
 use crate::services::Services;
-use crate::services::leases::{self, Part, Terms};
+use crate::services::leases::{self, Part, Purpose, Terms};
+use crate::survey::{Answer, Question};
 
-/// The most leases that one look for expired ones reads.
+/// The most leases that one look for abandoned ones reads.
 const MOST_LEASES: u32 = 4096;
 
 impl Services {
     /// Never returns. What fails is tried again once its lease has expired.
     pub async fn reclaim_leases(&self) {
         loop {
-            // About once in the life of a lease, and not at the same time as the other engines.
-            let pause = self.bulk.lease.mul_f64(0.5 + f64::from(self.host.random() as u16) / 65_536.0);
+            // Not at the same time as the other engines.
+            let pause =
+                self.renewal_interval().mul_f64(0.5 + f64::from(self.host.random() as u16) / 65_536.0);
             let mut next_look = pin!(self.database.sleep(pause));
             while let Either::Right(_) =
                 select(next_look.as_mut(), poll_fn(|task| self.leases.dropped.poll(task))).await
@@ -35,11 +39,11 @@ impl Services {
                     _ = self.reclaim(&key, |_, _| true).await;
                 }
             }
-            _ = self.reclaim_expired().await;
+            _ = self.reclaim_abandoned().await;
         }
     }
 
-    async fn reclaim_expired(&self) -> Outcome<()> {
+    async fn reclaim_abandoned(&self) -> Outcome<()> {
         let listed = self.aside(async |transaction| {
             let scan =
                 Scan { limit: MOST_LEASES, ..Scan::whole(KeyRange::with_prefix(Key::new(0, LEASES, &[]))) };
@@ -48,14 +52,28 @@ impl Services {
                 // This fails during a restore, which may have loaded a lease and not yet its rows.
                 self.catalog(transaction, FIRST_DATABASE).await?;
             }
-            Ok(leases)
+            Ok((transaction.snapshot().await?, leases))
         });
-        // No live lease lasts so long. It has come with a backup, from a cluster whose epochs were further on.
-        let is_foreign = |terms: &Terms, now: Epoch| terms.expires > now.after(2 * self.bulk.lease);
-        for (key, _) in listed.await? {
-            _ = self.reclaim(&key, |terms, now| now >= terms.expires || is_foreign(terms, now)).await;
+        // No live lease lasts twice its time. It has come with a backup, from a cluster whose epochs were further on.
+        let is_over = |terms: &Terms, now: Epoch| {
+            now >= terms.expires || terms.expires > now.after(2 * self.bulk.lease)
+        };
+        let (now, leases) = listed.await?;
+        for (key, terms) in leases.iter().filter_map(|(key, row)| Some((key, Terms::decode(row)?))) {
+            let has_missed_renewal = terms.expires < now.after(self.bulk.lease - self.renewal_interval());
+            if is_over(&terms, now) {
+                _ = self.reclaim(key, is_over).await;
+            } else if has_missed_renewal && self.is_held_by_nobody(key).await {
+                _ = self.reclaim(key, |_, _| true).await;
+            }
         }
         Ok(())
+    }
+
+    /// False if some gateway is silent.
+    async fn is_held_by_nobody(&self, lease: &Key) -> bool {
+        let survey = self.host.survey(&Question::Lease(lease.clone())).await;
+        survey.is_complete() && survey.answers.iter().all(|it| matches!(it, Answer::Lease { is_held: false }))
     }
 
     /// Ends a lease and undoes its work, if it is still there and `is_over` at the present epoch.
@@ -65,7 +83,7 @@ impl Services {
             let terms = Terms::read(transaction, key).await?.filter(|terms| is_over(terms, now));
             let Some(terms) = terms else { return Ok(false) };
             terms.storages.iter().try_for_each(|&storage| retire(transaction, storage))?;
-            if let Some(part) = terms.part {
+            if let Purpose::Part(part) = terms.purpose {
                 self.remove_if_unfinished(transaction, part).await?;
             }
             leases::remove(transaction, key).map(|()| true)

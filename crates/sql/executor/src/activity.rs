@@ -141,8 +141,8 @@ impl Sessions {
                 }
                 Answer::Done
             }
-            // Only a gateway times statements, and it answers these itself.
-            Question::Statements | Question::ResetStatements => Answer::Done,
+            // Only a gateway times statements, and leases belong to the engine. They answer these themselves.
+            Question::Statements | Question::ResetStatements | Question::Lease(_) => Answer::Done,
         }
     }
 }

@@ -56,8 +56,7 @@ pub struct BulkSizes {
     pub changed_bytes: usize,
     /// The size of the filter that spares a load from looking up its unique keys.
     pub filter_bytes: usize,
-    /// For how long a load's gateway may be out of touch before its rows are reclaimed. Until then every replication
-    /// slot keeps the log from the load's start, and no storage node that has some of that log can be removed.
+    /// For how long a load's gateway may be out of touch before its rows are reclaimed.
     pub lease: Duration,
 }
 
@@ -78,7 +77,7 @@ impl Default for BulkSizes {
             shared_table_bytes: 200 << 20,
             changed_bytes: 255 << 20,
             filter_bytes: 32 << 20,
-            lease: Duration::from_secs(45),
+            lease: Duration::from_secs(300),
         }
     }
 }

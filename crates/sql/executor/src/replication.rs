@@ -4,8 +4,8 @@
 //! gateway can go on where another stopped. Which session uses a slot is recorded nowhere: whoever wants one asks
 //! all gateways. That only spares two consumers a muddle. If both got in, each would still be sent a correct stream.
 //!
-//! Invariant: a slot keeps the log from its confirmed position on, and from the first row of every bulk load that was
-//! under way there, since a load's rows are committed long before the transaction that makes them visible.
+//! Invariant: a slot keeps the log from its confirmed position on, and from the first row of every bulk load into its
+//! database that was under way there, since a load's rows are committed long before the transaction that makes them visible.
 
 mod past;
 
@@ -186,7 +186,7 @@ impl Services {
     /// The slots that sessions are using, and whether every gateway answered.
     pub(crate) async fn slots_in_use(&self) -> (Vec<SlotUse>, bool) {
         let survey = self.host.survey(&Question::Slots).await;
-        let is_complete = survey.silent.is_empty() && !survey.answers.is_empty();
+        let is_complete = survey.is_complete();
         let uses = |answer| if let Answer::Slots(uses) = answer { uses } else { Vec::new() };
         (survey.answers.into_iter().flat_map(uses).collect(), is_complete)
     }
@@ -269,7 +269,7 @@ impl Context {
             .await?
             .ok_or_else(exists)?;
         let slot = services.find_slot(name).await?;
-        let snapshot = services.snapshot_after_older_loads(slot.kept_after).await?;
+        let snapshot = services.snapshot_after_older_loads(self.database, slot.kept_after).await?;
         let start = lsn_after(snapshot.export_snapshot().await?);
         let finish = |_: &mut Slot, state: &mut SlotState| {
             (state.is_temporary, state.confirmed) = (is_temporary, Some(start.0));
@@ -315,7 +315,7 @@ impl Context {
         }
         let target = target.min(self.services.current_lsn().await?);
         let past = Past::at(&self.services, epoch_before(target)).await?;
-        held.confirm(target, past.loads()?.iter().map(|load| load.began)).await.map(|()| target)
+        held.confirm(target, past.loads(self.database)?.iter().map(|load| load.began)).await.map(|()| target)
     }
 
     /// Of two sessions that mark a slot and then ask, at least one sees the other.
@@ -353,10 +353,10 @@ impl Services {
 
     /// The log lacks the first rows of a load that began before it did. So a slot starts once those have ended, as in
     /// PostgreSQL it waits for the transactions that are open.
-    async fn snapshot_after_older_loads(&self, logged_after: Epoch) -> Outcome<Transaction> {
+    async fn snapshot_after_older_loads(&self, database: Oid, logged_after: Epoch) -> Outcome<Transaction> {
         loop {
             let transaction = self.database.begin_errand();
-            if past::open_loads(&transaction).await?.iter().all(|load| load.began >= logged_after) {
+            if past::open_loads(&transaction, database).await?.iter().all(|load| load.began >= logged_after) {
                 return Ok(transaction);
             }
             self.database.sleep(POLL).await;

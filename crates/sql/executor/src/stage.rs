@@ -28,6 +28,7 @@ use self::pipeline::{Fault, Pipeline};
 use crate::context::Context;
 use crate::execute::{duplicate_in_new_index, duplicate_key, pace};
 use crate::failure::{Failure, Outcome};
+use crate::services::leases::Purpose;
 
 /// Takes the rows for some indexes of one table, whose storage must be new and empty.
 pub struct Stage<'a> {
@@ -138,7 +139,12 @@ impl<'a> Stage<'a> {
         let services = &*self.context.services;
         if self.pipeline.is_none() {
             let storages = self.layout.indexes[self.indexes.clone()].iter().map(|index| index.storage.0);
-            self.pipeline = Some(Pipeline::new(services, services.lease(storages.collect()).await?));
+            let is_temporary = self.context.catalog().is_temporary(self.layout.table.schema);
+            let purpose = match self.indexes.start {
+                0 if !is_temporary => Purpose::Rows { database: self.context.database },
+                _ => Purpose::Unpublished,
+            };
+            self.pipeline = Some(Pipeline::new(services, services.lease(storages.collect(), purpose).await?));
         }
         while let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.buffer.bytes() > kept_bytes) {
             let sent = match self.buffer.take_batch(services.stride().batch_bytes) {

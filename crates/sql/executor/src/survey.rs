@@ -28,6 +28,8 @@ pub enum Question {
     ResetStatements,
     /// Which replication slots are in use.
     Slots,
+    /// Whether the lease under this key is held.
+    Lease(Key),
 }
 
 /// What one engine says about its own sessions.
@@ -38,6 +40,7 @@ pub enum Answer {
     Count { of_role: u32, of_database: u32 },
     Statements(Vec<StatementReport>),
     Slots(Vec<SlotUse>),
+    Lease { is_held: bool },
     Done,
 }
 
@@ -47,6 +50,13 @@ pub struct Survey {
     pub answers: Vec<Answer>,
     /// The gateways of which some thread did not answer in time.
     pub silent: Vec<protocol::NodeId>,
+}
+
+impl Survey {
+    /// Whether every engine of the cluster has answered.
+    pub fn is_complete(&self) -> bool {
+        self.silent.is_empty() && !self.answers.is_empty()
+    }
 }
 
 /// Names one session, and no later one that has its process id.
@@ -198,6 +208,7 @@ impl Question {
             Question::Stop(key, _) => Some(key.process_id),
             Question::Locks
             | Question::Slots
+            | Question::Lease(_)
             | Question::Count { .. }
             | Question::Statements
             | Question::ResetStatements => None,

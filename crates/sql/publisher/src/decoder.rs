@@ -92,7 +92,7 @@ impl<'a> Decoder<'a> {
 
     /// The loads that are under way at the end of the last epoch.
     pub fn open_loads(&self) -> Result<Vec<OpenLoad>> {
-        self.past.loads()
+        self.past.loads(self.context.database)
     }
 
     /// The transactions of the next epoch that has any changes, in order.
@@ -149,7 +149,9 @@ impl<'a> Decoder<'a> {
         let (Some(LEASES), Some(lease), None) = (change.key.table(), &change.before, &change.after) else {
             return Ok(Vec::new());
         };
-        let Some(OpenLoad { began, storages }) = OpenLoad::from_lease(lease)? else { return Ok(Vec::new()) };
+        let Some(OpenLoad { began, storages }) = OpenLoad::from_lease(lease, self.context.database)? else {
+            return Ok(Vec::new());
+        };
         let loaded =
             storages.into_iter().filter_map(|storage| match self.storages.get(&TableId(storage))? {
                 Contents::Rows(table) => Some((table.clone(), began)),

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use executor::replication::{epoch_before, lsn_after};
 use futures_util::future::{join, select};
-use protocol::{Epoch, Role};
+use protocol::{Epoch, NodeId, Role};
 use session::{BulkSizes, Stride};
 use simulator::Cluster;
 use support::{Connection, Transcript, World};
+use types::Lsn;
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 0)";
 const CREATE_SLOT: &str = "SELECT slot_name FROM pg_create_logical_replication_slot('s', 'test_decoding')";
@@ -212,4 +213,51 @@ fn slots_and_publications_take_their_privileges() {
     assert_eq!(world.ask(&mut admin, listed), "");
     let mut elsewhere = world.connect_to("other", "ledgerline").unwrap();
     assert_eq!(world.ask(&mut elsewhere, "SELECT count(*) FROM pg_publication"), "0");
+}
+
+/// Whether the slot keeps the log from before `lsn`, which keeps drained storage nodes from leaving.
+fn keeps_log_before(world: &mut World, connection: &mut Connection, lsn: &str) -> bool {
+    consume(world).unwrap();
+    let kept_from = world.ask(connection, "SELECT restart_lsn FROM pg_replication_slots");
+    kept_from.parse::<Lsn>().unwrap() < lsn.parse().unwrap()
+}
+
+#[test]
+fn a_slot_neither_waits_nor_keeps_the_log_for_a_load_that_it_would_not_send() {
+    let temporary = format!("CREATE TEMPORARY TABLE t (id int); {LOAD}");
+    for (database, work) in
+        [("other", LOAD), ("ledgerline", &temporary), ("ledgerline", "CREATE INDEX ON filled (id)")]
+    {
+        let (mut world, _, mut admin) = loading_world();
+        let filled = "CREATE TABLE filled AS SELECT generate_series(1, 300) id";
+        run_all(&mut world, &mut admin, &["CREATE DATABASE other", filled]);
+        let mut loader = world.connect_to(database, "ledgerline").unwrap();
+        let table = "CREATE TABLE IF NOT EXISTS t (id int)";
+        run_all(&mut world, &mut loader, &[table, "BEGIN", work]);
+        run_all(&mut world, &mut admin, &[CREATE_SLOT]);
+        run_all(&mut world, &mut loader, &["COMMIT", "DROP TABLE t", table, "BEGIN", work]);
+        let after_load = world.ask(&mut admin, "SELECT pg_current_wal_lsn()");
+        assert!(!keeps_log_before(&mut world, &mut admin, &after_load), "{work} in {database}");
+    }
+}
+
+#[test]
+fn a_load_lets_go_of_the_log_once_its_gateway_is_known_to_have_lost_it() {
+    let (mut world, mut loader, mut admin) = loading_world();
+    run_all(&mut world, &mut admin, &[CREATE_SLOT]);
+    run_all(&mut world, &mut loader, &["BEGIN", LOAD]);
+    let after_load = world.ask(&mut admin, "SELECT pg_current_wal_lsn()");
+
+    // The loader's engine does not tidy, so it renews no lease, but it still says that it has one.
+    world.tidy(&[&admin], 80);
+    assert!(keeps_log_before(&mut world, &mut admin, &after_load), "a live load was given up");
+
+    drop(loader);
+    world.silent_gateways.borrow_mut().push(NodeId(99));
+    world.tidy(&[&admin], 80);
+    assert!(keeps_log_before(&mut world, &mut admin, &after_load), "a load that may be alive was given up");
+
+    world.silent_gateways.borrow_mut().clear();
+    world.tidy(&[&admin], 50);
+    assert!(!keeps_log_before(&mut world, &mut admin, &after_load));
 }

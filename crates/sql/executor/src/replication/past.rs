@@ -13,7 +13,7 @@ use types::Result;
 use crate::catalog_store::{self, scan_rows};
 use crate::failure::Outcome;
 use crate::services::Services;
-use crate::services::leases::Terms;
+use crate::services::leases::{Purpose, Terms};
 
 /// The rows of the catalog and of the leases, at one epoch.
 pub struct Past {
@@ -29,11 +29,11 @@ pub struct OpenLoad {
 }
 
 impl OpenLoad {
-    /// `None` for the lease of something else.
-    pub fn from_lease(row: &[u8]) -> Result<Option<OpenLoad>> {
-        let Terms { began, storages, .. } =
+    /// `None` for the lease of anything that the slots of `database` would not send.
+    pub fn from_lease(row: &[u8], database: Oid) -> Result<Option<OpenLoad>> {
+        let Terms { began, storages, purpose, .. } =
             Terms::decode(row).ok_or_else(|| corrupt("a lease cannot be read"))?;
-        Ok((!storages.is_empty()).then_some(OpenLoad { began, storages }))
+        Ok((purpose == Purpose::Rows { database }).then_some(OpenLoad { began, storages }))
     }
 }
 
@@ -73,8 +73,8 @@ impl Past {
         catalog_store::from_rows(self.catalog.clone(), database)
     }
 
-    pub fn loads(&self) -> Result<Vec<OpenLoad>> {
-        loads_in(&self.leases)
+    pub fn loads(&self, database: Oid) -> Result<Vec<OpenLoad>> {
+        loads_in(&self.leases, database)
     }
 
     /// The object whose definition is stored under `key`, if any is.
@@ -92,10 +92,10 @@ impl Past {
     }
 }
 
-pub(super) async fn open_loads(transaction: &Transaction) -> Outcome<Vec<OpenLoad>> {
-    Ok(loads_in(&scan_rows(transaction, LEASES, Reading::Untracked).await?)?)
+pub(super) async fn open_loads(transaction: &Transaction, database: Oid) -> Outcome<Vec<OpenLoad>> {
+    Ok(loads_in(&scan_rows(transaction, LEASES, Reading::Untracked).await?, database)?)
 }
 
-fn loads_in(leases: &BTreeMap<Key, Bytes>) -> Result<Vec<OpenLoad>> {
-    leases.values().filter_map(|row| OpenLoad::from_lease(row).transpose()).collect()
+fn loads_in(leases: &BTreeMap<Key, Bytes>, database: Oid) -> Result<Vec<OpenLoad>> {
+    leases.values().filter_map(|row| OpenLoad::from_lease(row, database).transpose()).collect()
 }

@@ -13,6 +13,7 @@
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use catalog::{LEASES, Oid, corrupt};
@@ -62,11 +63,23 @@ pub(crate) struct Terms {
     pub began: Epoch,
     pub expires: Epoch,
     pub storages: Vec<Oid>,
-    pub part: Option<Part>,
+    pub purpose: Purpose,
+}
+
+/// What a lease is for.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// Storage that no replication slot sends: that of an index alone, or of a temporary table.
+    Unpublished,
+    Part(Part),
+    /// The rows of a table. The slots of its database keep their log until the lease ends.
+    Rows {
+        database: Oid,
+    },
 }
 
 /// An index or a constraint that is being built beside writers. For a temporary schema, both oids are its own.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub database: Oid,
     pub table: Oid,
@@ -75,10 +88,10 @@ pub(crate) struct Part {
 
 impl Terms {
     fn encode(&self) -> Bytes {
-        let part = postcard::to_stdvec(&self.part).expect("oids can be serialized");
+        let purpose = postcard::to_stdvec(&self.purpose).expect("oids can be serialized");
         let storages = self.storages.iter().map(|&storage| Cell::integer(storage.into()));
         row::from_cells(
-            [Cell::integer(self.began.0 as i64), Cell::integer(self.expires.0 as i64), Cell::Bytes(&part)]
+            [Cell::integer(self.began.0 as i64), Cell::integer(self.expires.0 as i64), Cell::Bytes(&purpose)]
                 .into_iter()
                 .chain(storages),
         )
@@ -89,9 +102,9 @@ impl Terms {
         let mut cells = row::cells(row);
         let began = Epoch(number(cells.next()?)? as u64);
         let expires = Epoch(number(cells.next()?)? as u64);
-        let Ok(Cell::Bytes(part)) = cells.next()? else { return None };
+        let Ok(Cell::Bytes(purpose)) = cells.next()? else { return None };
         let storages = cells.map(|cell| Some(number(cell)? as Oid)).collect::<Option<_>>()?;
-        Some(Terms { began, expires, storages, part: postcard::from_bytes(part).ok()? })
+        Some(Terms { began, expires, storages, purpose: postcard::from_bytes(purpose).ok()? })
     }
 
     pub async fn read(transaction: &Transaction, key: &Key) -> Outcome<Option<Terms>> {
@@ -139,7 +152,7 @@ fn expired() -> Failure {
 
 impl Services {
     /// Takes a lease on storage that nothing has used yet.
-    pub(crate) async fn lease(&self, storages: Vec<Oid>) -> Outcome<Rc<Lease>> {
+    pub(crate) async fn lease(&self, storages: Vec<Oid>, purpose: Purpose) -> Outcome<Rc<Lease>> {
         let (key, mut first_expiry) = (key_of(storages[0]), None);
         let take = async |transaction: &Transaction| {
             // Exported, so that the commit cannot move it past the test below.
@@ -151,7 +164,7 @@ impl Services {
             }
             Ok(transaction.put(
                 key.clone(),
-                Terms { began: now, expires, storages: storages.clone(), part: None }.encode(),
+                Terms { began: now, expires, storages: storages.clone(), purpose }.encode(),
             )?)
         };
         self.patiently(take).await?;
@@ -162,8 +175,10 @@ impl Services {
     pub(crate) async fn lease_part(&self, transaction: &Transaction, part: Part) -> Outcome<Rc<Lease>> {
         let (key, began) = (key_of(part.oid), transaction.snapshot().await?);
         let expires = began.after(self.bulk.lease);
-        transaction
-            .put(key.clone(), Terms { began, expires, storages: Vec::new(), part: Some(part) }.encode())?;
+        transaction.put(
+            key.clone(),
+            Terms { began, expires, storages: Vec::new(), purpose: Purpose::Part(part) }.encode(),
+        )?;
         Ok(self.hold(key, Vec::new()))
     }
 
@@ -174,10 +189,19 @@ impl Services {
         lease
     }
 
+    /// Whether some session of this engine still uses the lease under `key`.
+    pub fn holds_lease(&self, key: &Key) -> bool {
+        self.leases.held.borrow().iter().any(|(held, lease)| held == key && lease.strong_count() > 0)
+    }
+
+    pub(crate) fn renewal_interval(&self) -> Duration {
+        self.bulk.lease / RENEWALS_PER_LEASE
+    }
+
     /// Never returns. A renewal that fails is made up for by the next.
     pub async fn renew_leases(&self) {
         loop {
-            self.database.sleep(self.bulk.lease / RENEWALS_PER_LEASE).await;
+            self.database.sleep(self.renewal_interval()).await;
             let held = self.leases.held.borrow().clone();
             for (key, lease) in held {
                 if lease.upgrade().is_some_and(|lease| lease.is_renewed.get()) {

@@ -56,7 +56,10 @@ impl Engine {
 
     /// What this engine has to say in a survey. See [`Host::survey`].
     pub fn answer(&self, question: &Question) -> Answer {
-        self.sessions.answer(question)
+        match question {
+            Question::Lease(key) => Answer::Lease { is_held: self.services.holds_lease(key) },
+            _ => self.sessions.answer(question),
+        }
     }
 
     /// The work that belongs to no statement. It never returns: run it beside the sessions.

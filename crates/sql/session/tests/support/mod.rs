@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
+use protocol::NodeId;
 use session::{
     BulkSizes, Client, Completion, Duplex, Engine, Formats, Host, Incoming, OutputColumn, Question, Session,
     Survey,
@@ -27,6 +28,7 @@ struct SimulatedHost {
     draws: Cell<u64>,
     bulk_sizes: BulkSizes,
     engines: Engines,
+    silent: Rc<RefCell<Vec<NodeId>>>,
 }
 
 impl Host for SimulatedHost {
@@ -46,7 +48,8 @@ impl Host for SimulatedHost {
     fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
         let answers =
             self.engines.borrow().iter().filter_map(Weak::upgrade).map(|it| it.answer(question)).collect();
-        Box::pin(async { Survey { answers, silent: Vec::new() } })
+        let silent = self.silent.borrow().clone();
+        Box::pin(async { Survey { answers, silent } })
     }
 }
 
@@ -188,6 +191,8 @@ pub struct World {
     pub cluster: Cluster,
     /// For the gateways of later connections.
     pub bulk_sizes: BulkSizes,
+    /// Every survey says that these have not answered.
+    pub silent_gateways: Rc<RefCell<Vec<NodeId>>>,
     engines: Engines,
 }
 
@@ -204,7 +209,12 @@ impl World {
     }
 
     pub fn on(cluster: Cluster) -> World {
-        World { cluster, bulk_sizes: BulkSizes::default(), engines: Engines::default() }
+        World {
+            cluster,
+            bulk_sizes: BulkSizes::default(),
+            silent_gateways: Rc::default(),
+            engines: Engines::default(),
+        }
     }
 
     /// A connection to a gateway of its own.
@@ -232,6 +242,7 @@ impl World {
             draws: Cell::new(number as u64),
             bulk_sizes: self.bulk_sizes,
             engines: self.engines.clone(),
+            silent: self.silent_gateways.clone(),
         };
         let gateway = self.cluster.add_gateway();
         let engine = Engine::new(gateway.clone(), Rc::new(host));
