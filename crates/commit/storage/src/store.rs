@@ -350,13 +350,25 @@ impl<E: Engine> Store<E> {
         if self.row_log.is_wanted() {
             self.log_rows(epoch, changes)?;
         }
-        let (mut written, caches_loads, mut uncached) = (0, self.cache.has_room_for_loads(), &[][..]);
+        let (mut written, caches_loads) = (0, self.cache.has_room_for_loads());
+        // The last table and bucket that a load has put out of the cache, and whether all of its keys are held.
+        let (mut uncached, mut is_held) = (&[][..], false);
         for (key, operations) in by_key(changes) {
-            if let ([Operation::Load(_)], Some(table)) = (&operations[..], key.get(..Key::PREFIX_LENGTH))
+            if let (&[Operation::Load(row)], Some(table)) =
+                (&operations[..], key.first_chunk::<{ Key::PREFIX_LENGTH }>())
                 && !caches_loads
-                && std::mem::replace(&mut uncached, table) != table
             {
-                self.cache.forget(&KeyRange::with_prefix(table.into()));
+                if uncached != table {
+                    let keys = KeyRange::with_prefix(table[..].into());
+                    self.cache.forget(&keys);
+                    (uncached, is_held) = (table, self.held.covers(&keys));
+                }
+                if is_held {
+                    self.engine.put(key, row);
+                    self.barren.write(key, row);
+                    written += 1;
+                    continue;
+                }
             }
             if let Some(table) = emptied(key, &operations) {
                 let stored = self.held.union(self.gaps.keys()).within(Some(table));

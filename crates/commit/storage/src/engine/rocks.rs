@@ -192,8 +192,6 @@ fn options(memory_bytes: usize) -> Options {
     options.set_write_buffer_size(write_buffer);
     options.set_max_write_buffer_number(WRITE_BUFFERS as i32);
     options.set_allow_concurrent_memtable_write(false);
-    options.set_memtable_whole_key_filtering(true);
-    options.set_memtable_prefix_bloom_ratio(0.02);
     options.set_max_bytes_for_level_base(4 * write_buffer as u64);
     options.set_target_file_size_base(write_buffer.clamp(16 * MIB, 64 * MIB) as u64);
     options.set_level_zero_slowdown_writes_trigger(2 * CONGESTED_FILES);
