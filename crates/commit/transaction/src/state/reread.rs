@@ -6,15 +6,16 @@
 //!
 //! Invariant: as with a refresh, the transaction would have done just the same had it begun at the new snapshot.
 //! Values are the only evidence here, so a transaction that depends on more than values is not moved: one that
-//! has locked, changed or deleted a row, read a range, or required an absent key that it does not insert.
+//! has locked, changed or deleted a row, or required a range, or an absent key that it does not insert.
 
-use super::buffer::{Target, Write};
+use super::buffer::{Read, Target, Write};
 use super::refresh::seen;
-use super::{State, row_beside};
+use super::{State, covered, row_beside};
 use crate::{Database, Error, Result, Transaction};
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join_all};
+use protocol::message::read::Scan;
 use protocol::row::Columns;
-use protocol::{Epoch, Key, limits};
+use protocol::{Epoch, Key, KeyRange, limits};
 use std::time::Duration;
 
 /// Bounds the rows that are in memory at once.
@@ -59,10 +60,46 @@ impl Transaction {
                 }
             }
         }
+        let is_of_range = |read: &&Read| matches!(read.target, Target::Range(_));
+        let ranges: Vec<Read> = self.state().reads.iter().filter(is_of_range).cloned().collect();
+        for reads in ranges.chunks(COMPARED_AT_ONCE.isqrt()) {
+            try_join_all(reads.iter().map(|read| compare_range(read, &before, &after))).await?;
+        }
         self.state().move_snapshot(new_snapshot);
         self.database.count(|counters| counters.rereads += 1);
         Ok(())
     }
+}
+
+/// Fails unless the `read` of a range, such as the source of an `INSERT … SELECT`, goes the same in both transactions.
+async fn compare_range(read: &Read, before: &Transaction, after: &Transaction) -> Result<()> {
+    // A filter may have looked at any column.
+    let columns = if read.selection.is_some() { Columns::ALL } else { read.columns };
+    let first_page = async |reader: &Transaction, range: KeyRange| {
+        let scan = [Scan { limit: COMPARED_AT_ONCE as u32, ..Scan::whole(range) }];
+        let page = reader.scan(&scan, Columns::ALL).await?.remove(0);
+        Ok::<_, Error>((covered(&scan[0], &page), page))
+    };
+    let mut rest = Some(read.target.range().into_owned());
+    while let Some(range) = rest {
+        let (keys, old) = first_page(before, range).await?;
+        let (mut unseen, mut old_rows) = (Some(keys), old.rows.iter());
+        while let Some(range) = unseen {
+            let (_, new) = first_page(after, range).await?;
+            for (key, row) in &new.rows {
+                let same = old_rows
+                    .next()
+                    .filter(|old| old.0 == *key && seen(&old.1, columns).eq(seen(row, columns)));
+                same.ok_or(Error::SnapshotTooOld)?;
+            }
+            unseen = new.rest;
+        }
+        if old_rows.next().is_some() {
+            return Err(Error::SnapshotTooOld);
+        }
+        rest = old.rest;
+    }
+    Ok(())
 }
 
 impl Database {
@@ -76,7 +113,7 @@ impl Database {
 }
 
 impl State {
-    /// `None` unless the transaction has only put rows, and read rows by their keys.
+    /// `None` unless the transaction has only put rows, and read them. The ranges that it has read are left out.
     fn dependences(&self) -> Option<Vec<(Key, Dependence)>> {
         if self.pinned || !self.reads.is_complete() {
             return None;
@@ -87,7 +124,11 @@ impl State {
             dependences.push((key.clone(), Dependence::Vacancy));
         }
         for read in self.reads.iter() {
-            let Target::Key(key) = &read.target else { return None };
+            let key = match &read.target {
+                Target::Key(key) => key,
+                Target::Range(_) if read.required => return None,
+                Target::Range(_) => continue,
+            };
             if read.is_existence {
                 dependences.push((row_beside(key), Dependence::Existence));
             } else if self.writes.get(key).is_none() {
