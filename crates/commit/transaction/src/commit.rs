@@ -24,6 +24,8 @@ use std::hash::BuildHasher;
 
 /// How many large commits each checker's seat lets be under way at once.
 const LANES_OF_A_SEAT: u64 = 4;
+/// How many batches of loads may be under way at once, for each journal.
+const LANES_OF_A_JOURNAL: u64 = 4 * LANES_OF_A_SEAT;
 
 impl Error {
     pub(crate) fn changed(key: Key) -> Error {
@@ -35,9 +37,13 @@ impl Transaction {
     /// Returns the commit's epoch, or `None` if there was nothing to write. Drop the transaction
     /// afterwards, whatever the result.
     pub async fn commit(&self) -> Result<Option<Epoch>> {
-        self.make_attempts().await.inspect_err(|error| match error {
-            Error::Conflict(key) if self.state().writes.get(key).is_some() => self.learn_from_loss(key),
-            _ => {}
+        self.make_attempts().await.inspect_err(|error| {
+            // Its caller may go on to stage the rows, in commits that need lanes of their own.
+            self.lane().inspect(|lane| self.leave_place(lane));
+            match error {
+                Error::Conflict(key) if self.state().writes.get(key).is_some() => self.learn_from_loss(key),
+                _ => {}
+            }
         })
     }
 
@@ -46,6 +52,7 @@ impl Transaction {
         if self.should_renew_snapshot() {
             Box::pin(self.renew_snapshot()).await?;
         }
+        self.check_size()?;
         self.record_outcome();
         self.account_for_intention_locks();
         if !self.state().changes_anything() {
@@ -75,7 +82,15 @@ impl Transaction {
                 Step::Attempt => {}
                 Step::Pause(duration) => self.database.sleep(duration).await,
                 Step::Rebase(key) => self.rebase_on(key).await?,
-                Step::Reread => Box::pin(self.reread_at_new_snapshot()).await?,
+                Step::Reread => {
+                    if give_up.is_some_and(|time| self.database.now() >= time) {
+                        return Err(machine.obstacle);
+                    }
+                    Box::pin(self.reread_at_new_snapshot()).await?;
+                    // A million rows take longer than the commit's patience, and that work is owed an attempt.
+                    give_up.get_or_insert(self.database.now() + config.commit_patience);
+                    continue;
+                }
                 Step::Queue(key) => {
                     self.queue_for(key, machine.validation.covers_reads()).await?;
                     // A lock may be any time in coming.
@@ -109,14 +124,20 @@ impl Transaction {
     /// miss their deadlines and be made again, whereas a claim can wait for any time at no cost.
     fn lane(&self) -> Option<Key> {
         let state = self.state();
-        if state.writes.bytes() + state.loaded.as_bytes().len() <= self.database.config().large_commit_bytes {
+        let large_bytes = self.database.config().large_commit_bytes;
+        if state.writes.bytes() + state.loaded.as_bytes().len() <= large_bytes {
             return None;
         }
-        // The seat of a key taken at random, so that seats are queued for as much as they are used.
         let chance = foldhash::fast::FixedState::default().hash_one(state.id);
+        if state.writes.bytes() <= large_bytes {
+            // Checkers never see a load's rows, so it is journals that its batches queue for.
+            let lanes = LANES_OF_A_JOURNAL * self.database.topology().journals.len().max(1) as u64;
+            let lane = chance % lanes;
+            return Some(Key::new(Key::bucket_for(&lane.to_be_bytes()), TableId::LANES, &lane.to_be_bytes()));
+        }
+        // The seat of a key taken at random, so that seats are queued for as much as they are used.
         let mut keys = state.writes.iter().map(|(key, _)| &key[..]);
-        let written = keys.nth(chance as usize % keys.len().max(1));
-        let key = written.or(state.loaded.iter().next().map(|change| change.key))?;
+        let key = keys.nth(chance as usize % keys.len())?;
         let bucket = self.database.topology().checkers.get(key).0.start.bucket();
         Some(Key::new(bucket, TableId::LANES, &[((chance >> 32) % LANES_OF_A_SEAT) as u8]))
     }

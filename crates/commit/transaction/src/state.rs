@@ -45,6 +45,9 @@ use std::time::Duration;
 /// The most lookups that one transaction has in flight.
 const LOOKUPS_AT_ONCE: usize = limits::KEYS_PER_TURN;
 
+/// What fits in an entry, with room for the receipt, the marks and the outcome.
+const MOST_WRITTEN_BYTES: usize = MAX_WRITE_SET_BYTES - (1 << 20);
+
 /// One for each item that was looked up. `None` if it needed no lookup, or has no answer yet.
 type Answers = SmallVec<[Option<Answer>; 2]>;
 /// Lookups, each with the place of its item.
@@ -97,6 +100,8 @@ pub(crate) struct State {
     waited: Duration,
     /// See [`Transaction::expect_writes`].
     statement_is_writing: bool,
+    /// When the client's running statement was announced.
+    query_began: Option<Time>,
     /// Of the rows that such a statement has read.
     row_sizes: RowSizes,
     pub reads: ReadSet,
@@ -115,6 +120,8 @@ pub(crate) struct State {
     pub notifications: crate::stream::notifications::Sent,
     statement_reads: usize,
     statement_writes: usize,
+    /// What the write set took when the last statement ended.
+    earlier_bytes: usize,
 }
 
 impl State {
@@ -166,9 +173,10 @@ impl State {
         self.statements.undo_to(Savepoint { writes, reads, ..Savepoint::default() });
     }
 
+    /// A statement may write as much as fits in an entry, whatever earlier ones have. Its caller then has to make
+    /// room before the next, and before the commit: see [`Transaction::check_size`].
     pub fn check_size(&self) -> Result<()> {
-        // Leaves room for the receipt, the marks and the outcome.
-        if self.writes.bytes() > MAX_WRITE_SET_BYTES - (1 << 20) {
+        if self.writes.bytes() > self.earlier_bytes.min(MOST_WRITTEN_BYTES) + MOST_WRITTEN_BYTES {
             return Err(Error::TOO_MANY_WRITES);
         }
         Ok(())
@@ -240,6 +248,7 @@ impl Transaction {
     /// says where it is to wait.
     pub fn announce_statement(&self, class: Class) {
         let mut state = self.state();
+        state.query_began = Some(self.database.now());
         match state.permit {
             Some(_) => self.database.note_further_statement(state.class),
             None => state.class = class,
@@ -322,6 +331,8 @@ impl Transaction {
         let mut state = self.state();
         state.waited = Duration::ZERO;
         state.statement_is_writing = false;
+        state.query_began = None;
+        state.earlier_bytes = state.writes.bytes();
         state.row_sizes = RowSizes::default();
         state.end_query();
         self.leave_unwanted_places(&mut state);
@@ -337,6 +348,22 @@ impl Transaction {
         }
     }
 
+    /// Whether a rollback to `savepoint` would undo any write.
+    pub fn has_written_since(&self, savepoint: Savepoint) -> bool {
+        self.state().writes.mark() != savepoint.writes
+    }
+
+    /// The size of the write set.
+    #[inline]
+    pub fn written_bytes(&self) -> usize {
+        self.state().writes.bytes()
+    }
+
+    /// Fails if the write set would not fit in one entry of a journal.
+    pub fn check_size(&self) -> Result<()> {
+        if self.written_bytes() > MOST_WRITTEN_BYTES { Err(Error::TOO_MANY_WRITES) } else { Ok(()) }
+    }
+
     /// Undoes writes. Reads still count, since the client may have seen them, except under READ COMMITTED.
     pub fn rollback_to(&self, savepoint: Savepoint) {
         let mut state = self.state();
@@ -345,6 +372,7 @@ impl Transaction {
             state.note(Reading::Columns(Columns::ALL), || Target::Key(key));
         }
         state.statement_writes = state.statement_writes.min(savepoint.writes);
+        state.earlier_bytes = state.writes.bytes();
         // A statement that gave up before it began has not ended either.
         state.waited = Duration::ZERO;
         // An imported snapshot is older than the one that the transaction began with.
@@ -565,12 +593,15 @@ impl Transaction {
 
     /// Whether lookups that have timed out are to be made again. The first call sets the time to `give_up`.
     fn may_wait_longer(&self, give_up: &mut Option<Time>) -> bool {
-        let (now, mut state) = (self.database.now(), self.state());
-        if !state.statement_is_writing {
+        let (now, config, mut state) = (self.database.now(), self.database.config(), self.state());
+        // It was past the time limit of a read before these lookups were made, so it is a report or a dump.
+        let is_long_query = state.query_began.is_some_and(|began| now - began > 2 * config.read_patience);
+        let only_reads = state.tracking_stopped || state.is_read_only();
+        if !(state.statement_is_writing || is_long_query && only_reads) {
             return false;
         }
         state.waited = Duration::ZERO;
-        now < *give_up.get_or_insert(now + self.database.config().commit_patience)
+        now < *give_up.get_or_insert(now + config.commit_patience)
     }
 
     /// The commit fails, at any isolation level, if the row at `key` is [retired](Self::retire) first. Any other

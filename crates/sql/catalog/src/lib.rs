@@ -249,7 +249,12 @@ impl Catalog {
     }
 
     pub fn storages(&self) -> impl Iterator<Item = Oid> {
-        self.tables().flat_map(|table| &table.indexes).map(|index| index.storage)
+        let successors = || self.tables().filter_map(|table| table.successor.as_ref());
+        let tables = self.tables().chain(successors().map(|successor| &successor.table));
+        tables
+            .flat_map(|table| &table.indexes)
+            .map(|index| index.storage)
+            .chain(successors().map(|it| it.copies))
     }
 
     pub fn allocate_oid(&mut self) -> Oid {
@@ -257,8 +262,17 @@ impl Catalog {
     }
 
     /// Adds or replaces. The caller has made sure that the names are free.
+    ///
+    /// A table's [`Successor`] was worked out from the table as it was, so any other change ends that rewrite.
     pub fn put(&mut self, object: impl Into<Object>) {
-        let object = object.into();
+        let mut object = object.into();
+        if let Object::Table(table) = &mut object
+            && let Some(Object::Table(old)) = self.objects.get(&table.oid)
+            && old.successor.is_some()
+            && old != table
+        {
+            Rc::make_mut(table).successor = None;
+        }
         let (oid, schema, name) = object.identity();
         self.remove(oid);
         let names = self.names.entry(schema).or_default();

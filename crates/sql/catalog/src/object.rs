@@ -103,8 +103,23 @@ pub struct Table {
     pub has_full_identity: bool,
     /// The storage that its last bulk load replaced. That was empty, so no row went with it.
     pub loaded_over: Option<Oid>,
+    /// Present while the table is being rewritten beside its writers.
+    pub successor: Option<Rc<Successor>>,
     pub constraint_comments: std::collections::BTreeMap<Oid, Option<String>>,
     pub comment: Option<String>,
+}
+
+/// What a table will be once it has been rewritten. Until then, writers keep the rows in both forms.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Successor {
+    /// Tells this rewrite from any other.
+    pub oid: Oid,
+    /// It has the same oid as the present table, and storage of its own.
+    pub table: Rc<Table>,
+    /// The place of the column whose type changes, and its `USING` expression.
+    pub retyped: Option<(usize, Option<String>)>,
+    /// Storage with an entry for each row that has been copied, which leads to the copy.
+    pub copies: Oid,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use crate::catalog_store::retire;
 use crate::ddl;
 use crate::failure::{Failure, Outcome};
 use crate::services::Services;
-use crate::services::leases::{self, Part, Purpose, Terms};
+use crate::services::leases::{self, Part, Terms};
 use crate::survey::{Answer, Question};
 
 /// The most leases that one look for abandoned ones reads.
@@ -83,7 +83,7 @@ impl Services {
             let terms = Terms::read(transaction, key).await?.filter(|terms| is_over(terms, now));
             let Some(terms) = terms else { return Ok(false) };
             terms.storages.iter().try_for_each(|&storage| retire(transaction, storage))?;
-            if let Purpose::Part(part) = terms.purpose {
+            if let Some(part) = terms.purpose.part() {
                 self.remove_if_unfinished(transaction, part).await?;
             }
             leases::remove(transaction, key).map(|()| true)

@@ -52,7 +52,8 @@ pub struct BulkSizes {
     pub buffer_bytes: usize,
     /// A load of a table that others may be writing too is an ordinary write, unless it is larger than this.
     pub shared_table_bytes: usize,
-    /// An UPDATE or a DELETE whose rows take more memory than this rewrites its table, if it can.
+    /// An UPDATE or a DELETE whose rows take more memory than this rewrites its table, if it can. A transaction
+    /// that has written more [spills](crate::load::Spill).
     pub changed_bytes: usize,
     /// The size of the filter that spares a load from looking up its unique keys.
     pub filter_bytes: usize,

@@ -72,6 +72,8 @@ pub struct Context {
     pub run_utility: RunUtility,
     /// The running statement would be planned afresh if it had to be run again.
     pub routines_may_change_schema: Cell<bool>,
+    /// The last change of schema was a rewrite that could also be made beside writers.
+    pub could_rewrite_online: Cell<bool>,
 }
 
 /// A session as it was before a statement that may have to be run again.
@@ -108,6 +110,8 @@ pub struct Staged {
     pub(crate) leases: Vec<Rc<Lease>>,
     /// The storage that its loads have replaced because it was empty.
     pub(crate) replaced: Vec<protocol::TableId>,
+    /// What its last spill left in the write set.
+    pub(crate) unspilled_bytes: usize,
 }
 
 impl Staged {
@@ -190,6 +194,7 @@ impl Context {
             committed_channels: RefCell::default(),
             run_utility,
             routines_may_change_schema: Cell::new(false),
+            could_rewrite_online: Cell::new(false),
         })
     }
 

@@ -9,6 +9,7 @@ use planner::expression::Expr;
 use planner::optimize;
 use planner::plan::{Plan, Program};
 use transaction::Transaction;
+use transaction::admission::Class;
 use types::{Error, Value};
 
 use self::format::{Decoder, Format};
@@ -38,6 +39,7 @@ pub async fn run(
         transaction.end_statement();
         return copied;
     }
+    transaction.announce_statement(Class::Reader);
     let mut table = 0;
     let (program, names) = match &copy.query {
         Some(query) => {
@@ -66,7 +68,9 @@ pub async fn run(
         }
     };
     let _shown = context.show_progress(table, Work::CopyTo);
-    copy_out(context, transaction, &program, names, &format, client).await
+    let copied = copy_out(context, transaction, &program, names, &format, client).await;
+    transaction.end_statement();
+    copied
 }
 
 /// Takes the table lock that goes with COPY FROM. Unlike the copying, it can be run again.

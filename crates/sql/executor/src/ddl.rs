@@ -17,6 +17,7 @@ mod like;
 mod object;
 mod publication;
 mod rename;
+mod rewrite;
 mod routine;
 mod sequence;
 mod table;
@@ -43,6 +44,7 @@ pub(crate) use self::task::check_loaded_rows;
 pub use self::temporary::prepare_commit;
 
 use self::difference::Difference;
+use self::rewrite::Rewriting;
 use crate::context::{Context, OnCommit};
 use crate::failure::{Failure, Outcome};
 use crate::services::leases::{Lease, Part};
@@ -65,6 +67,7 @@ struct Editor<'a> {
     tasks: Vec<Task>,
     /// The statement may leave one task until after its commit.
     online: bool,
+    rewriting: Rewriting,
     /// The routine that the statement has defined, until its body has been checked.
     unchecked_routine: Option<Oid>,
     /// The temporary table that the statement has made, if it does not simply keep its rows.
@@ -78,14 +81,26 @@ pub struct Unfinished {
     _lease: Option<Rc<Lease>>,
 }
 
-/// Returns the command's tag, and a task to finish after committing if the statement `is_alone`.
+/// How a statement stands to its transaction.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    AmongOthers,
+    Alone,
+    /// Also, it is a rewrite that has lost to a writer of its table.
+    AloneAgain,
+}
+
+/// Returns the command's tag, and a task to finish after committing if the statement is alone.
 pub async fn run(
     context: &Context,
     transaction: &Transaction,
     statement: &Syntax,
-    is_alone: bool,
+    occasion: Occasion,
 ) -> Outcome<(&'static str, Option<Unfinished>)> {
-    let mut editor = Editor::new(context, transaction);
+    let (mut editor, is_alone) = (Editor::new(context, transaction), occasion != Occasion::AmongOthers);
+    if occasion == Occasion::AloneAgain {
+        editor.rewriting = Rewriting::Beginning;
+    }
     let tag = match statement {
         Syntax::VacuumStmt(vacuum) => {
             require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
@@ -149,8 +164,8 @@ pub async fn run(
     editor.publish().await?;
     editor.check_new_body()?;
     let Some(task) = unfinished else { return Ok((tag, None)) };
-    let lease = match task.new_part(context.database) {
-        Some(part) => Some(context.services.lease_part(transaction, part).await?),
+    let lease = match task.lease_purpose(context.database) {
+        Some(purpose) => Some(context.services.lease_part(transaction, purpose).await?),
         None => None,
     };
     Ok((tag, Some(Unfinished { task, _lease: lease })))
@@ -170,7 +185,7 @@ pub(crate) fn adopt_new_storage(
     Ok(())
 }
 
-/// Removes an index or a constraint from the `catalog` of the transaction's snapshot, if its build did not finish.
+/// Removes an index, a constraint or a successor from the `catalog` of the transaction's snapshot, if its build did not finish.
 /// A temporary schema is never finished.
 pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog, part: Part) -> Outcome<()> {
     if catalog.is_temporary(part.oid) {
@@ -179,6 +194,7 @@ pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog,
     let Some(Object::Table(table)) = catalog.get(part.table) else { return Ok(()) };
     let mut table = Table::clone(table);
     task::mark_done(&mut table, part.oid);
+    table.successor.take_if(|successor| successor.oid == part.oid);
     if table == **catalog.table(part.table) {
         return Ok(());
     }
@@ -227,6 +243,7 @@ impl<'a> Editor<'a> {
             cascaded: HashSet::default(),
             tasks: Vec::new(),
             online: false,
+            rewriting: Rewriting::Offline,
             unchecked_routine: None,
             on_commit: None,
         }

@@ -18,6 +18,7 @@ mod join;
 mod lock;
 mod memory;
 mod merge;
+mod mirror;
 mod nesting;
 mod operators;
 mod pushdown;
@@ -53,7 +54,8 @@ pub use apply::{
 pub use effect::{parse_snapshot, snapshot_name};
 pub use foreign::{Validation, check_deferred, verify};
 pub use memory::Reservation;
-pub use reader::TableReader;
+pub(crate) use mirror::{carried_values, copy_old_rows, successor_values};
+pub use reader::{Batches, TableReader};
 pub use routine::check_body;
 pub(crate) use sequence::key as sequence_key;
 

@@ -8,6 +8,7 @@
 
 mod commit;
 mod rewrite;
+mod spill;
 
 use std::rc::Rc;
 
@@ -20,7 +21,9 @@ use transaction::{Reading, Transaction, Wait};
 use types::Value;
 
 pub use self::commit::commit;
+pub(crate) use self::commit::explain_loss;
 pub use self::rewrite::rewrite_table;
+pub use self::spill::Spill;
 use crate::context::Context;
 use crate::ddl;
 use crate::execute::{Change, Changes, Execution, Reservation, TableReader, apply};
@@ -139,6 +142,9 @@ impl<'a> Load<'a> {
         match self.look_at_old_rows().await? {
             OldRows::NotToBeCopied => self.take_back(replacement.stage).await?,
             old_rows => {
+                if old_rows == OldRows::ToBeCopied {
+                    replacement.stage.watch(self.layout.indexes[0].storage);
+                }
                 replacement.old_rows = Some(old_rows);
                 replacement.stage.is_holding_back = false;
                 self.route = Route::Replacing(replacement);
@@ -225,21 +231,38 @@ impl<'a> Load<'a> {
             (replacement, layout.indexes[0].storage);
         if old_rows == Some(OldRows::ToBeCopied) {
             transaction.require_table(old_storage);
-            let mut reader = TableReader::new(layout, Reading::Untracked);
-            while let Some(rows) = stage.alongside(reader.next(transaction, layout)).await? {
-                for row in &rows {
-                    stage.push(row).await?;
-                }
-            }
+            copy_into(&mut stage, transaction, layout, Reading::Untracked).await?;
         } else {
-            context.state.borrow_mut().staged.replaced.push(old_storage);
-            let table = Table::clone(catalog.table(layout.table.oid));
-            catalog.put(Table { loaded_over: Some(old_storage.0), ..table });
+            replace_empty(context, &mut catalog, layout);
         }
         stage.finish().await?;
         ddl::adopt_new_storage(context, transaction, catalog)?;
         ddl::check_loaded_rows(context, transaction, layout.table.oid).await
     }
+}
+
+/// Gives `stage` every row that the transaction sees in the storage of `old`.
+async fn copy_into(
+    stage: &mut Stage<'_>,
+    transaction: &Transaction,
+    old: &Layout,
+    reading: Reading,
+) -> Outcome<()> {
+    let mut reader = TableReader::new(old, reading);
+    while let Some(rows) = stage.alongside(reader.next(transaction, old)).await? {
+        for row in &rows {
+            stage.push(row).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Has the commit see that the storage of `old`, which the table no longer has in `catalog`, is still empty.
+fn replace_empty(context: &Context, catalog: &mut Catalog, old: &Layout) {
+    let storage = old.indexes[0].storage;
+    context.state.borrow_mut().staged.replaced.push(storage);
+    let table = Table::clone(catalog.table(old.table.oid));
+    catalog.put(Table { loaded_over: Some(storage.0), ..table });
 }
 
 /// This does not count as a read. A commit that relies on it looks again.

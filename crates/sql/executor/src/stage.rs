@@ -5,7 +5,7 @@
 //! names their storage, so they appear all at once with its commit, or never.
 //!
 //! Invariant: storage is staged by one statement, which also gave it its id. So a rollback to any savepoint
-//! either keeps all of its rows or forgets the storage.
+//! either keeps all of its rows or forgets the storage. Only a [spill](crate::load::Spill) changes it later.
 
 mod buffer;
 mod pipeline;
@@ -19,16 +19,18 @@ use std::task::Poll;
 
 use catalog::IndexKind;
 use planner::plan::Layout;
-use protocol::{Key, TableId};
-use transaction::Transaction;
+use protocol::{Key, TableId, limits};
+use transaction::{Reading, Transaction};
 use types::Value;
 
+use self::buffer::Batch;
 pub use self::buffer::{Buffer, Record};
 use self::pipeline::{Fault, Pipeline};
 use crate::context::Context;
 use crate::execute::{duplicate_in_new_index, duplicate_key, pace};
 use crate::failure::{Failure, Outcome};
-use crate::services::leases::Purpose;
+use crate::load::explain_loss;
+use crate::services::leases::{Lease, Purpose};
 
 /// Takes the rows for some indexes of one table, whose storage must be new and empty.
 pub struct Stage<'a> {
@@ -39,6 +41,10 @@ pub struct Stage<'a> {
     /// Nothing is staged while this is set, however many rows are pushed.
     pub is_holding_back: bool,
     buffer: Buffer,
+    /// Storage that the rows come from, and that others may write. That fails the commit, so it is watched.
+    source: Option<TableId>,
+    /// How much has been staged since it was last looked at.
+    unwatched_bytes: usize,
     /// Present once anything is staged.
     pipeline: Option<Pipeline<'a>>,
     scratch: Vec<u8>,
@@ -61,10 +67,18 @@ impl<'a> Stage<'a> {
             indexes,
             is_holding_back: false,
             buffer: Buffer::default(),
+            source: None,
+            unwatched_bytes: 0,
             pipeline: None,
             scratch: Vec::new(),
             pointer: Vec::new(),
         }
+    }
+
+    /// Has it fail soon after `storage` is written, and not only at the commit, which must require all of that storage.
+    pub fn watch(&mut self, storage: TableId) {
+        let is_own = self.context.state.borrow().staged.own_storage.contains(&storage.0);
+        self.source = (!is_own).then_some(storage);
     }
 
     /// What the rows that are not on their way yet would count for as ordinary writes.
@@ -113,17 +127,15 @@ impl<'a> Stage<'a> {
             let batch = self.buffer.take_batch(usize::MAX).map_err(|key| self.duplicate(&key))?;
             return Ok(batch.put_into(self.transaction)?);
         }
+        self.finish_staged().await
+    }
+
+    /// As [`Self::finish`], but the rows are staged however few they are.
+    pub async fn finish_staged(mut self) -> Outcome<()> {
         self.send_all_but(0).await?;
-        let mut pipeline = self.pipeline.take().expect("something has been staged");
-        pipeline.drain_to(0).await.map_err(|fault| self.explain(fault))?;
-        // While the lease stands, no row has been reclaimed.
-        let whole_at = async |latest: &Transaction| {
-            pipeline.lease.require(latest).await?;
-            Ok(latest.snapshot().await?)
-        };
-        let epoch = self.context.services.patiently(whole_at).await?;
-        pipeline.lease.storages.iter().for_each(|&storage| self.transaction.adopt(TableId(storage), epoch));
-        self.context.state.borrow_mut().staged.leases.push(pipeline.lease);
+        let pipeline = self.pipeline.take().expect("something has been staged");
+        let lease = pipeline.finish(self.transaction).await.map_err(|fault| self.explain(fault))?;
+        self.context.state.borrow_mut().staged.leases.push(lease);
         Ok(())
     }
 
@@ -145,6 +157,19 @@ impl<'a> Stage<'a> {
                 _ => Purpose::Unpublished,
             };
             self.pipeline = Some(Pipeline::new(services, services.lease(storages.collect(), purpose).await?));
+        }
+        self.unwatched_bytes +=
+            self.buffer.bytes().saturating_sub(kept_bytes).max(services.stride().batch_bytes);
+        if let Some(source) = self.source.filter(|_| self.unwatched_bytes > services.bulk.buffer_bytes) {
+            let (context, transaction) = (self.context, self.transaction);
+            self.unwatched_bytes = 0;
+            let check = async {
+                match transaction.check_table(source).await {
+                    Err(transaction::Error::Unavailable(_) | transaction::Error::Overloaded) => Ok(()),
+                    checked => checked.map_err(|error| explain_loss(context, error.into())),
+                }
+            };
+            self.alongside(check).await?;
         }
         while let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.buffer.bytes() > kept_bytes) {
             let sent = match self.buffer.take_batch(services.stride().batch_bytes) {
@@ -173,4 +198,35 @@ impl<'a> Stage<'a> {
         let error = duplicate_key(layout, index, &values, self.context);
         if self.indexes.start == 0 { error } else { duplicate_in_new_index(error, layout, index) }
     }
+}
+
+/// Commits what `transaction` has since written to the storage under `lease`. The caller then has it forget those writes.
+pub(crate) async fn store_writes(
+    context: &Context,
+    transaction: &Transaction,
+    lease: Rc<Lease>,
+) -> Outcome<()> {
+    let services = &*context.services;
+    let keys = transaction.changed_keys(&Vec::from_iter(lease.storages.iter().copied().map(TableId)));
+    if keys.is_empty() {
+        return Ok(());
+    }
+    // A batch whose outcome was unknown may still be on its way, and would put an older row back.
+    services.patiently(async |fence| lease.fence(fence).await).await?;
+    let mut pipeline = Pipeline::new(services, lease);
+    let explain = |fault| match fault {
+        Fault::Duplicate(key) => {
+            unreachable!("{key:?} is taken for a duplicate in a batch without unique keys")
+        }
+        Fault::Other(failure) => failure,
+    };
+    for keys in keys.chunks(limits::KEYS_PER_TURN) {
+        let rows = transaction.get(keys, Reading::Schema).await?;
+        let mut writes = keys.iter().zip(rows.iter().map(Option::as_deref)).peekable();
+        while writes.peek().is_some() {
+            let batch = Batch::of_writes(&mut writes, services.stride().batch_bytes);
+            pipeline.send(batch).await.map_err(explain)?;
+        }
+    }
+    pipeline.finish(transaction).await.map(drop).map_err(explain)
 }

@@ -17,6 +17,7 @@ mod routines;
 mod run;
 mod sink;
 mod snapshot;
+mod spill;
 mod statement;
 mod template;
 mod trace;

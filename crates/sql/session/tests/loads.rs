@@ -478,3 +478,237 @@ fn a_large_load_into_a_table_with_rows_loses_no_other_write() {
         check(&mut world, &mut loader, &[("COMMIT", "ERROR 40001"), ("SELECT sum(sold) FROM t", "2")]);
     }
 }
+
+#[test]
+fn an_ordinary_insert_of_a_query_outlives_the_checkers_unless_its_source_has_changed() {
+    for (deed, outcome) in [
+        ("UPDATE source SET unread = 1", "COMMIT"),
+        ("UPDATE source SET n = 6 WHERE n = 5", "ERROR 40001"),
+        ("DELETE FROM source WHERE n = 5", "ERROR 40001"),
+        ("INSERT INTO source VALUES (6)", "ERROR 40001"),
+    ] {
+        let (mut world, mut loader, mut other) = start();
+        world.ask(&mut other, "CREATE TABLE source AS SELECT generate_series(1, 5) n, 0 unread");
+        world.ask(&mut loader, "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t SELECT n FROM source");
+        world.ask(&mut other, deed);
+        world.cluster.block_on(other.wait(3_000));
+        world.cluster.restart(Role::Checker);
+        world.cluster.block_on(other.wait(3_000));
+        assert_eq!(world.ask(&mut loader, "COMMIT"), outcome, "{deed}");
+    }
+}
+
+/// Statements that each write a twentieth of what [`LOAD`] does.
+fn in_pieces(statement: &str) -> String {
+    let piece = |first| statement.replace('@', &format!("{first}")).replace('#', &format!("{}", first + 49));
+    (1..=1000).step_by(50).map(piece).collect::<Vec<_>>().join("; ")
+}
+
+const INSERT_PIECE: &str = "INSERT INTO t SELECT n, -n FROM generate_series(@, #) n ON CONFLICT DO NOTHING";
+
+#[track_caller]
+fn run(world: &mut World, connection: &mut Connection, script: &str) {
+    world.cluster.block_on(connection.run(script)).unwrap();
+}
+
+#[test]
+fn a_transaction_of_many_statements_is_spilled_and_seen_all_at_once() {
+    for level in ["snapshot", "postgresql"] {
+        let (mut world, mut owner, _) = start();
+        if level == "postgresql" {
+            run(
+                &mut world,
+                &mut owner,
+                "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'",
+            );
+        }
+        let (mut writer, mut other) = (world.connect(), world.connect());
+        let tables = "INSERT INTO t VALUES (0, 0); CREATE TABLE hot AS SELECT generate_series(1, 2) id, 0 n";
+        run(&mut world, &mut other, tables);
+        run(
+            &mut world,
+            &mut writer,
+            "BEGIN; UPDATE hot SET n = n + 1 WHERE id = 1; UPDATE t SET sold = sold + 5",
+        );
+        for statement in [
+            INSERT_PIECE,
+            "UPDATE t SET sold = sold + 1 WHERE id BETWEEN @ AND #",
+            "UPDATE t SET sold = sold + 1, code = -code WHERE id BETWEEN @ AND # AND id % 2 = 0",
+            "DELETE FROM t WHERE id BETWEEN @ AND # AND id % 10 = 0",
+        ] {
+            run(&mut world, &mut writer, &in_pieces(statement));
+        }
+        let sums = "SELECT count(*), sum(sold), (SELECT count(*) FROM t WHERE code < 0) FROM t";
+        assert!(count_keys(&mut world) > 1500, "the rows are not staged");
+        check(&mut world, &mut other, &[(sums, "1 | 0 | 0")]);
+        check(&mut world, &mut writer, &[(sums, "901 | 1305 | 500"), ("COMMIT", "COMMIT")]);
+        world.tidy(&[&writer], 1);
+        check(&mut world, &mut other, &[(sums, "901 | 1305 | 500"), ("SELECT sum(n) FROM hot", "1")]);
+        assert!(count_keys(&mut world) < 1820);
+    }
+}
+
+#[test]
+fn a_spilled_transaction_loses_to_any_writer_of_a_table_that_it_has_copied_and_to_no_other() {
+    for (before, deed, outcome, count) in [
+        ("SELECT", "INSERT INTO t VALUES (2000)", "ERROR 40001", "1"),
+        ("INSERT INTO t VALUES (0)", "INSERT INTO t VALUES (2000)", "ERROR 40001", "2"),
+        ("INSERT INTO t VALUES (0)", "UPDATE hot SET n = 7 WHERE id = 2", "COMMIT", "1001"),
+        ("INSERT INTO t VALUES (0)", "UPDATE hot SET n = 7 WHERE id = 3", "ERROR 40001", "1"),
+    ] {
+        let (mut world, mut writer, mut other) = start();
+        let hot = "CREATE TABLE hot (id int PRIMARY KEY, n int); INSERT INTO hot VALUES (2, 0), (3, 0)";
+        run(&mut world, &mut other, &format!("{before}; {hot}"));
+        run(&mut world, &mut writer, "BEGIN; UPDATE hot SET n = n + 1 WHERE id = 3");
+        run(&mut world, &mut writer, &in_pieces(INSERT_PIECE));
+        run(&mut world, &mut other, deed);
+        check(&mut world, &mut writer, &[("COMMIT", outcome), ("SELECT count(*) FROM t", count)]);
+    }
+}
+
+#[test]
+fn only_savepoints_from_before_spilled_writes_are_lost() {
+    let (mut world, mut writer, _) = start();
+    run(&mut world, &mut writer, "BEGIN");
+    let guarded =
+        format!("SAVEPOINT s; DELETE FROM t WHERE id = @ - 1; ROLLBACK TO s; {INSERT_PIECE}; RELEASE s");
+    run(&mut world, &mut writer, &in_pieces(&guarded));
+    check(&mut world, &mut writer, &[("COMMIT", "COMMIT"), (COUNT, "1000 | 1000")]);
+
+    run(&mut world, &mut writer, "BEGIN; SAVEPOINT early");
+    run(&mut world, &mut writer, &in_pieces("DELETE FROM t WHERE id BETWEEN @ AND #"));
+    let steps = [("ROLLBACK TO early", "ERROR 54000"), ("COMMIT", "ROLLBACK"), (COUNT, "1000 | 1000")];
+    check(&mut world, &mut writer, &steps);
+}
+
+#[test]
+fn foreign_keys_hold_for_a_spilled_transaction() {
+    let children = "INSERT INTO c SELECT n, 1 FROM generate_series(@, #) n ON CONFLICT DO NOTHING";
+    for (work, deed) in [
+        (children, "DELETE FROM t WHERE id = 1"),
+        ("DELETE FROM t WHERE id BETWEEN @ AND #", "INSERT INTO c VALUES (1, 1)"),
+    ] {
+        for is_spilled_first in [false, true] {
+            let (mut world, mut writer, mut other) = start();
+            run(&mut world, &mut other, LOAD);
+            run(&mut world, &mut other, "CREATE TABLE c (id int PRIMARY KEY, t int REFERENCES t)");
+            run(&mut world, &mut other, &format!("BEGIN; {deed}"));
+            // The rival's locks lapse while it is idle.
+            world.cluster.block_on(other.wait(6_000));
+            run(&mut world, &mut writer, &format!("BEGIN; {}", in_pieces(work)));
+            let [first, second] =
+                if is_spilled_first { [&mut writer, &mut other] } else { [&mut other, &mut writer] };
+            check(&mut world, first, &[("COMMIT", "COMMIT")]);
+            check(&mut world, second, &[("COMMIT", "ERROR 40001")]);
+        }
+    }
+}
+
+#[test]
+fn an_ordinary_load_that_its_checkers_cannot_judge_is_staged_after_all() {
+    let (mut world, mut loader, other) = start();
+    // An exported snapshot cannot be moved, so storage cannot vouch for the ordinary commit either.
+    let load =
+        "BEGIN; SELECT pg_export_snapshot(); INSERT INTO t SELECT n, -n FROM generate_series(1, 130) n";
+    run(&mut world, &mut loader, load);
+    assert!(count_keys(&mut world) < 10, "the rows are staged");
+    world.cluster.block_on(other.wait(3_000));
+    world.cluster.restart(Role::Checker);
+    world.cluster.block_on(other.wait(3_000));
+    check(&mut world, &mut loader, &[("COMMIT", "COMMIT"), (COUNT, "130 | 130")]);
+}
+
+#[test]
+fn a_copy_of_a_table_stops_soon_after_the_table_is_written() {
+    let (mut world, mut writer, mut other) = start();
+    run(&mut world, &mut writer, LOAD);
+    run(&mut world, &mut writer, "BEGIN; SELECT 1");
+    run(&mut world, &mut other, "UPDATE t SET sold = 2 WHERE id = 1");
+    check(&mut world, &mut writer, &[("UPDATE t SET sold = 1 WHERE id > 1", "ERROR 40001")]);
+    assert!(count_keys(&mut world) < 2400);
+}
+
+/// Runs `change` while another session keeps writing `w`, and a twin of it that nobody alters, in the same ways.
+fn alter_beside_writer(world: &mut World, [alterer, writer]: [&mut Connection; 2], change: &str) -> String {
+    let has_ended = std::cell::Cell::new(false);
+    let altering = async {
+        let answer = alterer.ask(change).await;
+        has_ended.set(true);
+        answer
+    };
+    let writing = async {
+        for round in (1..).take_while(|_| !has_ended.get()) {
+            let id = round * 37 % 1000 + 1;
+            let statement = match round % 4 {
+                0 => format!("UPDATE @ SET n = n + 1 WHERE id = {id}"),
+                1 => format!("UPDATE @ SET id = -id, code = code + 9000 WHERE id = {id}"),
+                2 => format!("DELETE FROM @ WHERE id = {id}"),
+                _ => format!("INSERT INTO @ (id, code, n) VALUES ({round} + 1000, -{round}, 1)"),
+            };
+            let both = ["w", "twin"].map(|table| statement.replace('@', table)).join("; ");
+            writer.run(&both).await.unwrap();
+            assert!(round < 2000, "{change} has had to wait for the writer to stop");
+        }
+    };
+    world.cluster.block_on(join(altering, writing)).0
+}
+
+fn start_with_twins(key: &str) -> (World, Connection, Connection) {
+    let (mut world, mut alterer, writer) = start();
+    let table = format!(
+        "CREATE TABLE @ (id int {key}, code int UNIQUE, n int);
+        INSERT INTO @ SELECT n, n, 0 FROM generate_series(1, 1000) n"
+    );
+    ["w", "twin"].iter().for_each(|name| run(&mut world, &mut alterer, &table.replace('@', name)));
+    (world, alterer, writer)
+}
+
+const DIFFERENCES: &str = "SELECT count(*) FROM w FULL JOIN twin USING (id, code)
+    WHERE w.n::int IS DISTINCT FROM twin.n OR NOT EXISTS (SELECT FROM w own WHERE own.code = w.code)";
+
+#[test]
+fn a_table_is_rewritten_beside_a_writer() {
+    for (key, change, proof) in [
+        (
+            "",
+            "ADD PRIMARY KEY (id)",
+            "SELECT bool_or(indisprimary) FROM pg_index WHERE indrelid = 'w'::regclass",
+        ),
+        ("PRIMARY KEY", "ALTER id TYPE numeric", "SELECT pg_typeof(max(id)) = 'numeric'::regtype FROM w"),
+        (
+            "",
+            "ALTER n TYPE numeric(9, 1) USING n + 0.1",
+            "SELECT bool_and(n % 1 = 0.1) FROM w WHERE code > 0",
+        ),
+        (
+            "PRIMARY KEY",
+            "ADD token uuid UNIQUE DEFAULT gen_random_uuid()",
+            "SELECT count(token) = count(*) FROM w",
+        ),
+    ] {
+        let (mut world, mut alterer, mut writer) = start_with_twins(key);
+        let answer =
+            alter_beside_writer(&mut world, [&mut alterer, &mut writer], &format!("ALTER TABLE w {change}"));
+        assert_eq!(answer, "ALTER TABLE", "{change}");
+        check(&mut world, &mut writer, &[(DIFFERENCES, "0"), (proof, "t")]);
+        run(&mut world, &mut alterer, "DROP TABLE w, twin");
+        world.tidy(&[&alterer], 1);
+        assert!(count_keys(&mut world) < 10, "{change}");
+    }
+}
+
+#[test]
+fn a_rewrite_beside_a_writer_that_meets_a_bad_row_leaves_the_table_as_it_was() {
+    for (bad_row, error) in [("(0, 0, 0), (0, NULL, 0)", "ERROR 23505"), ("(NULL, 0, 0)", "ERROR 23502")] {
+        let (mut world, mut alterer, mut writer) = start_with_twins("");
+        run(&mut world, &mut alterer, &format!("INSERT INTO w VALUES {bad_row}"));
+        let answer = alter_beside_writer(
+            &mut world,
+            [&mut alterer, &mut writer],
+            "ALTER TABLE w ADD PRIMARY KEY (id)",
+        );
+        assert_eq!(answer, error);
+        run(&mut world, &mut writer, "INSERT INTO w VALUES (0); DELETE FROM w WHERE id = 0 OR id IS NULL");
+        check(&mut world, &mut writer, &[(DIFFERENCES, "0")]);
+    }
+}

@@ -5,7 +5,7 @@ mod support;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select};
+use futures_util::future::{Either, join_all, select};
 use protocol::Role;
 use support::{Connection, World};
 
@@ -79,4 +79,31 @@ fn the_wait_for_the_newest_rights_is_part_of_the_statements() {
     world.cluster.restart(Role::Sequencer);
     assert_eq!(world.cluster.block_on(read), "ERROR 40001");
     assert!(clock.now() - began <= Duration::from_secs(2), "it waited {:?}", clock.now() - began);
+}
+
+/// Storage stands still for four seconds, in the fourth second of a query.
+#[test]
+fn a_query_that_is_past_the_limit_anyway_outlasts_a_stall() {
+    let slow = "SELECT (SELECT n FROM t WHERE a = wanted) FROM generate_series(1, 2) wanted WHERE pg_sleep(wanted) IS NOT NULL";
+    for (before, query, outcome) in [
+        ("SELECT 1", slow.to_owned(), true),
+        ("BEGIN READ ONLY", format!("COPY ({slow}) TO STDOUT"), true),
+        ("BEGIN", slow.to_owned(), false),
+    ] {
+        let mut world = World::new();
+        let (mut reader, other) = (world.set_up(TABLE), world.connect());
+        world.ask(&mut reader, before);
+        let mut read = pin!(reader.ask(&query));
+        world.cluster.block_on(select(read.as_mut(), pin!(other.wait(2_500))));
+        world.cluster.pause(Role::Storage);
+        let answer = match world.cluster.block_on(select(read.as_mut(), pin!(other.wait(4_000)))) {
+            Either::Left((answer, _)) => answer,
+            Either::Right(_) => {
+                let storage: Vec<_> = world.cluster.topology().nodes_in(Role::Storage).collect();
+                storage.into_iter().for_each(|node| world.cluster.world.pause(node, false));
+                world.cluster.block_on(read)
+            }
+        };
+        assert_eq!(answer != "ERROR 40001", outcome, "{before}: {answer}");
+    }
 }

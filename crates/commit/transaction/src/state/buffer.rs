@@ -5,7 +5,7 @@ use bytes::Bytes;
 use protocol::message::check::{Access, Counter};
 use protocol::message::read::{Page, Scan};
 use protocol::row::{self, Columns};
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, HashSet, Key, KeyRange, TableId};
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -93,6 +93,8 @@ pub struct Writes {
     rows: BTreeMap<Key, Write>,
     /// Oldest first.
     undo: Vec<Undo>,
+    /// How many have been taken out of `undo` by [`Self::forget`]. Marks count them, so that they never fall.
+    forgotten: usize,
     bytes: usize,
     counters: usize,
 }
@@ -109,6 +111,15 @@ impl Writes {
     /// What storage has to write, which is also an upper bound on the size of the entry.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// How [`Self::bytes`] are divided among tables.
+    pub fn bytes_by_table(&self) -> BTreeMap<TableId, usize> {
+        let mut totals = BTreeMap::new();
+        for (key, write) in &self.rows {
+            key.table().into_iter().for_each(|it| *totals.entry(it).or_default() += key.len() + write.size());
+        }
+        totals
     }
 
     pub fn has_deltas(&self) -> bool {
@@ -184,24 +195,38 @@ impl Writes {
     }
 
     pub fn mark(&self) -> usize {
-        self.undo.len()
+        self.forgotten + self.undo.len()
+    }
+
+    /// The place in `undo` of the first write after `mark`.
+    fn place_of(&self, mark: usize) -> usize {
+        mark.saturating_sub(self.forgotten).min(self.undo.len())
+    }
+
+    /// Drops the writes of some keys, as if they had never been made. Nothing from before can be undone afterwards.
+    pub fn forget(&mut self, is_forgotten: impl Fn(&Key) -> bool) {
+        let (mark, rows) = (self.mark(), std::mem::take(self).rows);
+        rows.into_iter().filter(|(key, _)| !is_forgotten(key)).for_each(|(key, write)| self.set(key, write));
+        self.forgotten = mark - self.undo.len();
     }
 
     /// The keys that have been written since `mark`, as they stand now. One may come more than once.
     pub fn since(&self, mark: usize) -> impl Iterator<Item = (&Key, &Write)> {
-        self.undo.iter().skip(mark).filter_map(|undo| self.rows.get_key_value(&undo.key))
+        self.undo[self.place_of(mark)..].iter().filter_map(|undo| self.rows.get_key_value(&undo.key))
     }
 
     /// The writes that were made between two marks, as they were then: a shared lock may have been upgraded since.
     pub fn accesses_between(&self, marks: Range<usize>) -> impl Iterator<Item = (Key, Access)> {
         let access = |undo: &Undo| if undo.is_shared { SHARED } else { Access::EXCLUSIVE };
-        self.undo[marks].iter().map(move |undo| (undo.key.clone(), access(undo)))
+        self.undo[self.place_of(marks.start)..self.place_of(marks.end)]
+            .iter()
+            .map(move |undo| (undo.key.clone(), access(undo)))
     }
 
     /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
         let mut counted = Vec::new();
-        for Undo { key, previous, .. } in self.undo.split_off(mark.min(self.undo.len())).into_iter().rev() {
+        for Undo { key, previous, .. } in self.undo.split_off(self.place_of(mark)).into_iter().rev() {
             if let Some(Write::Add { .. }) = self.replace(key.clone(), previous) {
                 counted.push(key);
             }
@@ -363,5 +388,13 @@ impl ReadSet {
 
     pub fn forget_since(&mut self, mark: usize) {
         self.reads.truncate(mark);
+    }
+
+    /// Drops the reads that begin at some keys, and keeps each parent of a foreign key only once. It voids all marks.
+    pub fn forget(&mut self, is_forgotten: impl Fn(&Key) -> bool) {
+        let mut parents = HashSet::default();
+        self.reads.retain(|Read { target, is_existence, .. }| {
+            !is_forgotten(target.start()) && (!*is_existence || parents.insert(target.start().clone()))
+        });
     }
 }

@@ -63,6 +63,14 @@ impl Statements {
         self.has_moved_on
     }
 
+    /// To be called as marks change their meaning. All that was done must have been confirmed up to `snapshot`.
+    pub(super) fn forget_marks(&mut self, snapshot: Option<Epoch>) {
+        let unconfirmed = self.bases.iter().find(|base| Some(base.snapshot) < snapshot);
+        assert!(unconfirmed.is_none(), "{unconfirmed:?} has not been confirmed up to {snapshot:?}");
+        self.bases.clear();
+        self.undos += 1;
+    }
+
     pub(super) fn begin(&mut self) {
         self.catch_ups = 0;
     }
@@ -170,7 +178,7 @@ impl State {
 
     /// Checkers forget, and a new one knows only the last second. So bases must not grow old.
     pub(super) fn has_old_base(&self, present: Epoch, limit: Duration) -> bool {
-        let limit = limit + DELAY_FOR_EACH_WRITE * self.writes.mark().try_into().unwrap_or(u32::MAX);
+        let limit = limit + DELAY_FOR_EACH_WRITE * self.writes.iter().len().try_into().unwrap_or(u32::MAX);
         let oldest = self.statements.bases.iter().map(|base| base.snapshot).min().or(self.snapshot);
         oldest.is_some_and(|oldest| present.since(oldest) > limit)
     }

@@ -3,16 +3,18 @@
 //! Such a table is *staged*: its id is known to this transaction alone, so nobody else reads or writes it until
 //! the transaction commits and makes the id known.
 //!
-//! Invariant: if the transaction can still commit, a staged table has not changed since the epoch at which it was
+//! Invariant: if the transaction can still commit, a staged table has not changed since the epoch at which it was last
 //! adopted. So it is read at that epoch, whatever the snapshot, and needs neither locks nor a checker's word.
 
-use super::buffer::Write;
-use crate::{Error, Isolation, Reading, Result, Transaction};
+use super::Target;
+use super::buffer::{Read, Write};
+use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Counter, Footprint, RangeRead, Refusal};
 use protocol::message::read::Lookup;
 use protocol::row::Columns;
 use protocol::{Change, Changes, Epoch, Key, KeyRange, Operation, TableId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// The staged tables of one transaction.
 #[derive(Default)]
@@ -111,10 +113,48 @@ impl Transaction {
 
     /// The commit fails, at any isolation level, if any key of `table` is written first.
     pub fn require_table(&self, table: TableId) {
-        for bucket in 0..=u8::MAX {
-            let range = KeyRange::with_prefix(Key::new(bucket, table, &[]));
-            self.state().note(Reading::Required(Columns::ALL), || super::Target::Range(range));
+        buckets_of(table).for_each(|range| self.require_range(range));
+    }
+
+    /// Fails now if a commit that [requires](Self::require_table) `table` is sure to, which spares the rest of a long copy.
+    pub async fn check_table(&self, table: TableId) -> Result<()> {
+        let (from, topology) = (self.snapshot().await?, self.database.seated_topology().await?);
+        let (to, _) = self.database.fresh_epoch(Duration::ZERO).await?;
+        let reads: Vec<_> =
+            buckets_of(table).map(|it| Read::new(Target::Range(it), Columns::ALL, true)).collect();
+        let footprints = self.state().footprints_since(from, Vec::new(), &reads, &topology);
+        match self.database.confirm_footprints(footprints, to).await {
+            Err(Refusal::Changed(key)) => Err(Error::Conflict(key)),
+            Err(Refusal::TooOld) => Err(Error::SnapshotTooOld),
+            _ => Ok(()),
         }
+    }
+
+    /// How the write set is divided among tables.
+    pub fn written_bytes_by_table(&self) -> BTreeMap<TableId, usize> {
+        self.state().writes.bytes_by_table()
+    }
+
+    /// The keys of these tables whose rows the transaction has changed, in order.
+    pub fn changed_keys(&self, tables: &[TableId]) -> Vec<Key> {
+        let state = self.state();
+        let changed = state.writes.iter().filter(|(_, it)| !matches!(it, Write::Touch | Write::SharedTouch));
+        changed.map(|(key, _)| key).filter(|key| is_in(key, tables)).cloned().collect()
+    }
+
+    /// Takes the reads and writes of these tables out of the transaction, once staged rows have taken their place.
+    ///
+    /// Each table must be staged itself, or else the caller must go on to require the whole of it. No earlier
+    /// savepoint may be rolled back to.
+    pub fn forget_tables(&self, tables: &[TableId]) {
+        let state = &mut *self.state();
+        state.statements.forget_marks(state.snapshot);
+        state.writes.forget(|key| is_in(key, tables));
+        state.reads.forget(|key| is_in(key, tables));
+        state.nearby.clear();
+        // What it has learned so far refers to the old marks.
+        state.predictor = Default::default();
+        (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
     }
 
     /// Moves the snapshot to `to`, past the commits of the staged tables. It must come before the commit of a
@@ -164,4 +204,12 @@ impl Transaction {
         state.move_snapshot(to);
         Ok(())
     }
+}
+
+fn buckets_of(table: TableId) -> impl Iterator<Item = KeyRange> {
+    (0..=u8::MAX).map(move |bucket| KeyRange::with_prefix(Key::new(bucket, table, &[])))
+}
+
+fn is_in(key: &Key, tables: &[TableId]) -> bool {
+    key.table().is_some_and(|table| tables.contains(&table))
 }

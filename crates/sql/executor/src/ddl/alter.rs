@@ -13,6 +13,7 @@ use super::constraint::{add_check, check_key_types};
 use super::table::identity_kind;
 use super::task::Task;
 use super::{Editor, check_storage_options};
+use crate::execute::carried_values;
 use crate::failure::Outcome;
 use crate::system::{Sight, mentions};
 
@@ -68,27 +69,24 @@ impl Editor<'_> {
             if let Some(changed) =
                 rewrite.or((table.indexes[0].oid != old.table.indexes[0].oid).then(Vec::new))
             {
-                let mut values = self.carried_values(&old.table, &table)?;
+                let mut values = carried_values(&self.binder(), &old.table, &table)?;
                 changed.into_iter().for_each(|(place, value)| values[place] = value);
                 table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
                 table.columns.iter_mut().for_each(|column| column.missing = None);
                 // Writing the rows afresh fills every index, and tests all but foreign keys.
                 self.tasks.retain(|task| matches!(task, Task::Validate { .. }));
-                self.tasks.insert(0, Task::Rewrite { old, values });
                 self.online = false;
+                if is_alone
+                    && alter.cmds.len() == 1
+                    && self.rewrite_online(alter, command, &old, &mut table)?
+                {
+                    continue;
+                }
+                self.tasks.insert(0, Task::Rewrite { old, values });
             }
             self.catalog.put(table);
         }
         Ok(super::rename::tag(alter.objtype()))
-    }
-
-    /// Each column's value in a rewritten row, unless the command says otherwise.
-    fn carried_values(&self, old: &Table, new: &Table) -> Result<Vec<Expr>> {
-        let value = |(place, column): (usize, &Column)| match old.columns.get(place) {
-            Some(known) if known.state == catalog::ColumnState::Visible => Ok(Expr::slot(place, known.ty)),
-            _ => self.binder().default_value(new, column),
-        };
-        new.columns.iter().enumerate().map(value).collect()
     }
 
     fn command(&mut self, table: &mut Table, command: &ast::AlterTableCmd) -> Result<Rewrite> {

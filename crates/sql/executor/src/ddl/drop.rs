@@ -40,6 +40,7 @@ pub fn remove_part(table: &mut Table, oid: Oid) {
     table.indexes.retain(|index| index.oid != oid);
     table.checks.retain(|check| check.oid != oid);
     table.foreign_keys.retain(|key| key.oid != oid);
+    table.successor.take_if(|successor| successor.oid == oid);
 }
 
 pub fn depended_on(cascade: bool, what: &str, dependant: &str) -> Result<()> {

@@ -255,6 +255,6 @@ pub async fn create_table_as(
     if into.skip_data {
         return Ok(without_rows);
     }
-    let rows = task::copy_rows(context, transaction, query, parameters, oid).await?;
+    let rows = task::copy_rows(context, transaction, query, parameters, oid, None).await?;
     Ok(Completion { tag: "SELECT", rows: Some(rows) })
 }

@@ -11,6 +11,7 @@ use std::rc::Rc;
 use catalog::{Catalog, Object, Oid, Table, Validity};
 use futures_util::future::try_join_all;
 use futures_util::lock::Mutex;
+use parser::ast;
 use planner::bind::Binder;
 use planner::expression::Expr;
 use planner::optimize;
@@ -23,10 +24,11 @@ use types::{Error, Value, code};
 use super::Editor;
 use crate::context::{Context, ShownProgress, Side};
 use crate::execute::{
-    Execution, TableReader, Validation, complete_row, duplicate_in_new_index, pace, unique_violation, verify,
+    Batches, Execution, TableReader, Validation, complete_row, copy_old_rows, duplicate_in_new_index, pace,
+    unique_violation, verify,
 };
 use crate::failure::{Failure, Outcome};
-use crate::services::leases::Part;
+use crate::services::leases::{Part, Purpose};
 use crate::stage::{Buffer, Record, Stage};
 use crate::survey::Work;
 
@@ -55,6 +57,8 @@ pub enum Task {
     },
     /// Copy every row from where it was, computing each column from the old row.
     Rewrite { old: Rc<Layout>, values: Vec<Expr> },
+    /// Give the table's successor a copy of every row, in the storage `rows`, and then run the statement again.
+    Mirror { table: Oid, successor: Oid, rows: Oid, statement: Box<ast::AlterTableStmt> },
 }
 
 fn layout_of(context: &Context, table: Oid) -> types::Result<Rc<Layout>> {
@@ -62,8 +66,8 @@ fn layout_of(context: &Context, table: Oid) -> types::Result<Rc<Layout>> {
     Binder::new(context, &catalog).layout(catalog.table(table))
 }
 
-fn given_up() -> Error {
-    let message = "another session dropped this index or constraint, or gave up validating it";
+pub(super) fn given_up() -> Error {
+    let message = "another session changed the table, or gave this change up";
     Error::new(code::SERIALIZATION_FAILURE, message)
 }
 
@@ -109,24 +113,34 @@ enum Protection {
 impl Task {
     fn table(&self) -> Oid {
         match self {
-            Task::Fill { table, .. } | Task::Validate { table, .. } | Task::NotNull { table, .. } => *table,
+            Task::Fill { table, .. }
+            | Task::Validate { table, .. }
+            | Task::NotNull { table, .. }
+            | Task::Mirror { table, .. } => *table,
             Task::Rewrite { old, .. } => old.table.oid,
         }
     }
 
-    /// The index or constraint that writers uphold while the task runs online.
+    /// The index, constraint or successor that writers uphold while the task runs online.
     fn part(&self) -> Option<Oid> {
         match *self {
-            Task::Fill { index: oid, .. } | Task::Validate { constraint: oid, .. } => Some(oid),
+            Task::Fill { index: oid, .. }
+            | Task::Validate { constraint: oid, .. }
+            | Task::Mirror { successor: oid, .. } => Some(oid),
             Task::NotNull { stand_in, .. } => stand_in,
             Task::Rewrite { .. } => None,
         }
     }
 
-    /// That part, unless it was there before the statement.
-    pub(super) fn new_part(&self, database: Oid) -> Option<Part> {
+    /// That of a lease on the part, unless it was there before the statement.
+    pub(super) fn lease_purpose(&self, database: Oid) -> Option<Purpose> {
         let oid = self.part().filter(|_| !matches!(self, Task::Validate { is_new: false, .. }))?;
-        Some(Part { database, table: self.table(), oid })
+        let part = Part { database, table: self.table(), oid };
+        Some(if let Task::Mirror { rows, .. } = *self {
+            Purpose::Rewrite { part, rows }
+        } else {
+            Purpose::Part(part)
+        })
     }
 
     /// A reader of the columns that the task looks at.
@@ -142,7 +156,7 @@ impl Task {
                 places.extend(layout.table.foreign_keys.iter().flat_map(|key| &key.columns));
             }
             Task::NotNull { column, .. } => places.push(column),
-            Task::Rewrite { .. } => places.extend(0..layout.width()),
+            Task::Rewrite { .. } | Task::Mirror { .. } => places.extend(0..layout.width()),
         }
         TableReader::new(layout, reading).wanting(places.into_iter().map(|place| place as u16).collect())
     }
@@ -163,7 +177,8 @@ impl Task {
             if let Node::Scan(scan) = &mut program.plan.node {
                 scan.reading = Reading::Untracked;
             }
-            return copy_rows(context, transaction, &program, &[], old.table.oid).await.map(drop);
+            let source = Some(old.indexes[0].storage);
+            return copy_rows(context, transaction, &program, &[], old.table.oid, source).await.map(drop);
         }
         let (layout, _shown) = (layout_of(context, self.table())?, self.show(context, false));
         transaction.require_table(layout.indexes[0].storage);
@@ -262,7 +277,14 @@ impl Task {
             if loaded_index.is_some() { Reading::Required(Columns::ALL) } else { Reading::Untracked };
         let mut reader = self.reader(&layout, reading);
         if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
-            reader.resume(&so_far.unscanned, context.services.must_be_gentle());
+            // A copy conflicts with any write of its row, and a smaller batch is the likelier to get through.
+            let is_contested = matches!(self, Task::Mirror { .. }) && protection == Protection::Entries;
+            let batches = match loaded_index {
+                _ if is_contested || context.services.must_be_gentle() => Batches::Gentle,
+                Some(_) => Batches::Large,
+                None => Batches::Usual,
+            };
+            reader.resume(&so_far.unscanned, batches);
         }
         let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
         // Another part of the scan may have put its own there meanwhile.
@@ -281,13 +303,21 @@ impl Task {
         let validity = table.foreign_keys.iter().find(|key| key.oid == oid).map(|key| key.validity);
         let is_upheld = table.indexes.iter().any(|index| index.oid == oid)
             || table.checks.iter().any(|check| check.oid == oid)
+            || table.successor.as_ref().is_some_and(|successor| successor.oid == oid)
             || validity.is_some_and(|validity| validity != Validity::NotValid);
         is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity })
     }
 
     /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
-    pub async fn conclude(&self, context: &Context, done: Outcome<()>) -> Outcome<()> {
+    pub async fn conclude(&self, context: &Context, mut done: Outcome<()>) -> Outcome<()> {
         let Some(oid) = self.part() else { return done };
+        if let (Ok(()), Task::Mirror { table, rows, statement, .. }) = (&done, self) {
+            done = super::rewrite::finish(context, (*table, oid, *rows), statement).await;
+            if done.is_ok() {
+                context.services.untidy.raise();
+                return done;
+            }
+        }
         let succeeded = done.is_ok();
         let concluded = context.services.patiently(async |transaction| {
             context.state.borrow_mut().catalog =
@@ -358,6 +388,7 @@ impl Task {
                 );
                 return Err(Error::new(code::NOT_NULL_VIOLATION, message).into());
             }
+            Task::Mirror { .. } => copy_old_rows(context, transaction, layout, rows).await?,
             Task::NotNull { .. } | Task::Rewrite { .. } => {}
         }
         Ok(())
@@ -410,18 +441,21 @@ fn load_entries(
     Ok(transaction.load(&entries.take_batch(usize::MAX).expect("none is unique").rows)?)
 }
 
-/// Writes a query's rows into an empty table. If they are a column short, that is the row id.
+/// Writes a query's rows into an empty table. If they are a column short, that is the row id. `source` is storage
+/// that the commit requires to stay unchanged.
 pub(super) async fn copy_rows(
     context: &Context,
     transaction: &Transaction,
     query: &Program,
     parameters: &[Value],
     table: Oid,
+    source: Option<TableId>,
 ) -> Outcome<u64> {
     let execution = Execution::new(context, transaction, query, parameters);
     let (mut cursor, mut count) = (execution.start(), 0);
     let (layout, mut row) = (layout_of(context, table)?, Vec::new());
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
+    source.inspect(|&storage| stage.watch(storage));
     transaction.expect_writes();
     while stage.alongside(cursor.next()).await? {
         stage.alongside(execution.output(&mut row)).await?;
@@ -447,6 +481,7 @@ async fn stage_index(
 ) -> Outcome<()> {
     let place = place_of_index(&layout.table, index);
     let mut stage = Stage::new(context, transaction, layout.clone(), place..place + 1);
+    stage.watch(layout.indexes[0].storage);
     while let Some(rows) = stage.alongside(reader.next(transaction, layout)).await? {
         for row in &rows {
             stage.push(row).await?;

@@ -16,7 +16,7 @@ use super::difference::Difference;
 use crate::context::{Context, OnCommit, TemporarySchema};
 use crate::failure::Outcome;
 use crate::load::first_key;
-use crate::services::leases::Part;
+use crate::services::leases::{Part, Purpose};
 
 /// How the parser marks a relation that is to be temporary.
 pub const TEMPORARY: &str = "t";
@@ -90,7 +90,7 @@ impl Editor<'_> {
         let Some(oid) = self.catalog.temporary_schema else { return Ok(()) };
         if before.temporary_schema.is_none() {
             let part = Part { database: before.database, table: oid, oid };
-            let lease = self.context.services.lease_part(self.transaction, part).await?;
+            let lease = self.context.services.lease_part(self.transaction, Purpose::Part(part)).await?;
             self.context.state.borrow_mut().temporary = Some(Rc::new(TemporarySchema::new(oid, lease)));
         }
         if let Some(temporary) = &mut self.context.state.borrow_mut().temporary {

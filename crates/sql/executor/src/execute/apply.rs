@@ -13,6 +13,7 @@ use protocol::{HashSet, Key, TableId};
 use transaction::{Addition, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Result, Value, code};
 
+use super::mirror::mirror;
 use super::{Execution, foreign, pace, sequence};
 use crate::context::Context;
 use crate::failure::{Outcome, show};
@@ -218,7 +219,10 @@ pub async fn write(
         pace(1);
         transaction.put(key, stored)?;
     }
-    Ok(())
+    match &layout.table.successor {
+        Some(successor) => Box::pin(mirror(context, transaction, changes, successor)).await,
+        None => Ok(()),
+    }
 }
 
 /// While a unique index is being filled, a row's key in it may be held by a duplicate of the row.

@@ -312,7 +312,17 @@ async fn follow(
 /// transactions.
 pub struct TableReader {
     reader: Reader,
-    is_gentle: bool,
+    batches: Batches,
+}
+
+/// How many rows a [`TableReader`] takes at once.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Batches {
+    /// For the sake of other sessions.
+    Gentle,
+    Usual,
+    /// For an index's entries, which cost storage less the more of them come in one sorted batch.
+    Large,
 }
 
 impl TableReader {
@@ -324,7 +334,7 @@ impl TableReader {
         let mut reader = Reader::new(reading);
         reader.ranges =
             (0..=u8::MAX).map(|bucket| KeyRange::with_prefix(Key::new(bucket, storage, &[]))).collect();
-        TableReader { reader, is_gentle: false }
+        TableReader { reader, batches: Batches::Usual }
     }
 
     /// Lets the cells of all other columns come back as anything.
@@ -338,16 +348,23 @@ impl TableReader {
         &mut self.reader.ranges
     }
 
-    /// Goes on from the [position](Self::position) of an earlier reader, if `is_gentle` in small batches.
-    pub fn resume(&mut self, position: &[KeyRange], is_gentle: bool) {
-        (self.reader.ranges, self.reader.is_bulk, self.is_gentle) = (position.to_vec(), true, is_gentle);
+    /// Goes on from the [position](Self::position) of an earlier reader.
+    pub fn resume(&mut self, position: &[KeyRange], batches: Batches) {
+        (self.reader.ranges, self.reader.is_bulk, self.batches) = (position.to_vec(), true, batches);
     }
 
     pub async fn next_stored(&mut self, transaction: &Transaction) -> Outcome<Option<Vec<(Key, Bytes)>>> {
         if self.reader.ranges.is_empty() {
             return Ok(None);
         }
-        self.reader.expect(usize::MAX, if self.is_gentle { GENTLE_SHARE } else { 1 }, transaction);
+        self.reader.expect(
+            usize::MAX,
+            if self.batches == Batches::Gentle { GENTLE_SHARE } else { 1 },
+            transaction,
+        );
+        if self.batches == Batches::Large {
+            self.reader.page = (WAVE_ROWS / 2 / self.reader.ranges.len()).min(PAGE_ROWS);
+        }
         fetch(transaction, std::slice::from_mut(&mut self.reader)).await?;
         self.reader.is_bulk = true;
         Ok(Some(std::mem::take(&mut self.reader.waiting)))

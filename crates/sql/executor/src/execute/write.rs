@@ -27,7 +27,11 @@ impl Execution<'_> {
     pub(super) fn write<'b>(&'b self, write: &'b Write, input: &'b Plan) -> LocalBoxFuture<'b, Outcome<()>> {
         self.use_definitions(&write.layout);
         // A delta can be refused at commit, and READ COMMITTED promises that no conflict fails a transaction.
-        if write.action.has_deltas() && self.transaction.isolation() == Isolation::ReadCommitted {
+        // The copy of a row in a successor is made from the row's whole value.
+        let forbids_deltas = || {
+            self.transaction.isolation() == Isolation::ReadCommitted || write.layout.table.successor.is_some()
+        };
+        if write.action.has_deltas() && forbids_deltas() {
             return Box::pin(async { Err(Failure::CounterMatters) });
         }
         match &write.action {

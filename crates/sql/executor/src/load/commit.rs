@@ -34,12 +34,17 @@ pub async fn commit(context: &Context, transaction: &Transaction, before: &Catal
             Err(_) => context.services.database.sleep(PAUSE_BETWEEN_TRIES).await,
         }
     };
+    Err(explain_loss(context, failure))
+}
+
+/// Keeps long work that has lost to a writer from being run again unasked.
+pub(crate) fn explain_loss(context: &Context, failure: Failure) -> Failure {
     let took_micros = context.services.host.now_micros() - context.transaction_time.get();
     if failure.is_conflict() && took_micros > LONGEST_REPEATED.as_micros() as i64 {
         let hint = "Nothing was changed. Run it again while no other transaction writes the tables involved.";
-        return Err(failure.into_error(context).with_hint(hint).into());
+        return failure.into_error(context).with_hint(hint).into();
     }
-    Err(failure)
+    failure
 }
 
 /// There is much work to lose, so a slow moment or the last renewal of a lease is not the end of it.

@@ -57,6 +57,7 @@ pub async fn rewrite_table(
     let query = bind::compile_rewrite(statement, &program.parameters, context)?;
     let (catalog, layout) = with_new_storage(context, table).await?;
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
+    stage.watch(old_storage);
     let execution = Execution::new(context, transaction, &query, parameters);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
     while stage.alongside(cursor.next()).await? {

@@ -33,7 +33,12 @@ impl OpenLoad {
     pub fn from_lease(row: &[u8], database: Oid) -> Result<Option<OpenLoad>> {
         let Terms { began, storages, purpose, .. } =
             Terms::decode(row).ok_or_else(|| corrupt("a lease cannot be read"))?;
-        Ok((purpose == Purpose::Rows { database }).then_some(OpenLoad { began, storages }))
+        let storages = match purpose {
+            Purpose::Rows { database: own } if own == database => storages,
+            Purpose::Rewrite { part, rows } if part.database == database => vec![rows],
+            _ => return Ok(None),
+        };
+        Ok(Some(OpenLoad { began, storages }))
     }
 }
 

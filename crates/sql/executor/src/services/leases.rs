@@ -76,14 +76,28 @@ pub(crate) enum Purpose {
     Rows {
         database: Oid,
     },
+    /// A table's successor, whose `rows` are sent like those of a load if the lease ends with the rewrite.
+    Rewrite {
+        part: Part,
+        rows: Oid,
+    },
 }
 
-/// An index or a constraint that is being built beside writers. For a temporary schema, both oids are its own.
+/// An index, a constraint or a successor that is being built beside writers. For a temporary schema, both oids are its own.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub database: Oid,
     pub table: Oid,
     pub oid: Oid,
+}
+
+impl Purpose {
+    pub fn part(self) -> Option<Part> {
+        match self {
+            Purpose::Part(part) | Purpose::Rewrite { part, .. } => Some(part),
+            Purpose::Unpublished | Purpose::Rows { .. } => None,
+        }
+    }
 }
 
 impl Terms {
@@ -113,7 +127,7 @@ impl Terms {
     }
 }
 
-fn key_of(oid: Oid) -> Key {
+pub(crate) fn key_of(oid: Oid) -> Key {
     Key::new(0, LEASES, &oid.to_be_bytes())
 }
 
@@ -128,6 +142,12 @@ impl Lease {
     pub(crate) async fn require(&self, transaction: &Transaction) -> Outcome<()> {
         transaction.require_existence(&self.key);
         Terms::read(transaction, &self.key).await?.map(drop).ok_or_else(expired)
+    }
+
+    /// Once `transaction` has committed, nothing that [required](Self::require) the lease before can commit any more.
+    pub(crate) async fn fence(&self, transaction: &Transaction) -> Outcome<()> {
+        self.require(transaction).await?;
+        Ok(transaction.retire(&self.key)?)
     }
 
     /// A renewal writes the lease's row, so renewals could keep the commit that removes it from ever winning.
@@ -172,13 +192,11 @@ impl Services {
     }
 
     /// Takes a lease on a part that `transaction` adds to a table, and which is to be finished after its commit.
-    pub(crate) async fn lease_part(&self, transaction: &Transaction, part: Part) -> Outcome<Rc<Lease>> {
+    pub(crate) async fn lease_part(&self, transaction: &Transaction, purpose: Purpose) -> Outcome<Rc<Lease>> {
+        let part = purpose.part().expect("a lease on storage is not taken in the client's transaction");
         let (key, began) = (key_of(part.oid), transaction.snapshot().await?);
         let expires = began.after(self.bulk.lease);
-        transaction.put(
-            key.clone(),
-            Terms { began, expires, storages: Vec::new(), purpose: Purpose::Part(part) }.encode(),
-        )?;
+        transaction.put(key.clone(), Terms { began, expires, storages: Vec::new(), purpose }.encode())?;
         Ok(self.hold(key, Vec::new()))
     }
 

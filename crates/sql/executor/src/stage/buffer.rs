@@ -45,6 +45,8 @@ impl<'a> Record<'a> {
 #[derive(Default)]
 pub struct Batch {
     pub rows: Changes,
+    /// Rows that an earlier batch has stored, and that go.
+    pub deleted: Vec<Key>,
     /// Where the unique ones start.
     unique_offsets: Vec<usize>,
 }
@@ -68,7 +70,22 @@ impl Batch {
             }
             builder.push(Change { key, attempt: AttemptId::default(), operation: Operation::Load(value) });
         }
-        Ok(Batch { rows: builder.finish(), unique_offsets })
+        Ok(Batch { rows: builder.finish(), deleted: Vec::new(), unique_offsets })
+    }
+
+    /// Takes about `bytes` of `writes`, each a key and its row or none. They are in order, and known to be unique.
+    pub fn of_writes<'a>(writes: impl Iterator<Item = (&'a Key, Option<&'a [u8]>)>, bytes: usize) -> Batch {
+        let (mut builder, mut deleted) = (ChangesBuilder::default(), Vec::new());
+        for (key, row) in governor::paced(writes) {
+            match row.map(Operation::Load) {
+                Some(operation) => builder.push(Change { key, attempt: AttemptId::default(), operation }),
+                None => deleted.push(key.clone()),
+            }
+            if builder.offset() + deleted.len() * RECORD_OVERHEAD_BYTES >= bytes {
+                break;
+            }
+        }
+        Batch { rows: builder.finish(), deleted, unique_offsets: Vec::new() }
     }
 
     pub fn unique_keys(&self) -> impl Iterator<Item = &[u8]> {

@@ -1,6 +1,6 @@
 //! Commits batches of records to hidden storage, several at a time, each as a transaction of its own.
 //!
-//! A batch only puts, and always the same values, so it can be repeated after any failure. Nobody else knows its
+//! A batch always writes the same values, so it can be repeated after any failure. Nobody else knows its
 //! storage, so checkers are asked only whether the lease still stands.
 //!
 //! Invariant: no unique key is committed by two batches. An earlier batch that has the key is either still
@@ -14,7 +14,7 @@ use std::task::Poll;
 use futures_util::StreamExt;
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
-use protocol::Key;
+use protocol::{Key, TableId};
 use transaction::{Reading, Transaction};
 
 use super::buffer::Batch;
@@ -31,7 +31,7 @@ pub enum Fault {
 
 pub struct Pipeline<'a> {
     services: &'a Services,
-    pub lease: Rc<Lease>,
+    lease: Rc<Lease>,
     seen: Seen,
     /// By number.
     in_flight: BTreeMap<u64, Rc<Batch>>,
@@ -63,12 +63,25 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Waits until no more than `most` batches are in flight.
-    pub async fn drain_to(&mut self, most: usize) -> Result<(), Fault> {
+    async fn drain_to(&mut self, most: usize) -> Result<(), Fault> {
         poll_fn(|task| {
             self.advance(task)?;
             if self.in_flight.len() <= most { Poll::Ready(Ok(())) } else { Poll::Pending }
         })
         .await
+    }
+
+    /// Waits for every batch, and has `transaction` read the leased storage as they have left it.
+    pub async fn finish(mut self, transaction: &Transaction) -> Result<Rc<Lease>, Fault> {
+        self.drain_to(0).await?;
+        // While the lease stands, no row has been reclaimed.
+        let whole_at = async |latest: &Transaction| {
+            self.lease.require(latest).await?;
+            Ok(latest.snapshot().await?)
+        };
+        let epoch = self.services.patiently(whole_at).await.map_err(Fault::Other)?;
+        self.lease.storages.iter().for_each(|&storage| transaction.adopt(TableId(storage), epoch));
+        Ok(self.lease)
     }
 
     /// Lets each commit take its next step.
@@ -105,6 +118,7 @@ async fn commit(
         // After a commit whose outcome is unknown, the next try could find this batch's own keys.
         suspects.clear();
         transaction.load(&batch.rows)?;
+        batch.deleted.iter().try_for_each(|key| transaction.delete(key.clone()))?;
         Ok(None)
     };
     match services.patiently(write).await.map_err(Fault::Other)? {

@@ -381,7 +381,7 @@ impl Expr {
         shifted
     }
 
-    pub(crate) fn volatility(&self) -> Volatility {
+    pub fn volatility(&self) -> Volatility {
         governor::work(1);
         self.arguments.iter().map(Expr::volatility).fold(self.op.volatility(), Volatility::max)
     }
@@ -420,7 +420,7 @@ impl Expr {
 }
 
 impl Op {
-    pub(crate) fn volatility(&self) -> Volatility {
+    pub fn volatility(&self) -> Volatility {
         match self {
             Op::Call(function) => function.volatility,
             Op::Cast(cast) => cast.volatility(),

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use executor::context::{Revocable, Staged};
-use executor::failure::Outcome;
-use executor::load;
+use executor::failure::{Failure, Outcome};
+use executor::load::{self, Spill};
 use executor::{ddl, execute};
 use parser::{Syntax, ast, literal_text, required, unpack};
 use transaction::{Isolation, Savepoint, Transaction};
@@ -29,6 +29,8 @@ pub struct Open {
     pub before: Revocable,
     first_isolation: &'static str,
     pub savepoints: Vec<(String, Savepoint, Revocable)>,
+    /// So many of the oldest cannot be rolled back to, because later writes have been spilled.
+    pub lost_savepoints: usize,
 }
 
 impl Session {
@@ -55,6 +57,7 @@ impl Session {
                 before: state.clone(),
                 first_isolation: context.isolation.get(),
                 savepoints: Vec::new(),
+                lost_savepoints: 0,
             }
         });
         self.follow_trace_setting();
@@ -108,8 +111,11 @@ impl Session {
         if self.open.is_some() && self.context.state.borrow().channels.is_some() {
             Box::pin(self.begin_listening()).await.inspect_err(|_| self.rollback())?;
         }
+        if let Some(spill) = self.spill_due(true) {
+            Box::pin(self.spill(spill)).await.inspect_err(|_| self.rollback())?;
+        }
         let Some(open) = &self.open else { return Ok(()) };
-        let committed = async {
+        let checked = async {
             if !self.context.deferred.borrow().is_empty() {
                 let checks = execute::check_deferred(&self.context, &open.transaction, |_| false);
                 Box::pin(self.interruptible(checks)).await?;
@@ -117,19 +123,27 @@ impl Session {
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
                 Box::pin(self.context.locks.fence(&open.transaction)).await?;
             }
-            if self.context.state.borrow().staged.has_rows() {
-                Box::pin(load::commit(&self.context, &open.transaction, &open.before.catalog)).await?;
-                return Ok(None);
-            }
-            Ok(open.transaction.commit().await?)
+            Ok(())
         };
-        let seen = match committed.await {
-            Ok(epoch) => epoch.or_else(|| self.is_listening().then(|| open.transaction.id().began)),
-            Err(failure) => {
-                self.rollback();
-                return Err(failure);
+        let committed = match checked.await {
+            Err(failure) => Err(failure),
+            Ok(()) if self.context.state.borrow().staged.has_rows() => {
+                Box::pin(load::commit(&self.context, &open.transaction, &open.before.catalog))
+                    .await
+                    .map(|()| None)
             }
+            Ok(()) => match open.transaction.commit().await.map_err(Failure::from) {
+                Err(failure)
+                    if failure.is_timeout() && Spill::may_rescue(&self.context, &open.transaction) =>
+                {
+                    Box::pin(self.commit_as_load(failure)).await.map(|()| None)
+                }
+                committed => committed,
+            },
         };
+        let epoch = committed.inspect_err(|_| self.rollback())?;
+        let open = self.open.as_ref().expect("it has not been rolled back");
+        let seen = epoch.or_else(|| self.is_listening().then(|| open.transaction.id().began));
         if !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog) {
             self.context.services.untidy.raise();
         }
@@ -304,7 +318,7 @@ impl Session {
     fn savepoint(&mut self, kind: ast::TransactionStmtKind, name: &str) -> Result<&'static str> {
         self.require_block("SAVEPOINT")?;
         let state = self.context.state.borrow().clone();
-        let Open { transaction, savepoints, .. } = self.begin();
+        let Open { transaction, savepoints, lost_savepoints, .. } = self.begin();
         if kind == ast::TransactionStmtKind::TransStmtSavepoint {
             super::check_room(savepoints.len(), "savepoints")?;
             savepoints.push((name.into(), transaction.savepoint(), state));
@@ -317,9 +331,15 @@ impl Session {
         if kind == ast::TransactionStmtKind::TransStmtRelease {
             let read_only = savepoints[place].2.read_only;
             savepoints.truncate(place);
+            *lost_savepoints = place.min(*lost_savepoints);
             self.context.state.borrow_mut().read_only = read_only;
             self.portals.iter_mut().for_each(|portal| portal.savepoints = portal.savepoints.min(place));
             return Ok("RELEASE");
+        }
+        if place < *lost_savepoints {
+            let message = format!("too much has been written since savepoint \"{name}\" to roll back to it");
+            return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("Roll back the whole transaction."));
         }
         savepoints.truncate(place + 1);
         transaction.rollback_to(savepoints[place].1);

@@ -91,7 +91,7 @@ async fn change_schema(
             };
             Ok(ddl::create_table_as(context, transaction, create, &program, &[]).await?.rows)
         }
-        _ => ddl::run(context, transaction, statement, false).await.map(|_| None),
+        _ => ddl::run(context, transaction, statement, ddl::Occasion::AmongOthers).await.map(|_| None),
     }
 }
 

@@ -57,6 +57,11 @@ impl Session {
             context.services.host.now_micros()
         });
         let done = async {
+            if let Some(spill) = self.spill_due(false)
+                && !matches!(call.statement.syntax, Syntax::TransactionStmt(_))
+            {
+                Box::pin(self.spill(spill)).await?;
+            }
             let completion = match &call.statement.syntax {
                 Syntax::TransactionStmt(control) => {
                     Completion { tag: self.control(control).await?, rows: None }

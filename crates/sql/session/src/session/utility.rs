@@ -4,8 +4,9 @@ use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use executor::context::Context;
+use executor::ddl::Occasion;
 use executor::execute::{self, Execution};
-use executor::failure::Outcome;
+use executor::failure::{Failure, Outcome};
 use executor::table_locks::Mode;
 use executor::{copy, ddl, explain, settings};
 use parser::{Syntax, ast, literal_text, malformed, refuse, required, syntax_error, unpack};
@@ -147,10 +148,31 @@ impl Session {
         Ok(Completion { tag, rows: None })
     }
 
+    /// A lone rewrite that loses to a writer of its table is made again, beside the writers.
     async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
         self.run_portals_ahead().await?;
+        let occasion = if is_alone { Occasion::Alone } else { Occasion::AmongOthers };
+        self.context.could_rewrite_online.set(false);
+        let mut done = self.change_schema_once(statement, occasion).await;
+        if !self.context.could_rewrite_online.take() {
+            return done;
+        }
+        if done.is_ok() {
+            done = self.commit().await.and(done);
+        }
+        match &done {
+            Err(Failure::Sql(error)) if error.code == code::SERIALIZATION_FAILURE => {}
+            Err(failure) if failure.is_conflict() || failure.is_timeout() => {}
+            _ => return done,
+        }
+        self.rollback();
+        self.begin().is_fresh = false;
+        self.change_schema_once(statement, Occasion::AloneAgain).await
+    }
+
+    async fn change_schema_once(&mut self, statement: &Syntax, occasion: Occasion) -> Outcome<&'static str> {
         let change = async |session: &Session, transaction: &Transaction| {
-            ddl::run(&session.context, transaction, statement, is_alone).await
+            ddl::run(&session.context, transaction, statement, occasion).await
         };
         let only_looks = match statement {
             Syntax::LockStmt(lock) => lock.mode == Mode::AccessShareLock as i32 || !self.context.locks_keys(),

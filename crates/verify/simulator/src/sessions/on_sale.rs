@@ -6,6 +6,7 @@
 mod builds;
 mod loads;
 mod migrations;
+mod rewrites;
 
 use super::{Connection, Rows, engine_with};
 use crate::workload::Client;
@@ -214,6 +215,7 @@ impl Buyer {
             Errand::GoOffDuty => self.go_off_duty().await,
             Errand::Till => self.till().await,
             Errand::Migrate => self.migrate().await,
+            Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,
         }
     }

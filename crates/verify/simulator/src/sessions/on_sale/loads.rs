@@ -31,6 +31,9 @@ const TABLES: &str = "
 /// `LAST` stands for the last row's code, which may be that of an earlier row.
 const INSERT: &str = "INSERT INTO @ (id, code, hall)
     SELECT n, CASE n WHEN 16 THEN LAST ELSE n END, 1 FROM generate_series(1, 16) n";
+/// The same as one ordinary write, which may then be spilled.
+const ORDINARY_INSERT: &str = "INSERT INTO @ (id, code, hall)
+    SELECT n, CASE n WHEN 16 THEN LAST ELSE n END, 1 FROM generate_series(1, 16) n RETURNING 1";
 const COPY: &str = "COPY @ (id, code, hall) FROM STDIN";
 
 /// Each is the messages of one transaction.
@@ -40,6 +43,7 @@ const LOADS: &[&[&str]] = &[
     &["BEGIN ISOLATION LEVEL SERIALIZABLE", INSERT, "COMMIT"],
     &["BEGIN", COPY, "UPDATE @ SET sold = sold + 1 WHERE id = 3", "CREATE INDEX ON @ (sold)", "COMMIT"],
     &["BEGIN; SAVEPOINT early", INSERT, "ROLLBACK TO early", COPY, "COMMIT"],
+    &["BEGIN", ORDINARY_INSERT, "UPDATE @ SET sold = sold + 1 WHERE id = 3", "COMMIT"],
 ];
 const REWRITES: &[&[&str]] = &[
     &["ALTER TABLE @ ALTER code TYPE numeric(9, 1)"],
@@ -49,6 +53,24 @@ const REWRITES: &[&[&str]] = &[
     &["UPDATE @ SET sold = 7 + id - id"],
     &["INSERT INTO @ (id, code, hall) SELECT n, n, 1 FROM generate_series(21, 36) n"],
     &["BEGIN", "UPDATE @ SET sold = 7 WHERE id <= 16", "CREATE INDEX ON @ (hall)", "COMMIT"],
+];
+/// One transaction of many small statements, which gives every row a `sold` of 7 and adds the rows from 21 to 36.
+const PIECEMEAL: &[&str] = &[
+    "BEGIN; UPDATE @ SET sold = 0 WHERE id = 3",
+    "INSERT INTO @ (id, code) SELECT n, n FROM generate_series(21, 28) n ON CONFLICT DO NOTHING",
+    "INSERT INTO @ (id, code) SELECT n, n FROM generate_series(41, 48) n ON CONFLICT DO NOTHING",
+    "UPDATE @ SET sold = sold + 3 WHERE id <= 16 RETURNING 1",
+    "INSERT INTO @ (id, code) SELECT n, n FROM generate_series(29, 36) n ON CONFLICT DO NOTHING",
+    "UPDATE @ SET sold = sold + 4 WHERE id <= 16 RETURNING 1",
+    "DELETE FROM @ WHERE id BETWEEN 41 AND 48 RETURNING 1",
+];
+/// What it may go on to do and to undo, unless it is told that the savepoint has been spilled past.
+const REGRETTED: &[&str] = &[
+    "SAVEPOINT regret",
+    "UPDATE @ SET sold = sold + 1 WHERE id <= 36 RETURNING 1",
+    "UPDATE @ SET code = -code WHERE id <= 36 RETURNING 1",
+    "SELECT",
+    "ROLLBACK TO regret",
 ];
 
 /// Something that a rival does, and a query that finds a row if it has been done. `NEW` stands for an unused number.
@@ -62,6 +84,8 @@ const AUDIT: &str = "
     SELECT 'part of a load', count(*) FROM @ WHERE id <= 16 HAVING count(*) NOT IN (0, 16) UNION ALL
     SELECT 'part of an update', count(*) FROM @ WHERE id <= 16 AND sold = 7 HAVING count(*) NOT IN (0, 16) UNION ALL
     SELECT 'part of an addition', count(*) FROM @ WHERE id BETWEEN 21 AND 36 HAVING count(*) NOT IN (0, 16) UNION ALL
+    SELECT 'wrong sum', id FROM @ WHERE sold NOT IN (0, 7) AND (id, sold) <> (3, 1) UNION ALL
+    SELECT 'deleted or undone', id FROM @ WHERE id BETWEEN 41 AND 48 OR code < 0 UNION ALL
     SELECT 'old rows lost', id FROM @ WHERE id = 21 AND NOT EXISTS (SELECT FROM @ WHERE id = 1) UNION ALL
     SELECT 'twice', code FROM @ GROUP BY code HAVING count(*) > 1 UNION ALL
     SELECT 'orphan', id FROM @ WHERE hall = 1 AND NOT EXISTS (SELECT FROM @_halls WHERE id = 1) UNION ALL
@@ -98,7 +122,24 @@ impl Buyer {
             let is_there = !self.say(&named("SELECT FROM @ WHERE id = 1")).await?.is_empty();
             assert!(is_there == error.is_none(), "broken books: the load of {table} gave {error:?}");
         }
-        if error.is_none() {
+        if error.is_none() && self.client.percent(30) {
+            let regretted = if self.client.percent(30) { REGRETTED } else { &[] };
+            let messages = [PIECEMEAL, regretted, &["COMMIT"]].concat();
+            let error = self.run_beside_rival(&messages, 200, &named).await?;
+            self.client.stage.count(if error.is_none() {
+                "sql_spills_total"
+            } else {
+                "sql_spills_refused_total"
+            });
+            if error != Some("40003") {
+                let done =
+                    self.say(&named("SELECT FROM @ WHERE id = 1 AND sold = 7 OR id = 36")).await?.len();
+                assert!(
+                    done == 2 * usize::from(error.is_none()),
+                    "broken books: {done} of {table} after {error:?}"
+                );
+            }
+        } else if error.is_none() {
             let messages = self.client.dice().pick(REWRITES);
             self.run_beside_rival(messages, 200, &named).await?;
         }
@@ -135,7 +176,11 @@ impl Buyer {
             (result, rivals_result)
         };
         let code = result.as_ref().err().map(|error| error.code);
-        self.recover_from(result).await;
+        if code == Some("54000") && messages.contains(&"ROLLBACK TO regret") {
+            self.say("ROLLBACK").await.expect("a rollback cannot fail");
+        } else {
+            self.recover_from(result).await;
+        }
         match rivals_result {
             Some(Ok(_)) => {
                 let found = self.say(&named(proof)).await?;
@@ -148,7 +193,7 @@ impl Buyer {
     }
 
     /// Checks that all storage which holds rows is in use, leased or retired, and that none is two of these.
-    /// Also that an unfinished index has a lease. Returns whether there are any leases, unless the cluster did not answer.
+    /// Also that an unfinished index or rewrite has a lease. Returns whether there are any leases, unless the cluster did not answer.
     pub(super) async fn audit_storage(&self) -> Option<bool> {
         let transaction = self.client.database.begin(Isolation::Snapshot);
         let catalog = executor::catalog_store::load(&transaction, FIRST_DATABASE).await.ok()?;
@@ -179,6 +224,8 @@ impl Buyer {
         assert!(filled.is_subset(&known), "leaked rows: in {:?}", filled.difference(&known));
         let unready = catalog.tables().flat_map(|table| &table.indexes).find(|index| !index.ready);
         assert!(has_leases || unready.is_none(), "leaked index: nobody is building {unready:?}");
+        let succeeded = catalog.tables().find(|table| table.successor.is_some());
+        assert!(has_leases || succeeded.is_none(), "leaked successor: nobody is rewriting {succeeded:?}");
         Some(has_leases)
     }
 }

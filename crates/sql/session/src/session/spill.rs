@@ -1,0 +1,68 @@
+//! When a transaction's writes are [spilled](Spill), and what that does to its savepoints.
+//!
+//! Invariant: no rollback goes back past a spill, nor into one that has failed.
+
+use std::cell::Cell;
+
+use executor::failure::{Failure, Outcome};
+use executor::load::{self, Spill};
+
+use transaction::Transaction;
+
+use super::Session;
+
+impl Session {
+    #[inline]
+    pub(super) fn spill_due(&self, is_committing: bool) -> Option<Spill> {
+        let open = self.open.as_ref()?;
+        let spill = Spill::due(&self.context, &open.transaction, is_committing)?;
+        let is_needed = spill == Spill::Overflow || is_committing;
+        (is_needed || self.savepoints_with_writes() == open.lost_savepoints).then_some(spill)
+    }
+
+    /// How many of the oldest savepoints have writes after them.
+    fn savepoints_with_writes(&self) -> usize {
+        let open = self.open.as_ref().expect("a spill is made in a transaction");
+        open.savepoints.partition_point(|(_, savepoint, _)| open.transaction.has_written_since(*savepoint))
+    }
+
+    /// Savepoints that have no writes after them are kept, as if they had been made afterwards.
+    pub(super) async fn spill(&mut self, spill: Spill) -> Outcome<()> {
+        self.run_portals_ahead().await?;
+        let (lost, has_begun) = (self.savepoints_with_writes(), Cell::new(false));
+        let run = async |session: &Session, transaction: &Transaction| {
+            spill.run(&session.context, transaction, || has_begun.set(true)).await
+        };
+        let spilled = if spill == Spill::Staged {
+            // It changes no table's definition, so it needs no newer snapshot.
+            let transaction = self.begin().transaction.clone();
+            let spilled = self.interruptible(run(self, &transaction)).await;
+            transaction.end_statement();
+            spilled
+        } else {
+            self.edit_catalog(run).await
+        };
+        let open = self.open.as_mut().expect("a spill is made in a transaction");
+        if has_begun.get() {
+            let kept_from = if spilled.is_ok() { lost } else { open.savepoints.len() };
+            open.lost_savepoints = open.lost_savepoints.max(kept_from);
+            let state = self.context.state.borrow();
+            for (_, savepoint, saved) in &mut open.savepoints[kept_from..] {
+                *savepoint = open.transaction.savepoint();
+                saved.catalog = state.catalog.clone();
+                saved.staged = state.staged.clone();
+            }
+        }
+        spilled
+    }
+
+    /// Makes a load of a large commit that has met `failure`, and commits that. Fails as before if it is not a load.
+    pub(super) async fn commit_as_load(&mut self, failure: Failure) -> Outcome<()> {
+        self.spill(Spill::FailedCommit).await?;
+        let open = self.open.as_ref().expect("a spill is made in a transaction");
+        if !self.context.state.borrow().staged.has_rows() {
+            return Err(failure);
+        }
+        load::commit(&self.context, &open.transaction, &open.before.catalog).await
+    }
+}
