@@ -2,6 +2,7 @@
 
 import math
 import re
+import statistics
 import tempfile
 import tomllib
 from collections import Counter
@@ -10,11 +11,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from systems import BENCHMARKS, Failure, call, psql
+from systems import BENCHMARKS, Failure, beside, call, psql
 
 # How long a tool may take to connect its clients and to finish their last transactions.
 GRACE_S = 120
-PGBENCH_THREADS = 8
+# A thread of pgbench polls all of its clients for each answer, and none of them runs while one prepares a statement.
+LEAST_PGBENCH_THREADS = 8
+CLIENTS_PER_PGBENCH_THREAD = 32
 AUDIT_TRIES = 30
 
 
@@ -37,6 +40,11 @@ class Result:
     # Goodput and latency of each script, and how often it completed, the warm-up included.
     scripts: dict = field(default_factory=dict)
     problems: list = field(default_factory=list)
+
+    def add_completions(self, other):
+        """For auditing data that several trials have written."""
+        for name, figures in other.scripts.items():
+            self.scripts.setdefault(name, {"completed": 0})["completed"] += figures["completed"]
 
 
 def measure(latencies_ms, seconds):
@@ -99,14 +107,15 @@ class Pgbench(Workload):
 
     def prepare(self, url):
         if "scale" in self.settings:
-            call("pgbench", "-i", "-q", "-s", self.settings["scale"], url)
+            call(*beside(url), "pgbench", "-i", "-q", "-s", self.settings["scale"], url)
         else:
             psql(url, "-f", self.folder / "schema.sql", "-c", "VACUUM ANALYZE")
 
     def command(self, url, clients, load, log_prefix):
         weights = self.settings["scripts"]
-        command = ["pgbench", url, "-n", "-M", self.settings.get("protocol", "prepared"), "--max-tries=0",
-                   "-c", clients, "-j", min(clients, PGBENCH_THREADS), "-T", load.warmup + load.seconds,
+        threads = min(clients, max(LEAST_PGBENCH_THREADS, clients // CLIENTS_PER_PGBENCH_THREAD))
+        command = [*beside(url), "pgbench", url, "-n", "-M", self.settings.get("protocol", "prepared"), "--max-tries=0",
+                   "-c", clients, "-j", threads, "-T", load.warmup + load.seconds,
                    "-l", f"--log-prefix={log_prefix}", "-D", "step=0"]
         for name, weight in weights.items():
             builtin = "scale" in self.settings
@@ -157,11 +166,11 @@ def read_log(path):
 
 
 class Sysbench(Workload):
-    """sysbench starts a new transaction after a conflict. This version has no warm-up, so a first run serves as one."""
+    """sysbench starts a new transaction after a conflict. Its latencies include the warm-up."""
 
     def command(self, url):
         parts = urlsplit(url)
-        return ["sysbench", *self.settings["arguments"], "--db-driver=pgsql", f"--pgsql-host={parts.hostname}",
+        return [*beside(url), "sysbench", *self.settings["arguments"], "--db-driver=pgsql", f"--pgsql-host={parts.hostname}",
                 f"--pgsql-port={parts.port or 5432}", f"--pgsql-user={parts.username}",
                 f"--pgsql-password={parts.password or ''}", f"--pgsql-db={parts.path[1:]}"]
 
@@ -170,19 +179,18 @@ class Sysbench(Workload):
         psql(url, "-c", "VACUUM ANALYZE")
 
     def run(self, urls, load):
-        def run_for(seconds):
-            return on_each_gateway(urls, load, lambda url, clients: call(
-                *self.command(url), f"--threads={clients}", f"--time={seconds}", "--histogram",
-                f"--rate={math.ceil((load.rate or 0) * clients / load.clients)}", "run", timeout=seconds + GRACE_S))
-
-        if load.warmup:
-            run_for(load.warmup)
-        outputs = run_for(load.seconds)
+        end = load.warmup + load.seconds
+        # The last second's report may not come before the run ends.
+        outputs = on_each_gateway(urls, load, lambda url, clients: call(
+            *self.command(url), f"--threads={clients}", f"--time={end + 1}", "--histogram", "--report-interval=1",
+            f"--rate={math.ceil((load.rate or 0) * clients / load.clients)}", "run", timeout=end + GRACE_S))
         latencies = Counter()
         for latency, count in re.findall(r"^ *([\d.]+) \|\** *(\d+)$", "".join(outputs), re.MULTILINE):
             latencies[float(latency)] += int(count)
-        seconds = max(float(re.search(r"total time: +([\d.]+)s", output)[1]) for output in outputs)
-        return Result(**measure(latencies, seconds), retries=total(r"ignored errors: +(\d+)", outputs))
+        reports = re.findall(r"^\[ (\d+)s \] thds: \d+ tps: ([\d.]+)", "".join(outputs), re.MULTILINE)
+        rates = [float(rate) for second, rate in reports if load.warmup < int(second) <= end]
+        figures = measure(latencies, load.seconds) | {"goodput": statistics.mean(rates or [0]) * len(outputs)}
+        return Result(**figures, retries=total(r"ignored errors: +(\d+)", outputs))
 
 
 class Tpcc(Workload):
@@ -194,7 +202,7 @@ class Tpcc(Workload):
     def run(self, urls, load):
         if load.rate:
             raise Failure("TPC-C cannot be run at a fixed rate")
-        output = call(BENCHMARKS / "standard-suites", urls[0], load.seconds, load.clients, "tpcc")
+        output = call(*beside(urls[0]), BENCHMARKS / "standard-suites", urls[0], load.seconds, load.clients, "tpcc")
         return Result(goodput=total(r"(\d+) tpmC", [output]) / 60)
 
     def audit(self, url, result):

@@ -29,12 +29,28 @@ def call(*command, timeout=900, **options):
     return done.stdout
 
 
+class Remote(str):
+    """A URL that is reached from within a network namespace."""
+
+    def __new__(cls, url, namespace):
+        remote = super().__new__(cls, url)
+        remote.namespace = namespace
+        return remote
+
+
+def beside(url):
+    """The words that make a command run where the clients of `url` belong."""
+    return ["ip", "netns", "exec", url.namespace] if isinstance(url, Remote) else []
+
+
 def psql(url, *arguments):
-    return call("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=verbose", url, *arguments)
+    return call(*beside(url), "psql", "-XqAt", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=verbose", url, *arguments)
 
 
 class Postgres:
     """PostgreSQL with three copies, started anew for each trial."""
+
+    kind = "postgres"
 
     def __init__(self, name, port):
         self.name, self.port = name, port
@@ -52,6 +68,8 @@ class Postgres:
 
 class Ledgerline:
     """A cluster on this machine, started anew for each trial."""
+
+    kind = "ledgerline"
 
     def __init__(self, name, binary, port, options):
         self.name = name
@@ -80,6 +98,7 @@ class Running:
 
     def __init__(self, name, urls):
         self.name, self.urls = name, urls
+        self.kind = "postgres" if name == "postgres" else "ledgerline"
 
     @contextlib.contextmanager
     def fresh_database(self, _clients):
@@ -91,11 +110,14 @@ class Running:
             psql(self.urls[0], "-c", f"DROP DATABASE {database} WITH (FORCE)")
 
 
-def parse(text, port, up_options):
+def split_name(text):
     """Reads `[NAME=]SYSTEM` from the command line."""
     name, equals, system = text.partition("=")
-    if not equals or "://" in name:
-        name, system = None, text
+    return (name, system) if equals and "://" not in name else (None, text)
+
+
+def parse(text, port, up_options):
+    name, system = split_name(text)
     if system == "postgres":
         return Postgres(name or system, port)
     if "://" in system:
