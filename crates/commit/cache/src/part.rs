@@ -104,16 +104,16 @@ impl Part {
         keys: &KeyRange,
         (from, to): (Epoch, Epoch),
         budget: &mut Budget,
-        mut is_harmless: impl FnMut(Option<&[u8]>, Option<&[u8]>) -> bool,
+        mut is_harmless: impl FnMut(&Key, Option<&[u8]>, Option<&[u8]>) -> bool,
     ) -> Result<bool, Lack> {
         let run = self.covered.around(&keys.start).ok_or_else(|| Lack::Rows(keys.start.clone()))?;
         if !run.covers(keys) {
             return Err(Lack::Rows(run.end.clone()));
         }
         self.check_remembers(from)?;
-        Ok(self.rows.range::<Key, _>(&keys.start..(&keys.end).max(&keys.start)).all(|(_, versions)| {
+        Ok(self.rows.range::<Key, _>(&keys.start..(&keys.end).max(&keys.start)).all(|(key, versions)| {
             let is_unchanged = !versions.changed_between(from, to);
-            budget.spend(0) && (is_unchanged || is_harmless(versions.at(from), versions.at(to)))
+            budget.spend(0) && (is_unchanged || is_harmless(key, versions.at(from), versions.at(to)))
         }))
     }
 

@@ -100,7 +100,7 @@ impl Reader {
         keys: &KeyRange,
         (from, to): (Epoch, Epoch),
         budget: &mut Budget,
-        is_harmless: impl FnMut(Option<&[u8]>, Option<&[u8]>) -> bool,
+        is_harmless: impl FnMut(&Key, Option<&[u8]>, Option<&[u8]>) -> bool,
     ) -> bool {
         let test =
             |part: &Part, _, _: &mut Copier| part.all_changes_pass(keys, (from, to), budget, is_harmless);

@@ -36,7 +36,7 @@ impl Transaction {
         self.check_guards(from, to)?;
         let mut compared = Compared::new();
         let give_up = self.database.now() + self.database.config().read_patience;
-        let is_confirmed = self.is_unchanged_in_cache(from, to).await;
+        let is_confirmed = self.is_unchanged_in_cache(&key, from, to).await?;
         while !is_confirmed && let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
             match refusal {
                 Refusal::Changed(key) => {
@@ -58,8 +58,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// False also if the cache cannot tell.
-    async fn is_unchanged_in_cache(&self, from: Epoch, to: Epoch) -> bool {
+    /// False if the cache cannot tell. Fails if it shows that what was read has changed, which as a rule is `suspect`.
+    async fn is_unchanged_in_cache(&self, suspect: &Key, from: Epoch, to: Epoch) -> Result<bool> {
         let first = self.state().reads.iter().next().map(|read| read.target.start().clone());
         if first.is_some_and(|key| self.is_cached(&key)) {
             self.database.await_cache(to).await;
@@ -71,16 +71,30 @@ impl Transaction {
             let mut is_unchanged = true;
             for (key, _) in state.writes.iter() {
                 is_unchanged &=
-                    cache.all_changes_pass(&KeyRange::only(key.clone()), (from, to), budget, |_, _| false);
+                    cache.all_changes_pass(&KeyRange::only(key.clone()), (from, to), budget, |_, _, _| false);
             }
-            for read in state.reads.iter() {
-                let is_harmless = |old: Option<&[u8]>, new: Option<&[u8]>| read.ignores_change(old, new);
+            let is_suspect = |read: &&Read| read.target.contains(suspect);
+            let others = state.reads.iter().filter(|read| !is_suspect(read));
+            for read in state.reads.iter().filter(is_suspect).chain(others) {
+                let mut changed = None;
+                let is_harmless = |key: &Key, old: Option<&[u8]>, new: Option<&[u8]>| {
+                    let is_ignored = read.ignores_change(old, new);
+                    // What a mere lock conflicts with is for the checker to say.
+                    changed = (!is_ignored && old != new).then(|| key.clone());
+                    is_ignored
+                };
                 is_unchanged &= cache.all_changes_pass(&read.target.range(), (from, to), budget, is_harmless);
+                if let Some(key) = changed {
+                    return Err(Error::changed(key));
+                }
             }
-            is_unchanged
+            Ok(is_unchanged)
         };
         // Only a checker knows whether the outcome that goes with an id has been declared.
-        is_small && state.public_id.is_none() && self.database.cache(confirm) == Some(true)
+        if !is_small || state.public_id.is_some() {
+            return Ok(false);
+        }
+        self.database.cache(confirm).unwrap_or(Ok(false))
     }
 
     async fn confirm_unchanged(
