@@ -172,7 +172,10 @@ impl World {
             let message = match step {
                 Step::Claim => {
                     let (mode, keys) = (ClaimMode::Exclusive, script.claims.clone());
-                    let (claim, wait) = (Claim { transaction, snapshot, mode, keys }, Patience::UntilChanged);
+                    let (claim, wait) = (
+                        Claim { transaction, snapshot, mode, keys, holds_contested_row: false },
+                        Patience::UntilChanged,
+                    );
                     ToChecker::Ask { id: number, question: Question::Claim { claim, wait, check: None } }
                 }
                 Step::Check => ToChecker::Check(script.check(self.position.after(Duration::from_millis(80)))),

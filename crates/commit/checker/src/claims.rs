@@ -1,7 +1,7 @@
 //! Fair queues for contested rows.
 //!
 //! A place has its turn when no conflicting place is ahead of it and no pending attempt could still
-//! change the row. Nothing here bears on safety: any claim may be lost at any time.
+//! change the row. Places are taken in the order of arrival, with one exception: see [`Queue::overtake`]. Nothing here bears on safety: any claim may be lost at any time.
 
 use crate::history::History;
 use crate::intents::Intent;
@@ -31,6 +31,10 @@ const MOST_ROWS: usize = 8;
 /// so a whole queue would cost the square of its length, just when the checker is behind.
 const MOST_PREVIEWED: usize = 4;
 
+/// A waiter that comes that near with an older snapshot than this is told to catch up. A gateway's cache can confirm a
+/// short step by itself, but a long one costs several round trips, for which the row would otherwise lie idle.
+const STALE_AFTER: Duration = timing::STALL;
+
 type Slots = SmallVec<[Rc<Slot>; 2]>;
 
 pub struct Claims {
@@ -49,6 +53,8 @@ pub struct Claims {
 #[derive(Default)]
 pub struct Queue {
     places: VecDeque<(TransactionId, ClaimMode)>,
+    /// No more than this many places lead up to the last that was taken by overtaking.
+    overtaken_through: u32,
     stirred: bool,
 }
 
@@ -58,6 +64,7 @@ pub struct Claim {
     snapshot: Epoch,
     mode: ClaimMode,
     slots: Slots,
+    holds_contested_row: bool,
     /// To be judged when the turn comes.
     pub check: Option<Box<Check>>,
     /// The epoch at which it began to wait, if it has had to.
@@ -118,7 +125,31 @@ impl Queue {
         }
     }
 
+    /// How many places at the head are those of the row's holders, with their upgrades.
+    fn holders(&self) -> usize {
+        let Some(&(first, held)) = self.places.front() else { return 0 };
+        self.places.iter().take_while(|(other, mode)| *other == first || !held.conflicts_with(*mode)).count()
+    }
+
+    fn is_near_head(&self, transaction: TransactionId) -> bool {
+        self.places.iter().take(1 + MOST_PREVIEWED).any(|place| place.0 == transaction)
+    }
+
+    /// Moves the newest place forward, for a transaction that holds another contested row. If that sat out this whole
+    /// queue, so would everybody who waits for it, and waits would multiply along each chain of rows.
+    ///
+    /// It stays behind whoever is next, who may have been told so. And somebody else's turn comes between any two who
+    /// overtake, so nobody waits for more than twice as many turns as there were places ahead of it.
+    fn overtake(&mut self) {
+        let newest = self.places.pop_back().expect("a place has just been taken");
+        let index = (self.holders().max(self.overtaken_through as usize) + 1).min(self.places.len());
+        self.places.insert(index, newest);
+        self.overtaken_through = index as u32 + 1;
+    }
+
     fn leave(&mut self, transaction: TransactionId) {
+        let front = self.places.iter().take(self.overtaken_through as usize);
+        self.overtaken_through = front.filter(|(other, _)| *other != transaction).count() as u32;
         self.places.retain(|(other, _)| *other != transaction);
         if self.places.is_empty() {
             self.places = VecDeque::new();
@@ -128,12 +159,13 @@ impl Queue {
 
 impl Claim {
     pub fn look_up(claim: check::Claim, keys: &mut Keys) -> Claim {
-        let check::Claim { transaction, snapshot, mode, .. } = claim;
+        let check::Claim { transaction, snapshot, mode, holds_contested_row, .. } = claim;
         Claim {
             transaction,
             snapshot,
             mode,
             slots: claim.keys.iter().map(|key| keys.slot(key)).collect(),
+            holds_contested_row,
             check: None,
             waits_from: None,
             previewer: None,
@@ -182,7 +214,7 @@ impl Claim {
             return;
         };
         let queue = slot.queue.borrow();
-        let is_near = queue.places.iter().take(1 + MOST_PREVIEWED).any(|place| place.0 == self.transaction);
+        let is_near = queue.is_near_head(self.transaction);
         let would_end =
             (wait == Patience::UntilChanged && is_near) || queue.has_only(holder, self.transaction);
         if would_end && self.mode == ClaimMode::Exclusive && self.slots.len() <= MOST_ROWS {
@@ -194,8 +226,16 @@ impl Claim {
     }
 
     /// `None` if there is nothing to tell it yet.
-    fn reply(&self, has_turn: bool, wait: Patience, history: &History) -> Option<Reply> {
-        let wants_news = has_turn || wait == Patience::UntilChanged;
+    fn reply(&self, obstacle: Option<&Slot>, wait: Patience, history: &History) -> Option<Reply> {
+        let has_turn = obstacle.is_none();
+        let wants_news = obstacle.is_none_or(|slot| match wait {
+            Patience::UntilChanged => true,
+            Patience::UntilNear => {
+                history.position().since(self.snapshot) > STALE_AFTER
+                    && slot.queue.borrow().is_near_head(self.transaction)
+            }
+            Patience::None | Patience::UntilTurn => false,
+        });
         if !(wants_news && self.slots.iter().any(|slot| self.changed(slot))) {
             return has_turn.then_some(Reply::Turn);
         }
@@ -207,8 +247,12 @@ impl Claim {
 
 impl Claimant {
     fn join(&mut self, claim: &Claim, slot: &Rc<Slot>) {
-        if slot.queue.borrow_mut().join(claim.transaction, claim.mode) {
+        let mut queue = slot.queue.borrow_mut();
+        if queue.join(claim.transaction, claim.mode) {
             self.slots.push(slot.clone());
+            if claim.holds_contested_row {
+                queue.overtake();
+            }
         }
     }
 
@@ -278,7 +322,7 @@ impl Claims {
             Some(slot) => claim.put_off_check(Refusal::Claimed(slot.key.clone()), context),
             None => self.due_checks.extend(claim.take_check(history)),
         }
-        let reply = match (claim.reply(obstacle.is_none(), wait, history), obstacle) {
+        let reply = match (claim.reply(obstacle.as_deref(), wait, history), obstacle) {
             (Some(reply), _) => reply,
             (None, Some(slot)) if wait == Patience::None && !is_early => {
                 Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, &slot) }
@@ -465,10 +509,21 @@ impl Claims {
         }
         while let Some(slot) = self.stirred.pop() {
             slot.queue.borrow_mut().stirred = false;
-            let waiters: SmallVec<[_; 8]> = slot.queue.borrow().places.iter().map(|place| place.0).collect();
+            let waiters = self.concerned_by(&slot.queue.borrow());
             waiters.into_iter().for_each(|transaction| self.reconsider(transaction, history, context));
         }
         if self.claimants.is_empty() { Time::NEVER } else { self.next_sweep }
+    }
+
+    /// Those for whom there may be news: the first few, and all who wait for a change. To reconsider a waiter takes a
+    /// search of its queue, so each turn would otherwise cost the square of the queue's length.
+    fn concerned_by(&self, queue: &Queue) -> SmallVec<[TransactionId; 8]> {
+        let awaits_change = |transaction: &TransactionId| {
+            let waiting = self.claimants.get(transaction).and_then(|claimant| claimant.waiting.as_ref());
+            waiting.is_some_and(|waiting| waiting.2 == Patience::UntilChanged)
+        };
+        let (all, near) = (queue.places.iter().map(|place| place.0), queue.holders() + MOST_PREVIEWED);
+        all.clone().take(near).chain(all.skip(near).filter(awaits_change)).collect()
     }
 
     fn reconsider(&mut self, transaction: TransactionId, history: &History, context: &mut Context) {
@@ -479,7 +534,7 @@ impl Claims {
         if obstacle.is_none() {
             self.due_checks.extend(claim.take_check(history));
         }
-        match claim.reply(obstacle.is_none(), *wait, history) {
+        match claim.reply(obstacle.as_deref(), *wait, history) {
             Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
             None => {
                 obstacle.into_iter().for_each(|slot| claim.ask_for_preview(*id, &slot, *wait, context));

@@ -7,6 +7,7 @@
 //! | `check a@10 scan:p-t:7 put:q:8` | reads the rows that hold 7, and shows that it leaves 8 in `q` |
 //! | `refresh a@10 11 scan:p-t` | asks whether it may move to epoch 11 |
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
+//! | `return a@10 x` | the claim of one that has seen a change already; with `hurry`, it holds a contested row |
 //! | `lock a@10 x` | a claim that carries a check of its row |
 //! | `revise a@10 write:x` | a check of a higher revision than `check` has |
 //! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
@@ -81,6 +82,46 @@ fn only_the_older_of_two_rivals_waits() {
         check c@10 write:x      => c pending x
         check a@10 write:x      =>
         abandon b               => a granted
+    ",
+    );
+}
+
+#[test]
+fn holders_of_contested_rows_take_every_second_turn() {
+    check(
+        "
+        claim a@10 x            => a turn
+        claim b@10 x            =>
+        claim c@10 x            =>
+        claim d@10 x            =>
+        hurry e@10 x            =>
+        hurry f@10 x            =>
+        release a               => b turn
+        release b               => e turn
+        release e               => c turn
+        release c               => f turn
+        release f               => d turn
+    ",
+    );
+}
+
+#[test]
+fn a_waiter_far_back_hears_of_a_change_only_if_it_is_new_or_comes_near() {
+    check(
+        "
+        claim a@10 x            => a turn
+        check a@10 write:x      => a granted
+        return b@10 x           =>
+        return c@10 x           =>
+        return d@10 x           =>
+        return e@10 x           =>
+        return f@10 x           =>
+        return g@10 x           =>
+        return h@10 x           =>
+        claim i@10 x            =>
+        cut 11 a                => b turn at 11 +x, i changed at 11 +x
+        cut 200                 =>
+        release c               => d changed at 200 +x, e changed at 200 +x, f changed at 200 +x, g changed at 200 +x
     ",
     );
 }
@@ -488,11 +529,13 @@ impl World {
                 snapshot,
                 mode,
                 keys: words[2..].iter().map(|name| key(name)).collect(),
+                holds_contested_row: words[0] == "hurry",
             };
             ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check } }
         };
         let message = match words[0] {
-            "claim" => claim(ClaimMode::Exclusive, Patience::UntilChanged, None),
+            "return" => claim(ClaimMode::Exclusive, Patience::UntilNear, None),
+            "claim" | "hurry" => claim(ClaimMode::Exclusive, Patience::UntilChanged, None),
             "lock" => {
                 let check = check(0, footprint(snapshot, &[&format!("write:{}", words[2])]));
                 claim(ClaimMode::Exclusive, Patience::UntilChanged, Some(Box::new(check)))

@@ -97,7 +97,7 @@ pub(crate) struct State {
     /// Set if it is read-only: how many reads it remembers.
     most_reads: Option<usize>,
     /// How much of the statement's patience its snapshot has used up.
-    waited: Duration,
+    pub waited: Duration,
     /// See [`Transaction::expect_writes`].
     statement_is_writing: bool,
     /// When the client's running statement was announced.

@@ -119,7 +119,7 @@ fn a_lock_that_nobody_asked_for_holds_nobody_up_for_long() {
     assert_eq!(timed(&mut reader, "COMMIT").0, "COMMIT");
     timed(&mut reader, "BEGIN");
     let (answer, waited) = timed(&mut reader, query);
-    assert!(answer == "200" && (900..1100).contains(&waited), "{answer} after {waited} ms");
+    assert!(answer == "200" && (450..1100).contains(&waited), "{answer} after {waited} ms");
     assert_eq!(timed(&mut writer, "COMMIT").0, "COMMIT");
     assert_eq!(timed(&mut reader, query).0, "200");
 }

@@ -341,6 +341,8 @@ pub struct Claim {
     pub snapshot: Epoch,
     pub mode: ClaimMode,
     pub keys: Vec<Key>,
+    /// The transaction holds a row that it had to queue for, so others are likely to be waiting for it.
+    pub holds_contested_row: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -362,6 +364,9 @@ pub enum Patience {
     None,
     /// Until its turn or until a key changes, since most who see the change will want it no more.
     UntilChanged,
+    /// Until its turn, or until it has waited long and comes near the head of the queue. It can then catch up with
+    /// what it has missed, or find that it is lost, before the row has to wait for that.
+    UntilNear,
     UntilTurn,
 }
 

@@ -51,8 +51,10 @@ impl Transaction {
         mode: ClaimMode,
     ) -> Option<Box<Check>> {
         let (topology, state) = (self.database.topology(), &mut *self.state());
-        let is_worthwhile =
-            mode == ClaimMode::Exclusive && keys.len() <= MOST_KEYS && state.is_first_statement();
+        let is_worthwhile = mode == ClaimMode::Exclusive
+            && keys.len() <= MOST_KEYS
+            && state.is_first_statement()
+            && !state.intentions.is_queueing;
         // At a checker that is behind, the grant would run out before it could be used.
         let is_behind = || self.database.backlog(checker, |backlog| backlog.limiter.is_crowded());
         if !is_worthwhile || is_behind() || !state.can_be_checked(&topology) {

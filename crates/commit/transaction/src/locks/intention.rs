@@ -14,9 +14,10 @@ use crate::state::buffer::{Target, Write};
 use crate::{Error, LockMode, Result, Transaction, Wait};
 use futures_util::future::{Either, select};
 use protocol::row::Columns;
-use protocol::{HashMap, Key, TableId, Time, limits, timing};
+use protocol::{HashMap, Key, TableId, Time, TransactionId, limits, timing};
 use smallvec::SmallVec;
 use std::cell::Cell;
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -86,6 +87,9 @@ pub(crate) struct Intentions {
     queries: SmallVec<[Query; 2]>,
     /// Present while the running query may still take one.
     wish: Option<Wish>,
+    /// It is queueing for one. No check may travel with that claim: its intent would keep others from the row after
+    /// the lock had lapsed, and cannot be given back for as long as the checker holds the claim back.
+    pub is_queueing: bool,
     locks: Vec<IntentionLock>,
 }
 
@@ -111,10 +115,18 @@ struct IntentionLock {
     has_lapsed: Option<Rc<Cell<bool>>>,
 }
 
+/// Between half of `longest` and all of it. If all waited equally long, the head of a queue that is longer than that
+/// would always be just about to leave. Each turn would reach somebody who had gone, and nobody would commit.
+fn spread(longest: Duration, transaction: TransactionId) -> Duration {
+    let chance = foldhash::quality::FixedState::default().hash_one(transaction) as f64 / u64::MAX as f64;
+    longest.mul_f64((1.0 + chance) / 2.0)
+}
+
 impl State {
     pub(crate) fn end_query(&mut self) {
         let mark = self.reads.mark();
         self.intentions.wish = None;
+        self.intentions.is_queueing = false;
         self.intentions
             .queries
             .last_mut()
@@ -147,9 +159,11 @@ impl Transaction {
         if state.intentions.queries.len() < MOST_QUERIES {
             state.intentions.queries.push(Query { shape, reads: state.reads.mark()..usize::MAX });
         }
-        let give_up = now + if state.places.held() == 0 { LONGEST_WAIT } else { LIFETIME };
-        let table = self.database.contested(|contested| contested.table(shape, now));
-        state.intentions.wish = table.map(|table| Wish { shape, table, give_up, was_spared: false });
+        state.intentions.wish = self.database.contested(|it| it.table(shape, now)).map(|table| {
+            let time_left = self.database.config().read_patience.saturating_sub(state.waited);
+            let longest = (time_left / 2).min(if state.places.held() == 0 { LONGEST_WAIT } else { LIFETIME });
+            Wish { shape, table, give_up: now + spread(longest, state.id), was_spared: false }
+        });
     }
 
     /// Says that the client is about to get the query's first row, after which the query cannot be run again.
@@ -174,13 +188,15 @@ impl Transaction {
         let began = self.database.now();
         let limit = (wish.give_up.max(began) - began).min(self.count_wait(Duration::ZERO) / 2);
         self.read_ahead(key.clone());
+        self.state().intentions.is_queueing = true;
         let locking = Box::pin(self.lock(std::slice::from_ref(key), LockMode::Write, Wait::Forever));
         let locked = match select(locking, pin!(self.database.sleep(limit))).await {
             Either::Left((locked, _)) => locked,
             Either::Right(_) => Err(Error::LockNotAvailable(key.clone())),
         };
         self.count_wait(self.database.now() - began);
-        // A check that travelled with the claim would keep others from the row after the lock had lapsed.
+        self.state().intentions.is_queueing = false;
+        // A check that was sent ahead of COMMIT would keep others from the row after the lock had lapsed.
         self.abandon_early_checks(&mut self.state());
         match locked {
             Ok(()) => {

@@ -20,6 +20,8 @@ pub struct Places {
     /// An upgrade has been asked for since [`Transaction::leave_unwanted_places`] last looked.
     may_await_upgrade: bool,
     has_lease: bool,
+    /// It has been granted a row that changed while it waited.
+    holds_contested_row: bool,
     /// How many locks have been granted so far, upgrades included.
     grants: u32,
     grants_before_statement: u32,
@@ -68,7 +70,7 @@ struct Place {
     first_held: Option<ClaimMode>,
     /// The mode that was last asked for.
     wanted: ClaimMode,
-    saw_change: bool,
+    changes_seen: u8,
     is_promised: bool,
     /// The numbers of the grants by which it was first held, and by which it got its present mode.
     first_grant: u32,
@@ -124,12 +126,16 @@ impl Places {
         self.places.len() - self.queued
     }
 
-    pub fn saw_change(&self, key: &Key) -> bool {
-        self.places.get(key).is_some_and(|place| place.saw_change)
+    /// How often it has been told that the row changed while it waited.
+    pub fn changes_seen(&self, key: &Key) -> u8 {
+        self.places.get(key).map_or(0, |place| place.changes_seen)
     }
 
     pub fn note_change(&mut self, key: &Key) {
-        self.places.get_mut(key).into_iter().for_each(|place| place.saw_change = true);
+        self.places
+            .get_mut(key)
+            .into_iter()
+            .for_each(|place| place.changes_seen = place.changes_seen.saturating_add(1));
     }
 
     pub fn holds(&self, key: &Key, mode: ClaimMode) -> bool {
@@ -145,7 +151,7 @@ impl Places {
                 held: None,
                 first_held: None,
                 wanted,
-                saw_change: false,
+                changes_seen: 0,
                 is_promised: false,
                 first_grant: 0,
                 last_grant: 0,
@@ -162,6 +168,7 @@ impl Places {
         {
             self.grants = self.grants.saturating_add(1);
             place.last_grant = self.grants;
+            self.holds_contested_row |= place.changes_seen > 0;
             // The checker makes an exclusive lock of two modes together.
             let mode = if place.held.is_some_and(|held| held != mode) { ClaimMode::Exclusive } else { mode };
             if place.held.replace(mode).is_none() {
@@ -221,7 +228,9 @@ impl Transaction {
         state.places.has_lease = true;
         self.database.checkers(|checkers| checkers.lease(state.id, checker));
         let snapshot = state.snapshot.expect("rows are read before they are claimed");
-        Claim { transaction: state.id, snapshot, mode, keys: keys.iter().copied().cloned().collect() }
+        let (keys, holds_contested_row) =
+            (keys.iter().copied().cloned().collect(), state.places.holds_contested_row);
+        Claim { transaction: state.id, snapshot, mode, keys, holds_contested_row }
     }
 
     pub(crate) fn leave_unwanted_places(&self, state: &mut State) {

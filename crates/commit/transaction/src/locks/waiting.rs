@@ -181,9 +181,13 @@ impl Transaction {
             self.await_admission_to_checker(keys[0]).await?;
         }
         // One that saw a change and came back wants the row whatever it holds.
-        let came_back = self.state().places.saw_change(keys[0]);
-        let wants_any = mode == ClaimMode::Add || came_back;
-        let patient = if wants_any { Patience::UntilTurn } else { Patience::UntilChanged };
+        let changes_seen = self.state().places.changes_seen(keys[0]);
+        let patient = match changes_seen {
+            0 if mode != ClaimMode::Add => Patience::UntilChanged,
+            // Only a statement can use the news, and running it again would start its time limit afresh.
+            1 if !statement.is_empty() && wait == Wait::Forever => Patience::UntilNear,
+            _ => Patience::UntilTurn,
+        };
         let mut vigil = Vigil {
             config: self.database.config(),
             wait,
@@ -191,7 +195,7 @@ impl Transaction {
             unanswered: Duration::ZERO,
             paused: Duration::ZERO,
             holds_nothing: self.state().places.held() == 0,
-            is_known_to_queue: came_back,
+            is_known_to_queue: changes_seen > 0,
             suspicious_from: None,
             gave_way_at: None,
             inquiry,
