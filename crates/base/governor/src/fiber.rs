@@ -157,7 +157,11 @@ impl<'a, F: Future> Governed<'a, F> {
                 unsafe { Fiber::with_stack_unchecked(stack, |yielder, ()| { poll_once }(Some(yielder))) }
             }
         };
-        match fiber.resume(()) {
+        let began = self.governor.host.now_micros();
+        let result = fiber.resume(());
+        let took = u64::try_from(self.governor.host.now_micros() - began).unwrap_or(0);
+        self.governor.running_micros.update(|sum| sum + took);
+        match result {
             CoroutineResult::Yield(duration) => {
                 let mut pause = self.governor.host.pause(duration);
                 if pause.as_mut().poll(task).is_ready() {

@@ -95,6 +95,7 @@ pub struct Governor {
     account: memory::Account,
     /// The session is within a [`stoppable`].
     is_stoppable: Cell<bool>,
+    running_micros: Cell<u64>,
 }
 
 impl Governor {
@@ -105,6 +106,7 @@ impl Governor {
             limits: Cell::new(Limits::NONE),
             account: memory::Account::default(),
             is_stoppable: Cell::new(false),
+            running_micros: Cell::new(0),
         }
     }
 
@@ -132,6 +134,12 @@ impl Governor {
     #[inline]
     pub fn limits(&self) -> Limits {
         self.limits.get()
+    }
+
+    /// For how long the session has had its thread, up to the last time that it gave it back.
+    #[inline]
+    pub fn running_time(&self) -> Duration {
+        Duration::from_micros(self.running_micros.get())
     }
 
     /// Runs `future` so that its checkpoints take effect. Within another `run` it adds nothing.

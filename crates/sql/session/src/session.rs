@@ -9,6 +9,7 @@ mod engine;
 mod limits;
 mod listen;
 mod login;
+mod pacing;
 mod portal;
 mod predict;
 mod replication;
@@ -24,7 +25,7 @@ mod trace;
 mod utility;
 
 use std::any::Any;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -75,6 +76,8 @@ pub struct Session {
     exported_snapshot: Option<Box<transaction::Transaction>>,
     alarm: Alarm,
     governor: Rc<governor::Governor>,
+    /// The governor's running time when the latest transaction began.
+    running_time_before: Cell<std::time::Duration>,
     trace: transaction::Trace,
     reported: Option<Rc<Settings>>,
     /// When the last provisional snapshot was waited for, if no statement has run since.
@@ -175,6 +178,7 @@ impl Session {
             is_for_replication: replication::is_asked_for(startup)?,
             exported_snapshot: None,
             alarm,
+            running_time_before: Cell::default(),
             trace: transaction::Trace::default(),
             reported,
             preparation,
@@ -254,7 +258,7 @@ impl Session {
             done = self.run_script(text, client).await;
         }
         self.is_in_script = false;
-        let done = self.conclude(done).map_err(|error| in_characters(error, text));
+        let done = self.conclude_at_pace(done).await.map_err(|error| in_characters(error, text));
         self.await_client();
         done
     }
@@ -517,14 +521,14 @@ impl Session {
     ) -> Result<()> {
         self.begin_request();
         let done = self.run_portal(portal, max_rows, sync_follows, client).await;
-        self.conclude(done)
+        self.conclude_at_pace(done).await
     }
 
     /// Commits the implicit transaction.
     pub async fn sync(&mut self, client: &mut dyn Client) -> Result<()> {
         let done = self.end_implicit_transaction(client).await;
         self.history = None;
-        let done = self.conclude(done);
+        let done = self.conclude_at_pace(done).await;
         self.await_client();
         done
     }

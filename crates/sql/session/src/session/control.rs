@@ -44,6 +44,7 @@ impl Session {
                 state.read_only = state.settings.read_only;
                 context.isolation.set(state.settings.isolation);
             }
+            self.running_time_before.set(self.governor.running_time());
             context.locks.have_changed.set(false);
             context.services.traffic.count_transaction();
             context.transaction_time.set(context.services.host.now_micros());

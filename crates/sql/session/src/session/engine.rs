@@ -15,6 +15,7 @@ use protocol::{HashMap, HashSet};
 use transaction::Database;
 use types::Result;
 
+use super::pacing::Pacer;
 use super::statement::{Script, Statement};
 
 /// When the texts in the cache of statements come to this many bytes, it is emptied. Prepared
@@ -31,6 +32,7 @@ const SHORT_TEXT_BYTES: usize = 128;
 pub struct Engine {
     pub(super) services: Rc<Services>,
     pub(super) sessions: Rc<Sessions>,
+    pub(super) pacer: Pacer,
     statements: RefCell<HashMap<Box<str>, Script>>,
     /// Templates that have been tried, and cannot stand in for their statements.
     unfit: RefCell<HashSet<String>>,
@@ -43,6 +45,7 @@ impl Engine {
         Rc::new(Engine {
             services: Services::new(database, host),
             sessions: Rc::default(),
+            pacer: Pacer::default(),
             statements: RefCell::default(),
             unfit: RefCell::default(),
             cached_text_bytes: Cell::new(0),

@@ -268,6 +268,7 @@ impl Session {
     /// been tried enough, and then it stays failed.
     pub(super) async fn make_way(&mut self, attempt: &mut u32) -> bool {
         self.fail();
+        Box::pin(self.pace_loser()).await;
         let engine = &self.context.services;
         !self.context.locks.have_changed.get()
             && Box::pin(self.interruptible(async { Ok(engine.back_off(attempt).await) }))
