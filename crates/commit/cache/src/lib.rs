@@ -16,7 +16,6 @@ mod feeder;
 mod part;
 mod policy;
 mod reader;
-mod rows;
 
 pub use feeder::Feeder;
 pub use reader::{Budget, Found, Reader};
@@ -141,10 +140,6 @@ impl Cache {
 
     fn bucket(&self, bucket: u8) -> RwLockReadGuard<'_, Bucket> {
         self.0.buckets[usize::from(bucket)].read().expect("the feeder's panic ends the process")
-    }
-
-    fn bucket_if_free(&self, bucket: u8) -> Option<RwLockReadGuard<'_, Bucket>> {
-        self.0.buckets[usize::from(bucket)].try_read().ok()
     }
 
     fn bucket_mut(&self, bucket: u8) -> RwLockWriteGuard<'_, Bucket> {

@@ -5,25 +5,25 @@
 
 use crate::Budget;
 use crate::reader::Copier;
-use crate::rows::Rows;
 use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
 use protocol::reduce::{Fate, Reducer};
 use protocol::row::Filter;
 use protocol::{Epoch, Key, KeyRange, KeySet, Operation, limits};
 use smallvec::{SmallVec, smallvec};
+use std::collections::BTreeMap;
 
 /// A scan that begins with this many rows that fail its filters is left to storage, which remembers such stretches.
 const MOST_LEADING_FAILURES: usize = limits::KEYS_PER_TURN;
 
-/// What a version takes besides its row's bytes, with its share of the indexes.
-const OVERHEAD_BYTES: usize = 192;
+/// What a version takes besides its row's bytes, with its share of the tree.
+const OVERHEAD_BYTES: usize = 160;
 
 #[derive(Default)]
 pub struct Part {
     covered: KeySet,
     since: Epoch,
-    rows: Rows<Versions>,
+    rows: BTreeMap<Key, Versions>,
     pub size_bytes: usize,
 }
 
@@ -31,7 +31,7 @@ pub struct Part {
 /// too, since that conflicts as a write does.
 struct Versions(SmallVec<[(Epoch, Option<Row>); 1]>);
 
-/// An index entry is as a rule short enough to lie beside its key.
+/// An index entry is as a rule short enough to lie in the tree itself.
 type Row = SmallVec<[u8; 24]>;
 
 impl Versions {
@@ -64,18 +64,9 @@ impl Part {
     }
 
     pub fn get(&self, key: &Key, snapshot: Epoch) -> Result<Option<&[u8]>, Lack> {
-        // Only covered keys have rows.
-        let versions = self.rows.get(key);
-        if versions.is_none() && !self.covers(key) {
-            return Err(Lack::Rows(key.clone()));
-        }
+        self.covered.around(key).ok_or_else(|| Lack::Rows(key.clone()))?;
         self.check_remembers(snapshot)?;
-        Ok(versions.and_then(|versions| versions.at(snapshot)))
-    }
-
-    /// The last version of a row, of whatever epoch.
-    pub fn newest(&self, key: &Key) -> Option<&[u8]> {
-        self.rows.get(key)?.0.last()?.1.as_deref()
+        Ok(self.rows.get(key).and_then(|versions| versions.at(snapshot)))
     }
 
     /// The page ends at the scan's limit, or with the budget. One that would end at a gap is not made, since storage
@@ -91,7 +82,7 @@ impl Part {
         let run = if scan.reverse { self.covered.leading_to(end) } else { self.covered.around(start) };
         let run = run.ok_or_else(|| Lack::Rows(if scan.reverse { end } else { start }.clone()))?;
         self.check_remembers(snapshot)?;
-        let rows = self.rows.range(start.max(&run.start)..end.min(&run.end));
+        let rows = self.rows.range::<Key, _>(start.max(&run.start)..end.min(&run.end));
         let (mut page, last) = match scan.reverse {
             true => fill_page(rows.rev(), scan, snapshot, budget, copier)?,
             false => fill_page(rows, scan, snapshot, budget, copier)?,
@@ -120,7 +111,7 @@ impl Part {
             return Err(Lack::Rows(run.end.clone()));
         }
         self.check_remembers(from)?;
-        Ok(self.rows.range(&keys.start..(&keys.end).max(&keys.start)).all(|(key, versions)| {
+        Ok(self.rows.range::<Key, _>(&keys.start..(&keys.end).max(&keys.start)).all(|(key, versions)| {
             let is_unchanged = !versions.changed_between(from, to);
             budget.spend(0) && (is_unchanged || is_harmless(key, versions.at(from), versions.at(to)))
         }))
@@ -189,7 +180,7 @@ impl Part {
         let forgotten = versions.drain(..later - usize::from(has_row));
         self.size_bytes -= forgotten.map(|(_, row)| size_of_version(&row)).sum::<usize>();
         match versions.len() {
-            0 => self.rows.remove(key),
+            0 => _ = self.rows.remove(key),
             1 => versions.shrink_to_fit(),
             _ => {}
         }

@@ -4,7 +4,7 @@ use crate::part::{Lack, Part};
 use crate::{Cache, MOST_MISSES, Miss, Usage, table_of};
 use bytes::{Bytes, BytesMut};
 use protocol::message::read::{Answer, Lookup};
-use protocol::{Epoch, HashMap, Key, KeyRange, TableId, Time, limits};
+use protocol::{Epoch, HashMap, Key, KeyRange, TableId, Time};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -91,28 +91,6 @@ impl Reader {
             Lookup::Scan(scan) if !is_behind => part.scan(scan, snapshot, budget, copier).map(Answer::Page),
             _ => part.get(first, snapshot).map(|row| Answer::Row(row.map(|row| copier.copy(row)))),
         })
-    }
-
-    /// Brings the rows at these keys into the processor's cache, for the lookups that are about to follow.
-    ///
-    /// One lookup is a chain of reads from memory, each of which waits for the one before. Here each step is taken for
-    /// many keys in a row, so the processor waits for all of them at once.
-    pub fn prefetch(&self, keys: &[Key]) {
-        for keys in keys.chunks(limits::SHORT_LIST) {
-            // A second lock on one bucket must not wait behind the feeder, which waits for the first.
-            let buckets: Vec<_> = keys.iter().map(|key| self.cache.bucket_if_free(key.bucket())).collect();
-            let parts = keys
-                .iter()
-                .zip(&buckets)
-                .filter_map(|(key, bucket)| Some((key, bucket.as_ref()?.get(&table_of(key)?)?)));
-            let parts: Vec<_> = parts.collect();
-            if parts.is_empty() {
-                return;
-            }
-            let rows: Vec<_> = parts.iter().filter_map(|(key, part)| part.newest(key)).collect();
-            let bytes = rows.iter().flat_map(|row| row.iter().step_by(64).take(4).chain(row.last()));
-            std::hint::black_box(bytes.fold(0, |all, byte| all ^ byte));
-        }
     }
 
     /// Whether the cache knows of every change to `keys` after the first epoch and up to the second, and

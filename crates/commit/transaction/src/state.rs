@@ -413,10 +413,6 @@ impl Transaction {
         let no_match = Selection::of(filters, &[]);
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(LOOKUPS_AT_ONCE) {
-            // Fewer keys would not make up for being looked up twice.
-            if keys.len() > 4 {
-                self.database.cache(|cache| cache.prefetch(keys));
-            }
             let lookup =
                 |writes: &Writes, key: &Key| (!writes.overwrites(key)).then(|| Lookup::Key(key.clone()));
             let answers = self.look_up(keys, lookup).await?;
