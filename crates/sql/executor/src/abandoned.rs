@@ -9,12 +9,11 @@ use std::pin::pin;
 
 use catalog::{FIRST_DATABASE, LEASES};
 use futures_util::future::{Either, select};
-use protocol::message::read::Scan;
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, Key};
 use transaction::{Reading, Transaction};
 use types::code;
 
-use crate::catalog_store::retire;
+use crate::catalog_store::{retire, scan_first_rows};
 use crate::ddl;
 use crate::failure::{Failure, Outcome};
 use crate::services::Services;
@@ -45,9 +44,7 @@ impl Services {
 
     async fn reclaim_abandoned(&self) -> Outcome<()> {
         let listed = self.aside(async |transaction| {
-            let scan =
-                Scan { limit: MOST_LEASES, ..Scan::whole(KeyRange::with_prefix(Key::new(0, LEASES, &[]))) };
-            let leases = transaction.scan(&[scan], Reading::Untracked).await?.remove(0).rows;
+            let leases = scan_first_rows(transaction, LEASES, MOST_LEASES, Reading::Untracked).await?;
             if !leases.is_empty() {
                 // This fails during a restore, which may have loaded a lease and not yet its rows.
                 self.catalog(transaction, FIRST_DATABASE).await?;

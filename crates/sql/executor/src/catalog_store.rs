@@ -32,10 +32,20 @@ pub(crate) async fn scan_rows(
     table: TableId,
     reading: Reading,
 ) -> Outcome<BTreeMap<Key, Bytes>> {
+    scan_first_rows(transaction, table, u32::MAX, reading).await
+}
+
+/// Like [`scan_rows`], but stops once it has `enough`. One page would not do: it ends with a range, and may be empty.
+pub(crate) async fn scan_first_rows(
+    transaction: &Transaction,
+    table: TableId,
+    enough: u32,
+    reading: Reading,
+) -> Outcome<BTreeMap<Key, Bytes>> {
     let mut rows = BTreeMap::new();
     let mut rest = Some(KeyRange::with_prefix(Key::new(0, table, &[])));
-    while let Some(range) = rest.take() {
-        let scan = Scan { limit: 4096, ..Scan::whole(range) };
+    while let Some(range) = rest.take().filter(|_| rows.len() < enough as usize) {
+        let scan = Scan { limit: enough.min(4096), ..Scan::whole(range) };
         for page in transaction.scan(&[scan], reading).await? {
             rows.extend(page.rows);
             rest = page.rest;

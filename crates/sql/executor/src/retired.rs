@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use catalog::{FIRST_DATABASE, Oid, RETIRED};
 use futures_util::future::select;
-use protocol::message::read::Scan;
 use protocol::row::Cell;
-use protocol::{Key, KeyRange, TableId};
+use protocol::{Key, TableId};
 use transaction::{LockMode, Reading};
 
+use crate::catalog_store::scan_first_rows;
 use crate::failure::Outcome;
 use crate::services::Services;
 
@@ -35,11 +35,9 @@ impl Services {
     /// Returns whether there was any storage to empty that no other engine is busy with.
     async fn empty_one(&self) -> Outcome<bool> {
         let listed = self.aside(async |transaction| {
-            let range = KeyRange::with_prefix(Key::new(0, RETIRED, &[]));
             // This fails during a restore, which may have loaded a listing and not yet its rows.
             self.catalog(transaction, FIRST_DATABASE).await?;
-            let scan = Scan { limit: 16, ..Scan::whole(range) };
-            Ok(transaction.scan(&[scan], Reading::Untracked).await?.remove(0).rows)
+            scan_first_rows(transaction, RETIRED, 16, Reading::Untracked).await
         });
         for (key, stored) in listed.await? {
             if let Ok(Cell::Number { mantissa, .. }) = Cell::take(&mut &stored[..])

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join, select};
 use protocol::message::read::Scan;
-use protocol::{KeyRange, NodeId, Role};
+use protocol::{Key, KeyRange, NodeId, RangeId, RangeMap, RangeSpec, Role};
 use session::{BulkSizes, Stride};
 use support::{Connection, Transcript, World};
 use transaction::{Database, Reading};
@@ -246,6 +246,23 @@ fn the_rows_of_a_load_whose_gateway_fell_silent_are_reclaimed_and_it_cannot_comm
     world.tidy(&[&other], 20);
     assert!(count_keys(&mut world) < 10);
     check(&mut world, &mut loader, &[("COMMIT", "ERROR 40001"), (COUNT, "0 | 0")]);
+}
+
+#[test]
+fn rows_are_reclaimed_although_a_range_ends_among_the_leases_or_the_retired() {
+    let (mut world, mut loader, other) = start();
+    world.cluster.rearrange(|topology| {
+        let mut pieces: Vec<_> =
+            topology.ranges.pieces().iter().map(|(keys, spec)| (keys.start.clone(), spec.clone())).collect();
+        for (id, table) in [(101, catalog::LEASES), (100, catalog::RETIRED)] {
+            let spec = RangeSpec { id: RangeId(id), ..pieces[0].1.clone() };
+            pieces.insert(1, (Key::new(0, table, &[0]), spec));
+        }
+        topology.ranges = RangeMap::from_starts(pieces);
+    });
+    world.ask(&mut loader, &format!("BEGIN; {LOAD}"));
+    world.tidy(&[&other], 20);
+    assert!(count_keys(&mut world) < 10);
 }
 
 #[test]
