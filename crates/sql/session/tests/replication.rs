@@ -261,3 +261,17 @@ fn a_load_lets_go_of_the_log_once_its_gateway_is_known_to_have_lost_it() {
     world.tidy(&[&admin], 50);
     assert!(!keeps_log_before(&mut world, &mut admin, &after_load));
 }
+
+#[test]
+fn a_consumer_gets_past_a_load_that_failed_on_a_row_that_was_there_twice() {
+    let (mut world, mut loader, _) = loading_world();
+    run_all(&mut world, &mut loader, &["CREATE INDEX ON t (n)", CREATE_SLOT]);
+    for twice in 1..=20 {
+        let load = format!(
+            "INSERT INTO t SELECT id, -id FROM generate_series(1, 300) id,
+                generate_series(1, CASE id WHEN 10 * {twice} THEN 2 ELSE 1 END)"
+        );
+        assert_eq!(world.ask(&mut loader, &load), "ERROR 23505");
+    }
+    assert_eq!(consume(&mut world), Ok(Vec::new()));
+}

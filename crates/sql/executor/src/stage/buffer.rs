@@ -60,10 +60,16 @@ impl Batch {
             left.0.cmp(&right.0).then_with(|| left.1.key.cmp(right.1.key))
         });
         let (mut builder, mut unique_offsets) = (ChangesBuilder::with_capacity(bytes), Vec::new());
-        let mut last_unique = None;
+        let mut last = None;
         for (_, &Record { key, value, is_unique }) in governor::paced(order) {
+            let is_repeated = last.replace(key) == Some(key);
+            if is_repeated && !is_unique {
+                // These are the entries of two rows with one primary key, which some other batch will report.
+                // Until then the stream has to be well formed: no commit writes a key twice.
+                continue;
+            }
             if is_unique {
-                if last_unique.replace(key) == Some(key) {
+                if is_repeated {
                     return Err(key.into());
                 }
                 unique_offsets.push(builder.offset());
