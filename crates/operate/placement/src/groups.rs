@@ -79,7 +79,7 @@ impl Planner<'_> {
             let is_drained = |node: &NodeId| {
                 self.survey.draining_rounds(*node) > grace
                     && !members.contains(node)
-                    && !(role == Role::Storage && self.survey.may_hold_history(*node))
+                    && !(role == Role::Storage && self.survey.may_hold_history(*node, self.topology))
             };
             for node in
                 self.topology.nodes_in(role).filter(|node| !is_needed && is_drained(node)).collect::<Vec<_>>()

@@ -4,7 +4,7 @@
 
 use crate::Config;
 use protocol::message::load::Load;
-use protocol::{Epoch, NodeId, Report, Topology};
+use protocol::{Epoch, HashSet, NodeId, Report, Slot, Topology};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ struct Contact {
     /// crashing dies too, and one that comes back has to prove itself before it is given work.
     suspicion: u32,
     draining_rounds: u32,
+    /// For a storage node that keeps no range: an epoch by which that was so. Its row log ends there or before.
+    relieved_by: Option<Epoch>,
     /// Its silence is planned, so it does not count.
     is_in_maintenance: bool,
 }
@@ -80,7 +82,9 @@ impl Survey {
             return false;
         }
         self.epoch = epoch;
-        for Contact { word, suspicion, is_in_maintenance, .. } in self.contacts.values_mut() {
+        let keepers: HashSet<_> = topology.ranges.values().flat_map(|range| range.keepers()).collect();
+        for (node, Contact { word, suspicion, relieved_by, is_in_maintenance, .. }) in &mut self.contacts {
+            *relieved_by = relieved_by.or(Some(epoch)).filter(|_| !keepers.contains(node));
             *suspicion = match word {
                 Some(_) => suspicion.saturating_sub(2),
                 None if *is_in_maintenance => 0,
@@ -112,10 +116,14 @@ impl Survey {
     }
 
     /// Whether a storage node has a past that some reader needs. A silent one is taken to, until it is dead.
-    pub fn may_hold_history(&self, node: NodeId) -> bool {
+    /// Even then it may only be paused or cut off, and a repair does not copy its row log. So it counts until every
+    /// slot has passed the end of that.
+    pub fn may_hold_history(&self, node: NodeId, topology: &Topology) -> bool {
+        let relieved_by = self.contacts.get(&node).and_then(|contact| contact.relieved_by);
+        let is_behind = |slot: &Slot| relieved_by.is_none_or(|end| slot.after < end);
         match self.word(node) {
             Some(Word::Load(load)) => load.holds_history,
-            _ => !self.is_dead(node),
+            _ => !self.is_dead(node) || topology.slots.values().any(is_behind),
         }
     }
 

@@ -91,9 +91,6 @@ impl Run {
         let before = std::mem::replace(&mut self.supervised, topology.clone());
         for &id in before.nodes.keys().filter(|id| !topology.nodes.contains_key(id)) {
             self.note(format_args!("{id} is removed"));
-            if before.nodes[&id].role == Role::Storage && self.is_out_of_reach(id, &topology) {
-                self.stage.damaged_stores.borrow_mut().insert(id);
-            }
             self.cluster.crash(id, true);
             self.damage.forget(id);
         }
@@ -101,15 +98,6 @@ impl Run {
             self.note(format_args!("{id} is added: {spec:?}"));
             self.cluster.start_node(id);
         }
-    }
-
-    /// Whether placement may have taken the node for dead, and so have thrown away a disk that was still needed.
-    fn is_out_of_reach(&mut self, id: NodeId, topology: &Topology) -> bool {
-        let (now, world) = (self.now(), &mut self.cluster.world);
-        let is_disturbed = |&host: &NodeId| {
-            world.network.is_disturbed(now, host, id) || world.network.is_disturbed(now, id, host)
-        };
-        topology.sequencer.iter().any(is_disturbed) || !world.is_running(id) || world.is_paused(id)
     }
 
     /// Asks for one change, of the kinds that `ledgerline scale` makes.

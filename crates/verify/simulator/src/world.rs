@@ -183,10 +183,6 @@ impl World {
         self.processes.contains_key(&id)
     }
 
-    pub fn is_paused(&self, id: NodeId) -> bool {
-        self.processes.get(&id).is_some_and(|process| process.paused)
-    }
-
     pub fn running(&self) -> Vec<NodeId> {
         self.processes.keys().copied().collect()
     }

@@ -258,7 +258,7 @@ impl Fleet {
         }
     }
 
-    fn epoch(&self) -> Epoch {
+    pub fn epoch(&self) -> Epoch {
         Epoch(self.seconds * 1000)
     }
 

@@ -171,6 +171,26 @@ fn a_full_disk_is_given_no_ranges() {
 }
 
 #[test]
+fn a_node_that_seems_dead_stays_until_every_slot_has_passed_its_row_log() {
+    let mut fleet = selling(6, 0, GB);
+    let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
+    let id = protocol::AttemptId { gateway: leaver, number: 1 };
+    let slot = |after| protocol::Slot { id, after, state: Default::default() };
+    fleet.edit(|topology| _ = topology.slots.insert("feed".into(), slot(Epoch(0))));
+    fleet.silent.insert(fleet.topology().nodes[&leaver].machine.clone());
+    fleet.edit(|topology| topology.drain(leaver));
+    fleet.run(120);
+    assert!(!members(fleet.topology()).flatten().any(|node| *node == leaver));
+    fleet.fail_over();
+    fleet.run(60);
+    assert!(fleet.topology().nodes.contains_key(&leaver), "it may only be cut off");
+    let present = fleet.epoch();
+    fleet.edit(|topology| _ = topology.slots.insert("feed".into(), slot(present)));
+    fleet.run(3);
+    assert!(!fleet.topology().nodes.contains_key(&leaver));
+}
+
+#[test]
 fn a_drained_node_stays_while_a_long_reader_may_need_its_past() {
     let mut fleet = selling(6, 0, GB);
     let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
