@@ -3,6 +3,7 @@
 
 import argparse
 import contextlib
+import copy
 import json
 import os
 import shutil
@@ -95,30 +96,38 @@ def seconds_to_catch_up(url):
 
 def cost(cluster):
     """The sale flat out, in turns with no slot and with a consumer."""
-    for _ in range(cluster.options.turns):
+
+    def alone():
         sell(cluster, "flat out, no slot", None)
+
+    def followed():
         with consumer(cluster):
             sell(cluster, "flat out, consumer", None)
             print(f"  level {seconds_to_catch_up(cluster.urls[0]):.1f} s after the sale's checks")
+
+    # Neither is always the later, when there are more orders and fewer seats.
+    for turn in range(cluster.options.turns):
+        for sale in (followed, alone) if turn % 2 else (alone, followed):
+            sale()
 
 
 def subscriber(cluster):
     """The sale at --rate, alone and then followed by a PostgreSQL subscriber, whose delay is sampled."""
     options, url, delays = cluster.options, cluster.urls[0], []
     sell(cluster, "no slot", options.rate)
-    with postgres(options) as copy:
+    with postgres(options) as replica:
         beat = "CREATE TABLE beats (at timestamptz PRIMARY KEY)"
         sql(url, f"{beat}; INSERT INTO beats VALUES (now()); CREATE PUBLICATION shop FOR ALL TABLES")
-        sql(copy, (ONSALE / "schema.sql").read_text() + beat)
+        sql(replica, (ONSALE / "schema.sql").read_text() + beat)
         began = time.monotonic()
-        sql(copy, f"CREATE SUBSCRIPTION shop CONNECTION '{url}' PUBLICATION shop")
-        wait_for(lambda: sql(copy, "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel") == "t")
+        sql(replica, f"CREATE SUBSCRIPTION shop CONNECTION '{url}' PUBLICATION shop")
+        wait_for(lambda: sql(replica, "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel") == "t")
         print(f"  first copy in {time.monotonic() - began:.0f} s")
 
         def sample():
             at = sql(url, "INSERT INTO beats VALUES (now()) RETURNING at")
             acknowledged = time.monotonic()
-            while not sql(copy, f"SELECT 1 FROM beats WHERE at = '{at}'"):
+            while not sql(replica, f"SELECT 1 FROM beats WHERE at = '{at}'"):
                 assert time.monotonic() - acknowledged < 600, "the subscriber has stopped"
             delays.append(time.monotonic() - acknowledged)
             time.sleep(0.2)
@@ -127,29 +136,29 @@ def subscriber(cluster):
             sell(cluster, "subscriber", options.rate)
         sample()
         print(f"  delay: median {median(delays):.2f} s, worst {max(delays):.2f} s, in {len(delays)} samples")
-        subprocess.run(bench(options, [copy], "audit"), check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(bench(options, [replica], "audit"), check=True, stdout=subprocess.DEVNULL)
         totals = "SELECT count(*), sum(total), count(*) FILTER (WHERE status = 'paid') FROM orders"
-        assert sql(url, totals) == sql(copy, totals), "the subscriber has other orders"
-        sql(copy, "DROP SUBSCRIPTION shop")
+        assert sql(url, totals) == sql(replica, totals), "the subscriber has other orders"
+        sql(replica, "DROP SUBSCRIPTION shop")
     sql(url, "DROP PUBLICATION shop; DROP TABLE beats")
 
 
 def freeze(cluster):
-    """The sale at --rate with a consumer that reads, is frozen for --freeze-seconds, and catches up."""
-    options = cluster.options
-
-    def show_sizes():
-        memory = {role: sum(map(memory_mib, cluster.processes(role))) for role in ("router", "gateway")}
-        log_mib, disk = cluster.total("storage_row_log_bytes")[0] >> 20, sum(map(disk_mib, cluster.processes("storage")))
-        print(f"  MiB: {memory}, row logs {log_mib}, storage disks {disk}")
-
-    with consumer(cluster) as process:
-        sell(cluster, "reading", options.rate)
-        show_sizes()
+    """Two clusters sell at --rate in turns. One has no slot, and the other a consumer that is frozen for --freeze-seconds."""
+    options, other = cluster.options, copy.copy(cluster.options)
+    other.port += 200
+    with Cluster(other) as control, consumer(cluster) as process:
+        turns = [(control, "no slot"), (cluster, "frozen")]
         with frozen([process.pid]):
-            for _ in range(options.turns):
-                sell(cluster, "frozen", options.rate, options.freeze_seconds // options.turns)
-                show_sizes()
+            began = time.monotonic()
+            while time.monotonic() - began < options.freeze_seconds:
+                for seller, name in turns:
+                    sell(seller, f"{time.monotonic() - began:3.0f} s, {name}", options.rate)
+                turns.reverse()
+        for seller, name in turns:
+            memory = {role: sum(map(memory_mib, seller.processes(role))) for role in ("router", "gateway")}
+            log_mib, disk = seller.total("storage_row_log_bytes")[0] >> 20, sum(map(disk_mib, seller.processes("storage")))
+            print(f"  {name}, MiB: {memory}, row logs {log_mib}, storage disks {disk}")
         began = time.monotonic()
         sell(cluster, "catching up", options.rate)
         seconds_to_catch_up(cluster.urls[0])
@@ -223,7 +232,7 @@ def main():
     numbers |= dict(rate=7000, source_rate=1500, seconds=10, turns=3, warm_up_seconds=3, freeze_seconds=600)
     for name, default in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
-    parser.set_defaults(scenario="peak")
+    parser.set_defaults(scenario="peak", generator=None)
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with Cluster(options) as cluster:
