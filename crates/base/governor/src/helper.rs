@@ -50,6 +50,26 @@ pub fn offload<T: Send + 'static>(unseen_bytes: usize, code: impl FnOnce() -> T 
         .expect("it was running just now")
 }
 
+/// Drops a value that holds about `bytes`. Freeing has no checkpoints, so a large value is left to a helper if one is
+/// free. Nobody waits for that, and so this may be called anywhere, even in a destructor.
+#[inline]
+pub fn discard<T: Send + 'static>(bytes: usize, value: T) {
+    if bytes > memory::LARGE_STATEMENT_BYTES
+        && let Some(vacancy) = Vacancy::take(0)
+    {
+        // If no thread starts, the closure is dropped here, and the value with it.
+        drop(helper_thread().spawn(move || {
+            drop(value);
+            memory::stop_batching();
+            drop(vacancy);
+        }));
+    }
+}
+
+fn helper_thread() -> std::thread::Builder {
+    std::thread::Builder::new().name("helper".into()).stack_size(STACK_BYTES)
+}
+
 fn run_on_helper<T: Send + 'static>(
     running: &Running,
     unseen_bytes: usize,
@@ -80,8 +100,7 @@ fn run_on_helper<T: Send + 'static>(
         drop((sender, vacancy));
         waker.wake();
     };
-    let started = std::thread::Builder::new().name("helper".into()).stack_size(STACK_BYTES).spawn(help);
-    if started.is_err() {
+    if helper_thread().spawn(help).is_err() {
         assert!(governor.is_stoppable.get(), "the system cannot start a thread");
         checkpoint::unwind(Stop::ProcessMemory);
     }

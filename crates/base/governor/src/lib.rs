@@ -15,6 +15,7 @@
 //! | loop or recurse as often as a client says | [`work`], [`work_on_bytes`], or [`paced`] on an iterator |
 //! | allocate much at once | [`reserve`], first |
 //! | call a library that may run long, and has no checkpoints | [`offload`] |
+//! | free a tree of many megabytes | [`discard`] |
 //! | decide whether to spill, or to take more in | [`memory_left`], [`process_has_room`] |
 //!
 //! The one rule: **other sessions may run at any checkpoint**, just as at an `await`. So never reach one
@@ -38,7 +39,7 @@ pub use checkpoint::{
     is_governed, measured, memory_left, paced, reserve, stoppable, uncharged, work, work_on_bytes,
 };
 pub use fiber::STACK_BYTES;
-pub use helper::{allow_helper_threads, offload};
+pub use helper::{allow_helper_threads, discard, offload};
 pub use memory::{
     Allocator, process_bytes, process_has_room, recycle_small_blocks, release_free_memory, set_process_limit,
 };

@@ -21,7 +21,7 @@ use crate::{Stop, checkpoint};
 /// A thread adds to the process's count in steps of this size. Each step up also brings on a checkpoint.
 const BATCH_BYTES: isize = 256 << 10;
 /// Once half of the process's limit is in use, no statement may hold more than this.
-const LARGE_STATEMENT_BYTES: usize = 16 << 20;
+pub(crate) const LARGE_STATEMENT_BYTES: usize = 16 << 20;
 /// Once three quarters are, a session that holds more than this may only end its transaction. The last
 /// quarter is for small sessions, for growth between checkpoints, and for the allocator's own waste.
 const LARGE_SESSION_BYTES: usize = 4 << 20;
@@ -60,7 +60,13 @@ unsafe impl GlobalAlloc for Allocator {
             return block.as_ptr();
         }
         let layout = recycling::padded(layout);
-        unsafe { if layout.size() < HUGE_BYTES { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
+        unsafe {
+            if layout.size() < HUGE_BYTES {
+                MiMalloc.alloc(layout)
+            } else {
+                on_huge_pages(System.alloc(layout), layout.size())
+            }
+        }
     }
 
     #[inline]
@@ -75,7 +81,7 @@ unsafe impl GlobalAlloc for Allocator {
             if layout.size() < HUGE_BYTES {
                 MiMalloc.alloc_zeroed(layout)
             } else {
-                System.alloc_zeroed(layout)
+                on_huge_pages(System.alloc_zeroed(layout), layout.size())
             }
         }
     }
@@ -121,6 +127,22 @@ unsafe impl GlobalAlloc for Allocator {
             }
         }
     }
+}
+
+/// Asks for huge pages for a statement's new block, and returns the block. Filling or freeing it has no checkpoint,
+/// and with small pages most of that time is the system's. Other blocks may be sparse, and are left as they are.
+#[cold]
+fn on_huge_pages(block: *mut u8, size: usize) -> *mut u8 {
+    #[cfg(target_os = "linux")]
+    if !block.is_null() && checkpoint::is_governed() {
+        // SAFETY: the advice changes no contents. It starts at the block's first page, which holds the header of the
+        // system's allocator, because a mapping with two kinds of advice could no longer grow without being copied.
+        unsafe {
+            let header = block.addr() % libc::sysconf(libc::_SC_PAGESIZE) as usize;
+            libc::madvise(block.wrapping_sub(header).cast(), header + size, libc::MADV_HUGEPAGE);
+        }
+    }
+    block
 }
 
 /// Call this now and then on each thread that runs sessions, with the size of the process as the system

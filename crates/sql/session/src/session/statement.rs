@@ -40,6 +40,15 @@ struct CachedPlan {
     bytes: usize,
 }
 
+impl Drop for Statement {
+    fn drop(&mut self) {
+        governor::discard(
+            self.syntax_bytes,
+            std::mem::replace(&mut self.syntax, Syntax::AStar(Default::default())),
+        );
+    }
+}
+
 impl Statement {
     pub fn new(syntax: Syntax, syntax_bytes: usize, fingerprint: u64) -> Rc<Statement> {
         let (prepared, note, shown, plans) = Default::default();

@@ -4,6 +4,7 @@ use super::aggregates::collect;
 use super::function::{Call, Table};
 use super::{check_size, count, rows};
 use crate::json::raw_children;
+use crate::large::check_length;
 use crate::{
     Attribute, Error, Field, Json, Result, Rows, Text, Type, Value, calendar, code, composite, parse_text,
     to_text,
@@ -19,7 +20,7 @@ pub(super) fn define(table: &mut Table) {
     both! {
         scalar "to_" "" "(anyelement) T stable" => convert;
         scalar "" "_build_array" "(any...?) T lax stable" => build_array;
-        scalar "" "_build_object" "(any...?) T lax stable" => |all, call| document(&format!("{{{}}}", members(all, call)?), call);
+        scalar "" "_build_object" "(any...?) T lax stable" => |all, call| object_of(["{", "}"], all, call);
         scalar "" "_object" "(_text, _text?) T" => object_of_texts;
         aggregate "" "_agg" "(anyelement) T lax stable" => collect, |all, call| if all.is_empty() { Ok(Value::Null) } else { build_array(all, call) };
         aggregate "" "_object_agg" "(any, any) T lax stable" => collect, object_aggregate;
@@ -258,13 +259,13 @@ fn render(value: &Value, ty: Type, call: &Call) -> Result<String> {
                 if matches!(element, Value::Array(_)) { ty } else { ty.element_or_self() }
             };
             let elements = elements.iter().map(|element| render(element, inner(element), call));
-            format!("[{}]", elements.collect::<Result<Vec<_>>>()?.join(","))
+            enclose(["[", ",", "]"], elements)?
         }
         Value::Record(fields) if ty.subtype().is_none() => {
             let member = |field: &Field| {
                 Ok(format!("{}:{}", string(&field.name), render(&field.value, field.ty, call)?))
             };
-            format!("{{{}}}", fields.iter().map(member).collect::<Result<Vec<_>>>()?.join(","))
+            enclose(["{", ",", "}"], fields.iter().map(member))?
         }
         Value::Float(number) if number.is_finite() => text()?,
         Value::Numeric(number) if number.is_finite() => text()?,
@@ -278,41 +279,63 @@ fn render(value: &Value, ty: Type, call: &Call) -> Result<String> {
     check_size(1, rendered.len()).map(|()| rendered)
 }
 
+/// Joins parts within brackets. Each is freed as soon as it has been copied, between two checkpoints.
+fn enclose(
+    [open, separator, close]: [&str; 3],
+    parts: impl Iterator<Item = Result<String>>,
+) -> Result<String> {
+    let mut text = String::from(open);
+    for (place, part) in parts.enumerate() {
+        text += if place > 0 { separator } else { "" };
+        append(&mut text, &part?)?;
+    }
+    Ok(text + close)
+}
+
+fn append(text: &mut String, part: &str) -> Result<()> {
+    check_length(text.len() + part.len())?;
+    governor::work_on_bytes(part.len());
+    text.push_str(part);
+    Ok(())
+}
+
 /// Renders a call's arguments, or those of all an aggregate's rows.
-fn render_all(values: &[Value], call: &Call) -> Result<Vec<String>> {
-    values
-        .iter()
-        .zip(call.function.arguments.iter().cycle())
-        .map(|(value, &ty)| render(value, ty, call))
-        .collect()
+fn render_all(values: &[Value], call: &Call) -> impl Iterator<Item = Result<String>> {
+    values.iter().zip(call.function.arguments.iter().cycle()).map(|(value, &ty)| render(value, ty, call))
 }
 
 fn build_array(values: &[Value], call: &Call) -> Result<Value> {
     let structured = |value: &Value| {
         matches!(value, Value::Array(_) | Value::Record(_)) && call.argument(0).subtype().is_none()
     };
-    let mut text = String::new();
-    for (value, element) in values.iter().zip(render_all(values, call)?) {
-        if !text.is_empty() {
+    let mut text = String::from("[");
+    for (place, (value, element)) in values.iter().zip(render_all(values, call)).enumerate() {
+        if place > 0 {
             text += if call.function.name == "json_agg" && structured(value) { ", \n " } else { ", " };
         }
-        text += &element;
+        append(&mut text, &element?)?;
     }
-    document(&format!("[{text}]"), call)
+    document(&(text + "]"), call)
 }
 
-fn members(values: &[Value], call: &Call) -> Result<String> {
+fn object_of([open, close]: [&str; 2], values: &[Value], call: &Call) -> Result<Value> {
     if call.function.arguments.iter().step_by(2).any(|&key| key == Type::JSON || key == Type::JSONB) {
         return Err(Error::invalid_parameter("key value must be scalar, not array, composite, or json"));
     }
-    let member = |pair: &[String]| match pair {
-        [key, _] if key == "null" => Err(Error::invalid_parameter("key must not be null")),
-        [key, _] if key.starts_with(['[', '{']) => Err(Error::invalid_parameter("key value must be scalar")),
-        [key, value] if key.starts_with('"') => Ok(format!("{key} : {value}")),
-        [key, value] => Ok(format!("\"{key}\" : {value}")),
-        _ => Err(Error::invalid_parameter("argument list must have even number of elements")),
+    let member = |pair: &[Value], types: &[Type]| -> Result<String> {
+        let rendered = pair.iter().zip(types).map(|(value, &ty)| render(value, ty, call));
+        match &rendered.collect::<Result<Vec<_>>>()?[..] {
+            [key, _] if key == "null" => Err(Error::invalid_parameter("key must not be null")),
+            [key, _] if key.starts_with(['[', '{']) => {
+                Err(Error::invalid_parameter("key value must be scalar"))
+            }
+            [key, value] if key.starts_with('"') => Ok(format!("{key} : {value}")),
+            [key, value] => Ok(format!("\"{key}\" : {value}")),
+            _ => Err(Error::invalid_parameter("argument list must have even number of elements")),
+        }
     };
-    Ok(render_all(values, call)?.chunks(2).map(member).collect::<Result<Vec<_>>>()?.join(", "))
+    let pairs = values.chunks(2).zip(call.function.arguments.chunks(2).cycle());
+    document(&enclose([open, ", ", close], pairs.map(|(pair, types)| member(pair, types)))?, call)
 }
 
 /// From keys and values in turn, from pairs of them, or from an array of each.
@@ -335,15 +358,11 @@ fn object_of_texts(arrays: &[Value], call: &Call) -> Result<Value> {
         let key = string(pair[0].non_null().ok_or_else(null)?.text());
         Ok(format!("{key} : {}", render(&pair[1], Type::TEXT, call)?))
     };
-    document(&format!("{{{}}}", texts.chunks(2).map(member).collect::<Result<Vec<_>>>()?.join(", ")), call)
+    document(&enclose(["{", ", ", "}"], texts.chunks(2).map(member))?, call)
 }
 
 fn object_aggregate(values: &[Value], call: &Call) -> Result<Value> {
-    if values.is_empty() {
-        Ok(Value::Null)
-    } else {
-        document(&format!("{{ {} }}", members(values, call)?), call)
-    }
+    if values.is_empty() { Ok(Value::Null) } else { object_of(["{ ", " }"], values, call) }
 }
 
 fn is_scalar(json: &Json) -> bool {
