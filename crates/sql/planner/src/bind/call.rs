@@ -241,15 +241,13 @@ impl Binder<'_> {
         }
         if let ("pg_typeof", [argument]) = (name, &arguments[..]) {
             self.needs_literals |= argument.ty == Type::UNKNOWN;
-            if let Some(domain) = self.type_of_domain(argument)? {
+            if let Some(domain) = self.declared_type_of(argument)? {
                 return Ok(domain);
             }
         }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
-            (Ok(function), _) => {
-                let call = self.apply(function, arguments)?;
-                self.keep_populated_domain(call)
-            }
+            (Ok(function), _) if name.contains("_populate_record") => self.populate(function, arguments),
+            (Ok(function), _) => self.apply(function, arguments),
             // `field(row)` is another way to write `(row).field`.
             _ if let [row] = &arguments[..]
                 && row.ty.is_record()
@@ -274,7 +272,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply(&mut self, mut function: Function, arguments: Vec<Expr>) -> Result<Expr> {
-        let coerce = |(argument, &ty)| self.coerce(argument, ty);
+        let coerce = |(argument, &ty)| self.coerce(argument, ty).map(Expr::without_noop_casts);
         let arguments: Vec<_> =
             arguments.into_iter().zip(&function.arguments).map(coerce).collect::<Result<_>>()?;
         if function.collation.is_some() {
@@ -338,7 +336,7 @@ impl Binder<'_> {
         let mut order = Vec::new();
         for item in &call.agg_order {
             let item = unpack!(item, SortBy)?;
-            let mut key = self.operand(&item.node)?;
+            let mut key = self.operand(&item.node)?.without_noop_casts();
             if let Some(sorted) = arguments.last().filter(|_| call.agg_within_group) {
                 // Its values are those that it sorts, which must not be computed a second time.
                 key = sorted.clone();

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use catalog::{Column, Domain, Object, Oid, Table, UserType};
 use parser::{Name, ast, parse_expression, refuse, syntax_error};
-use types::{Kind, Result, Type};
+use types::{Function, Kind, Result, Type};
 
 use super::Binder;
 use crate::plan::expression::{DomainTest, Expr, Op};
@@ -68,11 +68,13 @@ impl Binder<'_> {
     }
 
     /// `pg_typeof`, if the argument's type is not the one that its values have.
-    pub(super) fn type_of_domain(&self, argument: &Expr) -> Result<Option<Expr>> {
+    pub(super) fn declared_type_of(&self, argument: &Expr) -> Result<Option<Expr>> {
         if let Some(domain) = self.domain_of(argument) {
             let arguments = vec![argument.clone(), Expr::constant(domain, Type::REGTYPE)];
             return Ok(Some(Expr::new(Op::Let, arguments, Type::REGTYPE)));
         }
+        let is_variable = matches!(argument.op, Op::Parameter(_)) && self.scope.is_some();
+        refuse([(is_variable && argument.ty == Type::RECORD, "pg_typeof of a variable that holds a row")])?;
         // Arrays, aggregates and window functions may keep a domain in PostgreSQL, and do not here.
         let has_domains = self.casts_to_domain || self.slots.iter().any(|slot| slot.domain.is_some());
         let may_have_lost_one = &mut |part: &Expr| match part.op {
@@ -85,11 +87,10 @@ impl Binder<'_> {
     }
 
     /// The result of `json_populate_record` and its kin is in the domain of their first argument.
-    pub(super) fn keep_populated_domain(&self, call: Expr) -> Result<Expr> {
-        let Op::Call(function) = &call.op else { return Ok(call) };
-        let base = call.arguments.first().filter(|_| function.name.contains("_populate_record"));
-        let domain = base.and_then(|base| self.domain_of(base));
+    pub(super) fn populate(&mut self, function: Function, arguments: Vec<Expr>) -> Result<Expr> {
+        let domain = self.domain_of(&arguments[0]);
         refuse([(domain.is_some() && function.kind == Kind::Set, "populating a set of a domain")])?;
+        let call = self.apply(function, arguments)?;
         self.enter_domain(call, domain)
     }
 }

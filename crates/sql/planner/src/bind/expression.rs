@@ -145,6 +145,10 @@ impl Binder<'_> {
             Some(Syntax::AArrayExpr(array)) => self.array(array, ty.element())?,
             _ => self.operand(&cast.arg)?,
         };
+        // What is in the domain already is not tested again. It may be a NULL from an outer join.
+        if domain.is_some() && self.domain_of(&value) == domain {
+            return Ok(value);
+        }
         let mut value = self.cast(value, ty, modifier)?;
         self.casts_to_domain |= domain.is_some();
         // An explicit collation outlasts the cast, even if the domain has one of its own.

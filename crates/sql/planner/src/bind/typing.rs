@@ -95,7 +95,7 @@ impl Binder<'_> {
             }));
         }
         let loses_declaration = how == Coercion::Explicit
-            && (expr.ty != to && self.modifier(&expr) != NO_MODIFIER || self.domain_of(&expr).is_some());
+            && (self.modifier(&expr) != NO_MODIFIER || self.domain_of(&expr).is_some());
         Ok(Some(match cast.is_noop() && !loses_declaration {
             true => Expr { ty: to, ..expr },
             false => Expr::new(Op::Cast(Rc::new(cast)), vec![expr], to),

@@ -253,7 +253,7 @@ impl Binder<'_> {
         for element in &infer.index_elems {
             let element = unpack!(element, IndexElem)?;
             keys.push(match &element.expr {
-                Some(expression) => self.scalar("ON CONFLICT", expression)?,
+                Some(expression) => self.scalar("ON CONFLICT", expression)?.without_noop_casts(),
                 None => self.column(&[&element.name])?,
             });
         }

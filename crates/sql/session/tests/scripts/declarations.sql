@@ -166,3 +166,35 @@ CREATE VIEW names AS SELECT n FROM t;
 --> CREATE VIEW
 CREATE OR REPLACE VIEW names AS SELECT n COLLATE "C" AS n FROM t;
 --> ERROR 42P16
+
+-- A cast that changes no value drops the modifier, and is otherwise as if it were not there.
+CREATE TABLE widened AS SELECT q::numeric FROM t;
+--> SELECT 3
+INSERT INTO widened VALUES (1.234) RETURNING q;
+--> q:numeric
+--> 1.234
+CREATE TABLE logins (name varchar(9), count int);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON logins ((name::text));
+--> CREATE INDEX
+CREATE UNIQUE INDEX ON logins (lower(name::text));
+--> CREATE INDEX
+INSERT INTO logins VALUES ('a', 1);
+--> INSERT 0 1
+INSERT INTO logins VALUES ('a', 1) ON CONFLICT ((name::text)) DO UPDATE SET count = 2 RETURNING *;
+--> name:varchar | count:int4
+--> a | 2
+INSERT INTO logins VALUES ('A', 1) ON CONFLICT (lower(name)) DO UPDATE SET count = 3 RETURNING *;
+--> name:varchar | count:int4
+--> a | 3
+SELECT array_agg(DISTINCT name::text ORDER BY name::text) FROM logins;
+--> array_agg:text[]
+--> {a}
+SELECT json_populate_record(ROW(1, 2)::ordered_pair::pair, '{"y": 0}');
+--> json_populate_record:record
+--> (1,0)
+CREATE DOMAIN present AS int NOT NULL;
+--> CREATE DOMAIN
+SELECT (SELECT 1::present WHERE false)::present;
+--> present:int4
+--> NULL

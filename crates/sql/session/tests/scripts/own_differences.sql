@@ -167,3 +167,5 @@ FETCH counting;
 --> ERROR 0A000
 ROLLBACK;
 --> ROLLBACK
+DO 'DECLARE r t; BEGIN PERFORM pg_typeof(r); END';
+--> ERROR 0A000

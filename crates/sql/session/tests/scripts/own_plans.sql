@@ -123,3 +123,11 @@ EXPLAIN SELECT id FROM customers WHERE region = 1 AND town = 2 AND name = 'Ada';
 --> QUERY PLAN:text
 --> Index Scan using by_name on customers
 -->   Index Cond: region = 1 AND town = 2 AND name = 'Ada'
+CREATE TABLE logins (name varchar(9) PRIMARY KEY, address varchar(99));
+--> CREATE TABLE
+CREATE INDEX by_address ON logins (lower(address::text));
+--> CREATE INDEX
+EXPLAIN SELECT name FROM logins WHERE lower(address) = 'a';
+--> QUERY PLAN:text
+--> Index Scan using by_address on logins
+-->   Index Cond: expression = 'a'

@@ -135,6 +135,8 @@ impl<'a> Activation<'a> {
                 self.assign(target, given)?;
             }
             Action::Assign { target, subscript: Some(subscript), value } => {
+                let is_json = self.scope().type_of(self.find(target)?).0 == Type::JSONB;
+                refuse([(is_json, "assigning to a subscript of a jsonb variable")])?;
                 let (index, value) =
                     (self.evaluate_as(subscript, Type::INT4).await?, self.evaluate(value).await?);
                 self.assign_element(self.find(target)?, &index, value)?;
