@@ -32,10 +32,6 @@ GiST and exclusion constraints are still refused, so nothing can yet forbid two 
 
 We chose what to add by reading these same scripts, so the figure says less of other SQL than it seems to.
 
-Most of the different answers depend on the order of rows that have none, on oids, on gaps in sequences, or on `SHOW transaction_isolation`. These do not:
-
-- `pg_typeof` names a domain's base type after `COALESCE`.
-- An expression that is grouped under two aliases, one of them in a `ROLLUP`, counts as one.
-- A function in `ROWS FROM` is called again for each outer row if another beside it is lateral.
+Most of the different answers depend on the order of rows that have none, on oids, on gaps in sequences, or on `SHOW transaction_isolation`. The others have [since been mended or refused](what-a-value-forgets.md).
 
 What is still refused is mostly text search, partitions, extended statistics, row security, XML, rules, inheritance and polymorphic routines.

@@ -57,8 +57,21 @@ By the clock, two runs of the same build differed more than the two builds did, 
   a checkpoint, a split compared a huge delimiter unpaced, and an error quoted its whole input. An error's message is now cut at 1 MB. The next hour had
   [one late statement](../docs/limits.md#how-it-is-tested). The first hour's timeouts came while the machine's load was 780, but we did not prove that to be their cause.
 
+## The longest stretch without a checkpoint
+
+The late statement of the second hour was harmless in itself. It shared its thread with two other attackers, and waited for them. To see such stretches apart from the machine's load, we sent empty queries
+to a gateway of one thread beside one attacker, and counted the thread's processor time until each answer.
+
+| | statements | over 0.1 s | over 0.3 s | the longest |
+|---|--:|--:|--:|--:|
+| before | 212 | 23 | 4 | 0.55 s |
+| after, from the same seed | 303 | 29 | 0 | 0.28 s |
+
+We had looked for loops without a checkpoint, and found one, which joined the members of a JSON object. Nearly all the rest was *freeing*, and much of that was the system's, unmapping pages.
+Now a statement's huge blocks ask for huge pages, a large parse tree is freed by a helper, and JSON is joined piece by piece. We measured the three together.
+
 ## What is left
 
-Copying or freeing one value of hundreds of megabytes has no checkpoint, and holds its thread for some tenths of a second. The sale's
+Copying or freeing one value of hundreds of megabytes has no checkpoint, and holds its thread for up to 0.3 s. The sale's
 p99 shows it. A session's count is an estimate, since rows from storage are allocated while it waits, so operators still count their rows too.
 And a preempted statement takes its turns as an equal: nothing yet puts short statements first.

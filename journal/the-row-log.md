@@ -2,7 +2,7 @@
 
 **Problem.** Logical replication needs every row as each transaction left it, for a consumer that may be hours behind. The stream of commits has deltas and no old rows, and routers keep only seconds of it.
 **Decision.** While there is a slot, each storage node commits a log of changes with its rows. A gateway reads those logs at the consumer's pace.
-**The number.** A consumer costs a sale 3% of its commits a second. After 14 minutes frozen, one read its 300,000 transactions in 4 s.
+**The number.** A consumer costs a saturated machine 8% of its commits a second. Frozen for ten minutes, it leaves the p99 of commits at 21.9 ms, as with no slot.
 
 ## The options
 
@@ -27,10 +27,50 @@ position is a change of topology, so it is done only every 10 s.
 The log is sorted by key, and has lost the order of an epoch's transactions. None of them read what another wrote, so all that orders them is a counter that
 several changed. The decoder sorts them to agree with every such row, and breaks ties by id. LSNs are then a function of the epoch alone, and the same at every gateway.
 
-## Measurements
+## A slot outlives any pause
+
+A repair copies rows and not their log, so the log of some keys is only where those keys were. Placement used to remove a storage node that seemed dead, and its disk with it.
+Three pauses or cuts in a row could then lose the slot of a consumer that was behind, although no disk had failed. The simulator found that, and at first we only wrote it down.
+
+| | |
+|---|---|
+| Copy the log with the range | Not built. The log is in the order of epochs, so each move would read all of a peer's log, up to 16 GB, and merge it into entries that are already written |
+| **Keep a node that seems dead until every slot has passed the end of its log** | One more condition in placement. It notes when the node last had a range, and after a change of leader starts from the present |
+
+So only the loss of three disks loses a slot. That is weaker than for rows, which are repaired after each. A dead node stays listed as long as a consumer is behind, and `scale` waits for it.
+
+## On a whole machine
+
+With `benchmarks/replication/run.py freeze cost`, on 32 cores that ran nothing else: two gateways, four journals, six storage processes, the load generator and `pg_recvlogical`. Every audit was clean.
+
+**What it costs.** Commits a second, flat out, in turns of 8 s. Each of five fresh clusters ran one pair in each order.
+
+| | | mean |
+|---|---|--:|
+| no slot | 13,644, 12,258, 14,241, 13,519, 14,074, 13,129, 13,522, 13,378, 12,932, 11,757 | 13,245 |
+| a consumer | 12,507, 12,210, 13,017, 12,505, 11,887, 12,492, 12,631, 12,171, 11,982, 10,670 | 12,207 |
+
+That is 7.8% less. The pairs differ by 0.4 to 9.2%, and one by 15.5%. The consumer's own process is part of it. It was level each time within 0.1 s, so the feed keeps up with all of capacity.
+
+**A frozen consumer.** Two clusters sold 4,000 commits a second in turns of 15 s, for the 625 s that one's consumer was stopped.
+
+| p99, ms | 19 turns each | median | mean |
+|---|---|--:|--:|
+| commits, no slot | 23.2, 21.8, 20.9, 25.9, 22.4, 23.4, 22.4, 21.9, 19.4, 22.4, 19.6, 21.6, 20.8, 26.6, 19.9, 30.1, 20.9, 22.9, 21.6 | 21.9 | 22.5 |
+| commits, frozen | 21.4, 20.9, 23.4, 19.3, 23.5, 20.5, 23.5, 23.8, 22.1, 20.8, 21.9, 19.9, 25.3, 22.2, 24.8, 20.4, 24.1, 20.2, 21.8 | 21.9 | 22.1 |
+| reads, no slot | 5.5, 12.4, 9.9, 12.4, 6.3, 12.2, 10.9, 12.2, 10.6, 12.3, 7.1, 12.5, 7.5, 13.8, 7.5, 14.0, 7.6, 12.9, 6.5 | 10.9 | 10.2 |
+| reads, frozen | 12.5, 6.6, 12.4, 8.7, 12.4, 11.3, 12.8, 10.6, 12.4, 10.1, 12.7, 11.4, 13.8, 11.7, 13.5, 6.8, 13.3, 9.6, 12.5 | 12.4 | 11.3 |
+
+Nothing grows with the length of the freeze. Reads alternate, because a cluster that has just rested is slower: after a rest both have 12.7 ms, and otherwise they have 7.9 and 9.6.
+So writing the log may cost reads a millisecond or two. The logs reached 734 MiB, and the consumer read its 1.2 million transactions within 22 s, beside a sale.
+
+The routers had 115 MiB against 93, and the gateways 743 against 127. We did not record what that was. In a smaller repeat, a gateway's memory outside its cache did not grow during a freeze,
+while the cache took 190 MB before there was any slot, as soon as it followed one more table.
+
+## Earlier measurements
 
 At `30521d9`, with `benchmarks/replication/run.py`: the on-sale's peak on one gateway, one journal and three storage processes. They shared six cores with the load
-generator and the consumer, on a machine whose other cores and disk were busy. **It has not been measured on a whole machine, or on several.** Every audit was clean.
+generator and the consumer, on a machine whose other cores and disk were busy. Every audit was clean.
 
 ### What it costs
 
@@ -73,6 +113,6 @@ Our first try had no second cluster. Its p99 of commits went from 26–33 ms to 
 
 ## How it is checked
 
-The simulator holds every batch of a reader to the oracle's order, and four planted bugs guard the log's rules. Every run of the fault test has [a consumer](../docs/promises.md#what-the-other-documents-add).
+The simulator holds every batch of a reader to the oracle's order, and five planted bugs guard the log's rules. Every run of the fault test has [a consumer](../docs/promises.md#what-the-other-documents-add).
 In two runs with 34 faults, among them emptied disks, resizing and a rolling restart, it got 16,407 transactions and broke no promise. `make test` has a real PostgreSQL subscriber follow a sale through a kill
 of each role. Debezium's embedded engine, killed once, got the same 3,588 transactions as `pg_recvlogical`.
