@@ -119,7 +119,7 @@ fn with_variants(function: &str, variants: &[(&str, String)]) -> String {
         None => body.to_owned(),
     };
     let mut text = format!(
-        "{signature}{{ static PLANTED: std::sync::LazyLock<String> = \
+        "{signature}{{ #![allow(warnings)] static PLANTED: std::sync::LazyLock<String> = \
          std::sync::LazyLock::new(|| std::env::var({:?}).unwrap_or_default());\n",
         Mutant::VARIABLE
     );

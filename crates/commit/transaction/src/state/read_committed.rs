@@ -79,6 +79,8 @@ impl Statements {
     pub(super) fn forget_bases(&mut self) {
         self.bases.clear();
         self.outcome_base = None;
+        // A confirmation that is under way in the background would bring back an older base.
+        self.undos += 1;
     }
 
     pub(super) fn undo_to(&mut self, savepoint: Savepoint) {
