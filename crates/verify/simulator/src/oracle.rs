@@ -40,6 +40,8 @@ pub struct Oracle {
     /// Entries that were just acknowledged, and cuts that were just published, for whoever has the
     /// disks to look for. The sequencer's log is that of no journal.
     pub to_find: Vec<(Option<JournalId>, Position)>,
+    /// Storage nodes that have just told placement that their copies of these keys would survive a crash.
+    pub finished_copies: Vec<(NodeId, KeyRange)>,
     order: Order,
     trace: Trace,
     /// The committed changes of each epoch that has any, as a stream of all keys would have them.
@@ -59,6 +61,7 @@ impl Oracle {
             history: History::default(),
             seen_by_clients: Epoch(0),
             to_find: Vec::new(),
+            finished_copies: Vec::new(),
             order: Order::new(seed),
             trace,
             epochs: BTreeMap::new(),
@@ -120,6 +123,13 @@ impl Oracle {
             Message::FromRouter(FromRouter::Batch(batch)) => self.check_batch(from, to, batch),
             Message::Detour(Detour::Pass { to, letter }) => {
                 self.hear(from, *to, &Detour::open(from, letter).expect("a letter is a message"));
+            }
+            Message::Load(load) => {
+                let is_joining = |keys: &&KeyRange| {
+                    self.order.topology.ranges.get(&keys.start).1.joining.iter().any(|join| join.node == from)
+                };
+                let copies = load.ranges.iter().map(|range| &range.keys).filter(is_joining);
+                self.finished_copies.extend(copies.map(|keys| (from, keys.clone())));
             }
             Message::Read(read) => _ = self.reads.insert((from, read.id), read.clone()),
             Message::ReadReply(reply) => self.check_answer(from, &self.reads[&(to, reply.id)], &reply.answer),

@@ -16,13 +16,15 @@ use crate::sessions::on_sale::Sale;
 use crate::trace::{Trace, Verbosity};
 use crate::workload::{Client, GatewayTimes, Mix, Stage};
 use futures_util::FutureExt;
-use protocol::{JournalId, NodeId, Position, Time, Topology};
+use protocol::message::load::GetLoad;
+use protocol::{Context, JournalId, KeyRange, KeySet, Message, Node, NodeId, Position, Time, Topology};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
+use std::task::Waker;
 use std::time::Duration;
 use transaction::Database;
 
@@ -108,6 +110,8 @@ pub struct Run {
     /// `None` if clients use transactions directly, without SQL.
     sale: Option<Rc<Sale>>,
     gateways_started: u64,
+    /// The copies that have been looked for on their disks.
+    copies_found: BTreeSet<(NodeId, KeyRange)>,
 }
 
 pub struct GatewayProcess {
@@ -149,6 +153,7 @@ impl Run {
                 _ => None,
             },
             gateways_started: 0,
+            copies_found: BTreeSet::new(),
         }
     }
 
@@ -289,6 +294,8 @@ impl Run {
                 acknowledged
                     .into_iter()
                     .for_each(|(journal, position)| self.find_on_disks(journal, position));
+                let copies = std::mem::take(&mut self.cluster.oracle.borrow_mut().finished_copies);
+                copies.into_iter().for_each(|(node, keys)| self.find_copy_on_disk(node, keys));
                 self.follow_topology();
             }
             self.supervise();
@@ -322,6 +329,30 @@ impl Run {
             "not durable: {journal:?} {position:?} is relied on, and synced on {holders:?}"
         );
         self.stage.count("acknowledgements_found_on_disks_total");
+    }
+
+    /// Placement lets a replica go on the word of its successor. So a node that is started on what is durable of the
+    /// successor's disk must have the range.
+    fn find_copy_on_disk(&mut self, id: NodeId, keys: KeyRange) {
+        if !self.copies_found.insert((id, keys.clone())) || self.stage.damaged_stores.borrow().contains(&id) {
+            return;
+        }
+        let (plan, disk) = (&self.cluster.plan, self.cluster.disks[&id].copy());
+        let engine = disk.rows().expect("it is a storage node").open();
+        let mut node =
+            storage::Storage::new(id, plan.topology.clone(), engine, plan.settings.storage.clone());
+        let mut context = Context::new(id, 0, Waker::noop().clone());
+        node.tick(&mut context).expect("a sound disk can be opened");
+        node.receive(id, GetLoad { large_bytes: u64::MAX }.into(), &mut context);
+        let Some((_, Message::Load(load))) = context.outbox.pop() else {
+            panic!("{id} does not tell its load")
+        };
+        let kept: KeySet = load.ranges.into_iter().map(|range| range.keys).collect();
+        assert!(
+            kept.covers(&keys),
+            "not durable: {id} calls its copy of {keys:?} safe, and has flushed {kept:?}"
+        );
+        self.stage.count("copies_found_on_disks_total");
     }
 
     pub fn start_gateway(&mut self, machine: String) {
@@ -367,7 +398,7 @@ impl Run {
         });
     }
 
-    pub fn visit(&mut self, node: Box<dyn protocol::Node>) -> NodeId {
+    pub fn visit(&mut self, node: Box<dyn Node>) -> NodeId {
         let id = self.cluster.visitor_id();
         self.cluster.world.start(id, node, None);
         id

@@ -68,8 +68,14 @@ impl Run {
         self.rush();
         self.pass(Duration::from_millis(30));
         self.disturb(vec![leader], followers.clone(), Effect::Cut, until);
-        self.disturb(followers, vec![leader], Effect::Cut, until);
+        self.disturb(followers.clone(), vec![leader], Effect::Cut, until);
         let topology = self.cluster.topology();
+        if self.dice.percent(50) {
+            // One router is left with nobody else to ask for the next leader's first entries.
+            let routers = self.dice.pick(topology.shards.pieces()).1;
+            let others = followers.iter().chain(&routers[1..]).copied().collect();
+            self.disturb(others, vec![routers[0]], Effect::Cut, until);
+        }
         let laggard = self.dice.pick(topology.ranges.pieces()).1.replicas[0];
         self.strike(Fault::Pause, vec![laggard], Duration::from_millis(1_100));
         self.pass(Duration::from_millis(700));

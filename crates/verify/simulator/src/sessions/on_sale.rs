@@ -327,7 +327,22 @@ impl Buyer {
         Ok(())
     }
 
+    /// Deletes a club that has no fan at the snapshot, but has got one since.
+    async fn disband_too_late(&mut self) -> Result<()> {
+        let club = 100 + self.up_to(1 << 30);
+        self.say(&format!("INSERT INTO clubs VALUES ({club})")).await?;
+        self.begin().await?;
+        self.say("SELECT FROM venues").await?;
+        let mut rival = self.rival();
+        let joined = rival.say(&format!("INSERT INTO fans (name, club) VALUES ({club}, {club})")).await;
+        rival.recover_from(joined.map(drop)).await;
+        self.say(&format!("DELETE FROM clubs WHERE club = {club}; COMMIT")).await.map(drop)
+    }
+
     async fn membership(&mut self) -> Result<()> {
+        if self.client.percent(10) {
+            return self.disband_too_late().await;
+        }
         let (name, club, city) = (self.up_to(3), self.up_to(1), self.up_to(1));
         let statement = match self.up_to(6) {
             0 | 1 => format!("INSERT INTO fans (name, club, city) VALUES ({name}, {club}, {city})"),

@@ -130,6 +130,12 @@ impl Author {
                 format!("{column} {not} LIKE {}", self.one_of("'a%'|'a_'|'a'|'%'|'a\\%'|'é%'|'ab%c'"))
             }
             6 => format!("{column} IS {not} DISTINCT FROM {one}"),
+            // Such a range may be turned into a list of keys.
+            7 if self.is_number(at) => {
+                let (low, length) = (self.dice.pick(&[-2, -1, 0, 1]), self.dice.pick(&[1, 2, 3, 5]));
+                let (above, below) = (self.one_of(">|>="), self.one_of("<|<="));
+                format!("{column} {above} {low} AND {column} {below} {}", low + length)
+            }
             _ => format!("{column} {operator} {one}"),
         }
     }

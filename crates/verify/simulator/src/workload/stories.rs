@@ -62,6 +62,8 @@ pub enum Story {
     ReadCommitted,
     /// Locks a key that holds nothing, alone or with others, as an advisory lock does.
     SharedLock,
+    /// Only locks a row, and so long after its snapshot that a checker may have forgotten a rival's write of it.
+    LateLock,
 }
 
 impl Story {
@@ -84,6 +86,7 @@ impl Story {
             Improvise,
             ReadCommitted,
             SharedLock,
+            LateLock,
         ]
     };
 }
@@ -143,6 +146,7 @@ impl Client {
             Story::Everywhere => self.everywhere(transaction).await?,
             Story::ReadCommitted => self.read_committed(transaction).await?,
             Story::SharedLock => self.lock_nothing(transaction).await?,
+            Story::LateLock => self.lock_late(transaction).await?,
             Story::Bulk => self.bulk(transaction)?,
             Story::Truncate => self.truncate(transaction)?,
             Story::Improvise => self.improvise(transaction).await?,
@@ -511,6 +515,17 @@ impl Client {
             transaction.set(&child[0], None)
         });
         statement.await
+    }
+
+    async fn lock_late(&self, transaction: &Audited<'_>) -> Result<()> {
+        let row = [self.any_row(SCRATCH)];
+        if self.percent(50) {
+            return transaction.set(&row[0], self.row(2, 2));
+        }
+        let pause = self.dice().millis(20..=1_500);
+        self.stage.trace.clock.sleep(pause).await;
+        let mode = self.dice().pick(&[LockMode::Update, LockMode::Share]);
+        transaction.statement(async || transaction.lock(&row, mode, self.any_wait()).await).await
     }
 
     async fn lock_nothing(&self, transaction: &Audited<'_>) -> Result<()> {
