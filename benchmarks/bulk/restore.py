@@ -19,9 +19,8 @@ import time
 from pathlib import Path
 
 import psycopg
-from run import TABLE, copy, orders_file
+from run import ROW_BYTES, TABLE, copy, orders_file
 
-ROW_BYTES = 226
 # The run is given up, and its files are deleted, once the disk has less than this left.
 SPARE_BYTES = 6e9
 

@@ -5,6 +5,7 @@ usage: run.py URL PID[,PID...] [ROWS] [STEP...]
 
 PID is that of `ledgerline up`, or of each of PostgreSQL's postmasters, on this machine. It needs psycopg.
 The rows are made once, and kept in $TMPDIR. A query's time is the best of three, and its answer is checked.
+REPEATED_NOTES, in the environment, repeats each order's note so many times. That makes wide rows which take little disk.
 """
 
 import collections
@@ -42,10 +43,12 @@ CHANGES = {
 # Storage goes on flushing and compacting after the commit, and that is part of the cost.
 AFTERMATH_SECONDS = 5
 ROWS_PER_PART = 100_000
+REPEATED_NOTES = int(os.environ.get("REPEATED_NOTES", 1))
+ROW_BYTES = 143 + 83 * REPEATED_NOTES
 
 
 def make_part(first, rows):
-    """Lines of about 230 bytes, and the sum of their totals in cents."""
+    """Lines of about ROW_BYTES, and the sum of their totals in cents."""
     dice, cents, lines = random.Random(1), 0, []
     words = ["".join(dice.choices("abcdefghiklmnoprstuvw", k=dice.randint(3, 9))) for _ in range(5000)]
     dice.seed(first)
@@ -56,14 +59,14 @@ def make_part(first, rows):
         address, note = (" ".join(dice.choices(words, k=count)) for count in (8, 12))
         lines.append(
             f"{order}\t{account}\t{order // 5000 + dice.randrange(50)}\t{total / 100}\tpaid\t"
-            f"{placed}\t{dice.getrandbits(128):032x}\t{address}\t{note}\n"
+            f"{placed}\t{dice.getrandbits(128):032x}\t{address}\t{note * REPEATED_NOTES}\n"
         )
     return "".join(lines).encode(), cents
 
 
 def orders_file(rows):
     """The path of a file with so many orders, and the sum of their totals in cents."""
-    path = Path(tempfile.gettempdir()) / f"past-orders-{rows}"
+    path = Path(tempfile.gettempdir()) / f"past-orders-{rows}-of-{ROW_BYTES}"
     summary = path.with_suffix(".json")
     if not summary.exists():
         with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool, path.open("wb") as file:
