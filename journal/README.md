@@ -74,6 +74,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
+- [Large transactions](large-transactions.md): a write set that outgrows one entry is spilled to staged storage
+- [Rewrites beside writers](rewrites-beside-writers.md): the cheap copy first, and a second form of the table if that loses
 - [Importing](importing.md): moving a PostgreSQL database in while it sells
 - [What an insert waits for](what-an-insert-waits-for.md): sequences that are busy only in sum, and constraints that share a round trip
 - [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give

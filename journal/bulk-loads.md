@@ -123,12 +123,30 @@ The aim was ordinary transactions of 4 GB.
 | Make the statement a rewrite of its table | **Kept**, for `UPDATE`, `DELETE` and loads into a table that has rows. It reuses staging whole, and updates five million rows in 27 s |
 
 It copies the rows that did not change too, and it loses to any other writer of the table. A change feed would show it as a truncation, which some consumers skip, so it is never done to a published table.
-Many statements that together pass 255 MiB still fail.
+Many statements that together pass 255 MiB are [spilled](large-transactions.md) in the same way.
+
+## Two failures on an overloaded machine
+
+**"Snapshot too old", for a `COPY` into an empty table.** We had assumed that it was staged, and so could not need a checker. But 300,000 orders are under 200 MiB, so it was one ordinary entry. Pausing
+the seated checker for half a second in every 3.5 reproduced it: none of three such `COPY`s got through, and none of three `INSERT … SELECT`s. There were three causes.
+
+| cause | cure |
+|---|---|
+| An old insert is checked against storage, unless it has read a range. Every `INSERT … SELECT` has | Ranges are compared at both snapshots too |
+| Checking a million keys there outlasted the commit's patience, so it gave up just as it was ready | That work is always followed by an attempt |
+| An entry that takes longer to judge than a checker keeps its seat can never commit | After that failure the rows are staged, if the table is empty |
+
+With those, three of three got through under the same pauses, in 49 to 65 s at a load of 130. We first let the commit ignore the ranges, which snapshot isolation allows. The simulator's oracle does not:
+it wants all reads to hold at any snapshot that a commit is judged from. We kept the oracle as it was.
+
+**"Timed out waiting for storage", for a query by a new index.** It looks up 300,000 rows in some 150 exchanges, and failed if any one took 2 s. We could not bring that about by starving processors: on two cores
+at a load of 55, ten such queries took 5 to 18 s and none failed. So what stalled storage that day is not known. But no dump of terabytes can depend on there being no such stall. A query
+that has already run for 2 s is past any promise of a quick answer, and now waits as long as a write does.
 
 ## What remains
 
 - The goal of 150 ms for each MB is missed. Three quarters is storage, which puts every row through RocksDB's memtable, a flush and a compaction.
 - One thread of one gateway parses and encodes a load. Rows and plans cannot leave their thread.
-- A rewrite, and so `ADD PRIMARY KEY`, fails if its table is written meanwhile, and finds out only at the end. To run beside writers, they would have to write both forms of the table.
+- A load into a table with rows, or a huge update, fails if its table is written meanwhile. It asks the checkers after every 32 MiB, so it finds that out soon. Only a lone `ALTER TABLE` can go on [beside the writers](rewrites-beside-writers.md).
 - An index that is built beside writers is not staged, since they must maintain it. So it still looks up every unique key, and its entries reach storage unsorted.
 - A load of under 200 MiB into a table that others can see is still one large entry.

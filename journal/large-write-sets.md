@@ -58,6 +58,9 @@ Lanes have a price where round trips are slow. On separate machines a history lo
 twelve lanes for 230 ms, half of it waiting for its receipt. More checkers give more lanes, and the benchmark now sends wide rows 8 MB at a time. That has not been measured there.
 A lane could be given up once its entry is durable, which was not tried.
 
+The batches of a staged load were worse off. They sweep through the buckets, so all twelve that a load had in flight queued for the four lanes of one seat, whose checker never sees their rows. They now
+have sixteen lanes for each journal. On one machine, where a load is bound by its gateway's thread, that changes nothing (16.7 s with sixteen lanes, 16.3 and 16.7 with four). It has not been measured on separate machines.
+
 ## One after another
 
 `pgbench -i -s 10` loads a million rows in one transaction, and rewrites them in another to add the primary key. Just after an
@@ -80,4 +83,4 @@ A lone `ALTER TABLE` or the like now starts again by itself, but a `COPY` cannot
 The design says that a large write set does not hold up the stream. It does: an epoch is applied whole, so
 reads wait while storage applies it. A router also holds about three times its shard's share of the entry
 while it passes, whatever its memory limit. Both shrink as shards and ranges are added. Removing them
-would mean streaming the rows to storage before they commit, and making them visible afterwards.
+would mean streaming the rows to storage before they commit, and making them visible afterwards. That is [what is done](large-transactions.md) beyond 255 MiB.
