@@ -263,12 +263,13 @@ impl Catalog {
 
     /// Adds or replaces. The caller has made sure that the names are free.
     ///
-    /// A table's [`Successor`] was worked out from the table as it was, so any other change ends that rewrite.
+    /// A table's [`Successor`] was worked out from the table as it was, so any change ends that rewrite. To give a table
+    /// one, remove the table first.
     pub fn put(&mut self, object: impl Into<Object>) {
         let mut object = object.into();
         if let Object::Table(table) = &mut object
+            && table.successor.is_some()
             && let Some(Object::Table(old)) = self.objects.get(&table.oid)
-            && old.successor.is_some()
             && old != table
         {
             Rc::make_mut(table).successor = None;

@@ -65,6 +65,7 @@ impl Editor<'_> {
                 self.catalog = Catalog::clone(&self.context.catalog());
                 (self.catalog.oids, self.catalog.is_private) = (oids, true);
                 let (rows, statement) = (table.indexes[0].storage, Box::new(statement.clone()));
+                self.catalog.remove(table.oid);
                 self.catalog.put(Table { successor: Some(Rc::new(successor)), ..Table::clone(&old.table) });
                 self.tasks = vec![Task::Mirror { table: table.oid, successor: oid, rows, statement }];
                 self.online = true;
