@@ -46,8 +46,8 @@ pub struct Services {
     pub(crate) leases: Leases,
     pub traffic: traffic::Traffic,
     pub samples: statistics::Samples,
-    /// The size of the plans made since the cache of statements was last emptied.
-    pub planned_bytes: Cell<usize>,
+    /// The size of the statements and plans that the newer generation of their cache has taken in.
+    pub cached_bytes: Cell<usize>,
     pub(crate) unused_oids: Cell<std::ops::Range<Oid>>,
     /// Raised after a change of schema, for [`Self::empty_retired`].
     pub untidy: Signal,
@@ -81,7 +81,7 @@ impl Services {
             sequels: RefCell::default(),
             queues: Default::default(),
             samples: Default::default(),
-            planned_bytes: Cell::new(0),
+            cached_bytes: Cell::new(0),
             unused_oids: Cell::default(),
             untidy: Signal::default(),
             slot_released: Signal::default(),

@@ -1,6 +1,6 @@
 //! What the sessions of one thread share: the executor's services, and a cache of statements.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
@@ -18,12 +18,12 @@ use types::Result;
 use super::pacing::Pacer;
 use super::statement::{Script, Statement};
 
-/// When the texts in the cache of statements come to this many bytes, it is emptied. Prepared
-/// statements keep their plans regardless.
-const CACHED_TEXT_BYTES: usize = 256 << 10;
+/// The cache of statements has two generations. Once the newer has taken in statements and plans of this size, the
+/// older is dropped, but for what has been used meanwhile. Prepared statements keep their plans regardless.
+const GENERATION_BYTES: usize = 16 << 20;
 
-/// It is also emptied once plans of this size have been made. A short text can fold into a huge constant.
-const PLANNED_BYTES: usize = 16 << 20;
+/// A longer text is not cached, since its tree alone may take a good part of a generation.
+const LONGEST_CACHED_TEXT: usize = GENERATION_BYTES / 512;
 
 /// A text this short is parsed whatever its session holds, since it may be the one that lets go: `CLOSE ALL`, say.
 const SHORT_TEXT_BYTES: usize = 128;
@@ -33,10 +33,16 @@ pub struct Engine {
     pub(super) services: Rc<Services>,
     pub(super) sessions: Rc<Sessions>,
     pub(super) pacer: Pacer,
-    statements: RefCell<HashMap<Box<str>, Script>>,
+    newer: RefCell<Generation>,
+    older: RefCell<Generation>,
+}
+
+/// Part of the cache of statements.
+#[derive(Default)]
+struct Generation {
+    statements: HashMap<Box<str>, Script>,
     /// Templates that have been tried, and cannot stand in for their statements.
-    unfit: RefCell<HashSet<String>>,
-    cached_text_bytes: Cell<usize>,
+    unfit: HashSet<String>,
 }
 
 impl Engine {
@@ -46,9 +52,8 @@ impl Engine {
             services: Services::new(database, host),
             sessions: Rc::default(),
             pacer: Pacer::default(),
-            statements: RefCell::default(),
-            unfit: RefCell::default(),
-            cached_text_bytes: Cell::new(0),
+            newer: RefCell::default(),
+            older: RefCell::default(),
         })
     }
 
@@ -74,8 +79,13 @@ impl Engine {
     }
 
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {
-        if let Some(statements) = self.statements.borrow().get(text) {
+        if let Some(statements) = self.newer.borrow().statements.get(text) {
             return Ok(statements.clone());
+        }
+        let older = self.older.borrow_mut().statements.remove_entry(text);
+        if let Some((text, statements)) = older {
+            self.keep(text, statements.clone());
+            return Ok(statements);
         }
         let of_text = foldhash::fast::FixedState::default().hash_one(text);
         let parse_all = || -> Result<Script> {
@@ -88,46 +98,43 @@ impl Engine {
             Ok(governor::paced(parsed).zip(0..).map(numbered).collect())
         };
         let statements = if text.len() <= SHORT_TEXT_BYTES { parse_all()? } else { stoppable(parse_all)? };
-        if self.make_room_for(text) {
-            self.statements.borrow_mut().insert(text.into(), statements.clone());
+        if text.len() <= LONGEST_CACHED_TEXT {
+            self.keep(text.into(), statements.clone());
         }
         Ok(statements)
     }
 
-    /// False if the text is too long to keep.
-    fn make_room_for(&self, text: &str) -> bool {
-        if text.len() > CACHED_TEXT_BYTES / 16 {
-            return false;
-        }
-        if self.cached_text_bytes.get() + text.len() > CACHED_TEXT_BYTES {
-            self.empty_cache();
-        }
-        self.cached_text_bytes.set(self.cached_text_bytes.get() + text.len());
-        true
+    fn keep(&self, text: Box<str>, statements: Script) {
+        self.charge(text.len() + statements.iter().map(|statement| statement.bytes()).sum::<usize>());
+        self.newer.borrow_mut().statements.insert(text, statements);
     }
 
-    /// To be called after each request that may have made a plan.
+    fn charge(&self, bytes: usize) {
+        self.limit_cached_plans();
+        self.services.cached_bytes.update(|cached| cached + bytes);
+    }
+
+    /// To be called after each request that may have made a plan. A short text can fold into a huge constant.
     #[inline]
     pub(crate) fn limit_cached_plans(&self) {
-        if self.services.planned_bytes.get() > PLANNED_BYTES {
-            self.empty_cache();
+        if self.services.cached_bytes.get() > GENERATION_BYTES {
+            self.begin_generation();
         }
     }
 
-    fn empty_cache(&self) {
-        self.statements.borrow_mut().clear();
-        self.unfit.borrow_mut().clear();
-        self.cached_text_bytes.set(0);
-        self.services.planned_bytes.set(0);
+    fn begin_generation(&self) {
+        // One huge plan must not outlast the request that made it.
+        let is_bloated = self.services.cached_bytes.replace(0) > 2 * GENERATION_BYTES;
+        let newer = self.newer.take();
+        self.older.replace(if is_bloated { Generation::default() } else { newer });
     }
 
     pub(crate) fn is_unfit(&self, template: &str) -> bool {
-        template.len() > CACHED_TEXT_BYTES / 16 || self.unfit.borrow().contains(template)
+        template.len() > LONGEST_CACHED_TEXT || self.newer.borrow().unfit.contains(template)
     }
 
     pub(crate) fn note_unfit(&self, template: String) {
-        if self.make_room_for(&template) {
-            self.unfit.borrow_mut().insert(template);
-        }
+        self.charge(template.len());
+        self.newer.borrow_mut().unfit.insert(template);
     }
 }

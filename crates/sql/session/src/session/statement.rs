@@ -135,7 +135,7 @@ impl Statement {
         let (program, plan_bytes) =
             governor::measured(|| stoppable(|| bind::compile(query, parameters, context)));
         let program = Rc::new(program?);
-        context.services.planned_bytes.update(|bytes| bytes + plan_bytes);
+        context.services.cached_bytes.update(|bytes| bytes + plan_bytes);
         if context.rights.are_reduced() {
             return Ok(program);
         }

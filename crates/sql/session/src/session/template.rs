@@ -1,4 +1,5 @@
-//! Lets statements that differ only in their literals share a plan, for clients that never prepare.
+//! Lets statements that differ only in their literals and comments share a plan, for clients that never prepare.
+//! Many frameworks name the request in a comment on each statement.
 //!
 //! Invariant: a template is used only where a parameter means what the literal did. Anything doubtful
 //! is left in the text, and if the template fails in any way the statement is run as it was written.
@@ -14,8 +15,9 @@ use super::{Prepared, Session, Status};
 /// A longer list is worth planning for: it is sorted once, and then bisected.
 const MOST_LITERALS: usize = 64;
 
-/// After these words a number may be a column's position, or matter to the plan.
-const LAST_WORDS: [&str; 4] = ["order", "group", "distinct", "limit"];
+/// After these words a number may be a column's position, or matter to the plan. So literals are left alone from
+/// there to the end of the subquery, or to its `WHERE`.
+const KEEPING_WORDS: [&str; 4] = ["order", "group", "distinct", "limit"];
 const FIRST_WORDS: [&str; 5] = ["select", "insert", "update", "delete", "with"];
 
 /// A longer text has too many literals, or literals so long that reading them needs the governor.
@@ -66,58 +68,100 @@ impl Session {
 }
 
 impl Template<'_> {
-    /// `None` unless `text` is one query or write with some literals, all of them plain.
+    /// `None` unless `text` is one query or write with some comments or literals, all of them plain.
     fn of(text: &str) -> Option<Template<'_>> {
-        let is_word = |letter: char| letter.is_ascii_alphanumeric() || letter == '_' || !letter.is_ascii();
+        let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
         let is_any = |words: &[&str], word: &str| words.iter().any(|known| known.eq_ignore_ascii_case(word));
-        let mut rest = text.trim_start().trim_end_matches([' ', '\n', ';']);
-        if rest.len() > LONGEST_TEXT || !is_any(&FIRST_WORDS, rest.split(|letter| !is_word(letter)).next()?) {
+        let text = text.trim_start().trim_end_matches([' ', '\n', ';']);
+        let bytes = text.as_bytes();
+        let word_length = |rest: &[u8]| rest.iter().take_while(|byte| is_word(byte)).count();
+        if text.len() > LONGEST_TEXT {
             return None;
         }
-        let (mut template, mut replaces) =
-            (Template { text: String::with_capacity(rest.len() + 16), ..Default::default() }, true);
-        while let Some(first) = rest.chars().next() {
+        let mut start = bytes;
+        while let Some((length, _)) = comment(start) {
+            start = start[length..].trim_ascii_start();
+        }
+        if !is_any(&FIRST_WORDS, str::from_utf8(&start[..word_length(start)]).ok()?) {
+            return None;
+        }
+        let mut template = Template { text: String::with_capacity(text.len() + 16), ..Default::default() };
+        let (mut place, mut copied, mut depth, mut follows_dot) = (0, 0, 0, false);
+        // The depth of parentheses of the clause whose literals are being left alone.
+        let mut kept_at: Option<i32> = None;
+        while let Some(first) = bytes.get(place) {
+            let rest = &bytes[place..];
+            if let Some((length, blank)) = comment(rest) {
+                template.text.extend([&text[copied..place], blank]);
+                place += length;
+                copied = place;
+                continue;
+            }
             let length = match first {
-                '\'' | '"' => quoted_length(rest, first)?,
-                _ if first.is_ascii_digit() => {
-                    rest.find(|letter| !is_word(letter) && letter != '.').unwrap_or(rest.len())
-                }
-                _ if is_word(first) => rest.find(|letter| !is_word(letter)).unwrap_or(rest.len()),
-                _ => 1,
+                b'\'' | b'"' => quoted_length(rest, *first)?,
+                b'0'..=b'9' => rest.iter().take_while(|byte| is_word(byte) || **byte == b'.').count(),
+                _ => word_length(rest).max(1),
             };
-            let token;
-            (token, rest) = rest.split_at(length);
-            let literal = match (first, rest.chars().next()) {
-                (';' | '$', _)
-                | ('-', Some('-'))
-                | ('/', Some('*'))
-                | ('&', Some('\'' | '"'))
-                | ('.', Some('0'..='9')) => return None,
+            let token = &text[place..place + length];
+            place += length;
+            let literal = match (first, bytes.get(place)) {
+                (b';' | b'$', _)
+                | (b'/', Some(b'*'))
+                | (b'&', Some(b'\'' | b'"'))
+                | (b'.', Some(b'0'..=b'9')) => return None,
                 // A prefix, as in E'…', changes how a string is read.
-                (_, Some('\'')) if is_word(first) => return None,
-                ('\'', _) => Some((Type::UNKNOWN, &token[1..length - 1])),
-                ('0'..='9', _) => Some((number_type(token)?, token)),
+                (_, Some(b'\'')) if is_word(first) => return None,
+                (b'\'', _) => Some((Type::UNKNOWN, &token[1..length - 1])),
+                (b'0'..=b'9', _) => Some((number_type(token)?, token)),
                 _ => None,
             };
-            replaces &= !is_any(&LAST_WORDS, token);
-            match literal.filter(|_| replaces) {
-                Some((ty, literal)) => {
-                    template.types.push(ty);
-                    template.literals.push(literal);
-                    write!(template.text, "${} ", template.types.len()).ok()?;
+            match (first, kept_at) {
+                (b'(', _) => depth += 1,
+                (b')', _) => {
+                    depth -= 1;
+                    kept_at.take_if(|clause| depth < *clause);
                 }
-                None => template.text.push_str(token),
+                // After a dot, even a reserved word is a column's name.
+                _ if !first.is_ascii_alphabetic() || follows_dot => {}
+                (_, None) if is_any(&KEEPING_WORDS, token) => kept_at = Some(depth),
+                (_, Some(clause)) if clause == depth && token.eq_ignore_ascii_case("where") => kept_at = None,
+                _ => {}
+            }
+            follows_dot = *first == b'.' || follows_dot && first.is_ascii_whitespace();
+            if let Some((ty, literal)) = literal.filter(|_| kept_at.is_none()) {
+                template.types.push(ty);
+                template.literals.push(literal);
+                write!(template.text, "{}${} ", &text[copied..place - length], template.types.len()).ok()?;
+                copied = place;
             }
         }
-        Some(template).filter(|template| (1..=MOST_LITERALS).contains(&template.types.len()))
+        template.text.push_str(&text[copied..]);
+        Some(template).filter(|template| copied > 0 && template.types.len() <= MOST_LITERALS)
+    }
+}
+
+/// The length of the comment at the start of `text`, and an empty comment of the same kind.
+fn comment(text: &[u8]) -> Option<(usize, &'static str)> {
+    if text.starts_with(b"--") {
+        return Some((text.iter().take_while(|byte| !matches!(byte, b'\n' | b'\r')).count(), "--"));
+    }
+    let (mut length, mut depth) = (0, 0);
+    loop {
+        match text.get(length..length + 2)? {
+            b"/*" => (length, depth) = (length + 2, depth + 1),
+            _ if depth == 0 => return None,
+            b"*/" if depth == 1 => return Some((length + 2, "/**/")),
+            b"*/" => (length, depth) = (length + 2, depth - 1),
+            _ => length += 1,
+        }
     }
 }
 
 /// Up to the quote that ends it. Two quotes together stand for one.
-fn quoted_length(text: &str, quote: char) -> Option<usize> {
+fn quoted_length(text: &[u8], quote: u8) -> Option<usize> {
     let mut length = 0;
-    while text[length..].starts_with(quote) {
-        length += 2 + text[length + 1..].find(quote)?;
+    while text.get(length) == Some(&quote) {
+        length += 2 + text[length + 1..].iter().position(|byte| *byte == quote)?;
     }
     Some(length)
 }
@@ -132,5 +176,31 @@ fn number_type(token: &str) -> Option<Type> {
             .split_once('.')
             .filter(|parts| [parts.0, parts.1].iter().all(|part| part.parse::<u64>().is_ok()))
             .map(|_| Type::NUMERIC),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn literals_are_kept_only_in_the_clauses_where_they_may_matter() {
+        for (text, expected) in [
+            ("SELECT 'é', 5 FROM t ORDER BY (1), 2", "SELECT $1 , $2  FROM t ORDER BY (1), 2"),
+            (
+                "SELECT (SELECT 7 LIMIT 1) FROM t WHERE a = 8",
+                "SELECT (SELECT $1  LIMIT 1) FROM t WHERE a = $2 ",
+            ),
+            (
+                "SELECT DISTINCT ON (1) 2 WHERE a = 3 LIMIT 4",
+                "SELECT DISTINCT ON (1) 2 WHERE a = $1  LIMIT 4",
+            ),
+            ("SELECT 1 FROM t ORDER BY t./*a*/ where, 1", "SELECT $1  FROM t ORDER BY t./**/ where, 1"),
+            ("/* 'é /* 1 */ */ SELECT a -- it's\n, '--'", "/**/ SELECT a --\n, $1 "),
+            ("SELECT /*/ 1 */ a", "SELECT /**/ a"),
+            ("SELECT 1 ORDER BY (SELECT WHERE 2 = 3), 1", "SELECT $1  ORDER BY (SELECT WHERE 2 = 3), 1"),
+        ] {
+            assert_eq!(Template::of(text).unwrap().text, expected);
+        }
     }
 }
