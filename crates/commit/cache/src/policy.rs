@@ -32,6 +32,7 @@ const FIRST_BAN_REVIEWS: u32 = 32;
 pub struct Policy {
     /// Those that have lately been used, or are banned.
     tables: BTreeMap<TableId, Table>,
+    reviews: u32,
 }
 
 /// Its counts of lookups and changes are of about the last second: each review takes an eighth off them.
@@ -40,6 +41,11 @@ struct Table {
     usage: Usage,
     /// Those in the stream, while it is followed.
     changes: u64,
+    /// It has been read since the last review.
+    is_read: bool,
+    /// Over about the last minute: at how many reviews that was so, and the changes in the stream.
+    lasting_reads: f32,
+    lasting_changes: f32,
     /// Finished fills, and those of them that left no gap beyond their rows.
     fills: u64,
     closing_fills: u64,
@@ -58,6 +64,12 @@ impl Table {
 
     fn is_read_enough(&self, gateways: u64) -> bool {
         self.changes(gateways) <= NEGLIGIBLE_CHANGES + CHANGES_PER_LOOKUP * self.usage.lookups() / gateways
+    }
+
+    /// Whether it has been read on so many `occasions` in the last minute or so, and has hardly changed. Most of an
+    /// application's tables are like that, and are never read often.
+    fn is_quiet_and_in_use(&self, occasions: u64) -> bool {
+        self.lasting_reads as u64 >= occasions && self.lasting_changes as u64 <= NEGLIGIBLE_CHANGES
     }
 
     /// How much memory it would take for every lookup to hit, by the more hopeful of two extrapolations. Hits show
@@ -83,6 +95,10 @@ impl Table {
             *count -= count.div_ceil(8);
         }
         self.credit_bytes -= self.credit_bytes / 8;
+        self.lasting_reads += f32::from(std::mem::take(&mut self.is_read));
+        for count in [&mut self.lasting_reads, &mut self.lasting_changes] {
+            *count -= *count / 512.0;
+        }
     }
 }
 
@@ -98,11 +114,15 @@ impl Policy {
     pub fn count_usage(&mut self, table: TableId, usage: Usage) {
         let table = self.tables.entry(table).or_default();
         table.usage.add(usage);
+        table.is_read |= usage.lookups() > 0;
         table.credit_bytes += usage.misses as i64 * BYTES_PER_MISS;
     }
 
     pub fn count_change(&mut self, table: TableId) {
-        self.tables.get_mut(&table).into_iter().for_each(|table| table.changes += 1);
+        self.tables.get_mut(&table).into_iter().for_each(|table| {
+            table.changes += 1;
+            table.lasting_changes += 1.0;
+        });
     }
 
     pub fn may_fill(&self, table: TableId) -> bool {
@@ -133,7 +153,7 @@ impl Policy {
     pub fn review(&mut self, sizes: &BTreeMap<TableId, usize>, gateways: u64, config: &Config, now: Time) {
         let size_of = |table: &TableId| sizes.get(table).copied().unwrap_or(0);
         for (id, table) in self.tables.iter_mut().filter(|(_, table)| table.is_followed) {
-            if table.usage.lookups() == 0 {
+            if table.usage.lookups() == 0 && !table.is_quiet_and_in_use(2) {
                 *table = Table::default();
             } else if !table.is_read_enough(gateways) {
                 table.ban(*id, "it changes much more often than it is read", config, now);
@@ -151,7 +171,10 @@ impl Policy {
 
         self.tables.values_mut().for_each(Table::fade);
         self.tables.retain(|_, table| {
-            table.is_followed || table.usage.lookups() + table.usage.writes > 0 || now < table.banned_until
+            table.is_followed
+                || table.usage.lookups() + table.usage.writes > 0
+                || table.lasting_reads >= 0.5
+                || now < table.banned_until
         });
     }
 
@@ -178,18 +201,35 @@ impl Policy {
         total
     }
 
+    /// Stops following up to `count` tables that have not been read in the last second, the least used first.
+    fn drop_idle(&mut self, count: usize) {
+        let is_idle = |table: &&mut Table| table.is_followed && table.usage.lookups() == 0;
+        let mut idle: Vec<_> = self.tables.values_mut().filter(is_idle).collect();
+        idle.sort_by_key(|table| table.lasting_reads as u64);
+        idle.into_iter().take(count).for_each(|table| *table = Table::default());
+    }
+
     /// Follows further tables, the most read first, as long as their changes fit in `room`. Half of it is kept
     /// back, since they are only guessed.
     fn admit(&mut self, room: u64, gateways: u64, config: &Config, now: Time) {
-        let (mut room, vacancies) = (room / 2, MOST_TABLES - self.followed().count());
+        let mut room = room / 2;
+        // Each change of the choice starts the subscription anew, so tables that are in no hurry come in batches.
+        self.reviews = (self.reviews + 1) % FIRST_BAN_REVIEWS;
+        let admits_slow = self.reviews == 0;
         let is_candidate = |table: &Table| {
             !table.is_followed
                 && now >= table.banned_until
-                && table.usage.lookups() >= config.least_lookups
+                && (table.usage.lookups() >= config.least_lookups
+                    || admits_slow && table.is_quiet_and_in_use(config.least_lookups.div_ceil(4).max(2)))
                 && table.is_read_enough(gateways)
         };
+        let is_urgent = |table: &&Table| is_candidate(table) && table.usage.lookups() >= config.least_lookups;
+        let wanted = self.followed().count() + self.tables.values().filter(is_urgent).count();
+        self.drop_idle(wanted.saturating_sub(MOST_TABLES));
+        let vacancies = MOST_TABLES - self.followed().count();
         let mut candidates: Vec<_> = self.tables.values_mut().filter(|table| is_candidate(table)).collect();
-        candidates.sort_by_key(|table| std::cmp::Reverse(table.usage.lookups()));
+        candidates
+            .sort_by_key(|table| std::cmp::Reverse((table.usage.lookups(), table.lasting_reads as u64)));
         for table in candidates.into_iter().take(vacancies) {
             let changes = table.changes(gateways);
             if changes <= room {
@@ -228,6 +268,32 @@ mod tests {
     #[test]
     fn a_small_table_that_is_read_often_is_followed() {
         assert_eq!(reviews_followed(Usage { hits: 1000, misses: 10, writes: 500 }, 1 << 20, 1), 100);
+    }
+
+    #[test]
+    fn a_quiet_table_that_is_read_once_a_second_comes_to_be_followed() {
+        let (mut policy, config, mut now) = (Policy::default(), Config::default(), Time::ZERO);
+        for review in 0..2000 {
+            now = now + config.review_interval;
+            policy.count_usage(TABLE, Usage { hits: u64::from(review % 10 == 0), misses: 0, writes: 0 });
+            policy.review(&BTreeMap::new(), 2, &config, now);
+            assert!(review < 1000 || policy.followed().count() == 1, "it is not followed at review {review}");
+        }
+    }
+
+    #[test]
+    fn tables_that_are_seldom_read_make_way_for_one_that_is_read_often() {
+        let (mut policy, config, mut now) = (Policy::default(), Config::default(), Time::ZERO);
+        let lookups = |misses| Usage { hits: 0, misses, writes: 0 };
+        for review in 0..1002 {
+            now = now + config.review_interval;
+            for other in (1..=MOST_TABLES as u32).filter(|_| review % 10 == 5) {
+                policy.count_usage(TableId(TABLE.0 + other), lookups(1));
+            }
+            policy.count_usage(TABLE, lookups(if review >= 1000 { 100 } else { 0 }));
+            policy.review(&BTreeMap::new(), 2, &config, now);
+        }
+        assert_eq!((policy.followed().next(), policy.followed().count()), (Some(TABLE), MOST_TABLES));
     }
 
     #[test]
