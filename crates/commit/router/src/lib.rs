@@ -17,6 +17,7 @@ mod held;
 mod live;
 mod merge;
 mod proxy;
+mod proxy_bypass;
 mod replay;
 mod run;
 mod sessions;
@@ -26,6 +27,7 @@ mod uplink;
 
 pub use config::Config;
 pub use proxy::Proxy;
+pub use proxy_bypass::{ProxyBypass, RequestCount};
 
 use live::{Live, MISSED_CUTS, TooFarBehind};
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};

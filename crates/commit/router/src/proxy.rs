@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A thread is sent the cuts for this long after it last asked for a snapshot.
-const LISTENING_TIME: Duration = timing::LINGER;
+pub(crate) const LISTENING_TIME: Duration = timing::LINGER;
 
 /// Gets snapshots and cuts from the sequencer for the threads of one gateway.
 pub struct Proxy {

@@ -14,6 +14,7 @@ use protocol::message::stream::FromRouter;
 use protocol::{Context, Epoch, NodeId, Time, Topology, limits};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// Beyond this many in flight, the next waits for an answer or for the retry interval. It is ample, because a request
 /// that is held back during a stall needs a whole round trip of its own afterwards.
@@ -50,6 +51,8 @@ pub struct Snapshots {
     committed: Snapshot,
     /// How long an answer takes.
     latency: Latency,
+    /// The replicas whose replies settled the last answer.
+    quickest: Vec<NodeId>,
     pub requests: u64,
     /// While askers are frequent: no request will leave before this, unless an answer comes.
     pub next_request_at: Time,
@@ -73,18 +76,35 @@ impl Snapshots {
         }
     }
 
-    /// An answer is also good for all who were sent earlier.
     pub fn answer(&mut self, context: &mut Context) {
+        self.take_answers(context.now).for_each(|(node, answer)| context.send(node, answer));
+    }
+
+    /// Those that can be given now, each with its asker. An answer is also good for all who were sent earlier.
+    pub fn take_answers(&mut self, now: Time) -> impl Iterator<Item = (NodeId, FromRouter)> {
         let snapshot = self.committed;
-        let Some(last) =
-            self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(snapshot.epoch))
-        else {
-            return;
-        };
-        self.latency.observe(context.now - self.in_flight[last].sent);
-        for (node, request) in self.in_flight.drain(..=last).flat_map(|request| request.askers) {
-            context.send(node, FromRouter::Snapshot { request, snapshot });
+        let last = self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(snapshot.epoch));
+        if let Some(request) = last.map(|last| &self.in_flight[last]) {
+            self.latency.observe(now - request.sent);
+            self.quickest.clear();
+            self.quickest.extend(request.replies.keys());
         }
+        let askers = self.in_flight.drain(..last.map_or(0, |last| last + 1)).flat_map(|it| it.askers);
+        askers.map(move |(node, request)| (node, FromRouter::Snapshot { request, snapshot }))
+    }
+
+    /// Sends a request at once, for an asker that paces itself and hedges. As a rule it goes only to the replicas
+    /// that settled the last one, which spares the third a wake-up. It goes to all while an earlier one is open.
+    pub fn ask_quickest_majority(&mut self, topology: &Topology, context: &mut Context) {
+        let is_majority = 2 * self.quickest.len() > topology.sequencer.len()
+            && self.quickest.iter().all(|replica| topology.sequencer.contains(replica));
+        let quickest = std::mem::take(&mut self.quickest);
+        self.send_request(if is_majority { &quickest } else { &topology.sequencer }, context);
+    }
+
+    /// The least time between requests, if so many `askers` ask the sequencer as we do.
+    pub fn spacing(&self, askers: usize, config: &Config) -> Duration {
+        self.latency.request_spacing(config.snapshot_spacing(askers))
     }
 
     /// The sequencer has a new leader. What is in flight may have met replicas that could not answer.
@@ -101,7 +121,7 @@ impl Snapshots {
         context: &mut Context,
     ) -> Time {
         if !self.waiting.is_empty() && context.now >= self.due(askers, config) {
-            self.send_request(topology, context);
+            self.send_request(&topology.sequencer, context);
         }
         let is_busy = !self.waiting.is_empty() || self.in_flight.len() > 1;
         self.next_request_at = if is_busy { self.due(askers, config) } else { Time::ZERO };
@@ -111,14 +131,14 @@ impl Snapshots {
     /// The earliest time for the next request.
     fn due(&self, askers: usize, config: &Config) -> Time {
         let spacing = if self.in_flight.len() < MOST_IN_FLIGHT {
-            self.latency.request_spacing(config.snapshot_spacing(askers))
+            self.spacing(askers, config)
         } else {
             config.retry_interval
         };
         self.in_flight.back().map_or(Time::ZERO, |last| last.sent + spacing)
     }
 
-    fn send_request(&mut self, topology: &Topology, context: &mut Context) {
+    fn send_request(&mut self, replicas: &[NodeId], context: &mut Context) {
         if self.in_flight.len() == MOST_REMEMBERED {
             self.in_flight.pop_front();
         }
@@ -130,7 +150,7 @@ impl Snapshots {
             replies: BTreeMap::new(),
         });
         self.requests += 1;
-        for &replica in &topology.sequencer {
+        for &replica in replicas {
             context.send(replica, ToSequencer::GetSnapshot { request: number });
         }
     }

@@ -12,7 +12,8 @@ use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::LocalBoxFuture;
-use protocol::{Fatal, Node, NodeId, Report, Topology, limits, timing};
+use protocol::{Fatal, Node, NodeId, Report, Role, Topology, limits, timing};
+use router::{ProxyBypass, RequestCount};
 use runtime::Endpoint;
 use session::{Answer, Canceller, Engine, Question, Survey};
 use tokio::sync::{mpsc, oneshot};
@@ -51,6 +52,7 @@ pub struct Arrival {
 pub struct Crew {
     members: Vec<Member>,
     stopping: AtomicBool,
+    snapshot_requests: RequestCount,
     rankings: Mutex<Rankings>,
     pub guard: Option<Guard>,
     pub gateway: NodeId,
@@ -105,6 +107,7 @@ impl Crew {
             members,
             stopping: AtomicBool::new(false),
             rankings: Mutex::default(),
+            snapshot_requests: RequestCount::default(),
             guard: config.guard.clone(),
             gateway: config.endpoint.id(),
             connections: Connections::new(config.endpoint.id(), config.max_sessions),
@@ -114,7 +117,7 @@ impl Crew {
         for (index, inbox) in inboxes.into_iter().enumerate() {
             let (crew, failed, span) = (crew.clone(), failed.clone(), tracing::Span::current());
             let (seed, transactions) = (config.seed.clone(), config.transactions.clone());
-            let endpoint = config.endpoint.sibling();
+            let endpoint = config.endpoint.sibling().dialling_directly(&[Role::Sequencer]);
             let thread =
                 std::thread::Builder::new().name(format!("worker {index}")).stack_size(session::STACK_BYTES);
             let core = config.first_core.map(|first| first + index);
@@ -258,8 +261,11 @@ impl Worker {
         tokio::task::spawn_local(self.clone().every(PUBLISH_EVERY, Worker::publish));
         tokio::task::spawn_local(self.clone().every(SWEEP_EVERY, Worker::sweep));
         tokio::task::spawn_local(self.engine.clone().tidy());
+        let requests = self.crew.snapshot_requests.clone();
+        let node =
+            ProxyBypass::new(self.database.clone(), self.crew.gateway, requests, router::Config::default());
         // As a task of its own, the node's turn queues behind the sessions that are ready, and so batches their requests.
-        let driver = tokio::task::spawn_local(runtime::drive(self.database.clone(), endpoint));
+        let driver = tokio::task::spawn_local(runtime::drive(node, endpoint));
         driver.await.unwrap_or_else(|error| Fatal(error.to_string()))
     }
 

@@ -271,7 +271,13 @@ impl Cluster {
             ..self.plan.settings.gateway.clone()
         };
         let database = Database::new(id, self.seed(), config);
-        self.world.start(id, Box::new(Gateway::new(database.clone(), tasks(&database))), None);
+        let (gateway, config) =
+            (Gateway::new(database.clone(), tasks(&database)), self.plan.settings.router.clone());
+        let node: Box<dyn Node> = match proxy {
+            Some(proxy) => Box::new(router::ProxyBypass::new(gateway, proxy, Default::default(), config)),
+            None => Box::new(gateway),
+        };
+        self.world.start(id, node, None);
         (id, database)
     }
 
