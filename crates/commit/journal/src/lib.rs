@@ -251,6 +251,12 @@ impl Node for Journal {
             self.outlet.serve(id, self.intake.servable(&self.group), &self.group, context)?;
             next = next.min(self.reporter.tick(id, &self.group, &self.topology, context)?);
         }
+        // Each message costs its sender a wake-up of the receiver, so those that a commit waits for go first.
+        context.outbox.sort_by_key(|(_, message)| match message {
+            Message::ToSequencer(_) => 0,
+            Message::Replication(_) => 1,
+            _ => 2,
+        });
         self.detours.reroute(context);
         Ok(next)
     }

@@ -63,6 +63,8 @@ impl Transaction {
         }
         self.snapshot().await?;
         if self.state().statements.has_moved_on() {
+            // The check travels beside the confirmation.
+            self.check_ahead(&Expected::default());
             Box::pin(try_join(self.confirm_locks(), self.confirm_earlier_statements())).await?;
         }
         let config = self.database.config();

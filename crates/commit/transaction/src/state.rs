@@ -522,7 +522,8 @@ impl Transaction {
                     let state = self.state();
                     items.iter().filter_map(|item| lookup(&state.writes, item)).collect()
                 };
-                if !self.may_look_up(lookups.into_iter()) {
+                if !self.may_look_up(lookups.iter().cloned()) {
+                    self.read_ahead_if_quiet(lookups);
                     self.confirm_snapshot().await?;
                 }
             }

@@ -24,6 +24,7 @@ use protocol::{
     Changes, Context, Epoch, Generation, Key, KeyRange, NodeId, Operation, Role, TableId, Time, Topology,
     timing,
 };
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +50,8 @@ pub struct Stream {
     last_cut: Option<(Arc<Cut>, Time)>,
     /// The newest generation that any snapshot has named.
     pub generation: Generation,
+    /// The last tentative snapshot turned out to be as new as the fresh one.
+    pub was_current: Cell<bool>,
     proxy: Option<NodeId>,
     pub schema_log: SchemaLog,
     pub(crate) listeners: notifications::Listeners,
@@ -98,6 +101,7 @@ impl Stream {
             advanced: Time::ZERO,
             last_cut: None,
             generation: Generation::default(),
+            was_current: Cell::new(false),
             proxy: config.proxy,
             schema_log: SchemaLog::default(),
             listeners: notifications::Listeners::default(),

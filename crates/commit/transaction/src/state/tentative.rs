@@ -13,6 +13,7 @@
 
 use crate::commit::grants::{Evidence, Grants};
 use crate::oneshot::Receiver;
+use crate::read::prefetch;
 use crate::state::State;
 use crate::{Error, Result, Transaction};
 use futures_util::future::{Either, select};
@@ -88,6 +89,18 @@ impl Transaction {
         keys.map(|keys| tentative.read.extend(keys)).is_some()
     }
 
+    /// Sends lookups that have no grant beside the request for the snapshot. They are of use only if that turns out to
+    /// be the tentative one, which is likely if it was so for the thread's last transaction.
+    pub(super) fn read_ahead_if_quiet(&self, lookups: SmallVec<[Lookup; 2]>) {
+        if lookups.len() <= prefetch::MOST_ROWS && self.database.stream(|stream| stream.was_current.get()) {
+            for lookup in lookups {
+                if let Lookup::Key(key) = lookup {
+                    self.read_ahead(key);
+                }
+            }
+        }
+    }
+
     async fn leave_tentative_snapshot(&self) -> Result<()> {
         let arrival = poll_fn(|task| match &self.state().tentative {
             Some(tentative) => tentative.fresh.poll_copy(task).map(Some),
@@ -100,6 +113,8 @@ impl Transaction {
         let is_proven = self.await_evidence(fresh).await == Evidence::Unchanged;
         let mut state = self.state();
         let Some(Tentative { read, .. }) = state.tentative.take() else { return Ok(()) };
+        let was_current = state.snapshot >= Some(fresh);
+        self.database.stream(|stream| stream.was_current.set(was_current));
         let snapshot = state.snapshot.map_or(fresh, |snapshot| snapshot.max(fresh));
         state.set_snapshot(snapshot);
         state.waited = state.waited.max(waited);
@@ -111,7 +126,9 @@ impl Transaction {
             self.database.count(|counters| counters.tentative_misses += 1);
             return Err(Error::Rerun);
         }
-        state.nearby.keep_only(&read);
+        if !was_current {
+            state.nearby.keep_only(&read);
+        }
         self.database.count(|counters| counters.tentative_hits += u64::from(!read.is_empty()));
         drop(state);
         self.act_on_predictions();

@@ -99,7 +99,7 @@ async fn prefetch_probes(context: &Context, transaction: &Transaction, all: &[Ch
     for (place, changes) in
         all.iter().enumerate().filter(|(_, changes)| changes.rows.len() <= MOST_PREFETCHED)
     {
-        keys.extend(foreign::new_parents(context, changes)?);
+        keys.extend(foreign::new_parents(context, changes, |_| true)?);
         // The first table's unique keys are about to be looked up anyway.
         for change in changes.rows.iter().filter(|_| place > 0) {
             let Change::Row { old: None, new: Some(row) } = change else { continue };

@@ -55,10 +55,14 @@ fn unseen_by_validation(changes: &Changes, key: &ForeignKey) -> impl Iterator<It
     })
 }
 
-/// Where the parents are that the changed rows have come to refer to.
-pub(super) fn new_parents(context: &Context, changes: &Changes) -> types::Result<Vec<Key>> {
+/// Where the parents are that the changed rows have come to refer to, by the constraints that are `wanted`.
+pub(super) fn new_parents(
+    context: &Context,
+    changes: &Changes,
+    wanted: impl Fn(&ForeignKey) -> bool,
+) -> types::Result<Vec<Key>> {
     let mut parents = Vec::new();
-    for key in &changes.layout.table.foreign_keys {
+    for key in changes.layout.table.foreign_keys.iter().filter(|key| wanted(key)) {
         let keys: Keys = moves(changes, &key.columns).filter_map(|[_, new]| new).collect();
         parents.extend(parents_without_nulls(context, key, keys)?);
     }
@@ -91,6 +95,12 @@ pub(super) async fn enforce(
     }
     for changes in &changes {
         let table = &changes.layout.table;
+        if let Some(wait) =
+            wait.filter(|_| table.foreign_keys.len() > 1 && changes.rows.len() <= MOST_PREFETCHED)
+        {
+            let parents = new_parents(context, changes, |key| !context.is_deferred(key))?;
+            hold_parents(transaction, &parents, wait).await?;
+        }
         let as_child = table.foreign_keys.iter().map(|key| (table, key, Side::Child));
         for (child, key, side) in
             as_child.chain(catalog.references_to(table.oid).map(|(child, key)| (child, key, Side::Parent)))
@@ -178,9 +188,13 @@ async fn check_obligations(
     }
     // One round trip for all of the constraints.
     if checks.iter().map(|(.., keys)| keys.len()).sum::<usize>() <= MOST_PREFETCHED {
-        for (_, key, _, keys) in checks.iter().skip(1) {
-            let parents = parents_without_nulls(context, key, keys.clone())?;
-            parents.into_iter().for_each(|parent| transaction.read_ahead(parent));
+        let mut parents = Vec::new();
+        for (_, key, _, keys) in checks.iter().filter(|_| checks.len() > 1) {
+            parents.extend(parents_without_nulls(context, key, keys.clone())?);
+        }
+        parents.iter().for_each(|parent| transaction.read_ahead(parent.clone()));
+        if let Some(wait) = wait {
+            hold_parents(transaction, &parents, wait).await?;
         }
     }
     for (child, key, side, keys) in checks {
@@ -283,13 +297,10 @@ async fn verify_with(
     let parents = parent_keys(context, key, &keys)?;
     transaction.guard_schema(TableId(key.parent));
     if let Protection::EachParent { wait: Some(wait) } = protection {
-        // Nobody can remove a key that this transaction has locked.
-        let exposed = parents.iter().filter(|parent| !transaction.holds_exclusively(parent));
-        let locks: Vec<Key> = exposed.map(existence_key).collect();
         if let [parent] = &parents[..] {
             transaction.read_ahead(parent.clone());
         }
-        transaction.lock(&locks, LockMode::Share, wait).await?;
+        hold_parents(transaction, &parents, wait).await?;
     }
     if protection != Protection::WholeIndex {
         parents.iter().for_each(|parent| transaction.require_existence(parent));
@@ -311,6 +322,14 @@ async fn verify_with(
         transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
     }
     Err(violation(context, &catalog, child, key, side, &key_of(&key.columns, orphan)).into())
+}
+
+/// Keeps others from removing `parents`. Those of several constraints take one round trip if they are asked for together.
+async fn hold_parents(transaction: &Transaction, parents: &[Key], wait: Wait) -> Outcome<()> {
+    // Nobody can remove a key that this transaction has locked.
+    let exposed = parents.iter().filter(|parent| !transaction.holds_exclusively(parent));
+    let locks: Vec<Key> = exposed.map(existence_key).collect();
+    Ok(transaction.lock(&locks, LockMode::Share, wait).await?)
 }
 
 /// Where the parents with these values would be, in the index that the foreign key refers to.

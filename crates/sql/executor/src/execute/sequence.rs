@@ -228,10 +228,11 @@ impl Services {
 
 async fn read_for_update(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
     let key = [key(sequence)];
-    transaction.snapshot().await?;
+    transaction.begin_tentatively().await?;
     transaction.claim_ahead(&key, LockMode::Write);
     let position = read(transaction, sequence).await?;
     transaction.lock(&key, LockMode::Write, Wait::Forever).await?;
+    transaction.confirm_snapshot().await?;
     Ok(position)
 }
 
