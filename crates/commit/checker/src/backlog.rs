@@ -14,18 +14,24 @@ pub struct Backlog {
     since: Time,
     in_long_turns: Duration,
     /// Long turns took more than half of the last period.
-    pub is_standing: bool,
+    was_standing: bool,
 }
 
 impl Backlog {
-    /// Called once in each turn.
+    /// Whether long turns took more than half of the last period, or have of this one already. A crowd doubles with
+    /// each round trip until it is told, so the turn that has just ended counts too.
+    pub fn is_standing(&self, context: &Context) -> bool {
+        self.was_standing || 2 * (self.in_long_turns + context.last_turn) > PERIOD
+    }
+
+    /// Called once in each turn, after its messages.
     pub fn observe(&mut self, context: &Context) {
         if context.last_turn >= LONG_TURN {
             self.in_long_turns += context.last_turn;
         }
         let elapsed = context.now - self.since;
         if elapsed >= PERIOD {
-            self.is_standing = 2 * std::mem::take(&mut self.in_long_turns) > elapsed;
+            self.was_standing = 2 * std::mem::take(&mut self.in_long_turns) > elapsed;
             self.since = context.now;
         }
     }

@@ -412,7 +412,7 @@ impl Node for Checker {
                 context.send(from, FromChecker::Reply { id, reply });
             }
             ToChecker::Ask { id, question: Question::Ping } => {
-                let reply = Reply::Pong { is_behind: self.backlog.is_standing };
+                let reply = Reply::Pong { is_behind: self.backlog.is_standing(context) };
                 context.send(from, FromChecker::Reply { id, reply });
             }
             ToChecker::Release { transaction, keys } => self.claims.release(transaction, keys),

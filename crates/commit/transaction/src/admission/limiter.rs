@@ -106,7 +106,9 @@ impl Limiter {
 
     fn limit(&self) -> usize {
         let returned = self.issued.saturating_sub(self.in_use());
-        self.least + returned.max(self.returned_before) * self.share_percent / 100
+        // The halving that congestion will bring at the period's end counts at once, or the limit would go on doubling.
+        let share_percent = self.share_percent >> u32::from(self.is_congested);
+        self.least + returned.max(self.returned_before) * share_percent / 100
     }
 
     fn issue(&mut self) -> Option<Permit> {
