@@ -140,8 +140,8 @@ With those, three of three got through under the same pauses, in 49 to 65 s at a
 it wants all reads to hold at any snapshot that a commit is judged from. We kept the oracle as it was.
 
 **"Timed out waiting for storage", for a query by a new index.** It looks up 300,000 rows in some 150 exchanges, and failed if any one took 2 s. We could not bring that about by starving processors: on two cores
-at a load of 55, ten such queries took 5 to 18 s and none failed. So what stalled storage that day is not known. But no dump of terabytes can depend on there being no such stall. A query
-that has already run for 2 s is past any promise of a quick answer, and now waits as long as a write does.
+at a load of 55, ten such queries took 5 to 18 s and none failed. So what stalled storage that day is not known. The error is what is promised for such a stall, but no dump of terabytes can depend on there being none. We first let
+any query that had already run for 2 s wait as long as a write does (7199b39). That changed a promise for clients who had not asked, so it is now a setting, `ledgerline.patient_reads`.
 
 ## What remains
 

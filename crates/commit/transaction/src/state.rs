@@ -100,8 +100,8 @@ pub(crate) struct State {
     pub waited: Duration,
     /// See [`Transaction::expect_writes`].
     statement_is_writing: bool,
-    /// When the client's running statement was announced.
-    query_began: Option<Time>,
+    /// See [`Transaction::read_patiently`].
+    reads_patiently: bool,
     /// Of the rows that such a statement has read.
     row_sizes: RowSizes,
     pub reads: ReadSet,
@@ -248,7 +248,6 @@ impl Transaction {
     /// says where it is to wait.
     pub fn announce_statement(&self, class: Class) {
         let mut state = self.state();
-        state.query_began = Some(self.database.now());
         match state.permit {
             Some(_) => self.database.note_further_statement(state.class),
             None => state.class = class,
@@ -304,6 +303,11 @@ impl Transaction {
         self.state().statement_is_writing = true;
     }
 
+    /// From now on all of its lookups wait as long as [a writer's](Self::expect_writes). Only a client may ask for that.
+    pub fn read_patiently(&self) {
+        self.state().reads_patiently = true;
+    }
+
     /// Undoes the statement so far, and returns the error that has it run again.
     pub fn restart_statement(&self) -> Error {
         self.state().undo_statement();
@@ -331,7 +335,6 @@ impl Transaction {
         let mut state = self.state();
         state.waited = Duration::ZERO;
         state.statement_is_writing = false;
-        state.query_began = None;
         state.earlier_bytes = state.writes.bytes();
         state.row_sizes = RowSizes::default();
         state.end_query();
@@ -595,10 +598,7 @@ impl Transaction {
     /// Whether lookups that have timed out are to be made again. The first call sets the time to `give_up`.
     fn may_wait_longer(&self, give_up: &mut Option<Time>) -> bool {
         let (now, config, mut state) = (self.database.now(), self.database.config(), self.state());
-        // It was past the time limit of a read before these lookups were made, so it is a report or a dump.
-        let is_long_query = state.query_began.is_some_and(|began| now - began > 2 * config.read_patience);
-        let only_reads = state.tracking_stopped || state.is_read_only();
-        if !(state.statement_is_writing || is_long_query && only_reads) {
+        if !state.statement_is_writing && !state.reads_patiently {
             return false;
         }
         state.waited = Duration::ZERO;

@@ -9,7 +9,6 @@ use planner::expression::Expr;
 use planner::optimize;
 use planner::plan::{Plan, Program};
 use transaction::Transaction;
-use transaction::admission::Class;
 use types::{Error, Value};
 
 use self::format::{Decoder, Format};
@@ -39,7 +38,6 @@ pub async fn run(
         transaction.end_statement();
         return copied;
     }
-    transaction.announce_statement(Class::Reader);
     let mut table = 0;
     let (program, names) = match &copy.query {
         Some(query) => {
@@ -68,9 +66,7 @@ pub async fn run(
         }
     };
     let _shown = context.show_progress(table, Work::CopyTo);
-    let copied = copy_out(context, transaction, &program, names, &format, client).await;
-    transaction.end_statement();
-    copied
+    copy_out(context, transaction, &program, names, &format, client).await
 }
 
 /// Takes the table lock that goes with COPY FROM. Unlike the copying, it can be run again.

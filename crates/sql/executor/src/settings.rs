@@ -93,6 +93,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("lc_monetary", "C", Kind::Only(&[])),
     ("lc_numeric", "C", Kind::Only(&[])),
     ("lc_time", "C", Kind::Only(&[])),
+    ("ledgerline.patient_reads", "off", Kind::Boolean),
     ("ledgerline.trace", "off", Kind::Boolean),
     (READ_COMMITTED, "snapshot", Kind::Text),
     ("lock_timeout", "0", Kind::Text),
@@ -193,6 +194,8 @@ pub struct Settings {
     pub statement_time_limit: Option<Duration>,
     /// Each statement is followed by a notice of what it waited for.
     pub traces: bool,
+    /// Queries wait for a stalled storage node as long as writes do.
+    pub has_patient_reads: bool,
     pub idle_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     /// `log_min_duration_statement`: a statement that takes this long is logged.
@@ -220,6 +223,7 @@ impl Settings {
             statement_timeout: None,
             statement_time_limit: None,
             traces: false,
+            has_patient_reads: false,
             lock_timeout: None,
             slow_statement_time: None,
             idle_timeout: None,
@@ -386,6 +390,7 @@ impl Settings {
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
+            "ledgerline.patient_reads" => self.has_patient_reads = value == "on",
             "ledgerline.trace" => self.traces = value == "on",
             "wal_sender_timeout" => _ = timeout()?,
             "lock_timeout" => self.lock_timeout = timeout()?,

@@ -81,14 +81,15 @@ fn the_wait_for_the_newest_rights_is_part_of_the_statements() {
     assert!(clock.now() - began <= Duration::from_secs(2), "it waited {:?}", clock.now() - began);
 }
 
-/// Storage stands still for four seconds, in the fourth second of a query.
+/// Storage stands still for four seconds, from the third second of a query on.
 #[test]
-fn a_query_that_is_past_the_limit_anyway_outlasts_a_stall() {
+fn a_long_query_outlasts_a_stall_only_if_its_client_has_asked_for_that() {
     let slow = "SELECT (SELECT n FROM t WHERE a = wanted) FROM generate_series(1, 2) wanted WHERE pg_sleep(wanted) IS NOT NULL";
     for (before, query, outcome) in [
-        ("SELECT 1", slow.to_owned(), true),
-        ("BEGIN READ ONLY", format!("COPY ({slow}) TO STDOUT"), true),
-        ("BEGIN", slow.to_owned(), false),
+        ("SET ledgerline.patient_reads = on", slow.to_owned(), true),
+        ("SET ledgerline.patient_reads = on; BEGIN READ ONLY", format!("COPY ({slow}) TO STDOUT"), true),
+        ("SELECT 1", slow.to_owned(), false),
+        ("BEGIN READ ONLY", format!("COPY ({slow}) TO STDOUT"), false),
     ] {
         let mut world = World::new();
         let (mut reader, other) = (world.set_up(TABLE), world.connect());

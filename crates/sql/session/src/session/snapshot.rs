@@ -88,6 +88,9 @@ impl Session {
         let transaction = open.transaction.clone();
         if !context.has_snapshot.get() {
             transaction.set_isolation(context.isolation_level());
+            if context.state.borrow().settings.has_patient_reads {
+                transaction.read_patiently();
+            }
             if context.state.borrow().read_only && open.savepoints.is_empty() {
                 // Whoever writes no row is serializable at its snapshot, even if it commits a notification.
                 if transaction.isolation() == Isolation::Serializable {
