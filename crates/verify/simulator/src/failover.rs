@@ -7,6 +7,9 @@ use crate::run::Run;
 use protocol::{NodeId, Time};
 use std::time::Duration;
 
+/// The longest gap after the loss of a machine or a process.
+const FAILOVER_LIMIT: Duration = Duration::from_millis(500);
+/// The longest after a link is cut, and how long the gateways are watched.
 const LIMIT: Duration = Duration::from_secs(1);
 const BUCKETS: [(u64, &str); 5] = [
     (100, "failovers_within_100_ms_total"),
@@ -25,14 +28,14 @@ impl Run {
             victims = Vec::from_iter(self.dice.pick_any(&victims));
         }
         self.take_away(&victims);
-        self.time_recovery(&victims);
+        self.time_recovery(&victims, FAILOVER_LIMIT);
     }
 
     /// Nobody is lost, so even the gateways at both ends of the link must go on.
     pub fn go_around(&mut self) {
         self.get_busy();
         self.cut_a_link();
-        self.time_recovery(&[]);
+        self.time_recovery(&[], LIMIT);
     }
 
     fn get_busy(&mut self) {
@@ -44,13 +47,12 @@ impl Run {
         self.pass(Duration::from_millis(100));
     }
 
-    fn time_recovery(&mut self, victims: &[NodeId]) {
+    fn time_recovery(&mut self, victims: &[NodeId], limit: Duration) {
         let gap = self.longest_gap(victims);
         self.note(format_args!("the longest gap is {gap:?}"));
+        assert!(gap < limit, "slow failover: a gateway commits nothing for {gap:?}");
         let bucket = BUCKETS.iter().find(|(millis, _)| gap < Duration::from_millis(*millis));
-        self.stage.count(
-            bucket.unwrap_or_else(|| panic!("slow failover: a gateway commits nothing for {gap:?}")).1,
-        );
+        self.stage.count(bucket.expect("the last bucket is the longest limit").1);
     }
 
     fn longest_gap(&mut self, victims: &[NodeId]) -> Duration {
