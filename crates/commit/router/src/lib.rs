@@ -118,9 +118,7 @@ impl Router {
                 }
             }
             FromSequencer::Cut(cut) => {
-                if self.uplink.leader == Some(from) {
-                    self.uplink.heard(context.now);
-                }
+                self.uplink.note_cut_from(from, context.now);
                 self.add_cut(from, cut, context);
             }
             FromSequencer::ReadIndex { request, reply } => self.snapshots.hear(from, request, reply),
@@ -253,7 +251,7 @@ impl Router {
 
         let mut replaying = Time::NEVER;
         if *stirred || replay.is_busy() {
-            let sequencers = followers_first(&topology.sequencer, uplink.leader);
+            let sequencers = followers_first(&uplink.live_replicas(topology, context.now), uplink.leader);
             replaying = replay.tick(
                 sessions,
                 &live.ring,

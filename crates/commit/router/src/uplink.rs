@@ -2,9 +2,9 @@
 
 use crate::Config;
 use crate::merge::Merger;
-use protocol::message::cut::{Holdings, ToSequencer};
+use protocol::message::cut::{Cut, Holdings, ToSequencer};
 use protocol::message::stream::{Progress, ToRouter};
-use protocol::{Context, NodeId, Role, Time, Topology};
+use protocol::{Context, NodeId, Role, Time, Topology, timing};
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +14,8 @@ pub struct Uplink {
     pub leader: Option<NodeId>,
     term: u64,
     heard_at: Time,
+    /// When each replica last pushed a cut.
+    pushed_at: BTreeMap<NodeId, Time>,
     reported_at: Time,
     has_news: bool,
     /// The least time between reports that travel alone.
@@ -37,6 +39,21 @@ impl Uplink {
 
     pub fn heard(&mut self, now: Time) {
         self.heard_at = now;
+    }
+
+    pub fn note_cut_from(&mut self, replica: NodeId, now: Time) {
+        self.pushed_at.insert(replica, now);
+        if self.leader == Some(replica) {
+            self.heard(now);
+        }
+    }
+
+    /// The sequencer's replicas that are pushing cuts, or all of them if none is. A checker that replaces another
+    /// may need a replay at once, and cannot wait for a replica that was lost with the same machine.
+    pub fn live_replicas(&mut self, topology: &Topology, now: Time) -> Vec<NodeId> {
+        self.pushed_at.retain(|_, at| now - *at < Cut::IDLE_INTERVAL + timing::HEARTBEAT);
+        let is_live = |replica: &NodeId| self.pushed_at.is_empty() || self.pushed_at.contains_key(replica);
+        topology.sequencer.iter().copied().filter(is_live).collect()
     }
 
     fn is_silent(&self, config: &Config, now: Time) -> bool {
