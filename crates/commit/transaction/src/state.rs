@@ -98,6 +98,9 @@ pub(crate) struct State {
     most_reads: Option<usize>,
     /// How much of the statement's patience its snapshot has used up.
     pub waited: Duration,
+    /// It waited long for admission, so its thread is overloaded. To save a round trip by a tentative snapshot, or by a
+    /// check with its first lock, would then only add work, and lengthen the queues for contested rows.
+    pub was_held_back: bool,
     /// See [`Transaction::expect_writes`].
     statement_is_writing: bool,
     /// See [`Transaction::read_patiently`].
@@ -266,6 +269,7 @@ impl Transaction {
         };
         let mut state = self.state();
         state.permit = Some(permit);
+        state.was_held_back |= waited > protocol::timing::STALL;
         if !waited.is_zero() {
             state.trace.note(format_args!("admitted"));
         }

@@ -57,7 +57,7 @@ impl Transaction {
             && !state.intentions.is_queueing;
         // At a checker that is behind, the grant would run out before it could be used.
         let is_behind = || self.database.backlog(checker, |backlog| backlog.limiter.is_crowded());
-        if !is_worthwhile || is_behind() || !state.can_be_checked(&topology) {
+        if !is_worthwhile || state.was_held_back || is_behind() || !state.can_be_checked(&topology) {
             return None;
         }
         let keys = keys.iter().map(|&key| (key.clone(), Access::EXCLUSIVE)).collect();

@@ -43,7 +43,7 @@ impl Transaction {
         let waited = self.gain_admission().await?;
         let (mut state, newest) = (self.state(), self.database.stream(|stream| stream.newest_epoch()));
         state.waited = waited;
-        if let Some(epoch) = newest.filter(|_| state.snapshot.is_none()) {
+        if let Some(epoch) = newest.filter(|_| state.snapshot.is_none() && !state.was_held_back) {
             (state.id, state.snapshot) = (self.database.transaction_id(epoch), Some(epoch));
             state.in_use = Some(self.database.use_snapshot(epoch));
             state.trace.note(format_args!("starts at the tentative snapshot {epoch}"));
