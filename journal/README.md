@@ -34,6 +34,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
 - [Admission](admission.md): waiting is free, and refusing is not
 - [A short run queue](a-short-run-queue.md): one limiter, and why commits fell during a surge
+- [A few base times](a-few-base-times.md): fewer tuned constants, how they are counted, and the mechanisms that went
+- [Losing a machine](losing-a-machine.md): five waits that ran one after the other
 - [One way around a slow peer](one-way-around-a-slow-peer.md): one selector, credit, token bucket and back-off, and a count of what is left
 - [Levelling off](levelling-off.md): why memory and disk kept growing, and what still does
 - [Cut links](cut-links.md): going around by way of a third machine

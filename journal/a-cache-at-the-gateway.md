@@ -51,7 +51,7 @@ A huge table that is read at random would only churn. Each miss pays for 4 KiB o
 **A wrong guess.** We first judged that by hits alone: memory so far, over the share of lookups that hit. One `count(*)` over an event's 20,000 seats then missed 20,000 times at once,
 and a table of 40 MB was given up as huge. Now it also counts how often a fill runs into the table's end or into cached rows, which a burst does not distort.
 
-The same count tells a small table, which is then brought in whole. Filled by misses alone, a table needs about a thousand lookups to meet nearly all of its 256 buckets.
+The same count told a small table, which was then brought in whole, until that [went for want of a measured gain](a-few-base-times.md#what-went). Filled by misses alone, a table needs about a thousand lookups to meet nearly all of its 256 buckets.
 At 100 checkouts a second, a trace still showed a dozen lookups at storage in each checkout after ten seconds.
 
 ## What holds it to the truth

@@ -2,7 +2,7 @@
 
 **Problem.** In version 0.2 ten mechanisms each picked a healthy replica, with moving averages and back-offs of their own, and streams had two credit protocols and three rate limits.
 **Decision.** One crate, `flow`, has one replica selector, one estimate of latency, one back-off, one credit protocol and one token bucket. Races, trials, suspects, the slow ranking and shunning are gone.
-**The number.** With a fifth of the servers starved, the selector takes read p99 from 22 and 20 ms to 14 and 13, in two seeds of three. **There are fewer mechanisms, 25 for 30, but not fewer constants:** 51 as before in this part, and 422 for 290 in all.
+**The number.** With a fifth of the servers starved, the selector takes read p99 from 22 and 20 ms to 14 and 13, in two seeds of three. **There are fewer mechanisms, 25 for 30, but not fewer constants:** 51 as before in this part, and 422 for 290 in all. [A later change](a-few-base-times.md) mended that.
 
 ## The selector
 
@@ -39,11 +39,24 @@ The aims were a p99 within 1.25 times with journals paused 1% of the time, no jo
 **That does not prove 1.25.** Against the undisturbed sales on either side, the first row is within 1.1, but its host was withholding time, and its p99s are high enough to hide a pause. In the others the middle ratios
 are 1.19, 0.93, 1.27 and 1.46, on a machine whose undisturbed p99 itself varied fivefold. No client saw an error, and at most one attempt in 200 went void, as a rule fewer than one in 600.
 
+**Later, the simulator gave figures that noise cannot hide.** `contention --frozen leaders` or `--frozen journals`, with `--frozen-percent 1 --checkers 4 --reads 50000 --seconds 50`, has six journals, and the leader of one beside each of
+four gateways. The round trip is 3 ms. The last row is a further run of real processes on 32 cores, with four gateways, eight journals and 18 s for each sale. Commit p99 / p99.9 in ms:
+
+| | none | leader, 100 ms | leader, 500 | all three, 100 | all three, 500 |
+|---|---|---|---|---|---|
+| the contention of 50,000 commits/s, seed 1 | 32.3 / 43 | 33.2 / 74 | 32.7 / 44 | 33.3 / 75 | 32.3 / 43 |
+| that of 150,000, seed 2 | 39.9 / 46 | 40.8 / 78 | 41.3 / 80 | 40.8 / 77 | 40.7 / 69 |
+| real, at 3,000 commits/s | 69, 70, 68 / 95 to 105 | 65 / 97 | 64 / 95 | 55 / 86 | 59 / 82 |
+
+In simulation the commits' p99 is within 1.04 times, and the reads' is unchanged. A pause catches only what is appended before the gateway notices, which was at most one commit in 500 on real processes.
+Those take 30 to 40 ms longer, so pauses show at p99.9 and not at p99. The real run agrees, though its undisturbed p99 is again ten times its median, for a reason that we did not find. In it the busiest journal had 1.1 times the mean load, and 1.95 times
+while another was busy, which got none.
+
 **Load is even, and a busy journal is avoided.** The busiest journal had 1.02 and 1.15 times the mean. A leader that was stopped for 10 ms in every 15 got 0.03 of the mean, the busiest other 1.4 and 2.0, and p99 did not rise.
 That holds while gateways have equal traffic and equal shares of the leaders, which `ledgerline plan` sees to. Nothing in the gateway enforces it.
 
 **The gap is missed.** In 300 seeds of the simulator's `failover`, two are over 500 ms: 569 and 560. Both cut off a machine that has a sequencer and a checker. The checker's
-seat was given away 550 ms later, which is an election and then the new leader's whole patience with the checker, one after the other. Counting that patience from when routers last heard the checker should mend it, and is not built.
+seat was given away 550 ms later, which is an election and then the new leader's whole patience with the checker, one after the other. Counting that patience from when routers last heard the checker looked like the cure, and [was only a part of it](losing-a-machine.md).
 On real processes, one run of `ledgerline faults run --only freeze,power-off` froze or powered off a machine 18 times, with five machines and all clients on six cores, and broke no promise. The worst gap in commits was 418 ms
 after a loss of power, and 584 after a freeze. The medians for each kind of fault were 158 to 376.
 
@@ -80,4 +93,4 @@ Without them [a load made 30,000 rows a second in place of 375,000](large-write-
 Where the mechanisms were merged, these went: the two times for shunning, the laps, lead and interval of races, the odds and lull of trials, the suspects' longest pause and memory, the slow ranking's memory,
 the worth of another message, a journal's slack and its time to give up on a leader, the gate's tolerable latency and patience in overload, and the window's two spans. The rest of that column only changed their names.
 As many came, partly because factors that had been bare numbers in formulas now have names, and only so are counted. The rise elsewhere is that of new features: the shorter commit path,
-READ COMMITTED, saved snapshots, the change log and the row log, bulk loads, and limits on what one client can make a gateway hold. **The aim of fewer constants is missed.**
+READ COMMITTED, saved snapshots, the change log and the row log, bulk loads, and limits on what one client can make a gateway hold. That missed the aim of fewer constants, until they were [derived from a few](a-few-base-times.md). The script has since become stricter.

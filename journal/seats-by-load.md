@@ -55,4 +55,12 @@ At first the last row made 104,000 commits a second, ten seconds late, and never
 
 **It is not enough.** With its sockets, the busiest checker is [nine tenths busy at the target](../docs/capacity.md).
 
-**Not measured:** a division on real machines. No test cluster reaches the 100,000 requests a second at which it begins.
+## Sooner
+
+[On real machines](the-price-of-the-shorter-path.md#what-else-filled) a checker was 95% busy for eight seconds before it was relieved. Placement looked once a second, wanted three such looks, and forgot them all if one answer was late. And it
+waited for 50,000 requests a second, which we had taken for a fifth of a core. On those machines it seems to have been nearly all of one.
+
+Now it looks ten times a second, keeps a checker's last answer, and acts from 20,000 a second. From 40,000 it wants only half a second of evidence, and may divide the bucket. In placement's own test the new bounds are then proposed within a second.
+The checkers that gain keys need one more to follow them. Below 40,000 it still waits for two seconds, so that a load which wanders is not chased.
+
+**Not measured:** any of that on real machines, or a division there. Nor did we get the figure at 300,000 commits a second with 32 checkers: the simulation was given up once more, after about thirteen minutes.
