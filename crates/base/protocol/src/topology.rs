@@ -148,12 +148,14 @@ impl Topology {
         }
     }
 
-    /// The least time between cuts. Each cut costs a packet to every subscriber, so it grows with
-    /// the cluster, from 1 ms to 2.5 ms at five hundred nodes. It is longer where routers are few,
-    /// so that sending takes no more than about a third of their time.
+    /// The least time between cuts. Each cut costs three packets to every gateway and one to every other
+    /// subscriber, so it grows with the cluster, from 1 ms to 2.5 ms at thirteen gateways or five hundred nodes.
+    /// It is longer where routers are few, so that sending takes no more than about a third of their time.
     pub fn tick(&self) -> Duration {
         let routers = self.shards.values().map(Vec::len).sum::<usize>().max(1);
-        let micros = (self.nodes.len() * 5).max(self.nodes_in(Role::Storage).count() * 100 / routers);
+        let for_gateways = (self.nodes_in(Role::Gateway).count() * 200).min(2500);
+        let for_routers = self.nodes_in(Role::Storage).count() * 100 / routers;
+        let micros = (self.nodes.len() * 5).max(for_gateways).max(for_routers);
         Duration::from_micros((micros as u64).clamp(1000, 10_000))
     }
 

@@ -1,7 +1,7 @@
 //! How a process reaches the nodes of a topology: by which way, and with what protection.
 
 use crate::{Security, SwitchAddress};
-use protocol::{Role, Topology};
+use protocol::Role;
 use std::net::SocketAddrV4;
 
 #[derive(Clone, Default)]
@@ -56,18 +56,15 @@ impl Route {
 
 /// The roles that a node in `role` reaches without the switch. These links carry the steps of every snapshot and
 /// every commit, one after another, and each carries a message or two for a cut however many transactions there are.
-pub fn direct_peers(role: Role, topology: &Topology) -> &'static [Role] {
-    /// With more journals than this, routers and the sequencer need their switches to limit the packets from them.
-    const FEW_JOURNALS: usize = 16;
-    match (role, topology.journals.len() <= FEW_JOURNALS) {
-        (Role::Gateway, _) => &[Role::Sequencer],
-        (Role::Journal, true) => &[Role::Journal, Role::Sequencer, Role::Router],
-        (Role::Journal, false) => &[Role::Journal],
-        (Role::Sequencer, true) => &[Role::Sequencer, Role::Router, Role::Gateway, Role::Journal],
-        (Role::Sequencer, false) => &[Role::Sequencer, Role::Router, Role::Gateway],
-        (Role::Router, true) => &[Role::Sequencer, Role::Checker, Role::Journal],
-        (Role::Router, false) => &[Role::Sequencer, Role::Checker],
-        (Role::Checker, _) => &[Role::Router],
-        (Role::Storage, _) => &[],
+///
+/// A journal's reports and slices are not among them: there are many journals, and the switches merge their packets.
+pub fn direct_peers(role: Role) -> &'static [Role] {
+    match role {
+        Role::Gateway => &[Role::Sequencer],
+        Role::Journal => &[Role::Journal],
+        Role::Sequencer => &[Role::Sequencer, Role::Router, Role::Gateway],
+        Role::Router => &[Role::Sequencer, Role::Checker],
+        Role::Checker => &[Role::Router],
+        Role::Storage => &[],
     }
 }

@@ -120,18 +120,19 @@ impl Snapshots {
         config: &Config,
         context: &mut Context,
     ) -> Time {
-        if !self.waiting.is_empty() && context.now >= self.due(askers, config) {
+        if !self.waiting.is_empty() && context.now >= self.due(askers, topology, config) {
             self.send_request(&topology.sequencer, context);
         }
         let is_busy = !self.waiting.is_empty() || self.in_flight.len() > 1;
-        self.next_request_at = if is_busy { self.due(askers, config) } else { Time::ZERO };
+        self.next_request_at = if is_busy { self.due(askers, topology, config) } else { Time::ZERO };
         if self.waiting.is_empty() { Time::NEVER } else { self.next_request_at }
     }
 
     /// The earliest time for the next request.
-    fn due(&self, askers: usize, config: &Config) -> Time {
+    fn due(&self, askers: usize, topology: &Topology, config: &Config) -> Time {
         let spacing = if self.in_flight.len() < MOST_IN_FLIGHT {
-            self.spacing(askers, config)
+            // One request for each cut is enough, unless that would make askers wait for most of a round trip.
+            self.spacing(askers, config).max(topology.tick().min(self.latency.mean() / 2))
         } else {
             config.retry_interval
         };

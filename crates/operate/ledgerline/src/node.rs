@@ -55,8 +55,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let data = directory.node(spec.role, me);
     std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
     let share = Share::of(&seed, &site);
-    let endpoint =
-        Endpoint::member(me, listener, access).dialling_directly(runtime::direct_peers(spec.role, &seed));
+    let endpoint = Endpoint::member(me, listener, access).dialling_directly(runtime::direct_peers(spec.role));
     Ok(match spec.role {
         Role::Gateway => {
             // The supervisor keeps the port open across our restarts.

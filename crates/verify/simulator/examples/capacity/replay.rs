@@ -191,7 +191,7 @@ fn play(players: &mut [Player], address: SwitchAddress, has_switch: bool, start:
             .map(|player| {
                 let NodeSpec { address, role, .. } = &player.topology.nodes[&player.id];
                 let endpoint = Endpoint::member(player.id, listen(address), access.clone());
-                let direct_peers = runtime::direct_peers(*role, &player.topology);
+                let direct_peers = runtime::direct_peers(*role);
                 runtime::drive(player, endpoint.dialling_directly(direct_peers))
             })
             .collect();
