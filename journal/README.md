@@ -30,6 +30,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Fewer wake-ups](fewer-wake-ups.md): threads taken out of a commit's way, and five things that gained nothing
 - [Cold caches](cold-caches.md): why a statement costs what it does, and the three of twelve remedies that stayed
 - [The price of the shorter path](the-price-of-the-shorter-path.md): 204 commits a second for each core on calm hosts, and why starved ones give less than before
+- [Too many packets](too-many-packets.md): why the shorter path gained nothing on real machines, until it sent less
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
 - [Admission](admission.md): waiting is free, and refusing is not

@@ -4,6 +4,8 @@
 **Decision.** Keep the shorter path, and make a gateway's processor time the next thing to cut. The three-fold comparison with 0.2 waits until then.
 **The number.** On calm hosts 164 cores carried 33,500 commits a second within 100 ms, which is 204 for each. **On starved hosts they carried 14,600, and on smaller clusters version 0.2 did better than this one.**
 
+Later runs found that [packets](too-many-packets.md) mattered more than processor time. This page tells how things stood before that.
+
 The rounds are in [separate-machines-0.3.csv](../benchmarks/results/separate-machines-0.3.csv). All are `peak` with TLS, 3 million accounts and 75 to 300 events, undisturbed, and each is a single run.
 Four sets of machines, A to D, were lent at different times. None was picked or swapped. All these builds predate the [one limiter](a-short-run-queue.md).
 
