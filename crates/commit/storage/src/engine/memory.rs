@@ -18,6 +18,8 @@ pub struct Disk(Arc<Mutex<Platter>>);
 struct Platter {
     /// Every value that each key has had, by the number of its commit.
     keys: BTreeMap<Key, Vec<(u64, Option<Bytes>)>>,
+    /// The size of each key that has a value now. In a long run most have been deleted.
+    sizes: BTreeMap<Key, u64>,
     commits: u64,
     durable: u64,
     /// The last commit that deleted a range.
@@ -87,11 +89,23 @@ impl Disk {
 }
 
 impl Platter {
+    fn write(&mut self, key: Key, value: Option<Bytes>, commit: u64) {
+        match &value {
+            Some(value) => self.sizes.insert(key.clone(), (key.len() + value.len()) as u64),
+            None => self.sizes.remove(&key),
+        };
+        self.keys.entry(key).or_default().push((commit, value));
+    }
+
     fn roll_back(&mut self, last: u64) {
         self.keys.retain(|_, values| {
             values.retain(|(commit, _)| *commit <= last);
             !values.is_empty()
         });
+        let sizes = self.keys.iter().filter_map(|(key, values)| {
+            Some((key.clone(), (key.len() + values.last()?.1.as_ref()?.len()) as u64))
+        });
+        self.sizes = sizes.collect();
         (self.commits, self.durable, self.flushing) = (last, last, None);
         self.range_deleted = self.range_deleted.min(last);
     }
@@ -127,8 +141,7 @@ impl Engine for Memory {
         self.staged.retain(|(key, _)| !keys.contains(key));
         let mut platter = self.disk.lock();
         platter.range_deleted = platter.commits + 1;
-        let doomed = platter.keys.range::<Key, _>(&keys.start..&keys.end);
-        let doomed = doomed.filter(|(_, values)| values.last().is_some_and(|(_, value)| value.is_some()));
+        let doomed = platter.sizes.range::<Key, _>(&keys.start..&keys.end);
         self.staged.extend(doomed.map(|(key, _)| (key.clone(), None)));
     }
 
@@ -137,7 +150,7 @@ impl Engine for Memory {
         platter.commits += 1;
         let commit = platter.commits;
         for (key, value) in self.staged.drain(..) {
-            platter.keys.entry(key).or_default().push((commit, value));
+            platter.write(key, value, commit);
         }
         Ok(MemorySnapshot { disk: self.disk.clone(), commit })
     }
@@ -157,7 +170,7 @@ impl Engine for Memory {
         // none of those holds these keys.
         let commit = platter.durable;
         for (key, row) in file {
-            platter.keys.entry(key).or_default().push((commit, Some(row)));
+            platter.write(key, Some(row), commit);
         }
         Ok(())
     }
@@ -189,9 +202,7 @@ impl Engine for Memory {
     }
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {
-        let platter = self.disk.lock();
-        let rows = platter.keys.range::<Key, _>(&keys.start..&keys.end);
-        rows.filter_map(|(key, values)| Some((key.len() + values.last()?.1.as_ref()?.len()) as u64)).sum()
+        self.disk.lock().sizes.range::<Key, _>(&keys.start..&keys.end).map(|(_, bytes)| bytes).sum()
     }
 
     fn space(&self) -> Option<Space> {
@@ -202,7 +213,8 @@ impl Engine for Memory {
         let fork = {
             let mut platter = self.disk.lock();
             platter.durable = platter.commits;
-            Platter { keys: platter.keys.clone(), commits: platter.commits, ..Platter::default() }
+            let (keys, sizes) = (platter.keys.clone(), platter.sizes.clone());
+            Platter { keys, sizes, commits: platter.commits, ..Platter::default() }
         };
         let fork = Disk(Arc::new(Mutex::new(fork)));
         self.just_saved = Some(rewind(&mut fork.open()).map(|()| {
@@ -235,6 +247,7 @@ impl Engine for Memory {
         let mut platter = self.disk.lock();
         (platter.durable, platter.flushing) = (platter.commits, None);
         platter.keys.retain(|key, _| !damage.contains(key));
+        platter.sizes.retain(|key, _| !damage.contains(key));
         platter.corrupt.retain(|key| !damage.contains(key));
         Ok(())
     }
