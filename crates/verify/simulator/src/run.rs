@@ -14,7 +14,7 @@ use crate::nemesis::{Damage, Repair};
 use crate::plan::Plan;
 use crate::sessions::on_sale::Sale;
 use crate::trace::{Trace, Verbosity};
-use crate::workload::{Client, GatewayTimes, Mix, Stage};
+use crate::workload::{Client, GatewayTimes, Mix, Stage, Story};
 use futures_util::FutureExt;
 use protocol::message::load::GetLoad;
 use protocol::{Context, JournalId, KeyRange, KeySet, Message, Node, NodeId, Position, Time, Topology};
@@ -132,6 +132,13 @@ impl Run {
                 plan.settings.journal.piece_bytes *= 40
             }
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
+            // A storm's ranges fit in one page, and only a range of many pages is copied as a file.
+            Scenario::Storm if seed % 8 == 7 => {
+                let (storage, dice) = (&mut plan.settings.storage, &mut Dice::new(!seed));
+                (storage.page_rows, storage.copy_file_bytes) =
+                    (dice.between(2..=4), dice.between(32..=1_024));
+                mix.stories.push(Story::Truncate);
+            }
             _ => {}
         }
         trace.note(format_args!("{plan:?}\n{mix:?}"));
