@@ -4,6 +4,8 @@ mod support;
 
 use futures_util::future::{Either, select};
 use protocol::{Role, Topology};
+use simulator::{Disturbance, Effect};
+use std::time::Duration;
 use support::World;
 use support::story::{tell, tell_at};
 
@@ -270,4 +272,25 @@ fn a_statement_that_waits_for_a_session_has_not_yet_locked_its_row() {
         a SELECT pg_advisory_unlock(1)
         b …                                         => 5",
     );
+}
+
+#[test]
+fn a_lock_whose_holder_has_committed_is_free_even_if_its_checker_has_yet_to_hear_of_that() {
+    for (before, attempt, answer) in [
+        ("SELECT 1", "SELECT pg_try_advisory_lock(1)", "t"),
+        ("SELECT pg_advisory_xact_lock(1)", "SELECT pg_try_advisory_xact_lock(1)", "t"),
+        ("UPDATE jobs SET n = 7 WHERE id = 1", "SELECT n FROM jobs WHERE id = 1 FOR UPDATE NOWAIT", "7"),
+    ] {
+        let mut world = World::new();
+        let (mut holder, mut next) = (world.set_up(SETUP), world.connect());
+        world.ask(&mut next, "TABLE jobs");
+        world.ask(&mut holder, &format!("BEGIN; {before}"));
+        world.cluster.block_on(holder.wait(20));
+        let topology = world.cluster.topology();
+        let [from, to] = [Role::Router, Role::Checker].map(|role| topology.nodes_in(role).collect());
+        let until = world.cluster.clock().now() + Duration::from_millis(30);
+        world.cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
+        assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT");
+        assert_eq!(world.ask(&mut next, attempt), answer, "{attempt}");
+    }
 }

@@ -9,8 +9,8 @@ use crate::{Config, Database, Error, Result};
 use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
-use protocol::message::check::{Question, Reply};
-use protocol::{Generation, Node, NodeId};
+use protocol::message::check::{Footprint, Question, Reply};
+use protocol::{Generation, Key, Node, NodeId};
 use smallvec::{SmallVec, smallvec};
 use std::future::poll_fn;
 use std::pin::pin;
@@ -80,6 +80,16 @@ pub fn gap(waited: Duration, config: &Config) -> Duration {
 }
 
 impl Database {
+    /// Returns once the checker of `key` has seen every commit that was acknowledged before now, or may have been replaced.
+    pub(crate) async fn await_stream_of_checker(&self, key: &Key) -> Result<()> {
+        let (to, _) = self.fresh_epoch(Duration::ZERO).await?;
+        let checker = self.checker_of(key).await?;
+        let footprint =
+            Footprint { generation: self.topology().generation, snapshot: to, ..Footprint::default() };
+        self.inquire(checker, Question::Refresh { footprint, to }).await;
+        Ok(())
+    }
+
     /// Waits before a question that met [`Reply::Moved`] is asked again, and adds that to the time `paused` so far.
     pub(crate) async fn pause_for_move(&self, paused: &mut Duration) -> Result<()> {
         let config = self.config();

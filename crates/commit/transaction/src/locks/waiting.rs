@@ -201,6 +201,9 @@ impl Transaction {
             inquiry,
         };
         let mut patience = if wait == Wait::No { Patience::None } else { patient };
+        // A commit is acknowledged before its checkers see it and free its locks. A refusal that is final must not
+        // rest on such a lock.
+        let mut may_be_stale = wait == Wait::No;
         if !vigil.inquiry.is_open() {
             self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
         }
@@ -210,6 +213,10 @@ impl Transaction {
                 // The claim was sent from a tentative snapshot, which has since moved past this change.
                 Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => Patience::None,
                 Some(Reply::Changed(news)) => return Ok(Waited::Changed(news)),
+                Some(Reply::Blocked { key, .. }) if std::mem::take(&mut may_be_stale) => {
+                    Box::pin(self.database.await_stream_of_checker(&key)).await?;
+                    Patience::None
+                }
                 Some(Reply::Blocked { key, .. }) if vigil.is_over() => {
                     return Err(Error::LockNotAvailable(key));
                 }
