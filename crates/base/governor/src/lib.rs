@@ -6,7 +6,8 @@
 //! a subtraction. After enough work, or enough allocation, the call becomes a *checkpoint*:
 //!
 //! - If the statement has had the thread for a time slice, it is **preempted**. [`Governor::run`] polls
-//!   it on a fiber, which is a stack of its own, so it can be set aside in the middle of any call.
+//!   it on a fiber, which is a stack of its own, so it can be set aside in the middle of any call. A long one then
+//!   rests for a while, if other sessions are busy.
 //! - If it is cancelled, late, too large or too deep, it is **stopped**: the stack unwinds to the nearest
 //!   [`stoppable`], which returns the reason. Outside a `stoppable`, as in a commit, nothing is ever stopped.
 //!
@@ -36,7 +37,8 @@ use std::pin::Pin;
 use std::time::Duration;
 
 pub use checkpoint::{
-    is_governed, measured, memory_left, paced, reserve, stoppable, uncharged, work, work_on_bytes,
+    is_beside_traffic, is_governed, measured, memory_left, paced, reserve, stoppable, uncharged, work,
+    work_on_bytes,
 };
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, discard, offload};
@@ -55,6 +57,16 @@ pub trait Host {
 
     /// Waits for `duration`, and in any case until the thread's other work has had a turn.
     fn pause(&self, duration: Duration) -> Pause;
+
+    /// How many transactions the thread's sessions have begun so far.
+    fn transactions_begun(&self) -> u64 {
+        0
+    }
+
+    /// How long a long statement should leave the thread to other sessions, after having had it for `slice`.
+    fn rest_after(&self, _slice: Duration) -> Duration {
+        Duration::ZERO
+    }
 
     /// Whether somebody has asked for the running statement to end.
     fn is_cancelled(&self) -> bool;
@@ -97,6 +109,10 @@ pub struct Governor {
     /// The session is within a [`stoppable`].
     is_stoppable: Cell<bool>,
     running_micros: Cell<u64>,
+    /// How often the present statement has been preempted.
+    slices: Cell<u32>,
+    /// [`Host::transactions_begun`], when the present statement began.
+    transactions_before: Cell<u64>,
 }
 
 impl Governor {
@@ -108,6 +124,8 @@ impl Governor {
             account: memory::Account::default(),
             is_stoppable: Cell::new(false),
             running_micros: Cell::new(0),
+            slices: Cell::new(0),
+            transactions_before: Cell::new(0),
         }
     }
 
@@ -115,6 +133,8 @@ impl Governor {
     #[inline]
     pub fn begin_statement(&self, limits: Limits) {
         self.limits.set(limits);
+        self.slices.set(0);
+        self.transactions_before.set(self.host.transactions_begun());
         self.account.begin_statement();
     }
 

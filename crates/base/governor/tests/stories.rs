@@ -17,6 +17,8 @@ static ALLOCATOR: governor::Allocator = governor::Allocator;
 struct World {
     now_micros: Rc<Cell<i64>>,
     is_cancelled: Rc<Cell<bool>>,
+    transactions_begun: Rc<Cell<u64>>,
+    rested: Rc<Cell<Duration>>,
 }
 
 impl Host for World {
@@ -24,8 +26,17 @@ impl Host for World {
         self.now_micros.get()
     }
 
-    fn pause(&self, _: Duration) -> Pause {
+    fn pause(&self, duration: Duration) -> Pause {
+        self.rested.update(|rested| rested + duration);
         Box::pin(async {})
+    }
+
+    fn transactions_begun(&self) -> u64 {
+        self.transactions_begun.get()
+    }
+
+    fn rest_after(&self, slice: Duration) -> Duration {
+        slice
     }
 
     fn is_cancelled(&self) -> bool {
@@ -52,6 +63,21 @@ fn spin() {
     loop {
         work(1);
     }
+}
+
+#[test]
+fn only_a_long_statement_rests_and_only_while_others_begin_transactions() {
+    let rests = |slices: u32, others: u64| {
+        let (mut preemptions, mut rested) = (0, Duration::ZERO);
+        let meanwhile = |world: &World| {
+            (preemptions, rested) = (preemptions + 1, world.rested.get());
+            world.transactions_begun.update(|begun| begun + others);
+            world.is_cancelled.set(preemptions >= slices);
+        };
+        assert_eq!(run(Limits::NONE, || stoppable(spin), meanwhile), Err(Stop::Cancelled));
+        !rested.is_zero()
+    };
+    assert_eq!([rests(10, 1), rests(100, 0), rests(100, 1)], [false, false, true]);
 }
 
 #[test]

@@ -73,7 +73,7 @@ impl Default for BulkSizes {
     fn default() -> BulkSizes {
         BulkSizes {
             stride: Stride { batch_bytes: 512 << 10, batches_in_flight: 12 },
-            gentle_stride: Stride { batch_bytes: 64 << 10, batches_in_flight: 3 },
+            gentle_stride: Stride { batch_bytes: 32 << 10, batches_in_flight: 2 },
             buffer_bytes: 32 << 20,
             shared_table_bytes: 200 << 20,
             changed_bytes: 255 << 20,

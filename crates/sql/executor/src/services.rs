@@ -99,6 +99,18 @@ impl Services {
         self.traffic.is_busy(self.database.now())
     }
 
+    /// Does one step of bulk work, and then rests for as long as the [`Traffic`] calls for.
+    pub(crate) async fn step_and_rest<T>(&self, step: impl Future<Output = T>) -> T {
+        let began = self.database.now();
+        let outcome = step.await;
+        let now = self.database.now();
+        let rest = self.traffic.rest_after(now - began, now);
+        if !rest.is_zero() {
+            self.database.sleep(rest).await;
+        }
+        outcome
+    }
+
     /// The size of a load's next commit, and how many may be under way.
     pub(crate) fn stride(&self) -> Stride {
         if self.must_be_gentle() { self.bulk.gentle_stride } else { self.bulk.stride }

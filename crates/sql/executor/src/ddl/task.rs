@@ -34,8 +34,6 @@ use crate::survey::Work;
 
 /// How many parts of a table an online task scans at once.
 const PARALLEL_SCANS: usize = 8;
-/// How many of them go on at once while other sessions are busy.
-const GENTLE_SCANS: usize = 2;
 /// After a batch has met a writer, so many protect their entries one by one.
 const BATCHES_AFTER_CONFLICT: u32 = 16;
 
@@ -213,9 +211,9 @@ impl Task {
                 .unscanned
                 .chunks(buckets_each)
                 .map(|part| Progress { unscanned: part.to_vec(), ..first });
-            let turns: [Mutex<()>; GENTLE_SCANS] = Default::default();
-            let scans =
-                parts.zip(turns.iter().cycle()).map(|(part, turn)| self.scan_part(context, part, turn));
+            // Beside traffic, only one part is scanned at a time.
+            let turn = Mutex::default();
+            let scans = parts.map(|part| self.scan_part(context, part, &turn));
             if !try_join_all(scans).await?.contains(&false) {
                 return Ok(());
             }
@@ -227,7 +225,8 @@ impl Task {
         let (premise, mut wariness) = (progress.premise, 0);
         while !progress.unscanned.is_empty() {
             let _turn = if context.services.must_be_gentle() { Some(turn.lock().await) } else { None };
-            progress = self.commit_batch(context, Some(&progress), &mut wariness).await?;
+            let batch = self.commit_batch(context, Some(&progress), &mut wariness);
+            progress = context.services.step_and_rest(batch).await?;
             if progress.premise != premise && !progress.unscanned.is_empty() {
                 return Ok(false);
             }

@@ -26,8 +26,8 @@ use crate::failure::Outcome;
 /// The most rows that one wave asks for, over all its ranges.
 const WAVE_ROWS: usize = 65_536;
 const FIRST_WAVE_ROWS: usize = 8192;
-/// A gentle batch is this part of a first wave.
-const GENTLE_SHARE: usize = 8;
+/// The same for a long scan beside traffic. Its answers come at once, and the thread's other sessions wait while they are decoded.
+const GENTLE_WAVE_ROWS: usize = 256;
 const PAGE_ROWS: usize = 4096;
 /// A statement that will lock no more rows than this claims them while it reads them.
 pub const MOST_CLAIMED_AHEAD: usize = 16;
@@ -67,6 +67,8 @@ pub struct Reader {
     waves: usize,
     /// It is known to be a part of long work, however small its waves.
     is_bulk: bool,
+    /// Its waves are small, even if there is no traffic.
+    is_gentle: bool,
 }
 
 impl Reader {
@@ -90,6 +92,7 @@ impl Reader {
             ready,
             waves: 0,
             is_bulk: false,
+            is_gentle: false,
         }
     }
 
@@ -182,12 +185,17 @@ impl Reader {
         let reverse = self.order == Some(true);
         let horizon = self.waiting.get(self.lookahead.min(WAVE_ROWS / 4)).map(|row| row.0.columns());
         let limit = self.page.min(WAVE_ROWS / self.ranges.len().max(1)).max(1) as u32;
-        let is_due = move |range: &mut KeyRange| {
-            horizon.is_none_or(|far| directed(edge(range, reverse), far, reverse).is_le())
-        };
         let filters = if self.indirect { &[][..] } else { &self.filters };
         // Whoever keeps coming back for full pages of many ranges is in no hurry over one of them.
         let bulk = self.is_bulk || self.waves > 0 && self.ranges.len() * limit as usize >= BULK_WAVE_ROWS;
+        // In order, every range has to go on, or nothing could be handed out.
+        let is_gentle = bulk && self.order.is_none() && (self.is_gentle || governor::is_beside_traffic());
+        let limit = if is_gentle { limit.min(GENTLE_WAVE_ROWS as u32) } else { limit };
+        let mut places = 0..if is_gentle { GENTLE_WAVE_ROWS / limit as usize } else { usize::MAX };
+        let is_due = move |range: &mut KeyRange| {
+            horizon.is_none_or(|far| directed(edge(range, reverse), far, reverse).is_le())
+                && places.next().is_some()
+        };
         // A reduced page counts as read whole. If filters leave few rows, it is better to have them and depend on no others.
         let reduction = self.reduction.as_ref().filter(|_| self.waves > 0 || filters.is_empty());
         self.ranges.extract_if(.., is_due).map(move |range| Scan {
@@ -357,11 +365,8 @@ impl TableReader {
         if self.reader.ranges.is_empty() {
             return Ok(None);
         }
-        self.reader.expect(
-            usize::MAX,
-            if self.batches == Batches::Gentle { GENTLE_SHARE } else { 1 },
-            transaction,
-        );
+        self.reader.is_gentle = self.batches == Batches::Gentle;
+        self.reader.expect(usize::MAX, 1, transaction);
         if self.batches == Batches::Large {
             self.reader.page = (WAVE_ROWS / 2 / self.reader.ranges.len()).min(PAGE_ROWS);
         }

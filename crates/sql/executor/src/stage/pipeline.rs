@@ -57,8 +57,8 @@ impl<'a> Pipeline<'a> {
         self.sent += 1;
         let (services, lease, batch, number) = (self.services, self.lease.clone(), Rc::new(batch), self.sent);
         self.in_flight.insert(number, batch.clone());
-        self.commits
-            .push(Box::pin(async move { commit(services, &lease, &batch, suspects).await.map(|()| number) }));
+        let step = async move { commit(services, &lease, &batch, suspects).await.map(|()| number) };
+        self.commits.push(Box::pin(services.step_and_rest(step)));
         Ok(())
     }
 

@@ -31,6 +31,14 @@ impl governor::Host for Thread {
         turn.unwrap_or_else(|| Box::pin(self.services.database.sleep(duration)))
     }
 
+    fn transactions_begun(&self) -> u64 {
+        self.services.traffic.transactions_begun()
+    }
+
+    fn rest_after(&self, slice: Duration) -> Duration {
+        self.services.traffic.rest_after(slice, self.services.database.now())
+    }
+
     fn is_cancelled(&self) -> bool {
         self.canceller.0.is_raised()
     }
