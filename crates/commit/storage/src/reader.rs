@@ -107,8 +107,11 @@ pub struct Reader {
     /// Those that wait for a thread in the background. They count as long scans.
     bulk_scans: VecDeque<LongScan>,
     background: Background,
-    /// Short reads that wait for the disk. When there are too many, the node's own thread waits for the next.
+    /// Short reads that other threads are making from the disk.
     disk_reads: Background,
+    /// Those that wait to be among them, oldest first, each until when. When there are too many, more are sent elsewhere.
+    /// The node's own thread must not make them, or a disk that is behind would make each turn longer than the last.
+    disk_queue: VecDeque<(Time, Asker, Lookup)>,
     /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
     rations_used: BTreeMap<(NodeId, Epoch), usize>,
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
@@ -128,6 +131,7 @@ impl Reader {
             bulk_scans: VecDeque::new(),
             background: Background::default(),
             disk_reads: Background::default(),
+            disk_queue: VecDeque::new(),
             rations_used,
             huge_answers,
             counters,
@@ -164,11 +168,12 @@ impl Reader {
         }
         due.drain(..).try_for_each(|(asker, subject)| self.serve(asker, subject, store, context))?;
         self.arrived = due;
-        self.finish_disk_reads(store, context)?;
+        self.tend_disk_reads(store, context)?;
         self.rations_used.clear();
         self.continue_long_scan(store, context)?;
         self.tend_bulk_scans(store, context)?;
         let expiry = self.waiting.first_key_value().map_or(Time::NEVER, |(_, first)| first.until);
+        let expiry = self.disk_queue.front().map_or(expiry, |(until, ..)| expiry.min(*until));
         Ok(if self.long_scans.is_empty() { expiry } else { now })
     }
 
@@ -198,8 +203,9 @@ impl Reader {
             (Subject::Read(lookup), Some(version))
                 if let Some(work) = self.disk_work(asker, &lookup, version, store) =>
             {
-                // A read that is slow gets asked for again, and doing it twice would not help.
-                if !self.is_under_way(asker) {
+                if self.disk_reads.running().len() >= self.config.most_disk_reads {
+                    self.queue_for_disk(asker, lookup, store.applied(), context);
+                } else if !self.is_under_way(asker) {
                     self.counters.from_disk += 1;
                     let job = self.disk_reads.job(asker, work, version.clone(), context.waker.clone());
                     store.engine.read_from_disk(job);
@@ -253,8 +259,7 @@ impl Reader {
         store: &Store<E>,
     ) -> Option<Work> {
         let is_bulk = matches!(lookup, Lookup::Scan(scan) if scan.bulk);
-        let has_room = self.disk_reads.running().len() < limits::BACKLOG;
-        if is_bulk || !has_room || !store.engine.may_be_on_disk() || store.cache.knows(first_key(lookup)) {
+        if is_bulk || !store.engine.may_be_on_disk() || store.cache.knows(first_key(lookup)) {
             return None;
         }
         let work = match lookup {
@@ -269,6 +274,29 @@ impl Reader {
             Lookup::Size(_) => return None,
         };
         store.engine.is_on_disk(&version.rows, lookup).then_some(work)
+    }
+
+    fn queue_for_disk(&mut self, asker: Asker, lookup: Lookup, applied: Epoch, context: &mut Context) {
+        if self.disk_queue.len() < self.config.most_waiting_reads {
+            self.disk_queue.push_back((context.now + self.config.most_lag, asker, lookup));
+        } else {
+            self.refuse(asker, applied, context);
+        }
+    }
+
+    /// Answers the reads that have come back from the disk, and starts as many of those that wait.
+    fn tend_disk_reads<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+        while let Some((_, asker, _)) = self.disk_queue.pop_front_if(|(until, ..)| *until <= context.now) {
+            self.refuse(asker, store.applied(), context);
+        }
+        self.finish_disk_reads(store, context)?;
+        while self.disk_reads.running().len() < self.config.most_disk_reads
+            && let Some((_, asker, lookup)) = self.disk_queue.pop_front()
+        {
+            self.serve(asker, Subject::Read(lookup), store, context)?;
+            self.finish_disk_reads(store, context)?;
+        }
+        Ok(())
     }
 
     fn finish_disk_reads<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {

@@ -395,6 +395,7 @@ impl Shrinker {
             cache_bytes: count 1..=8_192,
             most_lag: millis 20..=200,
             most_waiting_reads: count 1..=4,
+            most_disk_reads: count 1..=4,
             short_scan_rows: count 1..=4,
             long_scan_rows_per_turn: count 1..=8,
             most_long_scans: count 1..=2,

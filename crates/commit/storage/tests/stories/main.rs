@@ -160,6 +160,23 @@ fn scans_jump_the_taken_head_of_a_queue_but_miss_no_row_that_is_given_back() {
 }
 
 #[test]
+fn reads_that_the_disk_cannot_keep_up_with_are_sent_elsewhere() {
+    let (mut world, disks) = stocked();
+    (world.config.cache_bytes, world.config.most_disk_reads, world.config.most_waiting_reads) = (0, 2, 3);
+    world.start(0, disks[0].copy().open());
+    // The engine takes only some snapshots to be on the disk.
+    let refusals = (0..10).map(|_| {
+        let snapshot = world.commit([(1, Add(1))]);
+        world.run_millis(20);
+        (0..8).for_each(|id| world.send(0, Read { id, snapshot, lookup: Lookup::Key(key(id as u16)) }));
+        let is_refusal =
+            |reply| matches!(reply, Message::ReadReply(it) if matches!(it.answer, Answer::Elsewhere));
+        (0..8).map(|_| is_refusal(world.reply())).filter(|is_refused| *is_refused).count()
+    });
+    assert_eq!(refusals.max(), Some(8 - 2 - 3));
+}
+
+#[test]
 fn a_crash_is_made_good_by_replay() {
     let (mut world, disks) = stocked();
     world.run_millis(1_100);
