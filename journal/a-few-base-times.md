@@ -2,7 +2,7 @@
 
 **Problem.** The commit path had 426 tuned constants where version 0.2 had 273, and some of its mechanisms had never shown a gain.
 **Decision.** Timeouts follow from fifteen base times and bounds from fourteen sizes, one for each purpose. Two mechanisms went, and three more were folded into the shared ones.
-**The number.** @NEW@ tuned constants, of which @BOTH@ are in the crates that 0.2 has too.
+**The number.** 255 tuned constants, of which 233 are in the crates that 0.2 has too.
 
 ## The count
 
@@ -10,9 +10,16 @@
 
 | | 0.2 | before (3824069) | now |
 |---|--:|--:|--:|
-@TABLE@
+| replica selection and flow control | 51 | 51 | 26 |
+| the rest of the commit path | 186 | 275 | 166 |
+| gateway and placement | 36 | 77 | 46 |
+| the gateway's cache | 0 | 23 | 17 |
+| tuned, in all | 273 | 426 | 255 |
+| tuned, in the crates that both have | 273 | 393 | 233 |
+| facts | 17 | 19 | 19 |
+| definitions that only share others | 1 | 1 | 169 |
 
-The rule is stricter than [the earlier one](one-way-around-a-slow-peer.md#constants), by which the versions have 290, 422 and @OLDRULE@. It now takes in the cache, and a factor such as the 4 of `4 * STALL`
+The rule is stricter than [the earlier one](one-way-around-a-slow-peer.md#constants), by which the versions have 290, 422 and 257. It now takes in the cache, and a factor such as the 4 of `4 * STALL`
 counts as a number of its own. It leaves out facts that nobody could tune, such as a format's version or a header's width. It still misses a bare factor in a function's code, in both versions.
 
 **Nearly all of the fall is sharing, and not fewer decisions in the code.** There are still as many places that wait or are bounded. But twenty of them that each said "one second" now say which second they mean:

@@ -47,7 +47,38 @@ what those cores carry within 100 ms, which varied with their host. Three runs e
 | a4a5eda | 3,764, 4,221, 3,556 | 93, 75, 89% | 26,400, 28,900, 24,300 | 6, 6, 7 | 2, 2, 2 s |
 
 The new build gives more of the thread to reads, about seven for each commit where 0.2 gives three, and gets an eighth less done in all. At this size the queues for seats never overflow, so it pays the price and shows
-little of the gain. **The final settings have not been run on 32 cores,** where 0.2's rules lost half of their commits. If commits should count for more in a surge, `READS_PER_STATEMENT` is the share.
+little of the gain. On 32 cores, where 0.2's rules lost half of their commits, [the limiter alone was not enough](#on-32-cores). If commits should count for more in a surge, `READS_PER_STATEMENT` is the share.
+
+## On 32 cores
+
+`run.py surge --gateways 2 --journals 2 --subscribers 6 --events 200 --connections 1600 --rate 6000 --seconds 6 --surge-connections 14000` offers 48,000 commits a second, which is three to four times
+what the machine makes flat out. Five runs in this order, of one experimental build, on fresh data. Every audit was clean.
+
+| | thousands of commits in each second | worst of best | reads/s | normal after | the host took |
+|---|---|--:|--:|--:|--:|
+| the limiter alone | 9.9, 11.9, 11.1, 5.8, 4.7, 5.5 | 39% | 88,000 | 3 s | 73 s |
+| with half as many readers in a turn | 15.7, 15.3, 10.5, 10.6, 9.4, 7.4 | 47% | 85,000 | 3 s | 69 s |
+| the limiter alone | 14.5, 15.3, 13.5, 11.3, 10.2, 9.4 | 62% | 121,000 | 3 s | 21 s |
+| **with no tentative snapshots, and no check beside a first lock** | 13.9, 15.6, 16.2, 14.7, 15.9, 14.0 | **86%** | 102,000 | 2 s | 20 s |
+| the limiter alone | 13.0, 14.2, 13.4, 13.2, 12.2, 10.3 | 72% | 102,000 | 2 s | 37 s |
+
+So the limiter alone misses the aim on a large machine. Speculation on a first statement seems to be what tips the queues for seats over: it saves a round trip, but a contested row then costs a check that is often given back, and
+sometimes a second run of the statement. We did not trace that.
+
+A transaction that has waited more than 100 ms for admission therefore no longer speculates. It is past any limit on latency anyway, so a cluster that keeps up is not affected.
+**That rests on one run, in which speculation was off for everybody.** The rule as it ships has been run only on six cores of an overloaded machine. There its five surges had 1 to 37%, and four without it had 4 to 81%.
+In most of them the host withheld so much time that even the steady load was too much. It needs three runs on a quiet machine.
+
+## Why `hot` is slower than in 0.2
+
+A closed loop of 1,024 clients on six cores, three runs each, taking turns. The host's speed varied twofold, so this is the gateway's processor time over the load generator's, which does the same work in every run:
+
+| 0.2 | now | with no limit for each turn | with no speculation and no early checks |
+|---|---|---|---|
+| 2.31, 2.31, 2.26 | 2.80, 2.67, 2.57 | 2.56, 2.67, 2.52 | 2.60, 2.62, 2.52 |
+
+A commit costs the gateway 17% more. The limiter and speculation each account for about four of those points, which is within the noise. The cache makes no difference. The rest is the cost of each statement, and its profile is flat.
+The checker grants 3.2 checks for each commit where it granted one, and takes about a sixth more time for it.
 
 ## The limiter for each checker
 
@@ -56,6 +87,8 @@ cannot take them. With the limiter 106,500 commit, and without it none.
 
 ## What did not help
 
+- **Long turns while few transactions wait for row locks** (8757da8, removed in 1d583a1). It allowed up to ten times as many statements, and halved that whenever a third of the writers stood in a queue. Flat out it gained nothing
+  beyond the noise. In surges on six cores it made 2,778 and 2,680 commits a second, against 3,640 and 4,404, with as many reads. A checkout needs a dozen turns and a read two, so long turns favour readers.
 - **Refusing early** (0.2 did, after 250 ms). A fan who gives up connects again, and a login with its thirteen prepared statements passes admission fourteen times. One refusal among those loses the connection, which is
   probably why commits fell to nothing in four runs at about ten times capacity. With a plain wait of a second they went on, in waves, in one run. Logins now wait apart, and nobody is refused before a second.
 - **The newest first, once the oldest has waited half a second** (74f33a5). Those at the bottom starve, hang up and connect again. With 8,000 connections on four threads, it made 4,900 commits/s, or 5,800 with no limit for each turn and far more reads, where
