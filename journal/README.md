@@ -43,6 +43,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The Raft log](the-raft-log.md): why we keep our own files
 - [A replica that comes back](a-replica-that-comes-back.md): keeping Raft safe with an empty or old disk
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
+- [Resting beside traffic](resting-beside-traffic.md): long work takes small steps and rests, for the sake of a sale's p99
 - [Heavy neighbours](heavy-neighbours.md): sizing one client's work by what it costs the others
 
 ## Storage
@@ -53,6 +54,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The change log](the-change-log.md): a replica that was away fetches only what changed, and a table is emptied by one commit
 - [The row log](the-row-log.md): logical replication from storage, so that a slow consumer costs only disk
 - [Unknown is not empty](unknown-is-not-empty.md): why placement moved ranges for ever during a large load
+- [Copies must be earned](copies-must-be-earned.md): the other reason, and a bound on what heat may move
+- [Beyond memory](beyond-memory.md): copies as sorted files, reads that wait for the disk elsewhere, and Zstandard
 - [Saved snapshots](saved-snapshots.md): a fork of the store, rewound, so that a long dump survives restarts
 - [Placement](placement.md): one stateless planner, and slivers before replicas
 - [Scaling in steps](scaling-in-steps.md): reaching the cluster file from whatever repairs have left

@@ -23,7 +23,7 @@ with the rows.
 The order digest is a *sum* of hashes of (epoch, changes), not a chain, so it can be copied in the same way as
 a page. The epoch in each hash keeps the order.
 
-The price is that rows go through the newcomer's write path, and are not shipped as files.
+The price is that rows go through the newcomer's write path, and are not shipped as files. ([Later](beyond-memory.md#copies-as-files), the newcomer came to make files of them itself.)
 
 ## Three things that the first version got wrong
 

@@ -65,4 +65,4 @@ attempts that write one. A bitmap of buckets would be smaller, but at 3 TB a buc
 | LZ4, blocks of 16 KiB | 75.7 | 0.5 |
 | LZ4HC at level 3, blocks of 16 KiB | 72.3 | 1.3 |
 
-Larger blocks would make every cold point read dearer. Digits and hexadecimal need an entropy coder, so Zstandard is the one to try.
+Larger blocks would make every cold point read dearer. Digits and hexadecimal need an entropy coder, so Zstandard is the one to try. [It is now used](beyond-memory.md#compression).

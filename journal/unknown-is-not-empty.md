@@ -19,6 +19,8 @@ the cause above was found by reading and shown in the model, since the run kept 
 | Share a parent's last size among its halves | Placement would have to remember sizes, and it keeps no state that matters. Not built |
 | **Wait until every range is reported** | Kept. Repairs and hot ranges do not wait. A range whose replicas all lag or are dead stops the evening out of all others |
 
-## Still open
+## Since
+
+There was [a second cause](copies-must-be-earned.md), and copies now go [as files](beyond-memory.md). This is how it stood before.
 
 Copies do not yield to reads. On machines with two cores, copying at the default rate and the compaction that follows took all of the processor, and the sale's p99 was 2 s.

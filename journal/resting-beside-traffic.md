@@ -1,0 +1,38 @@
+# Long work rests beside traffic
+
+**The problem.** On six cores, a report or an index build beside a sale raised the sale's p99 by up to nine times.
+**The decision.** Beside traffic, long work goes in small steps, and rests after each for up to five times as long as the step took.
+**The number.** On six cores a report's effect on the p99 of reads fell from 4.2 times to 1.7. On 32 cores all four kinds of bulk work stay within 1.2 times, but nearly did before, and the work takes over five times as long.
+
+## Where the sale waited
+
+We suspected journals, routers and epochs. But the mean wait of every stage rose together, by a third to a half, which is what a fuller machine does. An index build that was already "gentle" still ran flat out, in a closed loop.
+A report added something of its own: its thread of the gateway never paused, and a wave of 65,536 rows was decoded in one turn.
+
+So the rule is at the source, and is the same for all. A step is a slice of the thread once a statement has had 10 ms of it, or a batch of a load or a build. The rest grows with the thread's transactions: it equals the step at 200 a second.
+A long scan asks for 256 rows at a time. Copies need no such rule, since they now [pass no node's thread](beyond-memory.md), and the threads that make them are niced.
+
+## Measured
+
+Each cell is the p99 of reads, and then of commits, over that of the same run's second spell alone. The first spell alone follows the loading of the data, and is often the worst of all.
+
+| | a report | an index build | a load | a rebuild |
+|---|---|---|---|---|
+| Six cores, 600 commits/s: before | 4.2, 2.7 | 1.8, 1.7 | 1.5, 1.6 | 1.0, 1.3 |
+| Rests after slices, and waves of 1,024 rows; a quieter hour | 1.7, 1.6 | 2.7, 2.6 | 1.8, 1.7 | 1.6, 2.0 |
+| The same at 1,200 commits/s | 1.4, 1.4 | 2.2, 2.2 | 1.2, 1.3 | 0.9, 1.1 |
+| Also waves of 256 rows, and smaller batches | 1.1, 0.8 | 2.2, 1.8 | 0.9, 0.9 | 1.3, 1.2 |
+| Also storage's background threads at idle priority | 0.8, 0.8 | 1.7, 1.5 | 1.0, 1.0 | 2.8, **32** |
+| Rests after batches too, as it is now; a noisy hour | 3.1, 2.2 | 1.6, 2.0 | 1.6, 1.8 | 2.8, 2.8 |
+| 32 cores, 6,000 commits/s: before | 1.1, 0.9 | 1.3, 1.0 | 1.1, 1.0 | 0.9, 0.8 |
+| As it is now, median of [three](../docs/bulk-results.md#beside-a-sale) | 1.2, 1.1 | 1.2, 1.1 | 1.2, 1.2 | 1.1, 1.2 |
+
+All but the last row are single runs. The six cores shared a machine with builds, and the sale's own p99 ranged from 5 to 107 ms, so only the report's gain is clear.
+**The rests after batches have not shown a gain of their own**, and should be tried again on a small quiet machine, or come out.
+
+Smaller steps alone did nothing for an index build, since a closed loop just takes more of them. Idle priority did harm. We take it that a starved thread held RocksDB's mutex, or a flush that the stream was waiting for.
+
+## The price
+
+Beside that sale on 32 cores, a report of 2.0 s and a build of 2.1 s did not end before the sale did, 10 s later. A long statement also keeps its locks for longer. The rule knows nothing of the cluster's size, so on a large one it is far
+more careful than it need be. Resting by the lateness that the sale really suffers would be better, and is not built.
