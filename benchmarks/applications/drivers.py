@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from systems import BENCHMARKS, Failure, beside, call, psql
+from systems import Failure, beside, call, psql
 
 # How long a tool may take to connect its clients and to finish their last transactions.
 GRACE_S = 120
@@ -194,21 +194,34 @@ class Sysbench(Workload):
 
 
 class Tpcc(Workload):
-    """standard-suites loads, runs and checks TPC-C in one go, at one gateway. Goodput is new orders a second."""
+    """go-tpc, at one gateway and with no warm-up. Goodput is new orders a second. A transaction that fails is dropped."""
+
+    def call(self, url, *arguments):
+        parts = urlsplit(url)
+        return call(*beside(url), "go-tpc", "tpcc", "-d", "postgres", "-H", parts.hostname, "-P", parts.port or 5432,
+                    "-U", parts.username, "-D", parts.path[1:], "--conn-params", "sslmode=disable",
+                    "--warehouses", self.settings["warehouses"], *arguments)
 
     def prepare(self, url):
-        pass
+        self.call(url, "-T", 4, "prepare", "--no-check")
+        psql(url, "-c", "VACUUM ANALYZE")
 
     def run(self, urls, load):
         if load.rate:
             raise Failure("TPC-C cannot be run at a fixed rate")
-        output = call(*beside(urls[0]), BENCHMARKS / "standard-suites", urls[0], load.seconds, load.clients, "tpcc")
-        return Result(goodput=total(r"(\d+) tpmC", [output]) / 60)
+        output = self.call(urls[0], "-T", load.clients, "--time", f"{load.seconds}s", "--ignore-error", "run")
+        return Result(goodput=total(r"^tpmC: (\d+)", [output]) / 60, retries=total(r"Summary.*_ERR.*?Count: (\d+)", [output]))
 
     def audit(self, url, result):
-        return []
+        # The tool reports a broken condition without failing.
+        return [f"AUDIT {line}" for line in self.call(url, "check").splitlines() if re.search("fail|error", line, re.IGNORECASE)]
 
-    check_audit = audit
+    def check_audit(self, url, result):
+        psql(url, "-c", "UPDATE warehouse SET w_ytd = w_ytd + 1")
+        try:
+            return [] if self.audit(url, result) else ["damage not noticed"]
+        except Failure:
+            return []
 
 
 def open_workload(folder):
