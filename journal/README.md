@@ -113,6 +113,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [When a snapshot is taken](when-a-snapshot-is-taken.md): a stale read that only stock drivers could see, and the protocol fuzzer
 - [The load generator](the-load-generator.md): figures that do not flatter the database
 - [Other people's checkouts](other-peoples-checkouts.md): what brought ordinary applications level with PostgreSQL, and what still bounds them
+- [Ten times the clients](ten-times-the-clients.md): what a crowd made the locks and the gateway do, and what was the load generator's fault
 - [The standard suites](standard-suites.md): workloads that we did not design
 - [Locks that went unnoticed](locks-that-went-unnoticed.md): four ways past a held lock, none of which needed a fault
 - [Real applications](real-applications.md): seven of them, the bugs that they found, and the rate that we missed
