@@ -4,7 +4,7 @@
 **The decision.** Remove false conflicts and doomed work, then read from a cache at the gateway, and weaken no promise for the rest.
 **The number.** Four shops went from 0.50 of PostgreSQL's throughput to 0.89, and eleven workloads from 0.83 to 1.16.
 
-[The results](../docs/results.md#applications) have the table. The mechanisms have pages of their own: [precision locks](precision-locks.md), [intention locks](intention-locks.md),
+[The results](../docs/results.md#applications) have the table, from a later run. The mechanisms have pages of their own: [precision locks](precision-locks.md), [intention locks](intention-locks.md),
 [what an insert waits for](what-an-insert-waits-for.md), [reductions](reductions.md) and [the cache](a-cache-at-the-gateway.md). This page is about what is left.
 
 ## What bounds the worst
@@ -19,8 +19,10 @@ has changed. PostgreSQL's READ COMMITTED never asks.
 **A lone transaction, at 2.4 ms.** We wanted 1.5, which is what PostgreSQL takes on the same machine. A trace has 0.9 ms until the entry is appended, 0.6 until the journal has it on two disks, and 0.6 to 0.9
 for the cut. Two syncs in a row are the design, and they alone are half of it.
 
-**Ten times the clients.** We wanted each workload to keep 80% of its goodput, and only pgbench's do. With 1,280 clients `sysbench` had more than one 40001 for each commit, since a transaction
-that takes longer has more to lose. For the others we have not found the cause. The load generator, with thousands of connections, shares the machine.
+**Ten times the clients** has [a page of its own](ten-times-the-clients.md).
+
+**On a network,** a `box-office` checkout is three transactions and about 22 round trips in a row: three snapshots, eight or nine locks, three checks and three commits of two and a half each. With 2 ms added to each, its median is
+80 ms, so one wait for a hot event takes it past 100. That event is held for its invoice's unique number, the check and the commit, about 13 ms, which is no less than PostgreSQL's four statements and commit. `storefront` needs about 18.
 
 ## What we tried, or turned down
 
@@ -35,5 +37,5 @@ that takes longer has more to lose. For the others we have not found the cause. 
 ## What we would try next
 
 - Skip the lock on a unique value that the statement has itself just drawn at random, or wherever the gateway would retry the transaction unseen.
-- A hash index beside the cache's trees, and one request to storage for many keys.
+- One request to storage for many keys. A hash index beside the cache's trees [gained nothing](ten-times-the-clients.md#wrong-guesses).
 - Cut at once when an entry has waiters, instead of at the next tick.

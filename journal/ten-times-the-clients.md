@@ -54,6 +54,20 @@ out only then. The checker now tells a waiter with an old snapshot to catch up w
 
 The share began as a fifth. That counts only a session's own time, and not the thread's system calls and messages on its behalf, and left `smallbank` with 0.19 retries for each commit. It is now a tenth. The two were not run side by side.
 
+**Its gain is not shown by itself.** With all the changes of this page, `smallbank` keeps 68% in place of 58%. On six busy cores `sysbench` kept 74% from 64 clients to 640, with 0.33 retries for each commit, where it had kept 65% with 0.75. Those were single runs
+with different warm-ups. On 32 cores the collapse below hid whatever it does.
+
+## What still falls
+
+**`sysbench` keeps 14%, which is less than the 26% that we began with.** That earlier crowd followed other rounds at once, on a warm cache. Now it comes to a gateway that has been idle for seconds, and has dropped its tables.
+We reproduced a collapse on an overloaded machine, by starting 1,280 clients two seconds after the load: it made next to no commits for a minute. Storage was sent up to 340,000 lookups a second, fewer than three in a hundred hit the cache, and in several
+intervals the cache took in no rows at all. Our reading, which no experiment has confirmed: a fill queues at storage behind the misses that it would prevent, and the feeder throws away an answer that takes more than 250 ms. So the cache stays cold
+and storage stays behind. We found this too late to mend it. To try: accept a late fill, let fills go first at storage, and have a miss wait for the fill that covers it.
+
+**`smallbank` keeps 68%.** Its hundred hot accounts saturate, and a `SERIALIZABLE` transaction that has waited for one row often finds that another which it read has changed. With a share of a fifth, a transaction cost the cluster a quarter more than with 256 clients, and pgbench twice as much.
+
+**`select-only` keeps 65%** with 5,120 clients. It has no conflicts. We have not looked into it, and suspect the cost of so many connections, to the gateway and to pgbench's 160 threads on the same cores.
+
 ## Wrong guesses
 
 - **That a queue longer than the checkers' five seconds of history would collapse.** Those who have become too old fail at once, and the queue settles at five seconds: 250 commits against 259 with few clients. We built nothing for it.
