@@ -27,6 +27,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A direct line](a-direct-line.md): snapshots and cuts without a router between
 - [A grant is a refresh](a-grant-is-a-refresh.md): tentative snapshots, and checks ahead of COMMIT
 - [Hand-over by preview](hand-over-by-preview.md): a waiter reads the holder's verdict off the cuts
+- [A lone commit](a-lone-commit.md): every hop of one transaction on an idle cluster
 - [Fewer wake-ups](fewer-wake-ups.md): threads taken out of a commit's way, and five things that gained nothing
 - [Cold caches](cold-caches.md): why a statement costs what it does, and the three of twelve remedies that stayed
 - [The price of the shorter path](the-price-of-the-shorter-path.md): 204 commits a second for each core on calm hosts, and why starved ones give less than before
@@ -116,5 +117,6 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Ten times the clients](ten-times-the-clients.md): what a crowd made the locks and the gateway do, and what was the load generator's fault
 - [The standard suites](standard-suites.md): workloads that we did not design
 - [Locks that went unnoticed](locks-that-went-unnoticed.md): four ways past a held lock, none of which needed a fault
+- [An ORM's statement](an-orms-statement.md): comments that defeated the plan cache, tables too quiet to be cached, and the snapshot that remains
 - [Real applications](real-applications.md): seven of them, the bugs that they found, and the rate that we missed
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found

@@ -86,3 +86,8 @@ connections among all events, and a request that waits holds one. `SKIP LOCKED`,
 
 The checker's own time is mostly cache misses. Under `bench hot`, finding a key's slot is a fifth of it and the traces of
 forgotten changes are 8%. We changed neither.
+
+## The limit overshoots
+
+A crowd's limit doubles with each round trip until the checker says that it is behind, and the checks that follow the claims are not limited at all. The story of a thousand buyers at a checker that takes 1 ms
+for each message passed only by its timing. With the crowd's start shifted by up to 95 ms, the checker lost its seat in 29 of 40 runs. It now says so a turn sooner, and the gateway acts at once. That leaves 16 of 40.

@@ -53,6 +53,14 @@ so it could not confirm what had been written before. Only the last option of ea
 
 A checker used to grant a lock on any key, its own or not. Now it answers that the key has moved, and tells those who wait so at once. They used to find out by a timeout of 100 ms.
 
+## A lock that was free, and refused
+
+`pg_try_advisory_lock` said no to a third of its calls on a busy machine, for keys that nobody had ever used. A gateway sees a commit in the cut, half a round trip before the checker sees it in the stream and frees
+its locks. The session met the lock of its own internal commit, and `NOWAIT` could meet that of any holder who had just committed. Now a claim that will not wait is refused only after its checker has caught up
+with a fresh snapshot. That costs three more round trips, and only where the first answer is no.
+
 ## What is left
+
+A lock that goes with a rollback is given back after the client is answered, so for that moment `NOWAIT` may still be refused.
 
 A lock that is given back early, in the one round trip of a transfer, may stay at the new checker until its transaction ends.

@@ -41,4 +41,6 @@ Within a gateway it is flat: 30% is the kernel, mostly waking threads, and about
 We had guessed that a gateway's cache of rows would close much of the gap, since most statements read a few small tables. Before it, one run gave 2.07 against 4.22, which is the same ratio.
 Each statement still needs a fresh snapshot, and at this low rate nothing is batched: a snapshot's messages serve one statement, where in the on-sale they serve hundreds.
 
+[An ORM's statement](an-orms-statement.md) goes on from here.
+
 Untried: the database on cores of its own, which is how it would be used. A snapshot that is asked for while the client is still thinking cannot be used, since it would miss what commits meanwhile.
