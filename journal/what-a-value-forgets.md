@@ -50,12 +50,13 @@ All 219 scripts of PostgreSQL 15.18, at `f84e417`. The count of different answer
 | Ties, `LIMIT` and cursors without an order | 28 |
 | Oids, and the names of temporary schemas and of the first database | 11 |
 | `SHOW transaction_isolation`, which tells the level in force | 10 |
-| Gaps in a sequence, after a statement that failed or was run again, and its `log_cnt` | 9 |
+| Gaps in a sequence, after a statement that failed or in a busy cluster, and its `log_cnt` | 9 |
 | The last bit of `cbrt` | 2 |
 | Whether a table was rewritten, a command's tag, and a `COMMIT` after a statement that only we accept | 3 |
 | **A cursor `FOR UPDATE` shows a row that its own transaction has since updated,** which PostgreSQL skips | 1 |
 
 The last is left because refusing a fetch after a write would refuse Django's `select_for_update().iterator()`.
+One of the 84, a NULL from `current_schema()` in `temp.sql`, did not come again, and we do not know its cause.
 
 | the 79 that we accept | |
 |---|--:|
@@ -63,8 +64,8 @@ The last is left because refusing a fetch after a write would refuse Django's `s
 | Options that have no effect here: storage, compression, `UNLOGGED`, tablespaces, the planner's, a publication's | 15 |
 | The right answer, where PostgreSQL meets a limit of its own or fails early | 20 |
 | Updates of a published table without a key, which we publish whole | 6 |
-| Collations or modifiers that disagree, where we take the first or the database's | 6 |
-| Looser syntax or rules of DDL, and an error that depends on the order of rows | 10 |
+| Collations or modifiers that disagree, where we take the first or the database's | 5 |
+| Looser syntax or rules of DDL, and an error that depends on the order of rows | 11 |
 
 None of them stores a row that breaks a constraint. Outside the scripts we know of these, and only the first is a statement that PostgreSQL answers:
 
