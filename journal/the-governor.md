@@ -70,6 +70,13 @@ to a gateway of one thread beside one attacker, and counted the thread's process
 We had looked for loops without a checkpoint, and found one, which joined the members of a JSON object. Nearly all the rest was *freeing*, and much of that was the system's, unmapping pages.
 Now a statement's huge blocks ask for huge pages, a large parse tree is freed by a helper, and JSON is joined piece by piece. We measured the three together.
 
+The third hour failed all the same, with [six late statements](../docs/limits.md#how-it-is-tested). We had given it four cores at `nice -15`, but Linux shares processors among sessions first,
+and the gateway's threads waited 1.4 to 1.6 s for each second that they ran. Replayed one at a time, the 521 statements that the other attackers sent around the first failure had no stretch over 0.29 s of processor time, which took up to 1.5 s
+by the clock. So we believe that the machine was the cause, and have not shown it. Seven minutes from the same place on six other cores were worse still, with 8 of 1,656 late and 4,287 of the sale's requests timed out.
+There even the undisturbed sale had a p99 of 150 ms.
+
+The longest stretches that remain are the allocator's, when a thread gives its free pages back, and those that copy or free a huge array or string.
+
 ## What is left
 
 Copying or freeing one value of hundreds of megabytes has no checkpoint, and holds its thread for up to 0.3 s. The sale's
