@@ -73,3 +73,5 @@ None of them stores a row that breaks a constraint. Outside the scripts we know 
 - A domain is not checked in a `%TYPE` variable, or in a table's row that is read from text or JSON, until the value is stored.
 - Records whose shapes are not known until they run are compared even if their fields differ in type.
 - A date with a `T` and a zone, but no time, is accepted. `scripts/compare-functions` found nothing else but a rejected 31 February in 60,000 calls, and `scripts/sqlsmith` no crash in 15,000 statements.
+
+With these changes, `scripts/compare-protocol` found no unexplained difference in 1,001,293 messages, and no stale read among 53,687 rows.
