@@ -39,6 +39,9 @@ pub struct RowLog {
     spans: Vec<Span>,
     /// The keys of the spans that go on.
     logged: KeySet,
+    /// How far it has been trimmed past a slot, since the node started.
+    #[serde(skip)]
+    overrun_through: Epoch,
 }
 
 impl RowLog {
@@ -148,6 +151,9 @@ impl RowLog {
         if self.start <= unwanted && unwanted < bound {
             tracing::warn!(%wanted_after, reason, "trimming the row log past a slot");
         }
+        if bound > unwanted.max(self.start) {
+            self.overrun_through = bound;
+        }
         if bound.max(unwanted) > self.start {
             self.forget_through(bound.max(unwanted), engine);
         }
@@ -174,7 +180,9 @@ impl RowLog {
                 (keys, through) = (keys.union(&covered), through.min(end));
             }
         }
-        let mut page = LogPage { keys, changes: Vec::new(), rest: LogPosition::start_of(through.next()) };
+        let is_overrun = from.epoch <= self.overrun_through;
+        let mut page =
+            LogPage { is_overrun, keys, changes: Vec::new(), rest: LogPosition::start_of(through.next()) };
         if page.keys.is_empty() {
             return Ok(page);
         }

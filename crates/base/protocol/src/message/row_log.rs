@@ -38,6 +38,8 @@ impl Tables {
 /// All that was asked for about `keys`, up to `rest`. A key's changes in one epoch are never divided.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPage {
+    /// The node has trimmed its log past where the question begins, because the log outgrew its bounds.
+    pub is_overrun: bool,
     /// The part of the question's keys that this node has logged. It will never have the others at that position.
     pub keys: KeySet,
     /// In order. A large epoch is in several parts.

@@ -66,6 +66,8 @@ pub struct LogReader {
     fetched: BTreeMap<Epoch, Vec<Changes>>,
     /// How often in a row each node has failed to answer.
     failures: BTreeMap<NodeId, u32>,
+    /// A node has said that this epoch is further back than its log may reach.
+    overrun_at: Option<Epoch>,
 }
 
 impl Database {
@@ -79,6 +81,7 @@ impl Database {
             cursors: vec![Cursor { keys, next, lacking: BTreeSet::new() }],
             fetched: BTreeMap::new(),
             failures: BTreeMap::new(),
+            overrun_at: None,
         }
     }
 }
@@ -158,7 +161,14 @@ impl LogReader {
     fn assign(&self, cursor: &Cursor, topology: &Topology) -> Result<BTreeMap<NodeId, KeySet>> {
         let mut chosen = BTreeMap::<NodeId, Vec<KeyRange>>::new();
         for (keys, range) in topology.ranges.pieces().iter().filter(|(keys, _)| cursor.keys.overlaps(keys)) {
-            let may_have = |node: &NodeId| !cursor.lacking.contains(node);
+            // A silent node is not removed while a slot may need it. So to wait for it could last for ever, and
+            // beyond the log's bounds nothing is promised.
+            let is_given_up = |node: &NodeId| {
+                self.overrun_at == Some(cursor.next.epoch)
+                    && self.failures_of(*node) > 0
+                    && topology.nodes[node].draining
+            };
+            let may_have = |node: &NodeId| !cursor.lacking.contains(node) && !is_given_up(node);
             let healthy =
                 range.replicas.iter().copied().filter(|node| may_have(node) && self.failures_of(*node) == 0);
             let any = topology.nodes_in(Role::Storage).filter(may_have);
@@ -177,6 +187,9 @@ impl LogReader {
     /// Moves the keys that `node` was `asked` about out of their cursor, into ones that have learned from its answer.
     fn take_page(&mut self, index: usize, node: NodeId, asked: &KeySet, page: LogPage) {
         let cursor = &mut self.cursors[index];
+        if page.is_overrun {
+            self.overrun_at = Some(cursor.next.epoch);
+        }
         cursor.keys = cursor.keys.without(asked);
         let lacking = cursor.lacking.iter().copied().chain([node]).collect();
         let refused = Cursor { keys: asked.without(&page.keys), next: cursor.next.clone(), lacking };
