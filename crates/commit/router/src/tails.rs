@@ -15,6 +15,8 @@ struct Session {
     replica: NodeId,
     number: u64,
     credit: credit::Receiver,
+    /// The index up to which this session's own slices have come.
+    through: u64,
     /// When to try the next replica, if this one has not answered.
     give_up_at: Time,
 }
@@ -22,7 +24,7 @@ struct Session {
 impl Session {
     fn open(replica: NodeId, context: &mut Context) -> Session {
         let number = context.random.random::<u64>() >> 32;
-        Session { replica, number, credit: credit::Receiver::default(), give_up_at: Time::NEVER }
+        Session { replica, number, credit: credit::Receiver::default(), through: 0, give_up_at: Time::NEVER }
     }
 }
 
@@ -63,7 +65,10 @@ impl Tails {
         if slice.unfinished {
             self.due = Time::ZERO;
         }
-        if !merger.add_slice(slice) {
+        // A lost slice keeps its credit for ever, even if the twin has made up for its entries.
+        let is_unbroken = slice.after <= session.through;
+        session.through = session.through.max(slice.through.index);
+        if !merger.add_slice(slice) || !is_unbroken {
             *session = Session::open(session.replica, context);
             self.review();
         }
@@ -111,6 +116,7 @@ impl Tails {
             if session.credit.renew_at == Time::ZERO {
                 // A new session may be with a new leader. Entries of the old one must not use up its credit.
                 merger.drop_uncommitted(journal);
+                session.through = merger.committed(journal);
             }
             let unmerged_bytes = merger.unmerged_bytes(journal);
             if let Some(credit) =

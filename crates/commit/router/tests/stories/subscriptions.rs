@@ -214,6 +214,22 @@ fn lost_messages_leave_no_gap() {
 }
 
 #[test]
+fn a_router_that_lost_a_window_of_slices_can_still_serve_alone() {
+    let mut cluster = with_small_routers();
+    let [router, twin] = SHARDS[0];
+    cluster.sell_for(20);
+    cluster.severed.extend(JOURNALS.iter().flatten().map(|replica| (*replica, router)));
+    let keys: Vec<_> = (0..200u16).map(u16::to_be_bytes).collect();
+    cluster.write(0, &keys.iter().map(|key| &key[..]).collect::<Vec<_>>());
+    cluster.run_for(50);
+    cluster.severed.clear();
+    cluster.run_for(2000);
+    cluster.frozen.insert(twin);
+    cluster.write(0, &[b"alone"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"alone"));
+}
+
+#[test]
 fn shards_are_redrawn_in_mid_stream_and_a_stale_seed_still_finds_them() {
     let mut cluster = Cluster::start();
     cluster.frozen.insert(STORAGE[1]);
