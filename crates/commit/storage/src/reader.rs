@@ -420,7 +420,9 @@ impl Reader {
 
     /// Sends the pages that are done, and starts more.
     fn tend_bulk_scans<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+        let were_running = self.background.running().len();
         self.send_bulk_pages(store, context)?;
+        let is_progressing = self.background.running().len() < were_running;
         // One more for each thread, so that none stands idle until our next turn.
         while !self.bulk_scans.is_empty()
             && self.background.running().len() < 2 * store.engine.background_threads()
@@ -440,6 +442,15 @@ impl Reader {
             let work = Work::Page { cursor: cursor.into(), keys, most_rows, most_bytes };
             store.engine.run_in_background(self.background.job(asker, work, version, context.waker.clone()));
             self.send_bulk_pages(store, context)?;
+        }
+        // A wave has a scan for every bucket, and starved threads may not get through them all within a read's time
+        // limit. So while they work, a gateway's scan that has queued for long is answered with what it has, if only with no rows.
+        let (now, most_lag) = (context.now, self.config.most_lag);
+        let is_overdue = |scan: &mut LongScan| {
+            is_progressing && scan.asker.node.is_visitor() && now >= scan.due + most_lag
+        };
+        while let Some(scan) = self.bulk_scans.pop_front_if(is_overdue) {
+            scan.asker.finish(scan.cursor, context);
         }
         Ok(())
     }

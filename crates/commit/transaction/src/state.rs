@@ -226,6 +226,11 @@ impl Transaction {
         self.state().id
     }
 
+    /// By the clock of its gateway.
+    pub fn now(&self) -> Time {
+        self.database.now()
+    }
+
     pub fn has_snapshot(&self) -> bool {
         self.state().snapshot.is_some()
     }

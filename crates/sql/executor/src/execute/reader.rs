@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use catalog::corrupt;
@@ -16,7 +17,7 @@ use protocol::message::read::Scan;
 use protocol::reduce::{Goal, Group, Reduction};
 use protocol::row::{Columns, Filter};
 use protocol::term::Term;
-use protocol::{Key, KeyRange};
+use protocol::{Key, KeyRange, timing};
 use smallvec::SmallVec;
 use transaction::{LockMode, Reading, Transaction};
 use types::Value;
@@ -208,11 +209,18 @@ impl Reader {
         })
     }
 
-    fn after_wave(&mut self, sources: usize) {
+    /// All lookups of a wave queue together, and each has the time limit of a read. So a long scan's waves grow only
+    /// while they are quick, and shrink when they are slow. `took` is zero for a wave of few ranges.
+    fn after_wave(&mut self, sources: usize, took: Duration) {
         self.waves += 1;
         self.lookahead = self.lookahead.saturating_mul(2);
-        if !self.ranges.is_empty() {
-            self.page = (self.page * 4).min(PAGE_ROWS);
+        if took > timing::FAILURE_TIMEOUT {
+            let asked = self.page.min(WAVE_ROWS / sources.max(1));
+            self.page = if took > timing::STEP_TIMEOUT / 2 { asked / 2 } else { asked }.max(1);
+            self.is_bulk = true;
+        } else if !self.ranges.is_empty() {
+            let growth = if took > timing::STALL { 2 } else { 4 };
+            self.page = (self.page * growth).min(PAGE_ROWS);
         }
         // SQL promises no order, but people like a small table to come in the order of its key.
         let is_small = self.waves == 1 && self.ranges.is_empty();
@@ -243,6 +251,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
     }
     let (reading, is_followed) =
         (readers[0].reading_of_index(), readers[0].indirect && readers[0].order.is_none());
+    let began = (scans.len() >= WIDE_RANGES && readers.len() == 1).then(|| transaction.now());
     let (rows, pages) = match (&keys[..], &scans[..]) {
         (keys, []) => (transaction.get(keys, reading).await?, Vec::new()),
         ([], scans) => (Vec::new(), transaction.scan(scans, reading).await?),
@@ -250,6 +259,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             Box::pin(try_join(transaction.get(keys, reading), transaction.scan(scans, reading))).await?
         }
     };
+    let took = began.map_or(Duration::ZERO, |began| transaction.now() - began);
     // Pages from the gateway's cache come without a wait, and may have passed over many rows.
     super::pace(
         PAGE_ROWS * usize::from(pages.iter().any(|page| page.rest.is_some() && page.rows.is_empty())),
@@ -266,7 +276,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             reader.groups.append(&mut page.groups);
             reader.ranges.extend(page.rest);
         }
-        reader.after_wave(points + scans);
+        reader.after_wave(points + scans, took);
     }
     if is_followed {
         let Reader { reading, locks, .. } = readers[0];
